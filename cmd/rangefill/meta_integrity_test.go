@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,11 @@ func TestLaterOfTwoMetaRecoveriesPrevails(t *testing.T) {
 		cluster.run("cluster", "recover-meta", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
 		require.NoError(t, cluster.StartNode(t.Context(), survivor.Name))
 	}
-	require.NoError(t, cluster.StartNode(t.Context(), members[0].Name))
+	require.NoError(t, cluster.LaunchNode(t.Context(), members[0].Name))
+	waitUntil(t, "the first survivor's wait for the stores", func() bool {
+		return strings.Contains(cluster.GetHealth(t.Context(), members[0]).Problem, "keeps its data")
+	})
+	cluster.run("cluster", "start")
 	retiredPaths, err := filepath.Glob(filepath.Join(members[0].DataDirectory, "meta", "retired-*"))
 	require.NoError(t, err)
 	require.Len(t, retiredPaths, 1, "the first survivor leads a cluster of its own")

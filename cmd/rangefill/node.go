@@ -39,7 +39,7 @@ func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRol
 		if config.Role == node.RoleGateway || config.Role == node.RoleWorker {
 			environment.Meta.RequireConfirmedHistory(environment.ReportProblem, func(cause string) {
 				environment.Logger.Warn("restarting", "cause", cause)
-				environment.Logger.Error("cannot restart", "error", node.RestartProcess())
+				environment.Logger.Error("cannot restart", "error", node.RestartProcess(environment.ListMissingJoinFlags()...))
 				os.Exit(exitFailure)
 			})
 		}

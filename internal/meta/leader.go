@@ -100,6 +100,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		runTask(leader.monitorHealth)
 		runTask(leader.pacing.Run)
 		group.Go(func() error { return leader.recordEvents(ctx, server.name) })
+		runTask(func(ctx context.Context) { leader.registry.InheritConfirmation(ctx, server.meta.HasConfirmedReplica) })
 		if err := leader.registry.ConfirmHistory(ctx); err != nil {
 			return err
 		}

@@ -70,7 +70,8 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, JoinAddresses: config.JoinAddresses,
 		Credentials: environment.Credentials, Logger: environment.Logger, ReportProblem: environment.ReportProblem,
 		DatabaseMaxBytes: cmp.Or(options.DatabaseMaxBytes, DefaultDatabaseMaxBytes), IsRejoinRequested: config.IsRejoinRequested(),
-		CheckCall: func(ctx context.Context) error { return server.CheckCall(ctx) },
+		IsHistoryConfirmed: func() bool { return server.isHistoryConfirmed.Load() },
+		CheckCall:          func(ctx context.Context) error { return server.CheckCall(ctx) },
 	})
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -63,6 +64,20 @@ func (client *Client) checkHistory(ctx context.Context, address string) error {
 	return client.members.Intercept(ctx, connection, func(ctx context.Context, connection *grpc.ClientConn) error {
 		_, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(metakv.SafePointKey), Serializable: true})
 		return err
+	})
+}
+
+// HasConfirmedReplica reports whether key is in the database of a meta node whose history the stores have confirmed.
+func (client *Client) HasConfirmedReplica(ctx context.Context, key string) bool {
+	return slices.ContainsFunc(client.ListMemberAddresses(), func(address string) bool {
+		connection, err := client.Pool.Get(address, rpc.Foreground)
+		if err != nil {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(rpc.WithConfirmedHistory(ctx, nil), attemptTimeout)
+		defer cancel()
+		response, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key), Serializable: true})
+		return err == nil && response.Count > 0
 	})
 }
 

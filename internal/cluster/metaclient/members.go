@@ -51,6 +51,14 @@ func (client *Client) ListMembers(ctx context.Context) (members []Member, err er
 	return members, err
 }
 
+// ListMemberAddresses returns the addresses that were passed to Connect or discovered since, and nil for any other client.
+func (client *Client) ListMemberAddresses() []string {
+	if client.members == nil {
+		return nil
+	}
+	return client.members.ListAddresses()
+}
+
 // probeOtherVoters counts the voters that are not excluded, and those of them that answer and have a leader.
 func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Member) bool) (voterCount, liveCount int, err error) {
 	members, err := client.ListMembers(ctx)

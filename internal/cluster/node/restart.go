@@ -2,14 +2,25 @@ package node
 
 import (
 	"os"
+	"slices"
 	"syscall"
 )
 
-// RestartProcess starts the program again under the same pid. It returns only if that fails.
-func RestartProcess() error {
+// ListMissingJoinFlags returns a --join flag for each known meta node, unless os.Args has that flag.
+func (environment *Environment) ListMissingJoinFlags() (flags []string) {
+	for _, address := range environment.Meta.ListMemberAddresses() {
+		if flag := "--join=" + address; !slices.Contains(os.Args, flag) {
+			flags = append(flags, flag)
+		}
+	}
+	return flags
+}
+
+// RestartProcess starts the program again under the same pid, with extraArguments appended. It returns only if that fails.
+func RestartProcess(extraArguments ...string) error {
 	path, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	return syscall.Exec(path, os.Args, os.Environ())
+	return syscall.Exec(path, slices.Concat(os.Args, extraArguments), os.Environ())
 }

@@ -61,6 +61,9 @@ func decideAdmission(local localState, peers []peerStatus, peerCount int) (actio
 	}
 	hasLeader := slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader })
 	if reason := findReasonToRejoin(local, peers); reason != "" {
+		if slices.ContainsFunc(peers, local.identity.isUnconfirmedSurvivor) {
+			return actionWait, reason + "; it keeps its data until the stores have accepted the survivor's (see `rangefill cluster status`)"
+		}
 		if hasLeader {
 			return actionRejoin, reason
 		}
@@ -92,29 +95,39 @@ func decideAdmission(local localState, peers []peerStatus, peerCount int) (actio
 	}
 }
 
-// isNextToStart starts the members by the recency of their logs, and only until they are a majority. Its
-// leader then has every committed entry, even if the others run on old snapshots. peers are all other members.
+// isNextToStart starts the members by the recency of their logs, and only until they include a majority of the voters.
+// Its leader then has every committed entry, even if the others run on old snapshots. peers are all other members.
 func isNextToStart(local localState, peers []peerStatus) bool {
-	startedCount := 0
+	startedCount, voterCount := 0, 1
 	for _, peer := range peers {
+		if !peer.Identity.IsLearner {
+			voterCount++
+		}
 		switch start := peer.Start; {
 		case !peer.Identity.IsInitialized:
 		case start == nil:
 			return false
 		case peer.IsAdmitted || start.IsProvedCurrent && !start.MustRejoin:
-			startedCount++
+			if !peer.Identity.IsLearner {
+				startedCount++
+			}
 		case start.MustRejoin:
 		case cmp.Or(cmp.Compare(start.LogEnd.Term, local.LogEnd.Term), cmp.Compare(start.LogEnd.Index, local.LogEnd.Index), cmp.Compare(peer.Address, local.address)) > 0:
 			return false
 		}
 	}
-	return startedCount <= (len(peers)+1)/2
+	return startedCount <= voterCount/2
 }
 
 // isRemovedBy reports whether peer leads this member's cluster, and no longer has a member at its address.
 func (identity identity) isRemovedBy(peer peerStatus) bool {
 	return identity.IsInitialized && !identity.IsRejoining && !identity.IsSoleSurvivor && len(peer.MemberIDs) > 0 && peer.MemberIDs[identity.Address] == 0 &&
 		peer.Identity.FoundationID == identity.FoundationID && peer.Identity.RecoveryCount == identity.RecoveryCount
+}
+
+// isUnconfirmedSurvivor reports whether peer leads after a recovery that an operator may have to repeat on this member's disk.
+func (identity identity) isUnconfirmedSurvivor(peer peerStatus) bool {
+	return identity.IsInitialized && identity.RecoveryCount < peer.Identity.RecoveryCount && peer.IsConfirmedLeader && peer.IsHistoryUnconfirmed
 }
 
 // selectCurrentPeers leaves out the members from before a recovery, which know nothing about the current cluster.

@@ -59,6 +59,8 @@ type Config struct {
 	DatabaseMaxBytes int64
 	// CheckCall, if set, may reject a gRPC call before it is handled.
 	CheckCall func(ctx context.Context) error
+	// IsHistoryConfirmed reports whether the stores have found nothing missing from this member's data.
+	IsHistoryConfirmed func() bool
 	// IsRejoinRequested lets a removed member join as a new one.
 	IsRejoinRequested bool
 	// ReportProblem receives the reason why the member cannot take part, and "" once it can.
@@ -69,6 +71,8 @@ type Config struct {
 type Member struct {
 	config   Config
 	identity *identityFile
+	// runID identifies this process in identity.Runs.
+	runID uint64
 	// isVerified is true once a peer has had the same keys, and isDisputed while the latest that answered had others.
 	isVerified, isDisputed atomic.Bool
 
@@ -90,7 +94,7 @@ func New(config Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Member{config: config, identity: identity, peerClient: newPeerClient(config.Credentials)}, nil
+	return &Member{config: config, identity: identity, runID: concurrency.System.Uint64() | 1, peerClient: newPeerClient(config.Credentials)}, nil
 }
 
 // Run serves until ctx ends, and then hands over any leadership. It calls registerServices before
@@ -162,6 +166,10 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 			return
 		}
 		startRecording()
+		if member.identity.getIdentity().IsLearner {
+			// After a failure, maintainSequences repeats and reports the write.
+			_ = member.identity.updateIdentity(func(next *identity) { next.IsLearner = false })
+		}
 		reportExclusion(member.verifyDatabase(taskContext, server, sync.OnceFunc(func() {
 			member.isVerified.Store(true)
 			onReady()
@@ -239,6 +247,9 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 			// While etcd replays its log, its membership may be an old one.
 			if len(voterAddresses) > 0 && isReady(server) {
 				next.VoterAddresses = voterAddresses
+			}
+			if self := server.Cluster().Member(server.MemberID()); self != nil && !self.IsLearner {
+				next.IsLearner = false
 			}
 		})
 		member.disk.writeStartTime.Store(nil)

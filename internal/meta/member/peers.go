@@ -43,6 +43,8 @@ type peerStatus struct {
 	IsAdmitted bool `json:"is_admitted"`
 	// IsConfirmedLeader is true if a quorum confirmed the leadership during the request.
 	IsConfirmedLeader bool `json:"is_confirmed_leader"`
+	// IsHistoryUnconfirmed is true on a leader whose history the stores have not confirmed.
+	IsHistoryUnconfirmed bool `json:"is_history_unconfirmed"`
 	// MatchIndexes holds, on the leader, the last log index that each address has acknowledged.
 	MatchIndexes map[string]uint64 `json:"match_indexes"`
 	// MemberIDs holds, on the leader, the member id at each address.
@@ -195,6 +197,7 @@ func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerSt
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout/2)
 		defer cancel()
 		status.IsConfirmedLeader = server.LinearizableReadNotify(ctx) == nil
+		status.IsHistoryUnconfirmed = !member.config.IsHistoryConfirmed()
 		status.MatchIndexes, status.MemberIDs = map[string]uint64{}, map[string]uint64{}
 		raftStatus, isAvailable := getRaftStatus(server)
 		for _, peer := range server.Cluster().Members() {

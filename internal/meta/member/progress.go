@@ -17,6 +17,7 @@ const (
 	runIDCounter = iota
 	sequenceCounter
 	commitIndexCounter
+	nextRunIDCounter
 )
 
 // progressRecord shows how far the member's latest process on this boot of the machine has come. A restore
@@ -35,9 +36,15 @@ func (member *Member) mapProgressRecord() (record progressRecord, unmap func()) 
 
 // isReachedBy reports whether the disk has everything that the recorded process had committed.
 func (record progressRecord) isReachedBy(current identity, log logPosition) bool {
-	runID := record.counters[runIDCounter].Load()
-	return runID != 0 && runID == current.findRunID(current.Sequence) &&
+	runID := current.findRunID(current.Sequence)
+	return runID != 0 && (runID == record.counters[runIDCounter].Load() || runID == record.counters[nextRunIDCounter].Load()) &&
 		current.Sequence >= record.counters[sequenceCounter].Load() && log.Index >= record.counters[commitIndexCounter].Load()
+}
+
+// announceRun keeps the proof of the disk with current valid if the process crashes directly before or after it writes nextRunID.
+func (record progressRecord) announceRun(current identity, nextRunID uint64) {
+	record.counters[runIDCounter].Store(current.findRunID(current.Sequence))
+	record.counters[nextRunIDCounter].Store(nextRunID)
 }
 
 // recordProgress runs until ctx ends. The disk was proved current, or the member has caught up with a leader.
@@ -46,6 +53,6 @@ func (member *Member) recordProgress(ctx context.Context, record progressRecord,
 		current := member.identity.getIdentity()
 		record.counters[commitIndexCounter].Store(server.CommittedIndex())
 		record.counters[sequenceCounter].Store(current.Sequence)
-		record.counters[runIDCounter].Store(current.findRunID(current.Sequence))
+		record.announceRun(current, 0)
 	}
 }

@@ -68,6 +68,9 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 		return nil, err
 	}
 	member.start.Store(new(local.startState))
+	if local.IsProvedCurrent {
+		progress.announceRun(member.identity.getIdentity(), member.runID)
+	}
 	if member.identity.getIdentity().IsInitialized && faults.IsDisabled(faults.OldDiskCheck) {
 		return member.openEtcd(nil, false, 0)
 	}
@@ -233,6 +236,7 @@ func (member *Member) rejoinAsLearner(ctx context.Context, peers []peerStatus) (
 			clear(next.PeerSequences)
 		}
 		next.FoundationID, next.RecoveryCount, next.IsSoleSurvivor = leader.Identity.FoundationID, leader.Identity.RecoveryCount, false
+		next.IsLearner = true
 	}); err != nil {
 		return nil, err
 	}
@@ -260,7 +264,7 @@ func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool
 		next.Address, next.MemberID, next.IsInitialized = member.config.AdvertiseAddress, uint64(server.MemberID()), true
 		next.Sequence, next.IsSoleSurvivor, next.IsRejoining = max(next.Sequence+1, minSequence), false, false
 		const maxEarlierRunCount = 63
-		next.Runs = append(next.Runs[max(len(next.Runs)-maxEarlierRunCount, 0):], run{ID: concurrency.System.Uint64() | 1, FirstSequence: next.Sequence})
+		next.Runs = append(next.Runs[max(len(next.Runs)-maxEarlierRunCount, 0):], run{ID: member.runID, FirstSequence: next.Sequence})
 		if initialMembers != nil {
 			next.VoterAddresses = listAddresses(initialMembers)
 		}

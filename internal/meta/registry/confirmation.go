@@ -6,7 +6,9 @@ package registry
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -53,6 +55,22 @@ func (registry *Registry) CheckHistory() string {
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
 	return registry.checkHistory()
+}
+
+// InheritConfirmation admits the history once a member with a confirmed history has replicated this leader's
+// first write, which shows that the leader continues that history. It returns once the history is admitted or ctx ends.
+func (registry *Registry) InheritConfirmation(ctx context.Context, hasConfirmedReplica func(ctx context.Context, key string) bool) {
+	const pollInterval = 200 * time.Millisecond
+	for ctx.Err() == nil && !registry.config.Baseline.IsHistoryAdmitted() {
+		if hasConfirmedReplica(ctx, makeHistoryKey(registry.history.position.Load())) {
+			registry.condition.Lock()
+			registry.config.Baseline.AdmitHistory()
+			registry.condition.Broadcast()
+			registry.condition.Unlock()
+			return
+		}
+		_ = concurrency.Sleep(ctx, registry.config.Runtime, pollInterval)
+	}
 }
 
 // ConfirmHistory returns once the history is admitted and the stores have persisted this leader's position.
