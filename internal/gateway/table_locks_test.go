@@ -83,9 +83,9 @@ func testReaderSkipsStateUnderLock(fixture *fixture) {
 func testHolderChangesLockedTable(fixture *fixture) {
 	fixture.execute("LOCK TABLES t READ")
 	fixture.querySession("b", "CREATE TABLE copied LIKE t")
-	fixture.querySession("b", "DELETE FROM copied")
+	fixture.querySession("b", "INSERT INTO copied VALUES (1, 1)")
 	fixture.execute("LOCK TABLES t WRITE", "TRUNCATE t", "CREATE INDEX by_v ON t (v)", "RENAME TABLE t TO u", "INSERT INTO u VALUES (1, 1)")
-	require.Equal(fixture, "0", <-fixture.startWaiter(fixture.Context(), "SELECT COUNT(*) FROM copied"))
+	require.Equal(fixture, "1", <-fixture.startWaiter(fixture.Context(), "SELECT COUNT(*) FROM copied"))
 	result := fixture.startWaiter(fixture.Context(), "SELECT COUNT(*) FROM u")
 	fixture.execute("DROP TABLE u", "UNLOCK TABLES")
 	require.Equal(fixture, "error 1146", <-result)
