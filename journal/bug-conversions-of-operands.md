@@ -12,6 +12,7 @@ with 17 constants in 10 forms, on MySQL 8.4.2. `checkConversions` in `test/diffe
 | `id NOT BETWEEN ? AND ?` with 2^53+1 and NULL (fuzzer, seed 7100060) | Only the literal NULL counts as a string | Compared as `DOUBLE`, and missed rows | Fixed |
 | `id + -1.0 * id` stored in a string column (fuzzer, seed 7200020) | `0`: equal decimals cancel to a zero without digits | `0.0` | Fixed; the case is in `checkRegressions` |
 | `-1 IN (18446744073709551615, 2.5)` (`TestNestedExpressions`) | Matches the bits | False | 1235 |
+| `CAST(IF(c, float, -0.50) AS SIGNED)` (`TestNestedExpressions`) | Rounds the `DECIMAL`, to -1 | 0 | 1235; the case is in `TestStoredExpressionsOutliveRejections` |
 | `CONCAT`, `COALESCE` or `LOCATE` of columns with two collations (fuzzer) | Answers | 1267 | 1235 |
 | A binary string for a `JSON` column (fuzzer) | 3144 | 3140 | Fixed |
 | `GROUP_CONCAT` above 64 MiB (review) | Obeys `group_concat_max_len` | Cut with a warning | 1235 |
@@ -44,4 +45,5 @@ MySQL takes logarithms, powers and trigonometry from its host's C library, so th
 - **The type of a negated negative constant.** `CEIL(-(-1))` is a `DECIMAL` and `-NULLIF(-1, 1.5)` a `BIGINT`; MySQL has the opposite types and the same values. The type of an expression decides
   its encoding in an index, so this waits for a new key encoding.
 - **The scale of a zero inside JSON.** `JSON_ARRAY(d - d)` agrees, but `JSON_ARRAY(d + -d)` is `[0.00]` for MySQL's `[0]`. The rule for string columns would fix it, but an index can hold that text.
+  `IF(1, d - d, 1)` in a string column also keeps its zeros.
 - **`NO_ZERO_DATE`** is not in the default mode. That is documented and visible in `@@sql_mode`, and adding it would break programs that store such dates.

@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -143,6 +144,8 @@ func (binder *rowBinder) bindRow(indexes []int, values ast.ValTuple) []assignmen
 			binder.addDefault(index)
 		case bound.query == nil:
 			binder.addValue(index, planner.bindAssignedValue(binder.names, bound.target, index, values[position]), planner.references.Intersects(bound.slots))
+		case findTemporalParameter(planner.ctx, bound.query, position) != nil:
+			binder.addValue(index, planner.bindAssignedValue(binder.names, bound.target, index, InjectExpression(findTemporalParameter(planner.ctx, bound.query, position))), false)
 		default:
 			binder.addValue(index, planner.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
 				return planner.bindAssignedValue(binder.names, bound.target, index, InjectExpression(source))
@@ -155,6 +158,16 @@ func (binder *rowBinder) bindRow(indexes []int, values ast.ValTuple) []assignmen
 		}
 	}
 	return binder.assignments
+}
+
+// findTemporalParameter returns the select item at position if that is a date or time parameter, whose text depends on the target column.
+func findTemporalParameter(ctx *sql.Context, query *boundQuery, position int) *scalar.Parameter {
+	if body, isBlock := query.body.(*block); isBlock {
+		if parameter, isParameter := body.items[position].value.(*scalar.Parameter); isParameter && (types.IsTime(parameter.Type(ctx)) || types.IsTimespan(parameter.Type(ctx))) {
+			return parameter
+		}
+	}
+	return nil
 }
 
 // addDefault first adds the defaults of the omitted columns that the default reads.

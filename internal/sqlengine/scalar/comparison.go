@@ -88,7 +88,8 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 		return nil, newTimeListError(operands[0])
 	}
 	// MySQL compares with the elements of such a list one by one.
-	hasMixedNumbers := containsKind(operands, func(group kind) bool { return group != kindNull && !group.isInteger() })
+	hasMixedNumbers := operands[0].kind.isInteger() && containsKind(operands, func(group kind) bool { return group == kindUnsigned }) && !isDefinition(binder.ctx) &&
+		containsKind(operands, func(group kind) bool { return group != kindNull && !group.isInteger() })
 	for index := range rules {
 		rules[index].comparesBits = operator == "in" && (!bound.isConstantList || hasMixedNumbers)
 	}
@@ -195,12 +196,15 @@ func (binder binder) checkRowList(leftRow sql.Expression, rows []sql.Expression)
 			}
 		}
 	}
+	if len(rows) == 1 || isStoredDefinition(binder.ctx) {
+		return nil
+	}
 	left, _ := leftRow.(expression.Tuple)
 	for index, element := range left {
-		if len(rows) > 1 && kinds[index].isNumber() && describeOperand(binder.ctx, element).kind.isString() {
+		if kinds[index].isNumber() && describeOperand(binder.ctx, element).kind.isString() {
 			return sqlerror.NewNotSupported("comparing the string %s with numbers in a list of rows; write them as strings", element)
 		}
-		if len(rows) > 1 && kinds[index].isString() && describeOperand(binder.ctx, element).kind == kindJSON {
+		if kinds[index].isString() && describeOperand(binder.ctx, element).kind == kindJSON {
 			return sqlerror.NewNotSupported("comparing the JSON value %s with strings in a list of rows; use ->>, or CAST them to JSON", element)
 		}
 	}

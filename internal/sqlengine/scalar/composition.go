@@ -3,7 +3,9 @@ package scalar
 import (
 	"slices"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -21,7 +23,7 @@ func checkComposition(ctx *sql.Context, bound *call) error {
 		return err
 	}
 	for _, described := range bound.operands {
-		if inner, isCall := described.source.(*call); isCall && dependsOnFunction(bound, inner) {
+		if inner, isCall := described.source.(*call); isCall && (dependsOnFunction(bound, inner) || castsChosenFraction(bound, inner) && !isStoredDefinition(ctx)) {
 			return sqlerror.NewNotSupported("%s as an operand of %s; CAST that operand", inner, bound.name)
 		}
 	}
@@ -48,6 +50,23 @@ func dependsOnFunction(outer, inner *call) bool {
 		return roundsChosenOperand(inner)
 	}
 	return false
+}
+
+// castsChosenFraction reports whether MySQL may round a half as a DECIMAL, although the result of an IF or the like is floating-point.
+func castsChosenFraction(outer, choice *call) bool {
+	return (outer.name == "cast to signed" || outer.name == "cast to unsigned") && choice.result.isChosen && (choice.result.kind == kindFloat || choice.result.kind == kindDouble) &&
+		slices.ContainsFunc(choice.operands, func(branch operand) bool {
+			return branch.kind == kindDecimal && branch.scale > 0 && !isWholeLiteral(branch)
+		})
+}
+
+func isWholeLiteral(described operand) bool {
+	literal, isLiteral := described.source.(*expression.Literal)
+	if !isLiteral {
+		return false
+	}
+	number, isDecimal := literal.Value().(*apd.Decimal)
+	return isDecimal && roundDecimal(number, 0, apd.RoundDown).Cmp(number) == 0
 }
 
 // roundsChosenOperand reports whether an IF or the like has an exact operand with more digits than its floating-point result.

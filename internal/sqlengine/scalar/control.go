@@ -221,6 +221,7 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 	if IsVolatile(binder.ctx, value) {
 		return nil, sqlerror.NewNotSupported("NULLIF of the volatile expression %s; select it in a derived table", value)
 	}
+	binder.convertTextParameters(describeOperands(binder.ctx, []sql.Expression{value, excluded}))
 	// MySQL converts such a constant to the type of the column, and returns the converted value.
 	if first, second := describeOperand(binder.ctx, value), describeOperand(binder.ctx, excluded); first.isConstant && first.kind > kindUnsigned && second.isColumn && second.kind.isInteger() {
 		return nil, sqlerror.NewNotSupported("NULLIF of a %s constant and an integer column; write CASE WHEN", first.kind)

@@ -121,7 +121,7 @@ func (binder binder) bindElementComparison(isOrdering bool, operator string, lef
 	}
 	if !isOrdering || first.kind != kindTime || !second.kind.isString() {
 		bound, err := binder.bindComparison(operator, left, right)
-		if equality, isComparison := bound.(*comparison); isComparison && operator == "in" {
+		if equality, isComparison := bound.(*comparison); isComparison && operator == "in" && !isDefinition(binder.ctx) {
 			equality.rules[0].rejectsFraction = first.isColumn && first.kind.isInteger() && second.isConstant && !second.kind.isInteger()
 		}
 		return bound, err

@@ -31,6 +31,8 @@ type Parameter struct {
 	enclosingKind kind
 	// readsBytesAsText is set by convertBinaryParameters.
 	readsBytesAsText bool
+	// dependsOnEncoding is set if the plan depends on isValidText.
+	dependsOnEncoding bool
 }
 
 // WithChildren implements sql.Expression.
@@ -44,6 +46,7 @@ func (parameter *Parameter) ReplaceValue(value *expression.Literal) bool {
 		value = convertBytesToText(value)
 	}
 	isValid := !parameter.decidesType || isIntegerText(value) == isIntegerText(parameter.Literal)
+	isValid = isValid && (!parameter.dependsOnEncoding || isValidText(value) == isValidText(parameter.Literal))
 	parameter.Literal = value
 	return isValid && (!parameter.isTemporal || parameter.checkTemporalText() == nil)
 }
@@ -117,6 +120,8 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 	for position := range operands {
 		if isDerived {
 			err = cmp.Or(err, checkTemporalParameter(operands[position], typed.kind))
+		} else if typed.kind == kindTime && operands[position].isParameter() && operands[position].kind == kindDatetime {
+			binder.convertParameter(&operands[position], types.Time)
 		}
 		if err = cmp.Or(err, binder.propagateToOperand(&operands[position], typed.kind)); needsConversion {
 			binder.convertParameter(&operands[position], deriveParameterType(operands[position], typed.kind))
@@ -129,6 +134,9 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 func (binder binder) typeParameters(bound *call) error {
 	if numericFunctions[bound.name] != nil || bound.name == "coalesce" || bound.name == "ifnull" {
 		binder.convertBinaryParameters(bound.operands)
+	}
+	if slices.Contains(textParameterFunctions, bound.name) {
+		binder.convertTextParameters(bound.operands)
 	}
 	// Without another operand, a numeric function has a default.
 	context := selectValue(bound.name == "round" || bound.name == "truncate", kindDecimal, selectValue(numericFunctions[bound.name] != nil, kindDouble, kindNull))
@@ -155,6 +163,8 @@ func (binder binder) typeParameters(bound *call) error {
 		case bound.name == "field" && described.isParameter() && described.kind.isTemporal():
 			bound.operands[index] = describeOperand(binder.ctx, binder.printTemporalParameter(described.source))
 		case bound.classes[index] != classAny || !derivesParameterTypes(bound.name) && (bound.name != "field" || !context.isInteger()):
+		case (bound.name == "coalesce" || bound.name == "ifnull") && context == kindTime && described.isParameter() && described.kind == kindDatetime:
+			target = types.Time
 		case isVariable && described.kind == kindDecimal:
 			target = widestDecimalType
 		default:

@@ -3,6 +3,7 @@ package scalar
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -63,11 +64,40 @@ func (binder binder) convertBinaryParameters(operands []operand) {
 	}
 	for index, described := range operands {
 		if described.isParameter() && described.kind == kindBinary {
-			parameter := described.source.(*Parameter)
-			parameter.Literal, parameter.readsBytesAsText = convertBytesToText(parameter.Literal), true
-			operands[index] = describeOperand(binder.ctx, parameter)
+			operands[index] = binder.readBytesAsText(described.source.(*Parameter))
 		}
 	}
+}
+
+// textParameterFunctions read a BLOB parameter as text in MySQL. Others, such as LEFT, count its bytes.
+var textParameterFunctions = strings.Fields("concat concat_ws greatest json_valid least lower upper")
+
+// convertTextParameters makes each BLOB parameter that holds UTF-8 text, unless another operand is a binary string.
+func (binder binder) convertTextParameters(operands []operand) {
+	if slices.ContainsFunc(operands, func(described operand) bool {
+		return described.collation == sql.Collation_binary && described.isTyped()
+	}) {
+		return
+	}
+	for index, described := range operands {
+		if described.isParameter() && described.kind == kindBinary {
+			parameter := described.source.(*Parameter)
+			if parameter.dependsOnEncoding = true; isValidText(parameter.Literal) {
+				operands[index] = binder.readBytesAsText(parameter)
+			}
+		}
+	}
+}
+
+func (binder binder) readBytesAsText(parameter *Parameter) operand {
+	parameter.Literal, parameter.readsBytesAsText = convertBytesToText(parameter.Literal), true
+	return describeOperand(binder.ctx, parameter)
+}
+
+func isValidText(literal *expression.Literal) bool {
+	data, _ := literal.Value().([]byte)
+	text, _ := literal.Value().(string)
+	return utf8.Valid(data) && utf8.ValidString(text)
 }
 
 func convertBytesToText(literal *expression.Literal) *expression.Literal {

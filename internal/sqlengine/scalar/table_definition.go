@@ -18,6 +18,21 @@ import (
 type definitionSession struct {
 	sql.Session
 	mode string
+	// isDeclaration is set while a new definition is checked.
+	isDeclaration bool
+}
+
+// isDefinition reports whether ctx binds an expression of a table. That must not reject a value that an earlier release accepted.
+func isDefinition(ctx *sql.Context) bool {
+	_, isStatement := ctx.Session.(WritingSession)
+	_, hasDefaultSettings := ctx.Session.(definitionSession)
+	return hasDefaultSettings || !isStatement
+}
+
+// isStoredDefinition excludes new definitions from isDefinition. An expression that an earlier release stored must still be bound.
+func isStoredDefinition(ctx *sql.Context) bool {
+	session, _ := ctx.Session.(definitionSession)
+	return isDefinition(ctx) && !session.isDeclaration
 }
 
 func (definitionSession) GetCollation() sql.CollationID { return defaultCollation }
@@ -33,11 +48,13 @@ func (session definitionSession) GetSessionVariable(ctx *sql.Context, name strin
 func (definitionSession) IsWritingWithoutIgnore() bool { return true }
 
 // WithDefaultSettings returns ctx with the collation and the sql_mode of NewDefaultContext. A warning is an error under it.
-func WithDefaultSettings(ctx *sql.Context) *sql.Context { return replaceSettings(ctx, DefaultMode) }
+func WithDefaultSettings(ctx *sql.Context) *sql.Context {
+	return replaceSettings(ctx, DefaultMode, false)
+}
 
-func replaceSettings(ctx *sql.Context, mode string) *sql.Context {
+func replaceSettings(ctx *sql.Context, mode string, isDeclaration bool) *sql.Context {
 	copied := ctx.WithContext(ctx.Context)
-	copied.Session = definitionSession{ctx.Session, mode}
+	copied.Session = definitionSession{ctx.Session, mode, isDeclaration}
 	return copied
 }
 
@@ -51,7 +68,7 @@ func IsRealFloat(ctx *sql.Context) bool {
 // that text is bound. It fails unless that is the expression of tree.
 func formatDefinition(ctx *sql.Context, printer sqlparse.Printer, tree ast.Expr, columns sql.Schema) (string, sql.Expression, error) {
 	printer.IsRealFloat = IsRealFloat(ctx)
-	declared, err := bindTreeOverColumns(replaceSettings(ctx, DefaultMode+selectValue(printer.IsRealFloat, ",REAL_AS_FLOAT", "")), tree, columns)
+	declared, err := bindTreeOverColumns(replaceSettings(ctx, DefaultMode+selectValue(printer.IsRealFloat, ",REAL_AS_FLOAT", ""), true), tree, columns)
 	if err != nil {
 		return "", nil, err
 	}
