@@ -32,7 +32,7 @@ type runRecord struct {
 	plan  *pb.JobPlan
 }
 
-// runRepair restores the copies of runs that are on dead, lost or draining stores.
+// runRepair restores the copies of runs that are on dead, lost or draining stores, and deletes surplus copies.
 type runRepair struct {
 	*term
 	// deathUptimes holds when each dead store was first seen dead.
@@ -40,6 +40,10 @@ type runRepair struct {
 	// A copy on a retaining store counts, and one on a live store can be read.
 	isRetaining, isAlive map[uint64]bool
 	targets              []*pb.StoreStatus
+	// A healthy store is retaining and alive, and its disk is not stalled.
+	isHealthy map[uint64]bool
+	// isIdle is true if the last round found only healthy stores and no record to change.
+	isIdle bool
 }
 
 // repairRuns serves running and paused jobs until ctx ends.
@@ -52,7 +56,7 @@ func (term *term) repairRuns(ctx context.Context) {
 		if err := repair.runRound(kvclient.WithCounters(ctx, counters)); err == nil {
 			counters, interval = &kvclient.Counters{}, supervisionInterval
 		} else if ctx.Err() == nil {
-			term.Logger.Warn("a copy of a run was not restored", "error", err)
+			term.Logger.Warn("a copy of a run was not restored or deleted", "error", err)
 			interval = min(2*interval, maxRunRepairInterval)
 		}
 	}
@@ -67,19 +71,23 @@ func (repair *runRepair) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if repair.classifyStores(stores); len(repair.isRetaining) == len(stores) {
+	repair.classifyStores(stores)
+	areAllHealthy := len(repair.isHealthy) == len(stores)
+	if repair.isIdle = repair.isIdle && areAllHealthy; repair.isIdle {
 		return nil
 	}
 	records, err := repair.listRecords(ctx)
 	if err != nil {
 		return err
 	}
+	repair.isIdle = areAllHealthy
 	// A failure does not cancel the other copies.
 	group, _ := concurrency.NewGroup(ctx, repair.Runtime, maxParallelRunRepairs)
 	for _, record := range records {
 		if slices.ContainsFunc(record.parts, func(part *pb.RunPart) bool {
-			return len(selectStores(part, repair.isRetaining)) < record.plan.GetRunCopyCount()
+			return len(selectStores(part, repair.isRetaining)) < record.plan.GetRunCopyCount() || len(repair.listSurplusStores(part, record.plan)) > 0
 		}) {
+			repair.isIdle = false
 			group.Go(func() error { return repair.repairRecord(ctx, record) })
 		}
 	}
@@ -88,6 +96,7 @@ func (repair *runRepair) runRound(ctx context.Context) error {
 
 func (repair *runRepair) classifyStores(stores []*pb.StoreStatus) {
 	repair.isRetaining, repair.isAlive, repair.targets = map[uint64]bool{}, map[uint64]bool{}, nil
+	repair.isHealthy = map[uint64]bool{}
 	uptime := repair.Runtime.GetUptime()
 	for _, status := range stores {
 		store := status.Store
@@ -100,6 +109,9 @@ func (repair *runRepair) classifyStores(stores []*pb.StoreStatus) {
 		if store.IsAlive && !store.IsLost {
 			repair.isAlive[store.StoreId] = true
 			delete(repair.deathUptimes, store.StoreId)
+			if !store.IsDraining && !status.Statistics.GetIsDiskStalled() {
+				repair.isHealthy[store.StoreId] = true
+			}
 			if !store.IsDraining && !status.Statistics.GetIsDiskFull() {
 				repair.targets = append(repair.targets, status)
 			}
@@ -142,15 +154,15 @@ func selectStores(part *pb.RunPart, isSelected map[uint64]bool) []uint64 {
 	return slices.DeleteFunc(slices.Clone(part.StoreIds), func(storeID uint64) bool { return !isSelected[storeID] })
 }
 
-// repairRecord adds a copy to each part that lacks one, and records those that succeeded.
-func (repair *runRepair) repairRecord(ctx context.Context, record runRecord) (copyErr error) {
+// repairRecord deletes surplus copies, adds a copy to each part that lacks one, and records the changes that succeeded.
+func (repair *runRepair) repairRecord(ctx context.Context, record runRecord) error {
 	run := (&pb.Run{Span: record.run.GetSpan(), Parts: record.parts}).CloneVT()
 	var stored queue.Record = run
 	placement := queue.RunPlacement{Seed: record.key, FailureCounts: map[uint64]int{}, IsSuspect: repair.KV.IsStoreSuspect}
 	if record.run == nil {
 		stored, placement.Seed = run.Parts[0], path.Dir(record.key)+"/"
 	}
-	isChanged := false
+	isChanged, copyErr := repair.deleteSurplusCopies(ctx, record, run.Parts)
 	for _, part := range run.Parts {
 		holders, sources := selectStores(part, repair.isRetaining), selectStores(part, repair.isAlive)
 		if len(holders) >= record.plan.GetRunCopyCount() || len(sources) == 0 || part.SizeBytes == 0 {
