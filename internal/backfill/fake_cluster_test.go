@@ -102,13 +102,17 @@ func runWithCluster(t *testing.T, rowCount int, test func(t *testing.T, cluster 
 
 // startWorker returns a function that stops the worker without a further checkpoint.
 func (cluster *fakeCluster) startWorker(slotCount uint32, sizing owner.Sizing) (stopWorker func()) {
+	return cluster.startNamedWorker("worker", cluster, slotCount, sizing)
+}
+
+func (cluster *fakeCluster) startNamedWorker(name string, transport kvclient.Transport, slotCount uint32, sizing owner.Sizing) (stopWorker func()) {
 	ctx, cancel := context.WithCancel(cluster.t.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
 		RunNode(ctx, NodeConfig{
-			Runtime: concurrency.System, Metadata: cluster.metadata, KV: kvclient.New(concurrency.System, cluster), Cluster: cluster,
+			Runtime: concurrency.System, Metadata: cluster.metadata, KV: kvclient.New(concurrency.System, transport), Cluster: cluster,
 			Logger: slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})), Sizing: sizing, LeaseTTL: 30 * time.Second,
-			Registration: &pb.WorkerRegistration{Name: "worker", SlotCount: slotCount, SlotBytes: 32 << 20, IsSlotCountFixed: true},
+			Registration: &pb.WorkerRegistration{Name: name, SlotCount: slotCount, SlotBytes: 32 << 20, IsSlotCountFixed: true},
 			LimitCPU:     func(float64) int { return 2 },
 		})
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// revocation, so that a subtask also finishes if one step, such as one message, takes longer.
 	stallTimeout                 = 30 * time.Second
 	maxStallTimeoutDoublingCount = 16
+	// An active claim is revoked only if its checkpoint takes this many times as long as those of another worker.
+	minSlowdownFactor = 3
 	// A job that a full disk paused is resumed once no disk is full, and otherwise tried again
 	// periodically, because the replicas may have moved.
 	minDiskPause       = 2 * time.Second
@@ -34,11 +37,29 @@ type supervisionTimers struct {
 	scanEndTime    time.Time
 	// lastWrites holds, per claimed subtask, when the owner first saw its current revision.
 	lastWrites map[uint64]observedWrite
+	// lastCheckpoints is the same without the reports of activity.
+	lastCheckpoints map[uint64]observedWrite
+	// slowestCheckpoints is keyed by the worker's name.
+	slowestCheckpoints map[string]observedCheckpoint
+}
+
+// observedCheckpoint is retained for minSlowdownFactor times its duration, so that a slow worker does not
+// count as fast directly after a commit.
+type observedCheckpoint struct {
+	duration   time.Duration
+	expiryTime time.Time
 }
 
 type observedWrite struct {
 	modRevision int64
 	time        time.Time
+}
+
+func (write observedWrite) observeRevision(modRevision int64, now time.Time) observedWrite {
+	if write.modRevision != modRevision || write.time.After(now) {
+		return observedWrite{modRevision: modRevision, time: now}
+	}
+	return write
 }
 
 // snapshot is a copy of a job's part of the queue.
@@ -50,6 +71,7 @@ type snapshot struct {
 	isDone       bool
 	rowLimit     uint64
 	idleSlots    int
+	workers      []*pb.WorkerRegistration
 }
 
 // waitForSnapshot returns once the job needs the owner, or at the next inspection.
@@ -83,7 +105,7 @@ func (driver *driver) waitForSnapshot(ctx context.Context) (*snapshot, error) {
 		}
 		job := state.GetJob(driver.jobID)
 		current.subtasks, current.runs, current.obsoleteRuns = slices.Clone(job.GetSubtasks()), job.GetRuns(), job.GetObsoleteRuns()
-		current.rowLimit, current.idleSlots = state.RowLimit, countIdleSlots(state)
+		current.rowLimit, current.idleSlots, current.workers = state.RowLimit, countIdleSlots(state), state.ListWorkers()
 	})
 	if isObsolete {
 		return nil, errConflict
@@ -251,9 +273,32 @@ func (driver *driver) deleteObsoleteRuns(ctx context.Context, obsoleteRuns []que
 	return driver.writeJob(ctx, driver.job.CloneVT(), nil, operations...)
 }
 
-// revokeStalledClaims ends the claims whose holders renew their leases but neither commit nor report activity.
+func (timers *supervisionTimers) observeClaims(current *snapshot, now time.Time) {
+	maps.DeleteFunc(timers.slowestCheckpoints, func(_ string, checkpoint observedCheckpoint) bool {
+		return now.After(checkpoint.expiryTime)
+	})
+	if timers.slowestCheckpoints == nil {
+		timers.slowestCheckpoints = map[string]observedCheckpoint{}
+	}
+	lastWrites, lastCheckpoints := map[uint64]observedWrite{}, map[uint64]observedWrite{}
+	for _, subtask := range current.subtasks {
+		if id := subtask.Record.Id; subtask.FencingToken != 0 {
+			lastWrites[id] = timers.lastWrites[id].observeRevision(max(subtask.ModRevision, subtask.ClaimModRevision), now)
+			lastCheckpoints[id] = timers.lastCheckpoints[id].observeRevision(subtask.ModRevision, now)
+			duration := now.Sub(lastCheckpoints[id].time)
+			if expiryTime := now.Add(minSlowdownFactor * duration); expiryTime.After(timers.slowestCheckpoints[subtask.Holder].expiryTime) {
+				timers.slowestCheckpoints[subtask.Holder] = observedCheckpoint{duration: duration, expiryTime: expiryTime}
+			}
+		}
+	}
+	timers.lastWrites, timers.lastCheckpoints = lastWrites, lastCheckpoints
+}
+
+// revokeStalledClaims ends the claims whose holders renew their leases but commit no checkpoint. Reports of
+// activity keep a claim unless a faster worker could take it over.
 func (driver *driver) revokeStalledClaims(ctx context.Context, current *snapshot) error {
-	now, lastWrites := driver.Runtime.Now(), map[uint64]observedWrite{}
+	now, timers := driver.Runtime.Now(), &driver.supervision
+	timers.observeClaims(current, now)
 	var conditions []metakv.Condition
 	var operations []metakv.Operation
 	var example queue.Subtask
@@ -263,21 +308,23 @@ func (driver *driver) revokeStalledClaims(ctx context.Context, current *snapshot
 			continue
 		}
 		id := subtask.Record.Id
-		lastWrite := driver.supervision.lastWrites[id]
-		if modRevision := max(subtask.ModRevision, subtask.ClaimModRevision); lastWrite.modRevision != modRevision || lastWrite.time.After(now) {
-			lastWrite = observedWrite{modRevision: modRevision, time: now}
-		}
-		lastWrites[id] = lastWrite
-		if now.Sub(lastWrite.time) < getStallTimeout(subtask.Record) || len(operations) >= maxPageOperationCount || recordBytes >= maxPageBytes {
+		checkpointAge, timeout := now.Sub(timers.lastCheckpoints[id].time), getStallTimeout(subtask.Record)
+		if checkpointAge < timeout || len(operations) >= maxPageOperationCount || recordBytes >= maxPageBytes {
 			continue
 		}
 		subtaskKey, claimKey, record := queue.MakeSubtaskKey(driver.jobID, id), queue.MakeClaimKey(driver.jobID, id), subtask.Record.CloneVT()
-		record.RevocationCount++
-		conditions = append(conditions, metakv.RequireModifiedAt(subtaskKey, subtask.ModRevision), metakv.RequireModifiedAt(claimKey, subtask.ClaimModRevision))
+		queue.RecordRevocation(record, subtask.Holder)
+		isFaster := func(worker *pb.WorkerRegistration) bool {
+			return minSlowdownFactor*timers.slowestCheckpoints[worker.Name].duration < checkpointAge
+		}
+		if now.Sub(timers.lastWrites[id].time) < timeout && !slices.ContainsFunc(queue.ListPreferredWorkers(record, current.workers), isFaster) {
+			continue
+		}
+		conditions = append(conditions, metakv.RequireModifiedAt(subtaskKey, subtask.ModRevision), metakv.RequireCreatedAt(claimKey, subtask.FencingToken))
 		operations = append(operations, metakv.Delete(claimKey), metakv.Put(subtaskKey, queue.Encode(record)))
 		example, revokedCount, recordBytes = subtask, revokedCount+1, recordBytes+record.SizeVT()
 	}
-	if driver.supervision.lastWrites = lastWrites; len(operations) == 0 {
+	if len(operations) == 0 {
 		return nil
 	}
 	next := driver.job.CloneVT()

@@ -12,7 +12,7 @@ import (
 const activityInterval = 10 * time.Second
 
 // reportActivity rewrites the claim after each interval with transfers but no checkpoint, which keeps the
-// owner from revoking it. It returns when the claim ends.
+// owner from revoking it unless another worker is faster. It returns when the claim ends.
 func (task *execution) reportActivity() {
 	ctx, worker := task.context, task.worker
 	getModRevision := func() (modRevision int64) {

@@ -16,6 +16,8 @@ const (
 	// assignmentTimeout is how long a subtask is left to the worker that it is assigned to, which may
 	// have died without its lease expiring yet.
 	assignmentTimeout = 200 * time.Millisecond
+	// reclaimTimeout is how long a worker leaves a subtask that was revoked from it to workers with a free slot.
+	reclaimTimeout = 30 * time.Second
 	// Under a row limit, a worker uses one slot per this many rows per second. More would only make
 	// runs smaller.
 	rowsPerSecondPerSlot = 50_000
@@ -196,13 +198,25 @@ func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSin
 		if !hasFreeSlot(assignee) && len(idleWorkers) > 0 {
 			assignee = idleWorkers[record.Id/uint64(len(load.workers))%uint64(len(idleWorkers))]
 		}
-		// A worker whose claim was revoked gives the others the first chance.
+		var delay time.Duration
+		// A worker whose claim was interrupted gives the others the first chance.
 		if assignee.Name != name || (record.Worker == name && len(idleWorkers) > 1) {
+			delay = assignmentTimeout
+		}
+		if slices.Contains(record.RevokedWorkers, name) {
+			if preferred := queue.ListPreferredWorkers(record, load.workers); preferred[0].Name != name {
+				if !slices.ContainsFunc(preferred, hasFreeSlot) {
+					continue
+				}
+				delay = reclaimTimeout
+			}
+		}
+		if delay > 0 {
 			since, isKnown := worker.pendingSince[id]
 			if !isKnown || since.After(now) {
 				since = now
 			}
-			if pendingSince[id] = since; now.Sub(since) < assignmentTimeout {
+			if pendingSince[id] = since; now.Sub(since) < delay {
 				hasDeferred = true
 				continue
 			}

@@ -929,8 +929,10 @@ type Subtask struct {
 	LastCheckpointUnixMicroseconds int64 `protobuf:"varint,19,opt,name=last_checkpoint_unix_microseconds,json=lastCheckpointUnixMicroseconds,proto3" json:"last_checkpoint_unix_microseconds,omitempty"`
 	// The claims that the owner has revoked. Each one doubles the stall timeout of the next.
 	RevocationCount uint32 `protobuf:"varint,20,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The holders of the most recently revoked claims, oldest first and without repetitions.
+	RevokedWorkers []string `protobuf:"bytes,21,rep,name=revoked_workers,json=revokedWorkers,proto3" json:"revoked_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subtask) Reset() {
@@ -1087,6 +1089,13 @@ func (x *Subtask) GetRevocationCount() uint32 {
 		return x.RevocationCount
 	}
 	return 0
+}
+
+func (x *Subtask) GetRevokedWorkers() []string {
+	if x != nil {
+		return x.RevokedWorkers
+	}
+	return nil
 }
 
 // RunPart is a run file (package sortrun) with the partitions [first_partition, end_partition).
@@ -1390,7 +1399,7 @@ const file_job_proto_rawDesc = "" +
 	"\bcounters\x18\x11 \x01(\v2\x16.rangefill.JobCountersR\bcounters\x12+\n" +
 	"\x06events\x18\x12 \x03(\v2\x13.rangefill.JobEventR\x06events\x12:\n" +
 	"\x19created_unix_milliseconds\x18\x13 \x01(\x03R\x17createdUnixMilliseconds\x12<\n" +
-	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\"\xad\x06\n" +
+	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\"\xd6\x06\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1411,7 +1420,8 @@ const file_job_proto_rawDesc = "" +
 	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\x126\n" +
 	"\x17start_unix_microseconds\x18\x12 \x01(\x03R\x15startUnixMicroseconds\x12I\n" +
 	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\x12)\n" +
-	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCountJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCount\x12'\n" +
+	"\x0frevoked_workers\x18\x15 \x03(\tR\x0erevokedWorkersJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xcc\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +

@@ -231,6 +231,11 @@ func (m *Subtask) CloneVT() *Subtask {
 		}
 		r.Events = tmpContainer
 	}
+	if rhs := m.RevokedWorkers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedWorkers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -679,6 +684,15 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 	}
 	if this.RevocationCount != that.RevocationCount {
 		return false
+	}
+	if len(this.RevokedWorkers) != len(that.RevokedWorkers) {
+		return false
+	}
+	for i, vx := range this.RevokedWorkers {
+		vy := that.RevokedWorkers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1352,6 +1366,17 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RevokedWorkers) > 0 {
+		for iNdEx := len(m.RevokedWorkers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedWorkers[iNdEx])
+			copy(dAtA[i:], m.RevokedWorkers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedWorkers[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.RevocationCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
 		i--
@@ -1998,6 +2023,12 @@ func (m *Subtask) SizeVT() (n int) {
 	}
 	if m.RevocationCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
+	}
+	if len(m.RevokedWorkers) > 0 {
+		for _, s := range m.RevokedWorkers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3951,6 +3982,38 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedWorkers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedWorkers = append(m.RevokedWorkers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
