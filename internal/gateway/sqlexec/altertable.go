@@ -72,8 +72,8 @@ func (session *Session) dropIndex(ctx *sql.Context, table catalog.Table, clause 
 	}
 	remaining := table.CloneVT()
 	remaining.Indexes = slices.DeleteFunc(remaining.Indexes, func(index *pb.Index) bool { return strings.EqualFold(index.Name, name) })
-	if err := checkDefinition(remaining); err != nil {
-		return err
+	if !remaining.IsAutoIncrementIndexed() {
+		return sql.ErrWrongAutoKey.New()
 	}
 	err := session.executor.jobs.DropIndex(ctx, table.Table, name)
 	if failure, ok := errors.AsType[*pb.JobFailure](err); ok {

@@ -273,6 +273,9 @@ func checkDefinition(definition *pb.Table) error {
 		return sqlerror.TooManyKeys.New("Too many keys specified; max %d keys allowed", pb.MaxIndexCount)
 	}
 	schema, err := sqltable.NewSchema(definition)
+	if err == nil {
+		err = schema.IndexError
+	}
 	if err != nil {
 		return sqlerror.InvalidKey.New("%v", err)
 	}

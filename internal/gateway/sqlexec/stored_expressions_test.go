@@ -82,6 +82,23 @@ func TestStoredDefinitions(t *testing.T) {
 		require.NotContains(t, queryRows(t, "SELECT * FROM dated")[0], nil, text)
 	})
 
+	t.Run("invalid_index_blocks_only_writes", func(t *testing.T) {
+		createOldTable(t, "unbound", "id INT PRIMARY KEY, n INT, UNIQUE KEY by_n ((n + 1)), KEY other ((n + 2))", func(table *pb.Table) {
+			for _, index := range table.Indexes {
+				index.Parts[0].Expression = "removed_function(n)"
+			}
+		})
+		require.Empty(t, queryRows(t, "SELECT * FROM unbound"))
+		require.Len(t, queryRows(t, "SELECT * FROM information_schema.tables WHERE table_name = 'unbound'"), 1)
+		require.Contains(t, queryRows(t, "SHOW CREATE TABLE unbound")[0][1], "omitted as invalid: UNIQUE KEY `by_n`")
+		for _, verb := range []string{"INSERT", "INSERT IGNORE", "REPLACE"} {
+			requireErrorNumber(t, 1235, verb+" INTO unbound VALUES (1, 1)")
+		}
+		queryRows(t, "DROP INDEX by_n ON unbound")
+		queryRows(t, "DROP INDEX other ON unbound")
+		queryRows(t, "INSERT INTO unbound VALUES (1, 1)")
+	})
+
 	t.Run("column_limit", func(t *testing.T) {
 		const columnCount = 4096
 		columns := make([]string, columnCount)

@@ -32,6 +32,9 @@ type uniqueCheck struct {
 // applyChanges writes the rows and their index entries to the transaction, and checks uniqueness.
 func (editor *editor) applyChanges(ctx *sql.Context) error {
 	schema, transaction := editor.schema, editor.statement.transaction
+	if schema.IndexError != nil {
+		return sqlerror.NewNotSupported("changing rows of table %s until DROP INDEX removes the invalid %v", schema.Descriptor.Name, schema.IndexError)
+	}
 	greatestAssigned, err := editor.checkSequence(ctx)
 	// Committing checks that an inserted key is absent. That saves a read, but it is too late for a
 	// statement that does not commit, or that would advance the sequence past a value which it never stores.

@@ -11,6 +11,7 @@
 package sqltable
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type Schema struct {
 	Collation  sql.CollationID
 	// Columns is the engine's description of the columns.
 	Columns sql.PrimaryKeySchema
+	// IndexError is the error of the first invalid index. The lists of keys omit such indexes, so no row may be changed.
+	IndexError error
 	// columnIndexes lists all columns.
 	columnIndexes []int
 
@@ -70,7 +73,8 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 		}
 		key, err := accesspath.NewIndexKey(codec, index)
 		if err != nil {
-			return nil, err
+			schema.IndexError = cmp.Or(schema.IndexError, err)
+			continue
 		}
 		schema.maintainedIndexes = append(schema.maintainedIndexes, key)
 		if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
