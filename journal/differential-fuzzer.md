@@ -3,7 +3,36 @@
 `test/differential` runs each statement on MySQL, on tables with random indexes, and on the same tables without. It replaced the comparison with
 MariaDB. The goal, a million statements without a difference, is not met.
 
-## Result
+## Result of the strict comparison
+
+Measured against MySQL 8.4.2 on 6 cores of a heavily loaded host, while the [fixes](bug-conversions-of-operands.md) were made. Each cell is matching types, then mixed types.
+
+| Outcome | From seed 7100000 | From seed 7200000 | From seed 7300000 |
+|---|---|---|---|
+| Executions | 37,892; 37,148 | 42,738; 43,312 | 24,436; 24,585 |
+| Equal | 37,052; 28,196 | 41,740; 33,208 | 23,908; 18,857 |
+| Rejected | 1.65%; 19.01% | 1.74%; 18.75% | 1.56%; 19.00% |
+| Equal errors | 140; 854 | 173; 926 | 92; 505 |
+| Rejected, and an error in MySQL | 3; 665 | 8; 710 | 4; 341 |
+| Only MySQL evaluates a failing value | 0; 148 | 7; 133 | 0; 91 |
+| Another of several equal strings | 55; 47 | 51; 45 | 40; 21 |
+| Only one plan evaluates a failing value | 3; 72 | 1; 90 | 3; 51 |
+| Only the cluster evaluates a failing value | 0; 65 | 1; 64 | 0; 28 |
+| MySQL agrees under another plan | 10; 13 | 13; 6 | 7; 7 |
+| Another value fails first | 0; 16 | 0; 4 | 0; 8 |
+| Wrong | 3; 3 | 1; 1 | 0; 0 |
+| MySQL agrees when prepared again | 0; 4 | 0; 2 | 0; 0 |
+| Other trailing zeros of IF or CASE | 0; 0 | 0; 0 | 0; 4 |
+| Wrong error | 0; 2 | 0; 0 | 0; 0 |
+
+No index changed an answer, and nothing crashed. Of the 8 wrong answers of the first two runs, 6 were the trailing zeros of `IF` or `CASE`, which then became an excuse.
+The other two, and both wrong errors, are fixed. An earlier run of 20,000 found the errors of mixed collations. The goal of a million after the last fix is still open.
+
+`TestNestedExpressions` ran 1,000,000 expressions on each of the seeds 7002 and 7003, and rejected 2.0%. Of 15 differences, 3 were values and are now rejected, and 1 came from the test,
+which omitted the gateway's rounding of a branch. The other 11 remain: equal values whose type is `DECIMAL` for `BIGINT` or the reverse, 10 of a negated negative constant and one of
+`GREATEST` over an unsigned `GREATEST`. Seeds 5 and 7001 had none in 100,000 each.
+
+## Earlier results, with a looser comparison
 
 Measured at commit f369088 against MySQL 8.4.2, with fresh seeds from 4,000,000 on four VMs of 8 cores and from 1,800,000 on a shared host.
 
@@ -57,7 +86,7 @@ Every long run has found new causes, and about 60 of 280 hand-written statements
 [fixed](review-of-gateway.md). Widening the grammar should find more than further seeds.
 
 One statement (seed 3364045) kept a gateway busy for over 10 minutes: it joins three copies of a common table expression under
-`x < NULL XOR ...`. MySQL returned no rows without that delay, presumably because it folds the condition. That folding is not implemented; `KILL QUERY` and `max_execution_time` end a join of that shape (`checkJoinCancellation`). MySQL itself crashes on some statements;
+`x < NULL XOR ...`. MySQL returned no rows without that delay, presumably because it folds the condition. That folding is [now implemented](bug-quadratic-queries.md); `KILL QUERY` and `max_execution_time` end other joins of that size (`checkJoinCancellation`). MySQL itself crashes on some statements;
 the test then restarts it and ends the seeds that were running.
 
 A quotient of a derived table that MySQL merges has a second, hidden column with all its digits, which operators read. Rejecting it instead would have
@@ -82,10 +111,17 @@ strings; and lists of rows with NULL or unlike types.
 
 ## Strictness of the comparison
 
-These findings come from reading the test.
+A review found that the test ignored case and accents in all columns of many queries, all trailing zeros, the sign of zero and error numbers. It counted any error as a rejection,
+did not compare a plan whose sibling had failed, and accepted MySQL's answer for literals in place of parameters. Now each plan is compared with MySQL byte for byte, or by
+its error number; only 1235 is a rejection. `TestComparisonIsStrict` checks the comparison itself. Each remaining excuse is counted, and `-output-directory` lists its statements.
 
-| Rule | Finding |
-|---|---|
-| The retry prepares again | Strict: it uses the same statement and arguments, needs an equal answer, and cannot excuse a difference that an index causes. |
-| Where one string stands for several equal ones, `\x01` is ignored, and `\x00` in text | Too broad. Like the case folding, it covers every column of such a query, also under collations that give these bytes a weight, and the comparison with and without indexes. Other queries and written tables keep these bytes. |
-| MySQL restarts after a crash | Recorded differences still fail the test. However, a seed's set-up or `COMMIT` error from the gateway is only logged if MySQL is down too, and the number of seeds that end early has no limit. |
+| Excuse | Reason | Scope |
+|---|---|---|
+| Another of several equal strings | SQL does not say which stands for a group, an extremum or a tie. | Only those columns, but still under any collation |
+| Other trailing zeros | MySQL pads `IF` and `CASE` only in a temporary table, which a key can remove. | `DECIMAL` columns of a statement with either; never between our two plans |
+| A value fails on one side, under one plan, or before another error | SQL does not say for which rows an expression is evaluated. | 12 error numbers, and 1235 under one plan |
+| MySQL agrees under another plan, or when prepared again | It contradicts itself. | The same arguments and protocol |
+| MySQL fails in a temporary table, or crashes | It gives no answer. | Only MySQL's own errors end a seed, and about one crash in 100 seeds is allowed. |
+
+The errors 1267, 1270 and 1271, an illegal mix of two, three or more collations, count as equal. Rejections are limited to 2% with matching types and 22% with mixed ones.
+The grammar still omits the constructs listed above.
