@@ -164,7 +164,16 @@ func (service service) RemoveStore(ctx context.Context, request *pb.RemoveStoreR
 	if err != nil {
 		return nil, err
 	}
-	return leader.scheduler.RemoveStore(ctx, request)
+	response, err := leader.scheduler.RemoveStore(ctx, request)
+	// An unconfirmed history gives the stores no position, and may need further removals first.
+	if err != nil || !response.IsLost || request.IsCheckOnly || leader.registry.CheckHistory() != "" {
+		return response, err
+	}
+	// AcceptOldMeta repeats only the removals that the stores have persisted. A position lists those of earlier writes.
+	if _, err := leader.registry.PersistPosition(ctx, leader.registry.GetRevision()+1); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return response, nil
 }
 
 func (service service) CheckStoreStop(_ context.Context, request *pb.StoreName) (*pb.Empty, error) {
