@@ -7,6 +7,8 @@ Found by the independent testers of builds and of checkpoints.
 | `space_check_counts_reserve` | An accepted build paused for good. | The check counted the reserve for transactions as available. | It subtracts the reserve, and omits dead stores if three others remain. | `TestEstimateCountsOnlySpaceThatABuildCanUse` |
 | `space_check_sums_unequal_disks` | The same, with one large disk. | The check compared sums, although a store holds one replica. | A store counts with at most a third of the required bytes. | The same |
 | `concurrent_runs_consume_reserve` | A store fell from a reserve of 256 MiB to 22 MiB. | Each upload was checked against the same free bytes. | The check includes the unwritten bytes of all open files. | `TestConcurrentUploadsLeaveTheReserve` |
+| `space_check_ignores_zones` | An accepted build filled one of three zones and paused. | The check let a zone hold any number of replicas. | A zone counts with one replica, or two if there are two zones. | `TestSpaceCheckAccountsForZones` |
+| `space_check_ignores_running_builds` | Two accepted builds each waited for the other's space. | Both were checked against the same free bytes. | The check subtracts what accepted builds have yet to write, including those whose plans are not yet stored. | `TestSpaceCheckAccountsForOtherBuilds` |
 | By reading | A follower used its reserve. | It refused a segment, the ingest went ahead on a quorum, and replication then copied the file without a check. | Any replica's refusal pauses the build. | `TestIngestIsNotProposedIfAFollowerHasNoSpace` |
 | `added_store_does_not_resume_build` | The job stayed paused after a store was added. | Nothing moved replicas off a full store. | The scheduler does (`scheduler/disk_space.go`). | `TestReplicasLeaveAFullStoreAndReturnOnlyToAmpleSpace` |
 
@@ -23,6 +25,7 @@ now looks the range up before it accepts a refusal (`TestIngestFollowsARangeThat
 
 **Cost.** One full store of three now pauses every build and fails an import, where it used to do so only if it led one of their ranges.
 No move gives up a zone, so the new store must be in the full store's zone or in a new one.
+A build that would fit only after another one has finished is refused, not queued, because the other may stay paused indefinitely.
 
-**Not covered.** Concurrent builds pass the check against the same free space, and the check omits the second set of runs during a
-combine. Such builds pause at the reserve, and resume when space is added or one of them is cancelled.
+**Not covered.** The check omits the second set of runs during a combine, and builds that were planned before format version 4.
+A build that does not fit for those reasons pauses at the reserve, and resumes when space is added.

@@ -45,6 +45,9 @@ The exit status is 1 if the build would not fit.`,
 			printRow(output, "Temporary space", humanize.IBytes(estimate.TemporaryBytes))
 			printRow(output, "Required in total", humanize.IBytes(estimate.RequiredBytes))
 			printRow(output, "Available", humanize.IBytes(estimate.AvailableBytes))
+			if estimate.OtherBuildBytes > 0 {
+				printRow(output, "Required by other builds", humanize.IBytes(estimate.OtherBuildBytes))
+			}
 		})
 		if err == nil && !estimate.HasEnoughSpace {
 			return errors.New("the build would be refused for lack of space; add stores or free disk space")

@@ -138,6 +138,9 @@ func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table
 	if resources.RowLimit, err = jobs.GetRowLimit(ctx); err != nil {
 		return nil, err
 	}
+	if resources.PendingSpace, err = jobs.GetPendingSpace(ctx); err != nil {
+		return nil, err
+	}
 	if resources.Stores, err = (&cluster{Client: meta}).ListStores(ctx); err != nil {
 		return nil, err
 	}

@@ -35,9 +35,11 @@ type driver struct {
 	jobID  uint64
 	logger *slog.Logger
 
-	// The mirror's mutex guards stepState and cancelStep.
+	// The mirror's mutex guards stepState, cancelStep and acceptedPlan.
 	stepState  pb.JobState
 	cancelStep context.CancelFunc
+	// acceptedPlan has passed the space check, but may not be in the job's record yet.
+	acceptedPlan *pb.JobPlan
 
 	// job is the record at modRevision: read at the start of a step, or written during it.
 	job         *pb.Job

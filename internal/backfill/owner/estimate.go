@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 
+	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/rpc/pb"
 )
@@ -34,16 +35,19 @@ type Estimate struct {
 	RequiredBytes uint64 `json:"required_bytes"`
 	// AvailableBytes excludes the reserves for transactions.
 	AvailableBytes uint64 `json:"available_bytes"`
-	HasEnoughSpace bool   `json:"has_enough_space"`
+	// OtherBuildBytes is what the builds in progress have yet to write.
+	OtherBuildBytes uint64 `json:"other_build_bytes"`
+	HasEnoughSpace  bool   `json:"has_enough_space"`
 	// assignedBytes is the part of RequiredBytes that fits.
 	assignedBytes uint64
 }
 
 // Resources describes the cluster for an estimate.
 type Resources struct {
-	Workers  []*pb.WorkerRegistration
-	Stores   []*pb.StoreStatus
-	RowLimit uint64
+	Workers      []*pb.WorkerRegistration
+	Stores       []*pb.StoreStatus
+	RowLimit     uint64
+	PendingSpace queue.PendingSpace
 }
 
 // EstimateBuild predicts the cost of building the indexes on table. It changes nothing.
@@ -58,6 +62,7 @@ func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table
 	if err != nil {
 		return nil, err
 	}
+	layout.pendingSpace = resources.PendingSpace
 	return layout.makeEstimate(resources.Stores, resources.RowLimit), nil
 }
 
@@ -80,10 +85,11 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	storeCount := uint64(len(stores))
 	estimate.TemporaryBytes = min(uint64(layout.plan.GetRunCopyCount()), storeCount) * layout.runBytes
 	estimate.RequiredBytes = min(replicaCount, storeCount)*layout.indexBytes + estimate.TemporaryBytes
+	estimate.OtherBuildBytes = min(replicaCount, storeCount)*layout.pendingSpace.IndexBytes + layout.pendingSpace.TemporaryBytes
 
 	// A store holds at most one replica of the index, so its space beyond that share is of no use.
-	maxBytesPerStore, isSpaceKnown := divideRoundingUp(estimate.RequiredBytes, max(min(replicaCount, storeCount), 1)), true
-	unassignedBytes := map[[2]string]uint64{}
+	maxBytesPerStore, isSpaceKnown := divideRoundingUp(estimate.RequiredBytes+estimate.OtherBuildBytes, max(min(replicaCount, storeCount), 1)), true
+	unassignedBytes, bytesByZone := map[[2]string]uint64{}, map[string]uint64{}
 	for _, status := range stores {
 		host, _, _ := net.SplitHostPort(status.Store.Address)
 		fileSystem := [2]string{host, status.Statistics.GetDeviceId()}
@@ -93,9 +99,15 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 		}
 		assignedBytes := min(unassignedBytes[fileSystem], maxBytesPerStore)
 		unassignedBytes[fileSystem] -= assignedBytes
-		estimate.assignedBytes += assignedBytes
+		bytesByZone[status.Store.Zone] += assignedBytes
 		isSpaceKnown = isSpaceKnown && status.Statistics.GetCapacityBytes() > 0
 	}
+	// The scheduler spreads a range over the zones, so a zone holds only the replicas that the others leave, or one.
+	maxBytesPerZone := uint64(max(replicaCount-len(bytesByZone)+1, 1)) * maxBytesPerStore
+	for _, zoneBytes := range bytesByZone {
+		estimate.assignedBytes += min(zoneBytes, maxBytesPerZone)
+	}
+	estimate.assignedBytes -= min(estimate.OtherBuildBytes, estimate.assignedBytes)
 	// A store that has not reported yet never refuses a build; a full disk would pause it later.
 	estimate.HasEnoughSpace = estimate.RequiredBytes <= estimate.assignedBytes || !isSpaceKnown
 

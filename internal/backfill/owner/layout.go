@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rangefill/internal/backfill/entries"
+	"rangefill/internal/backfill/queue"
 	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
@@ -84,6 +85,8 @@ type layout struct {
 	projectedBytesPerRow uint64
 	// indexBytes and runBytes estimate one copy of all indexes and of all runs.
 	indexBytes, runBytes uint64
+	// pendingSpace is that of the other builds.
+	pendingSpace queue.PendingSpace
 	// partitionSuffixes holds, per index, the first key of every partition but the first, without
 	// the keyspace prefix.
 	partitionSuffixes [][][]byte
@@ -273,6 +276,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(runRowCount))
 	}
 	result.runBytes += rowCount / runRowCount * indexCount * partitionCount * sortrun.SliceOverheadBytes
+	plan.EstimatedIndexBytes, plan.EstimatedRunBytes = result.indexBytes, result.runBytes
 	plan.IndexSizeRatio = min(float32(result.indexBytes)/float32(max(result.runBytes, 1)), 1)
 	if minSampleRowCount >= estimateSampleRowCount {
 		err = result.measureTrialRuns(ctx, client, table, indexes, runRowCount)

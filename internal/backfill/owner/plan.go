@@ -162,14 +162,31 @@ func (driver *driver) chooseLayout(ctx context.Context, table *pb.Table, indexes
 		if err != nil {
 			return nil, err
 		}
-		if estimate = layout.makeEstimate(stores, 0); estimate.HasEnoughSpace {
+		if estimate = driver.reserveSpace(layout, stores); estimate.HasEnoughSpace {
 			layout.storeCount = len(stores)
 			return layout, nil
 		}
 	}
 	return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE,
-		"the build needs about %d bytes (%d per index replica and %d of temporary runs), but the stores have room for %d, outside their reserves and with one replica each; free space or add stores",
-		estimate.RequiredBytes, estimate.IndexBytes, estimate.TemporaryBytes, estimate.assignedBytes)
+		"the build needs about %d bytes (%d per index replica and %d of temporary runs), but the stores have room for %d, outside their reserves and "+
+			"the %d bytes that other builds have yet to write, with the replicas spread over stores and zones; free space or add stores",
+		estimate.RequiredBytes, estimate.IndexBytes, estimate.TemporaryBytes, estimate.assignedBytes, estimate.OtherBuildBytes)
+}
+
+// reserveSpace estimates layout beside the other builds. If it fits, all later checks account for it.
+func (driver *driver) reserveSpace(layout *layout, stores []*pb.StoreStatus) *Estimate {
+	driver.Mirror.Lock()
+	defer driver.Mirror.Unlock()
+	for _, other := range driver.drivers {
+		if job := driver.Mirror.GetState().GetJob(other.jobID); job != nil && other != driver {
+			layout.pendingSpace.AddJob(job, cmp.Or(job.Record.Plan, other.acceptedPlan))
+		}
+	}
+	estimate := layout.makeEstimate(stores, 0)
+	if estimate.HasEnoughSpace {
+		driver.acceptedPlan = layout.plan.CloneVT()
+	}
+	return estimate
 }
 
 // createKeyspaces creates the ranges of each index, and sets the indexes' keyspace ids.

@@ -415,8 +415,11 @@ type JobPlan struct {
 	HasVolatileRuns bool `protobuf:"varint,11,opt,name=has_volatile_runs,json=hasVolatileRuns,proto3" json:"has_volatile_runs,omitempty"`
 	// The estimated size of one copy of the indexes, divided by that of the runs. Only for the forecast.
 	IndexSizeRatio float32 `protobuf:"fixed32,20,opt,name=index_size_ratio,json=indexSizeRatio,proto3" json:"index_size_ratio,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sizes of one copy of the indexes and of the runs. Only for the space check of other builds.
+	EstimatedIndexBytes uint64 `protobuf:"varint,21,opt,name=estimated_index_bytes,json=estimatedIndexBytes,proto3" json:"estimated_index_bytes,omitempty"`
+	EstimatedRunBytes   uint64 `protobuf:"varint,22,opt,name=estimated_run_bytes,json=estimatedRunBytes,proto3" json:"estimated_run_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -529,6 +532,20 @@ func (x *JobPlan) GetHasVolatileRuns() bool {
 func (x *JobPlan) GetIndexSizeRatio() float32 {
 	if x != nil {
 		return x.IndexSizeRatio
+	}
+	return 0
+}
+
+func (x *JobPlan) GetEstimatedIndexBytes() uint64 {
+	if x != nil {
+		return x.EstimatedIndexBytes
+	}
+	return 0
+}
+
+func (x *JobPlan) GetEstimatedRunBytes() uint64 {
+	if x != nil {
+		return x.EstimatedRunBytes
 	}
 	return 0
 }
@@ -1345,7 +1362,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x92\x04\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xf6\x04\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1360,7 +1377,9 @@ const file_job_proto_rawDesc = "" +
 	"\x10merge_slot_bytes\x18\n" +
 	" \x01(\x04R\x0emergeSlotBytes\x12*\n" +
 	"\x11has_volatile_runs\x18\v \x01(\bR\x0fhasVolatileRuns\x12(\n" +
-	"\x10index_size_ratio\x18\x14 \x01(\x02R\x0eindexSizeRatio\"N\n" +
+	"\x10index_size_ratio\x18\x14 \x01(\x02R\x0eindexSizeRatio\x122\n" +
+	"\x15estimated_index_bytes\x18\x15 \x01(\x04R\x13estimatedIndexBytes\x12.\n" +
+	"\x13estimated_run_bytes\x18\x16 \x01(\x04R\x11estimatedRunBytes\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +

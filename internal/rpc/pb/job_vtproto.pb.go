@@ -75,6 +75,8 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.MergeSlotBytes = m.MergeSlotBytes
 	r.HasVolatileRuns = m.HasVolatileRuns
 	r.IndexSizeRatio = m.IndexSizeRatio
+	r.EstimatedIndexBytes = m.EstimatedIndexBytes
+	r.EstimatedRunBytes = m.EstimatedRunBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -407,6 +409,12 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.IndexSizeRatio != that.IndexSizeRatio {
+		return false
+	}
+	if this.EstimatedIndexBytes != that.EstimatedIndexBytes {
+		return false
+	}
+	if this.EstimatedRunBytes != that.EstimatedRunBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -943,6 +951,20 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EstimatedRunBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedRunBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.EstimatedIndexBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedIndexBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IndexSizeRatio != 0 {
 		i -= 4
@@ -1811,6 +1833,12 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.IndexSizeRatio != 0 {
 		n += 6
 	}
+	if m.EstimatedIndexBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EstimatedIndexBytes))
+	}
+	if m.EstimatedRunBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EstimatedRunBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2622,6 +2650,44 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.IndexSizeRatio = float32(math.Float32frombits(v))
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedIndexBytes", wireType)
+			}
+			m.EstimatedIndexBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedIndexBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedRunBytes", wireType)
+			}
+			m.EstimatedRunBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedRunBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
