@@ -6,7 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func init() { protocolTests["truncated_login_collation"] = testTruncatedLoginCollation }
+func init() {
+	protocolTests["truncated_login_collation"] = testTruncatedLoginCollation
+	protocolTests["json_result_character_set"] = testJSONResultCharacterSet
+}
+
+func testJSONResultCharacterSet(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (document JSON)", "INSERT INTO t VALUES ('[\"é\U0001F600\"]')")
+	for collation, expected := range map[string]string{"latin1_swedish_ci": "\xe9?", "utf8_general_ci": "é?", "binary": "é\U0001F600"} {
+		pool := fixture.openPool(0, func(config *mysql.Config) { config.Collation = collation })
+		actual, err := queryText(fixture.Context(), pool, "SELECT document FROM t")
+		require.NoError(fixture, err)
+		assert.Equal(fixture, `["`+expected+`"]`, actual, collation)
+	}
+}
 
 // The id of macroman_bin, 53, is the low byte of that of utf8mb4_0900_bin.
 func testTruncatedLoginCollation(fixture *fixture) {

@@ -176,7 +176,7 @@ func roundFloat(number float32) float64 {
 
 // FormatResult returns a value that is not NULL as the text protocol sends it. It may use buffer.
 func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any) (sqltypes.Value, error) {
-	if collated, isCollated := valueType.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary {
+	if collated, isCollated := valueType.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary || types.IsJSON(valueType) {
 		// The engine fails for a character that the client's character set lacks, where MySQL sends '?'.
 		if target := ctx.GetCharacterSetResults(); target != sql.CharacterSet_Unspecified && target != sql.CharacterSet_utf8mb4 && target != sql.CharacterSet_binary {
 			state, from := evaluation{ctx: ctx}, describeType(valueType)
