@@ -18,7 +18,8 @@ Treating an integral `DOUBLE` as an integer was rejected: `n * ? / 100` with a t
 
 **Tests:** `TestGateway/declared_parameter_types`, `derived_parameter_types` and `described_parameter_types`.
 
-**Cost:** comparing a string or numeric column with a date or time parameter is error 1235, as it is for a typed literal.
+**Cost:** comparing a numeric column with a date or time parameter is error 1235, as it is for a typed literal. So is comparing a date parameter
+with a text that has digits but is no date.
 
 **Still different:** a parameter whose type makes no sense in its position, such as a `TIME` in `DATE(?)` or the number 7 in
 `COALESCE(?, date_column)`. MySQL drops the fraction of a `DATETIME` parameter in a string column; rangefill keeps it.

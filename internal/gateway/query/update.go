@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqltable"
@@ -128,7 +129,10 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 		// As a default, this value is valid under any sql_mode.
 		return expression.NewLiteral(assigned.Type.Zero(), assigned.Type)
 	case text != "":
-		value = planner.bindDefinition(changed, text)
+		// An earlier version accepted a binary string as the default of a JSON column.
+		if value = planner.bindDefinition(changed, text); types.IsJSON(assigned.Type) && sqltypes.IsBinary(value.Type(planner.ctx).Type()) {
+			value = planner.bindDefinition(changed, "CONVERT("+text+" USING utf8mb4)")
+		}
 	case changed.table.GetSchema().Columns.Schema[index].Nullable || assigned.AutoIncrement:
 		return expression.NewLiteral(nil, types.Null)
 	case types.IsEnum(assigned.Type):

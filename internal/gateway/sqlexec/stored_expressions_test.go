@@ -99,6 +99,20 @@ func TestStoredDefinitions(t *testing.T) {
 		queryRows(t, "INSERT INTO unbound VALUES (1, 1)")
 	})
 
+	t.Run("old_expressions_accept_their_values", func(t *testing.T) {
+		for index, text := range []string{"(s <> 'caf\xe9')", "(LOCATE('\xe9', s) = 0)"} {
+			name := fmt.Sprint("writable", index)
+			createOldTable(t, name, "id INT PRIMARY KEY, s VARCHAR(10), n INT, j JSON, KEY first_key ((id + 1)), KEY second_key ((id + 2))", func(table *pb.Table) {
+				table.Columns[2].DefaultExpression, table.Columns[3].DefaultExpression, table.Indexes[0].Parts[0].Expression = text, "(0x7B7D)", text
+				table.Indexes[1].Parts[0].Expression = "HOUR(s + INTERVAL 1 DAY)"
+				table.Checks = []*pb.Check{{Name: name, Expression: text, IsEnforced: true}}
+			})
+			queryRows(t, "INSERT INTO "+name+" (id, s) VALUES (1, '2020-01-02')")
+			require.Equal(t, []sql.Row{{"1{}"}}, queryRows(t, "SELECT CONCAT(n, j) FROM "+name))
+			queryRows(t, "DELETE FROM "+name)
+		}
+	})
+
 	t.Run("column_limit", func(t *testing.T) {
 		const columnCount = 4096
 		columns := make([]string, columnCount)

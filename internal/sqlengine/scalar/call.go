@@ -328,7 +328,7 @@ func (in *invocation) evaluateArgument(index int) any {
 	value := in.convertValue(in.evaluateUnrounded(described, in.row), described, class, in.shared.collation)
 	// Some drivers send binary values as strings, which a concatenation passes on unchanged.
 	if text, isText := value.(string); isText && class == classText && !described.isColumn && in.name != "concat" && in.name != "concat_ws" {
-		in.checkText(text)
+		in.checkText(text, described)
 	}
 	return value
 }

@@ -164,7 +164,7 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 		}
 		text := state.convertToCollation(value, from, rule.collation)
 		if rule.collation != sql.Collation_binary {
-			state.checkText(text)
+			state.checkText(text, from)
 		}
 		return text
 	case kindJSON:
@@ -186,13 +186,16 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			}
 			return selectValue[any](rule.domain == kindDate, truncateToDate(instant.(time.Time)), instant)
 		}
+		if from.readsInvalidAsZeroDate && !strings.ContainsAny(state.convertToText(value, from), "0123456789") {
+			return types.ZeroTime
+		}
 	}
 	return state.rejectValue("comparing a %s with the invalid value %.64q; correct it, or CAST the other operand to CHAR", rule.domain, state.convertToText(value, from))
 }
 
 // checkText fails for text that is not UTF-8, whose invalid bytes would equal U+FFFD.
-func (state *evaluation) checkText(text string) {
-	if !utf8.ValidString(text) {
+func (state *evaluation) checkText(text string, from *operand) {
+	if !from.isInDefinition && !utf8.ValidString(text) {
 		state.setError(codeCannotConvert.New("The string %.64q is not valid UTF-8; CAST it to BINARY", text))
 	}
 }

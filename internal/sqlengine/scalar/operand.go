@@ -94,6 +94,10 @@ type operand struct {
 	digitCount, scale int
 	derivation
 	isConstant, isColumn bool
+	// isInDefinition is the result of isDefinition at binding.
+	isInDefinition bool
+	// readsInvalidAsZeroDate is set by typeStringComparison.
+	readsInvalidAsZeroDate bool
 	// isChosen is set for the result of COALESCE, IF and the like. keepsScale is set for IF and CASE,
 	// whose values may have fewer fractional digits than their type.
 	isChosen, keepsScale bool
@@ -136,7 +140,7 @@ func describeType(valueType sql.Type) operand {
 
 func describeOperand(ctx *sql.Context, source sql.Expression) operand {
 	described := describeType(source.Type(ctx))
-	described.source = source
+	described.source, described.isInDefinition = source, isDefinition(ctx)
 	switch node := source.(type) {
 	case *expression.GetField:
 		described.isColumn = true

@@ -118,10 +118,13 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 	isDerived := !typed.isColumn || isList && index > 0
 	needsConversion := isDerived && (typed.kind == kindTime || typed.kind.isInteger())
 	for position := range operands {
-		if isDerived {
-			err = cmp.Or(err, checkTemporalParameter(operands[position], typed.kind))
-		} else if typed.kind == kindTime && operands[position].isParameter() && operands[position].kind == kindDatetime {
-			binder.convertParameter(&operands[position], types.Time)
+		switch described := &operands[position]; {
+		case typed.kind == kindTime && (!isList || index == 0) && described.isParameter() && described.kind == kindDatetime:
+			binder.convertParameter(described, types.Time)
+		case isDerived:
+			err = cmp.Or(err, checkTemporalParameter(*described, typed.kind))
+		case typed.kind == kindText && described.isParameter():
+			binder.typeStringComparison(&operands[index], described)
 		}
 		if err = cmp.Or(err, binder.propagateToOperand(&operands[position], typed.kind)); needsConversion {
 			binder.convertParameter(&operands[position], deriveParameterType(operands[position], typed.kind))
@@ -163,7 +166,7 @@ func (binder binder) typeParameters(bound *call) error {
 		case bound.name == "field" && described.isParameter() && described.kind.isTemporal():
 			bound.operands[index] = describeOperand(binder.ctx, binder.printTemporalParameter(described.source))
 		case bound.classes[index] != classAny || !derivesParameterTypes(bound.name) && (bound.name != "field" || !context.isInteger()):
-		case (bound.name == "coalesce" || bound.name == "ifnull") && context == kindTime && described.isParameter() && described.kind == kindDatetime:
+		case controlFunctions[bound.name] != nil && context == kindTime && described.isParameter() && described.kind == kindDatetime:
 			target = types.Time
 		case isVariable && described.kind == kindDecimal:
 			target = widestDecimalType

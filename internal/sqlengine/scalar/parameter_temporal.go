@@ -25,3 +25,14 @@ func checkTemporalArguments(bound *call, context kind) (err error) {
 	}
 	return err
 }
+
+// typeStringComparison prepares a text column and a parameter. MySQL compares a time as text with
+// six fractional digits, and a date with the column's dates, of which a text without digits is 0000-00-00.
+func (binder binder) typeStringComparison(column, parameter *operand) {
+	if parameter.kind == kindTime {
+		*parameter = describeOperand(binder.ctx, NewText(binder.ctx, parameter.source))
+		parameter.coercibility = literalCoercibility
+	} else if parameter.kind.hasDate() {
+		column.readsInvalidAsZeroDate = true
+	}
+}
