@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxLongDelay exceeds a lease and a whole build, so a request can arrive after either.
-	maxLongDelay = 6 * time.Second
+	maxLongDelay = 12 * time.Second
 	// connectionTimeout is the time after which the production transport resets a silent connection.
 	connectionTimeout = 3500 * time.Millisecond
 )

@@ -73,10 +73,7 @@ func (world *world) checkRanges(ctx context.Context, checker *gateway, keyspaceI
 }
 
 func (world *world) compareReplicas(ctx context.Context, descriptor *pb.RangeDescriptor, timestamp uint64) error {
-	replicaCount := 3
-	if world.config.HasDeadStore {
-		replicaCount = min(replicaCount, len(world.stores)-1)
-	}
+	const replicaCount = 3
 	if len(descriptor.Replicas) < replicaCount {
 		return fmt.Errorf("the range {%v} is under-replicated", descriptor)
 	}

@@ -219,7 +219,7 @@ func TestSimulationScenarios(t *testing.T) {
 	for name, scenario := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			// Every change of the code reshuffles the runs, so a fixed number of seeds could miss a rare event.
-			const batchLength, maxSeedCount = 8, 400
+			const batchLength, maxSeedCount = 16, 400
 			var total Statistics
 			for seed := uint64(1); seed < maxSeedCount && slices.Contains(append(scenario.getCounts(total), total.PublicCount), 0); seed += batchLength {
 				total.Add(requireNoViolation(t, seed, batchLength, scenario.runSeed))
