@@ -307,8 +307,8 @@ func runChaosSeed(t *testing.T, seed uint64) {
 	cluster.runCommand("range", "check")
 }
 
-// checkIndexAnswersProbe runs the probe's query once without faults. The recorded probes discard
-// errors, so they would accept an index through which every query fails.
+// checkIndexAnswersProbe runs the probe's query once without faults. The recorded probes allow
+// transient errors, so they would accept an index through which every query times out.
 func (cluster *testCluster) checkIndexAnswersProbe(index indexDefinition) {
 	t, ctx, session := cluster.t, cluster.makeStepContext(), cluster.openSession(0, false)
 	queryLines := func(query string, arguments ...any) []string {

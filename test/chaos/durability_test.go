@@ -242,7 +242,7 @@ func TestClockJumpsDoNotAffectContents(t *testing.T) {
 // acknowledged write. The dead node stays down.
 func TestWritesResumeAfterNodeDeath(t *testing.T) {
 	requireFullRun(t)
-	const rowCount, rangeCount, maxOutage = 100_000, 50, 5 * time.Second
+	const rowCount, rangeCount = 100_000, 50
 	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: rowCount, rangeCount: rangeCount, leaseTTL: node.DefaultLeaseTTL})
 	cluster.startBuild(customerIndex).waitForPublic()
 	for _, name := range []string{"store killed", "meta leader killed", "store stopped", "meta leader stopped"} {

@@ -50,9 +50,6 @@ type nodeController struct {
 	appliedPID int
 }
 
-// injectedExitPattern matches the log of a process whose exit has an injected cause.
-var injectedExitPattern = regexp.MustCompile(`injected power loss|injected action|injected error|no space left on device|IsHung:true`)
-
 func (controller *nodeController) superviseProcess() {
 	cluster := controller.cluster
 	for cluster.sleep(2 * pollInterval) {
@@ -69,25 +66,6 @@ func (controller *nodeController) superviseProcess() {
 		controller.processMutex.Unlock()
 		_ = controller.applyFaults() // Retried in the next round.
 	}
-}
-
-var panicPattern = regexp.MustCompile(`(?m)^(panic|fatal error):`)
-
-// hasInjectedCause excuses a panic only if its own message names the cause.
-func hasInjectedCause(log []byte) bool {
-	if panicPattern.Match(log) {
-		log = extractExitCause(log)
-	}
-	return injectedExitPattern.Match(log)
-}
-
-// extractExitCause returns the start of a panic, or else the end of the log.
-func extractExitCause(log []byte) []byte {
-	const maxBytes = 1500
-	if location := panicPattern.FindIndex(log); location != nil {
-		return log[location[0]:min(location[0]+maxBytes, len(log))]
-	}
-	return log[max(len(log)-maxBytes, 0):]
 }
 
 // setLaunchTriggers sets the triggers with which later processes start.

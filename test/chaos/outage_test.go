@@ -8,8 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"rangefill/internal/cluster/node"
 )
+
+// maxOutage bounds the interval without a write to a range after the fault of one node.
+const maxOutage = 5 * time.Second
 
 // listSingleNodeFaults replaces the partitions of faultKinds, whose random sides may leave no quorum, by
 // those of one node. It omits the faults of a whole role, and the crash points, which need a build or churn.
@@ -33,7 +38,7 @@ func listSingleNodeFaults() []faultKind {
 }
 
 // TestWritesResumeDuringEachFault injects one fault into a store or the meta leader, and heals it only once
-// every range has accepted a write. It logs the longest interval without a write to some range.
+// every range has accepted a write. No range may be without a write for longer than maxOutage.
 func TestWritesResumeDuringEachFault(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
@@ -70,6 +75,8 @@ func TestWritesResumeDuringEachFault(t *testing.T) {
 				cancel()
 				writers.Wait()
 				t.Logf("fault=%s role=%s longest_outage_seconds=%.1f non_root_outage_seconds=%.1f", kind.name, role, slices.Max(outages).Seconds(), nonRootOutage.Seconds())
+				assert.LessOrEqual(t, slices.Max(outages), maxOutage, "outage of user=%s", node.RootUser)
+				assert.LessOrEqual(t, nonRootOutage, maxOutage, "outage of user=%s", applicationUser)
 				cluster.checkCluster(1)
 			})
 		}

@@ -15,6 +15,7 @@ var (
 	ErrFailedWriteIsVisible = errors.New("write that reported an error is visible")
 	ErrUnwrittenVersion     = errors.New("read returned a version that nobody wrote")
 	ErrQueryMismatch        = errors.New("hinted and unhinted queries disagree within one snapshot")
+	ErrProbeFailed          = errors.New("index probe failed with an error that is not transient")
 	ErrIndexNotPublic       = errors.New("index that is not public is exposed")
 	ErrIndexMismatch        = errors.New("index and table differ")
 	ErrReplicaMismatch      = errors.New("replicas of a range differ")
@@ -30,6 +31,7 @@ func Check(history *History) error {
 		checkLinearizability(history),
 		checkSnapshotIsolation(history),
 		checkComparisons(history),
+		checkProbeErrors(history),
 		checkIndexExposure(history),
 	)
 }
@@ -138,6 +140,16 @@ func checkComparisons(history *History) error {
 			if expected := comparison.Results[hints[0]]; !slices.Equal(comparison.Results[hint], expected) {
 				return fmt.Errorf("%w: query=%q interval=%+v results=%q", ErrQueryMismatch, comparison.Query, comparison.Interval, comparison.Results)
 			}
+		}
+	}
+	return nil
+}
+
+// checkProbeErrors accepts only the errors that a fault or a schema change causes and that a client retries.
+func checkProbeErrors(history *History) error {
+	for _, probeError := range history.ProbeErrors {
+		if !slices.Contains([]uint16{TimeoutErrorNumber, ConflictErrorNumber, InterruptedErrorNumber}, probeError.Number) {
+			return fmt.Errorf("%w: %+v", ErrProbeFailed, probeError)
 		}
 	}
 	return nil

@@ -108,6 +108,8 @@ var historyCases = map[string]struct {
 	"index misses a row": {History{Comparisons: []QueryComparison{
 		{Results: map[string][]string{"": {"1", "2"}, "IGNORE": {"1", "2"}, "FORCE": {"1"}}},
 	}}, [2]Version{10, 20}, ErrQueryMismatch},
+	"probe times out":              {History{ProbeErrors: []ProbeError{{Number: TimeoutErrorNumber}}}, [2]Version{10, 20}, nil},
+	"probe gets an internal error": {History{ProbeErrors: []ProbeError{{Number: ConflictErrorNumber}, {Number: 1105}}}, [2]Version{10, 20}, ErrProbeFailed},
 	"index exposed while public": {History{IndexEvents: []IndexEvent{
 		{Interval: Interval{1, 4}, Kind: IndexNotYetPublic}, {Interval: Interval{2, 3}, Kind: IndexExposed}, {Interval: Interval{5, 6}, Kind: IndexDropped},
 	}}, [2]Version{10, 20}, nil},

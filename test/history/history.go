@@ -100,6 +100,14 @@ type QueryComparison struct {
 	Results map[string][]string `json:"results"`
 }
 
+// ProbeError is an SQL error that an index probe has received.
+type ProbeError struct {
+	Interval
+	Index   string `json:"index"`
+	Number  uint16 `json:"number"`
+	Message string `json:"message"`
+}
+
 // IndexEventKind says what a client observed about an index.
 type IndexEventKind string
 
@@ -136,6 +144,7 @@ type History struct {
 	Transactions  []Transaction     `json:"transactions"`
 	Comparisons   []QueryComparison `json:"comparisons"`
 	IndexEvents   []IndexEvent      `json:"index_events"`
+	ProbeErrors   []ProbeError      `json:"probe_errors"`
 }
 
 func getVersion(versions map[int64]Version, rowID int64) Version {
@@ -159,8 +168,8 @@ func (history *History) Summarize() string {
 			hintedCount++
 		}
 	}
-	return fmt.Sprintf("statements=%v transactions=%v comparisons=%d comparisons_through_index=%d",
-		statementCounts, transactionCounts, len(history.Comparisons), hintedCount)
+	return fmt.Sprintf("statements=%v transactions=%v comparisons=%d comparisons_through_index=%d probe_errors=%d",
+		statementCounts, transactionCounts, len(history.Comparisons), hintedCount, len(history.ProbeErrors))
 }
 
 // WriteFile saves the history as JSON.

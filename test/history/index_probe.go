@@ -42,7 +42,7 @@ type indexProber struct {
 func (recorder *Recorder) ProbeIndex(probe IndexProbe) (stop func()) {
 	probeContext, stop := context.WithCancel(recorder.clientContext)
 	prober := &indexProber{IndexProbe: probe, client: newClient(recorder, rand.New(rand.NewPCG(recorder.config.Seed, probeRandomState)))}
-	recorder.startClient(probeContext, probeInterval, false, prober.compareQueries)
+	recorder.startClient(probeContext, probeInterval, false, prober.runProbe)
 	recorder.clients.Go(func() {
 		for isPublic := false; !isPublic && sleep(probeContext, jobPollInterval) == nil; {
 			ctx, cancel := context.WithTimeout(probeContext, time.Second)
@@ -70,15 +70,26 @@ func (prober *indexProber) drawSample(ctx context.Context, session *Session) (sa
 	if err != nil {
 		return sample{}, err
 	}
-	current := sample{windowStart: rowID - (rowID-prober.recorder.firstRowID)%prober.recorder.getWindowStride(), value: "0"}
-	if len(rows) > 0 {
-		current.value = rows[0][0]
+	if len(rows) == 0 {
+		return prober.drawSample(ctx, session)
 	}
+	current := sample{windowStart: rowID - (rowID-prober.recorder.firstRowID)%prober.recorder.getWindowStride(), value: rows[0][0]}
 	prober.samples = append(prober.samples[max(len(prober.samples)-maxSampleCount, 0):], current)
 	if prober.random.IntN(2) == 0 {
 		return current, nil
 	}
 	return prober.samples[prober.random.IntN(len(prober.samples))], nil
+}
+
+// runProbe records an SQL error of compareQueries. Its other errors are those of a closed connection.
+func (prober *indexProber) runProbe(ctx context.Context, session *Session) error {
+	call := prober.recorder.GetElapsedTime()
+	err := prober.compareQueries(ctx, session)
+	if number := GetErrorNumber(err); number != 0 {
+		probeError := ProbeError{Interval: Interval{call, prober.recorder.GetElapsedTime()}, Index: prober.Name, Number: number, Message: err.Error()}
+		prober.recorder.updateHistory(func(history *History) { history.ProbeErrors = append(history.ProbeErrors, probeError) })
+	}
+	return err
 }
 
 // compareQueries runs one query under each hint in one snapshot, and looks for the index in its

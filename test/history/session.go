@@ -16,6 +16,8 @@ import (
 // MySQL error numbers.
 const (
 	DuplicateKeyErrorNumber = 1062
+	TimeoutErrorNumber      = 1205
+	ConflictErrorNumber     = 1213
 	InterruptedErrorNumber  = 1317
 	UnknownIndexErrorNumber = 1176
 )
