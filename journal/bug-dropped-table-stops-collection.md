@@ -17,3 +17,5 @@ minute. The lock counts as rolled back after the deletion.
 **Unchanged.** An unavailable range of a live table holds the safe point, because its locks need commit records elsewhere.
 
 **Tests.** `TestUnavailableDroppedTableDoesNotStopCollection` and `TestKeyIsLostOnlyAfterItsStoresAreGivenUp`. The skipped lock has no test on real processes.
+
+**A drop during a sweep.** The independent model tester of the recovery commands then showed `late_drop_of_lost_table_stops_collection`: a sweep that began before the drop looked up the lost range without end, because a restart of meta had removed it from the directory, and so never reread the retired keyspaces. The lookup now has the one-minute timeout of a lock scan, so collection resumes within about a minute of the drop. `TestLostTableDroppedDuringSweepDoesNotStopCollection` (cluster/txn) shows it.

@@ -248,7 +248,10 @@ type lockSweep struct {
 
 // startKeyspace has group resolve the locks of one keyspace.
 func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Group, keyspaceID uint32, isPaced bool) error {
-	pieces, err := sweep.kv.CutSpan(ctx, keys.MakeKeyspaceSpan(keyspaceID))
+	// The directory may never list a lost range again. The next sweep skips it if its table has been dropped.
+	lookupContext, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
+	pieces, err := sweep.kv.CutSpan(lookupContext, keys.MakeKeyspaceSpan(keyspaceID))
+	cancel()
 	if err != nil {
 		return ignoreDroppedKeyspace(err)
 	}
