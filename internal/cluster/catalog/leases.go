@@ -48,6 +48,8 @@ type Lease struct {
 	// The manager's mutex guards the fields below.
 	referenceCount   int
 	idleRenewalCount int
+	// renewalUptime precedes the timestamp from which expiryTimestamp was computed.
+	renewalUptime time.Duration
 	// isRenewalSkipped makes the next transaction renew the lease first.
 	isRenewalSkipped bool
 	// isSuperseded stops new references. The last reference then releases the lease.
@@ -261,15 +263,16 @@ func (manager *LeaseManager) extendLease(ctx context.Context, leases ...*Lease) 
 			lease.Release()
 		}
 	}()
+	renewalUptime := manager.catalog.runtime.GetUptime()
 	currentTimestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
 	if err != nil {
 		return err
 	}
-	return manager.writeExpiry(ctx, leases, keys.AddDuration(currentTimestamp, manager.ttl))
+	return manager.writeExpiry(ctx, leases, keys.AddDuration(currentTimestamp, manager.ttl), renewalUptime)
 }
 
 // writeExpiry uses one transaction, and finds outdated versions by bisection.
-func (manager *LeaseManager) writeExpiry(ctx context.Context, leases []*Lease, expiry uint64) error {
+func (manager *LeaseManager) writeExpiry(ctx context.Context, leases []*Lease, expiry uint64, renewalUptime time.Duration) error {
 	var pending change
 	for _, lease := range leases {
 		if previousExpiry := lease.expiryTimestamp.Load(); previousExpiry < expiry {
@@ -283,13 +286,14 @@ func (manager *LeaseManager) writeExpiry(ctx context.Context, leases []*Lease, e
 		return err
 	}
 	if middle := len(leases) / 2; !result.IsApplied && middle > 0 {
-		return errors.Join(manager.writeExpiry(ctx, leases[:middle], expiry), manager.writeExpiry(ctx, leases[middle:], expiry))
+		return errors.Join(manager.writeExpiry(ctx, leases[:middle], expiry, renewalUptime), manager.writeExpiry(ctx, leases[middle:], expiry, renewalUptime))
 	}
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
 	for _, lease := range leases {
 		if lease.isRenewalSkipped = false; result.IsApplied {
 			lease.expiryTimestamp.Store(max(expiry, lease.expiryTimestamp.Load()))
+			lease.renewalUptime = renewalUptime
 		} else {
 			manager.supersedeLease(lease)
 		}

@@ -22,6 +22,8 @@ type ScanOptions struct {
 	IsKeysOnly bool
 	// FirstPageRowCount is the size of the first request; later ones grow. 0 = 32.
 	FirstPageRowCount int
+	// CheckPage, if set, runs after each page has been read. Its error fails the scan.
+	CheckPage func(ctx context.Context) error
 }
 
 // Iterator merges the snapshot with the writes that were buffered when Scan was called. It needs no
@@ -124,6 +126,11 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	page, unreadSpan, err := client.kv.ScanPage(ctx, request)
 	if err != nil {
 		return convertError(err)
+	}
+	if checkPage := iterator.options.CheckPage; checkPage != nil {
+		if err := checkPage(ctx); err != nil {
+			return err
+		}
 	}
 	iterator.transaction.recordPageRead(request, unreadSpan, page)
 	if len(page) >= iterator.pageRowCount {

@@ -107,6 +107,9 @@ func (table *Table) probePath(ctx context.Context, choice *Choice) (isSmall bool
 		return false, err
 	}
 	pages, _, err := readFirstPages(ctx, statement.transaction.started, choice.Spans, readsKeysOnly(choice.Key, choice.query.ColumnIndexes), maxProbedPairCount)
+	if err == nil {
+		err = statement.checkIndexRead(ctx, table.schema, choice.Key)
+	}
 	if err != nil || slices.ContainsFunc(pages, func(pairs []keyValue) bool { return pairs == nil }) {
 		return false, statement.recordError(err)
 	}

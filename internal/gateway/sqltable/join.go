@@ -87,6 +87,9 @@ func (table *Table) PrefetchPaths(ctx *sql.Context, paths []*Choice, columnIndex
 		}
 	}
 	tuples, err := readLeadingTuples(ctx, transaction, rowKeys)
+	if err == nil {
+		err = statement.recordError(statement.checkIndexRead(ctx, table.schema, key))
+	}
 	if err != nil {
 		return err
 	}

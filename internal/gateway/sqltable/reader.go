@@ -209,6 +209,7 @@ func (reader *Reader) startScans(ctx context.Context) error {
 		if !isPrefetched {
 			scan.iterator = reader.transaction.Scan(span, txn.ScanOptions{
 				IsReverse: reader.path.IsReverse, FirstPageRowCount: reader.getFirstPageRowCount(), IsKeysOnly: readsKeysOnly(reader.path.Key, reader.options.ColumnIndexes),
+				CheckPage: reader.checkIndexRead,
 			})
 		}
 		reader.scans = append(reader.scans, scan)
@@ -300,6 +301,9 @@ func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 	}
 	if err == nil {
 		reader.tuples, err = readLeadingTuples(ctx, reader.transaction, rowKeys)
+	}
+	if err == nil {
+		err = reader.checkIndexRead(ctx)
 	}
 	reader.tupleBytes = sumLengths(reader.tuples)
 	reader.batchSize = min(reader.batchSize, countFittingReads(len(reader.tuples), reader.tupleBytes))

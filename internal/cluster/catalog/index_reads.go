@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// isRecentlyRenewed reports, without a request, that no schema change has found the lease expired.
+func (lease *Lease) isRecentlyRenewed() bool {
+	manager := lease.manager
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	// The other half of the TTL allows for an oracle that runs ahead of the local clock.
+	return !lease.isSuperseded && manager.catalog.runtime.GetUptime()-lease.renewalUptime < manager.ttl/2
+}
+
+// CheckIndexRead follows each read through index, which is verified in the lease's version. It fails with
+// ErrSchemaChanged if the index has been marked or removed since, because a loss does not wait for an expired lease.
+func (lease *Lease) CheckIndexRead(ctx context.Context, index *pb.Index) error {
+	if lease.isRecentlyRenewed() {
+		return nil
+	}
+	current, err := lease.manager.catalog.readTable(ctx, lease.Table.TableId)
+	if err != nil && !errors.Is(err, ErrTableNotFound) {
+		return err
+	}
+	if !slices.ContainsFunc(current.GetIndexes(), func(latest *pb.Index) bool {
+		return latest.KeyspaceId == index.KeyspaceId && latest.VerifiedTimestamp == index.VerifiedTimestamp && current.FindUnverifiedIndex(latest) == nil
+	}) {
+		return fmt.Errorf("%w: index %s of %s was dropped or marked as unverified after version %d",
+			ErrSchemaChanged, index.Name, lease.Table.GetQualifiedName(), lease.Table.Version)
+	}
+	return nil
+}
