@@ -8,6 +8,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/meta/registry"
+	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -20,8 +21,12 @@ func (client *Client) listStores(ctx context.Context) (stores []registry.Store, 
 	return stores, err
 }
 
-// MarkAllIndexesUnverified must precede the acceptance of a loss.
+// MarkAllIndexesUnverified must precede the acceptance of a loss. It first revokes the running bulk loads, which
+// could publish keyspaces that have lost rows, or keep a table offline while they wait for the recovery.
 func (client *Client) MarkAllIndexesUnverified(ctx context.Context) error {
+	if err := bulkload.RevokeAll(ctx, client.Meta.KV); err != nil {
+		return fmt.Errorf("cancel the running imports: %w", err)
+	}
 	if err := catalog.New(concurrency.System, client.Meta.KV, catalog.AcceptingCluster{Cluster: client.Meta}).MarkAllIndexesUnverified(ctx); err != nil {
 		return fmt.Errorf("mark the indexes as unverified: %w", err)
 	}

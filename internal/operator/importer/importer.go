@@ -91,6 +91,7 @@ func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, p
 		return 0, err
 	}
 	defer load.Close(ctx)
+	defer func() { err = load.AnnotateError(ctx, err) }()
 	if err := load.CheckEmpty(ctx, table); err != nil {
 		return 0, err
 	}
