@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -61,7 +62,8 @@ func extractArchive(t *testing.T, archivePath string) (directory string) {
 
 type upgradedCluster struct{ *localcluster.Cluster }
 
-func startFromArchive(t *testing.T, archivePath string) upgradedCluster {
+// startFromArchive starts no worker, so that every index stays unverified until the workers are reinstated.
+func startFromArchive(t *testing.T, archivePath string) (_ upgradedCluster, removedWorkers []localcluster.Node) {
 	var lock net.Listener
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		var err error
@@ -71,7 +73,13 @@ func startFromArchive(t *testing.T, archivePath string) upgradedCluster {
 	t.Cleanup(func() { lock.Close() })
 	directory := extractArchive(t, archivePath)
 	require.NoError(t, node.CreateCredentials(filepath.Join(directory, "certs")))
-	return upgradedCluster{clustertest.Start(t, localcluster.Config{Directory: directory})}
+	stopped, err := localcluster.Open(directory)
+	require.NoError(t, err)
+	removedWorkers = stopped.GetNodes(node.RoleWorker)
+	for _, worker := range removedWorkers {
+		require.NoError(t, stopped.RemoveNode(t.Context(), worker.Name))
+	}
+	return upgradedCluster{clustertest.Start(t, localcluster.Config{Directory: directory})}, removedWorkers
 }
 
 func (cluster upgradedCluster) runCommand(t *testing.T, arguments ...string) string {
@@ -111,9 +119,21 @@ func (cluster upgradedCluster) waitForVerification(t *testing.T) {
 	require.Contains(t, logs.String(), "the index matches its table")
 }
 
+var forceIndexPattern = regexp.MustCompile(` FORCE INDEX \(\w+\)`)
+
+func (cluster upgradedCluster) checkAnswersBeforeVerification(t *testing.T) {
+	cluster.checkAnswers(t, func(query string) string { return forceIndexPattern.ReplaceAllString(query, "") })
+	require.Equal(t, []string{"0\t1"}, cluster.queryRows(t, `SELECT SUM(comment = ''), SUM(comment = 'unverified') > 0
+		FROM information_schema.statistics WHERE table_schema IN ('app', 'shop') AND index_name <> 'PRIMARY'`))
+}
+
 func (cluster upgradedCluster) checkAnswersOfRelease(t *testing.T) {
+	cluster.checkAnswers(t, func(query string) string { return query })
+}
+
+func (cluster upgradedCluster) checkAnswers(t *testing.T, rewriteQuery func(string) string) {
 	for index, query := range strings.Split(readFile(t, "testdata", "queries.sql"), "\n") {
-		output := cluster.runCommand(t, "sql", "-e", query)
+		output := cluster.runCommand(t, "sql", "-e", rewriteQuery(query))
 		expectedDigest := readFile(t, cluster.Directory, "expected", strconv.Itoa(index+1))
 		assert.Equal(t, expectedDigest, fmt.Sprintf("%x", sha256.Sum256([]byte(output))), "%s: %.1000q", query, output)
 		assert.Greater(t, strings.Count(output, "\n"), 1, "%s returns no row", query)
@@ -195,10 +215,15 @@ func TestDirectoriesOfRelease3bddb47(t *testing.T) {
 }
 
 func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedCluster {
-	cluster := startFromArchive(t, filepath.Join("testdata", release+".tar.zst"))
+	cluster, removedWorkers := startFromArchive(t, filepath.Join("testdata", release+".tar.zst"))
 	for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
 		require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion), "%s would still open %s", release, member.Name)
 	}
+	t.Run("answers before the verification", cluster.checkAnswersBeforeVerification)
+	for _, worker := range removedWorkers {
+		require.NoError(t, cluster.ReinstateNode(t.Context(), worker.Name))
+	}
+	require.NoError(t, cluster.StartAll(t.Context()))
 	t.Run("automatic verification", cluster.waitForVerification)
 	t.Run("answers", cluster.checkAnswersOfRelease)
 	require.NoError(t, cluster.KillAll())
