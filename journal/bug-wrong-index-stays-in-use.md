@@ -22,3 +22,5 @@
 **Cost.** Until its verification, queries that need an index scan the table. A verification reads the table and the index once, is not paced, and starts again if the owner dies. Its result is a schema change, which can fail a long transaction or a running import of that table.
 
 **Limit.** While a verification is pending, a unique index that lacks an entry admits a duplicate of that value; the verification then fails. Refusing those writes would stop every table with a unique index during each upgrade.
+
+**A store that dies during its drain** (found in review). `remove-node` decided once, before it polled, whether a restarted store awaited the removed one. It now decides before each request that can accept the loss. Test: `TestRemovalPreparesLossOfStoreThatDiesDuringDrain` (operator/admin).

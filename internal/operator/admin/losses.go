@@ -41,18 +41,18 @@ func isAwaited(stores []registry.Store, store registry.Store) bool {
 }
 
 // prepareStoreLoss marks the indexes if the removal of the store with the name is allowed, and can lose a write.
-func (client *Client) prepareStoreLoss(ctx context.Context, name string) error {
+func (client *Client) prepareStoreLoss(ctx context.Context, name string) (isMarked bool, err error) {
 	if _, err := client.Meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: name, IsCheckOnly: true}); err != nil {
-		return err
+		return false, err
 	}
 	stores, err := client.listStores(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if store, err := registry.FindByName(stores, name); err != nil || !isAwaited(stores, store) {
-		return err
+		return false, err
 	}
-	return client.MarkAllIndexesUnverified(ctx)
+	return true, client.MarkAllIndexesUnverified(ctx)
 }
 
 // AcceptOldDisks checks all names, calls onChecked, and lets the stores serve the old disks for which they

@@ -73,11 +73,16 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 }
 
 func (client *Client) removeStore(ctx context.Context, request *pb.RemoveStoreRequest, onProgress func(replicaCount uint64)) error {
-	if err := client.prepareStoreLoss(ctx, request.Name); err != nil {
-		return fmt.Errorf("remove %s: %w", request.Name, err)
-	}
 	var previousCount uint64
+	var isMarked bool
 	for {
+		// The store may die, and another one restart, during the drain.
+		if !isMarked {
+			var err error
+			if isMarked, err = client.prepareStoreLoss(ctx, request.Name); err != nil {
+				return fmt.Errorf("remove %s: %w", request.Name, err)
+			}
+		}
 		response, err := client.Meta.RemoveStore(ctx, request)
 		if response.GetIsLost() {
 			return nil
