@@ -24,3 +24,5 @@
 **Limit.** While a verification is pending, a unique index that lacks an entry admits a duplicate of that value; the verification then fails. Refusing those writes would stop every table with a unique index during each upgrade.
 
 **A store that dies during its drain** (found in review). `remove-node` decided once, before it polled, whether a restarted store awaited the removed one. It now decides before each request that can accept the loss. Test: `TestRemovalPreparesLossOfStoreThatDiesDuringDrain` (operator/admin).
+
+**Blocked verifications** (found in review). The quorums were checked only before a verification, so four that lost theirs later kept all other indexes waiting. A verification now ends after 50 s without a quorum, and starts again when that returns. A range that is unavailable although its stores are alive still occupies a slot. Test: `TestRunningVerificationEndsDuringLongOutage` (cluster/verify).

@@ -23,6 +23,9 @@ const (
 	// maxConcurrentIndexCount bounds the load, and lets other indexes pass a large one.
 	maxConcurrentIndexCount = 4
 	retryInterval           = 2 * time.Second
+	// A running verification is cancelled after maxFailedQuorumCheckCount consecutive failed checks.
+	quorumCheckInterval       = 10 * time.Second
+	maxFailedQuorumCheckCount = 5
 )
 
 // CheckAndMarkIndex is CheckIndex, and records in the catalog whether queries may read the index.
@@ -103,6 +106,29 @@ func checkQuorums(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...u
 	return nil
 }
 
+// checkIndexWhileAvailable is CheckAndMarkIndex, but fails during a long outage, so that other indexes get its slot.
+func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, table catalog.Table, index *pb.Index) (*IndexReport, error) {
+	if err := checkQuorums(ctx, meta, table.KeyspaceId, index.KeyspaceId); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for failureCount := 0; concurrency.Sleep(ctx, concurrency.System, quorumCheckInterval) == nil; {
+			if err := checkQuorums(ctx, meta, table.KeyspaceId, index.KeyspaceId); err == nil {
+				failureCount = 0
+			} else if failureCount++; failureCount == maxFailedQuorumCheckCount {
+				cancel(err)
+			}
+		}
+	}()
+	report, err := CheckAndMarkIndex(ctx, meta, table, index.Name)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return report, err
+}
+
 // checkPendingIndex does nothing if the index no longer waits for a verification.
 func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uint64, keyspaceID uint32, logger *slog.Logger) error {
 	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTableByID(ctx, tableID)
@@ -113,10 +139,7 @@ func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uin
 		if index.KeyspaceId != keyspaceID {
 			continue
 		}
-		if err := checkQuorums(ctx, meta, table.KeyspaceId, keyspaceID); err != nil {
-			return err
-		}
-		switch report, err := CheckAndMarkIndex(ctx, meta, table, index.Name); {
+		switch report, err := checkIndexWhileAvailable(ctx, meta, table, index); {
 		case err != nil:
 			return err
 		case report.IsVerified:
