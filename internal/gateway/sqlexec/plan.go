@@ -83,6 +83,9 @@ func (session *Session) runPlan(ctx *sql.Context, node sql.Node, flags *sql.Quer
 		return session.writeResult(ctx, sql.RowsToRowIter(sql.Row{name, text}), node.Schema(ctx), writer)
 	}
 	rows, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, node, nil)
+	if show, isShow := node.(*plan.ShowVariables); isShow && show.Global && err == nil {
+		rows, err = replaceRowLimit(ctx, rows)
+	}
 	if err != nil {
 		return types.OkResult{}, err
 	}

@@ -79,7 +79,7 @@ func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardR
 	if writer.result.Info != nil {
 		response.Info = writer.result.Info.String()
 	}
-	for _, warning := range slices.Backward(session.Warnings()) {
+	for _, warning := range session.Warnings() {
 		response.Warnings = append(response.Warnings, &pb.SQLWarning{Level: warning.Level, Code: int64(warning.Code), Message: []byte(warning.Message)})
 	}
 	return response, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/backfill/queue"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -105,6 +106,10 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 
 // GetSessionVariable implements sql.Session.
 func (session *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
+	// The session's own copy of the row limit is only its default.
+	if strings.EqualFold(name, queue.RowLimitSetting) {
+		return session.executor.jobs.GetRowLimit(ctx)
+	}
 	if strings.EqualFold(name, insertIDVariable) {
 		return session.GetLastQueryInfo().LastInsertId.Load(), nil
 	}

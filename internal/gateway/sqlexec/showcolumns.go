@@ -1,10 +1,13 @@
 package sqlexec
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"rangefill/internal/sqlengine/scalar"
@@ -55,7 +58,7 @@ func init() {
 			}
 			rows, err := sql.RowIterToRows(ctx, iterator)
 			replaceDefaults(ctx, rows, table.TableSchema, columns)
-			return sql.RowsToRowIter(rows...), err
+			return sql.RowsToRowIter(rows...), cmp.Or(err, replaceColumnKeys(ctx, catalog, rows, table.TableSchema))
 		}
 		return table
 	}
@@ -70,6 +73,12 @@ func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schem
 	for _, row := range rows {
 		if column := columnsByName[[3]any{row[findField("table_schema")], row[findField("table_name")], row[findField("column_name")]}]; column != nil {
 			row[findField("column_default")] = scalar.DescribeDefault(ctx, column)
+			if temporal, hasPrecision := column.Type.(interface{ Precision() int }); column.Type.Type() == sqltypes.Time {
+				row[findField("datetime_precision")] = uint32(types.MaxDatetimePrecision)
+				if hasPrecision {
+					row[findField("datetime_precision")] = uint32(temporal.Precision())
+				}
+			}
 			// The engine divides the limit of a TEXT, which counts bytes, by the length of the widest character.
 			if column.Type.Type() == sqltypes.Text {
 				byteCount := column.Type.(sql.StringType).MaxByteLength()

@@ -109,6 +109,8 @@ func returnDerivation(result derivation) typeRule {
 	}
 }
 
+var codeUnitBytes = map[sql.CharacterSetID]int{sql.CharacterSet_utf16: 2, sql.CharacterSet_utf32: 4}
+
 // defineStringCast takes a negative length for no limit.
 func defineStringCast(collation sql.CollationID, length int) *definition {
 	return defineFunction("x", returnDerivation(derivation{collation, implicitCoercibility}), func(in *invocation) any {
@@ -125,6 +127,10 @@ func defineStringCast(collation sql.CollationID, length int) *definition {
 			data := encodeText(from.collation, text)
 			text = widenBytes(data) + strings.Repeat("\x00", max(length-len(data), 0))
 		case from.collation == sql.Collation_binary:
+			// MySQL completes the first code unit with zeros.
+			if unitBytes := codeUnitBytes[collation.CharacterSet()]; unitBytes > 0 {
+				text = strings.Repeat("\x00", (unitBytes-len(text)%unitBytes)%unitBytes) + text
+			}
 			decoded, isValid := decodeText(collation, text)
 			if !isValid {
 				return in.addWarning(codeInvalidString, "Invalid %s character string: '%.32X'", collation.CharacterSet(), text)

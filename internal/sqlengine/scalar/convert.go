@@ -194,6 +194,10 @@ func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any
 		if valueType.Type() == sqltypes.Float64 {
 			return sqltypes.MakeTrusted(sqltypes.Float64, append(buffer, formatDouble(value)...)), nil
 		}
+	case int16:
+		if valueType.Type() == sqltypes.Year {
+			return sqltypes.MakeTrusted(sqltypes.Year, fmt.Appendf(buffer, "%04d", value)), nil
+		}
 	case float32:
 		if valueType.Type() == sqltypes.Float32 {
 			return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, formatDouble(roundFloat(value))...)), nil
