@@ -74,6 +74,7 @@ func (world *world) runStore(index int, process *nodeProcess) {
 // of a memtable that is over half full doubles the size of all later ones.
 func (process *storeProcess) OpenDatabase(directory string, options *pebble.Options) (_ *pebble.DB, err error) {
 	options.MemTableSize, options.DisableTableStats = 2<<20, true
+	options.FlushDelayDeleteRange = 0 // Pebble would time this flush by the real clock.
 	options.Experimental.FileCacheShards, options.Logger = 1, quietLogger{options.Logger}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	if process.db, err = pebble.Open(directory, options); err != nil {

@@ -111,6 +111,8 @@ func (ranges *singleRange) VisitStates(visit func(*pb.RangeState, bool)) {
 	visit(ranges.state, true)
 }
 
+func (*singleRange) ExciseDroppedKeyspaces(context.Context) error { return nil }
+
 func (ranges *singleRange) ListReferencedFiles() (map[string]struct{}, error) {
 	names := map[string]struct{}{}
 	ranges.VisitStates(func(state *pb.RangeState, _ bool) {

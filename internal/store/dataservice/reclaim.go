@@ -26,6 +26,12 @@ type spaceReclaimer struct {
 }
 
 func (reclaimer *spaceReclaimer) reclaimSpace(ctx context.Context) error {
+	// The compaction that would remove a dropped table also rewrites its live neighbours, which may not fit.
+	if reclaimer.checkDiskSpace(0) != nil {
+		if err := reclaimer.ranges.ExciseDroppedKeyspaces(ctx); err != nil {
+			return err
+		}
+	}
 	var liveBytes uint64
 	reclaimer.ranges.VisitStates(func(state *pb.RangeState, _ bool) { liveBytes += state.DeltaStatistics.GetSizeBytes() })
 	isShrinking := liveBytes < reclaimer.previousLiveBytes

@@ -110,17 +110,16 @@ func (pins *statePins) unpinState(state *pb.RangeState) {
 	}
 }
 
-// ListReferencedFiles implements Ranges.
-func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
-	names := map[string]struct{}{}
+// listReferencedStates returns the states of replicas, retained spans and pins, and calls visitLogFile for the files in logs.
+func (manager *Manager) listReferencedStates(ctx context.Context, visitLogFile func(name string)) ([]*pb.RangeState, error) {
 	// Files move from logs and pins to published states, and from those to pins. Only the event
 	// loop truncates logs and publishes snapshots, so one event sees every file somewhere.
-	states, err := callLoop(context.Background(), manager, func(finish func([]*pb.RangeState)) {
+	return callLoop(ctx, manager, func(finish func([]*pb.RangeState)) {
 		states := make([]*pb.RangeState, 0, manager.registry.GetReplicaCount())
 		for _, replica := range manager.registry.ListReplicas() {
 			states = append(states, replica.GetPublishedState().State)
 			for _, file := range replica.ListLogFiles() {
-				names[file.Name] = struct{}{}
+				visitLogFile(file.Name)
 			}
 		}
 		for _, retained := range manager.registry.ListRetainedSpans() {
@@ -134,6 +133,12 @@ func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
 		// The sync makes the removal of every earlier reference durable.
 		manager.core.RunAfterDatabaseSync(false, func() { finish(states) })
 	})
+}
+
+// ListReferencedFiles implements Ranges.
+func (manager *Manager) ListReferencedFiles() (map[string]struct{}, error) {
+	names := map[string]struct{}{}
+	states, err := manager.listReferencedStates(context.Background(), func(name string) { names[name] = struct{}{} })
 	if err != nil {
 		return nil, err
 	}

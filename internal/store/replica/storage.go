@@ -14,8 +14,11 @@ import (
 	"rangefill/internal/store/raftlog"
 )
 
-// maxPointDeletionCount is the number of keys above which a span is cleared by a range deletion.
-const maxPointDeletionCount = 256
+// A span with more keys or value bytes is cleared by a range deletion, for which Pebble deletes whole tables.
+const (
+	maxPointDeletionCount = 256
+	maxPointDeletionBytes = 1 << 20
+)
 
 // storage implements multiraft.Storage.
 type storage struct {
@@ -67,9 +70,10 @@ func (storage *storage) ClearSpan(span *pb.Span) error {
 func (storage *storage) clearSpanInBatch(batch *pebble.Batch, span *pb.Span) error {
 	errTooManyKeys := errors.New("too many keys for point deletions")
 	for _, physicalSpan := range storage.stateMachine.GetPhysicalSpans(span) {
-		keyCount := 0
-		err := visitPairs(storage.db, physicalSpan, func(key, _ []byte) error {
-			if keyCount++; keyCount > maxPointDeletionCount {
+		keyCount, valueBytes := 0, 0
+		err := visitPairs(storage.db, physicalSpan, func(key, value []byte) error {
+			keyCount, valueBytes = keyCount+1, valueBytes+len(value)
+			if keyCount > maxPointDeletionCount || valueBytes > maxPointDeletionBytes {
 				return errTooManyKeys
 			}
 			return batch.Delete(key, nil)
