@@ -17,7 +17,7 @@ import (
 const (
 	// Below minAvailableBytes the store refuses new writes but still resolves locks, seals and drops.
 	minAvailableBytes = 64 << 20
-	// Only logs and flushes may write below minDiscardableAvailableBytes, and below exhaustedAvailableBytes
+	// Large files leave minDiscardableAvailableBytes, except as in getReserveBytes. Below exhaustedAvailableBytes
 	// the store receives only the log entries that a quorum needs.
 	minDiscardableAvailableBytes = 40 << 20
 	exhaustedAvailableBytes      = 32 << 20
@@ -196,10 +196,18 @@ func (file *discardableFile) recordFailure(err error) error {
 	return err
 }
 
+// getReserveBytes returns the free space that a write must leave.
+func (file *discardableFile) getReserveBytes() uint64 {
+	if manager := file.guard.manager.Load(); manager != nil && manager.IsReceivingQuorumSnapshot() {
+		return replica.MinReserveBytes
+	}
+	return minDiscardableAvailableBytes
+}
+
 // Write implements vfs.File.
 func (file *discardableFile) Write(data []byte) (int, error) {
 	if file.isSpaceCheckDue(len(data)) {
-		requiredBytes := minDiscardableAvailableBytes + uint64(len(data))
+		requiredBytes := file.getReserveBytes() + uint64(len(data))
 		if usage, err := file.guard.measureFreeSpace(); err == nil && usage.AvailBytes < requiredBytes {
 			return 0, file.recordFailure(fmt.Errorf("available_bytes=%d (expected >= %d): %w", usage.AvailBytes, requiredBytes, syscall.ENOSPC))
 		}

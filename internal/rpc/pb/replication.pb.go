@@ -1927,11 +1927,13 @@ type SnapshotHeader struct {
 	ToStoreId   uint64                 `protobuf:"varint,1,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
 	ToReplicaId uint64                 `protobuf:"varint,2,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
 	// The sender's applied index and the term of that entry.
-	Index         uint64         `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64         `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Record        *ReplicaRecord `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index  uint64         `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Term   uint64         `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Record *ReplicaRecord `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	// The range has a quorum only with a full disk, so the receiver may use part of its reserve.
+	IsNeededForQuorum bool `protobuf:"varint,6,opt,name=is_needed_for_quorum,json=isNeededForQuorum,proto3" json:"is_needed_for_quorum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1997,6 +1999,13 @@ func (x *SnapshotHeader) GetRecord() *ReplicaRecord {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetIsNeededForQuorum() bool {
+	if x != nil {
+		return x.IsNeededForQuorum
+	}
+	return false
 }
 
 // SnapshotChunk carries the header, then the file of each segment that has one, then the pairs.
@@ -2306,13 +2315,14 @@ const file_replication_proto_rawDesc = "" +
 	"process_id\x18\x05 \x01(\x06R\tprocessId\x12\"\n" +
 	"\ris_clean_stop\x18\x06 \x01(\bR\visCleanStop\x12.\n" +
 	"\x13is_history_complete\x18\a \x01(\bR\x11isHistoryComplete\x12(\n" +
-	"\x10fenced_store_ids\x18\b \x03(\x04R\x0efencedStoreIds\"\xb0\x01\n" +
+	"\x10fenced_store_ids\x18\b \x03(\x04R\x0efencedStoreIds\"\xe1\x01\n" +
 	"\x0eSnapshotHeader\x12\x1e\n" +
 	"\vto_store_id\x18\x01 \x01(\x04R\ttoStoreId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x120\n" +
-	"\x06record\x18\x05 \x01(\v2\x18.rangefill.ReplicaRecordR\x06record\"\xea\x01\n" +
+	"\x06record\x18\x05 \x01(\v2\x18.rangefill.ReplicaRecordR\x06record\x12/\n" +
+	"\x14is_needed_for_quorum\x18\x06 \x01(\bR\x11isNeededForQuorum\"\xea\x01\n" +
 	"\rSnapshotChunk\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.rangefill.SnapshotHeaderR\x06header\x12!\n" +
 	"\fsegment_data\x18\x02 \x01(\fR\vsegmentData\x12$\n" +

@@ -13,6 +13,11 @@ func (replica *Replica) needsFullFollower() bool {
 	}) && descriptor.HasQuorum(func(member *pb.Replica) bool { return peers.isStoreAlive(member.StoreId) })
 }
 
+// IsSnapshotNeededForQuorum reports whether target must accept a snapshot even if its disk is full.
+func (replica *Replica) IsSnapshotNeededForQuorum(target *pb.Replica) bool {
+	return target.Role != pb.ReplicaRole_REPLICA_ROLE_LEARNER && replica.needsFullFollower()
+}
+
 // shouldWithholdEntries reports whether a follower's disk is exhausted, and the range has a quorum without such disks.
 func (replica *Replica) shouldWithholdEntries(storeID uint64) bool {
 	peers := replica.core.peers.byStoreID

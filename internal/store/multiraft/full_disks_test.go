@@ -45,3 +45,19 @@ func TestExhaustedFollowerGetsEntriesOnlyForQuorum(t *testing.T) {
 	cluster.getStore(2).core = nil
 	require.True(t, cluster.tryWrite())
 }
+
+func TestExhaustedFollowerBehindTruncatedLogIsReported(t *testing.T) {
+	cluster := startNewRange(t)
+	require.True(t, cluster.tryWrite())
+	leader, follower := cluster.getStore(1), cluster.getStore(3)
+	follower.core.Status.IsDiskFull.Store(true)
+	follower.core.Status.IsDiskExhausted.Store(true)
+	leader.core.config.MaxLogBytes = 1
+	for range 10 {
+		require.True(t, cluster.tryWrite())
+	}
+	cluster.runTicks(2 * snapshotRetryTicks)
+	voters := leader.core.collectLaggingVoters()
+	require.Len(t, voters, 1)
+	require.EqualValues(t, 3, voters[0].StoreId)
+}

@@ -10,10 +10,17 @@ import (
 // snapshotRetryTicks exceeds the pause between a failed snapshot and the next attempt.
 const snapshotRetryTicks = 20
 
-// snapshotTarget is a voter to which sender has started a snapshot that has not succeeded.
+// snapshotTarget is a voter that needs a snapshot from sender.
 type snapshotTarget struct {
 	sender             *Replica
 	replicaID, storeID uint64
+}
+
+// recordLaggingVoter notes that target needs a snapshot, unless it is a learner.
+func (replica *Replica) recordLaggingVoter(target *pb.Replica) {
+	if target.Role != pb.ReplicaRole_REPLICA_ROLE_LEARNER {
+		replica.core.snapshotTicks[snapshotTarget{replica, target.ReplicaId, target.StoreId}] = replica.core.tick
+	}
 }
 
 // collectLaggingVoters returns the voters that wait for a snapshot from this store, and forgets the others.

@@ -254,6 +254,8 @@ func (replication *logReplication) inspectFollowers() (isCaughtUp bool) {
 		isCaughtUp = false
 		if progress.Next <= record.TruncatedIndex {
 			replica.snapshots.startSnapshot(member)
+		} else if progress.Match < record.TruncatedIndex && replica.shouldWithholdEntries(member.StoreId) {
+			replica.recordLaggingVoter(member) // Withheld entries advance progress.Next too.
 		}
 	})
 	if replication.truncatableIndex > previousIndex {

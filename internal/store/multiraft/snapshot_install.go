@@ -56,7 +56,7 @@ func (core *Core) PlanInstall(header *pb.SnapshotHeader) *InstallPlan {
 		}
 		plan.own = own
 	}
-	if core.Status.IsDiskFull.Load() {
+	if core.Status.IsDiskFull.Load() && !header.IsNeededForQuorum {
 		return &InstallPlan{Response: &pb.SnapshotResponse{Error: core.makeDiskFullError()}}
 	}
 	for _, other := range core.ListOverlappingReplicas(descriptor.Span, math.MaxInt) {

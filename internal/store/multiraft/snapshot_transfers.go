@@ -56,9 +56,7 @@ func (transfers *snapshotTransfers) findOutgoing(replicaID uint64) *outgoingSnap
 func (transfers *snapshotTransfers) startSnapshot(target *pb.Replica) {
 	if replica := transfers.replica; transfers.findOutgoing(target.ReplicaId) == nil && replica.core.peers.isStoreAlive(target.StoreId) {
 		transfers.outgoing = append(transfers.outgoing, &outgoingSnapshot{target, replica.core.driver.SendSnapshot(replica, target)})
-		if target.Role != pb.ReplicaRole_REPLICA_ROLE_LEARNER {
-			replica.core.snapshotTicks[snapshotTarget{replica, target.ReplicaId, target.StoreId}] = replica.core.tick
-		}
+		replica.recordLaggingVoter(target)
 		replica.unquiesce()
 	}
 }

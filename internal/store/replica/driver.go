@@ -50,9 +50,10 @@ func (driver coreDriver) StartApply(task *multiraft.ApplyTask) {
 
 func (driver coreDriver) SendSnapshot(sender *multiraft.Replica, target *pb.Replica) (cancel func()) {
 	ctx, cancel := context.WithCancel(driver.lifetime)
+	isNeededForQuorum := sender.IsSnapshotNeededForQuorum(target)
 	driver.tasks.Go(func() {
 		defer cancel()
-		index, err := driver.snapshots.sendSnapshot(ctx, sender, target)
+		index, err := driver.snapshots.sendSnapshot(ctx, sender, target, isNeededForQuorum)
 		if err != nil {
 			driver.config.Logger.Debug("snapshot failed", slog.Uint64("range_id", sender.RangeID), slog.Uint64("peer_store_id", target.StoreId), slog.Any("error", err))
 			driver.sleepTicks(ctx, snapshotRetryTicks)

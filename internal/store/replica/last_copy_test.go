@@ -215,7 +215,7 @@ func TestStaleSnapshotDoesNotRecreateVoterAsLearner(t *testing.T) {
 	cluster.network.blockedLinks.Delete(link{4, 3})
 	cluster.getStore(4).disk = oldDisk
 	cluster.startStore(4)
-	_, err := stale.snapshots.sendSnapshot(t.Context(), stale.registry.FindReplicaByKey(key), learner)
+	_, err := stale.snapshots.sendSnapshot(t.Context(), stale.registry.FindReplicaByKey(key), learner, false)
 	require.Error(t, err)
 	require.Nil(t, cluster.getProcess(4).manager.registry.FindReplicaByKey(key))
 }

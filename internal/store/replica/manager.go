@@ -97,6 +97,8 @@ type Manager struct {
 	reports          reportQueue
 	// pendingBatchCount is the number of received batches that the event loop has not handled.
 	pendingBatchCount atomic.Int64
+	// quorumSnapshotCount counts the incoming snapshots with is_needed_for_quorum.
+	quorumSnapshotCount atomic.Int32
 }
 
 // Open loads the replicas in config.DB. They serve once Run is called.

@@ -11,6 +11,9 @@ import (
 	"rangefill/internal/store/raftcommand"
 )
 
+// MinReserveBytes is the free space that even a snapshot for a quorum leaves to logs and flushes.
+const MinReserveBytes = 16 << 20
+
 // SnapshotReceiver is the receiving end of a snapshot stream.
 type SnapshotReceiver interface {
 	Send(response *pb.SnapshotResponse) error
@@ -49,12 +52,21 @@ func (manager *Manager) ReceiveSnapshot(ctx context.Context, stream SnapshotRece
 	return stream.Send(response)
 }
 
+// IsReceivingQuorumSnapshot reports whether a snapshot is arriving that may use the free space above MinReserveBytes.
+func (manager *Manager) IsReceivingQuorumSnapshot() bool {
+	return manager.quorumSnapshotCount.Load() > 0
+}
+
 func (streams *snapshotStreams) receiveAndInstall(ctx context.Context, stream SnapshotReceiver, header *pb.SnapshotHeader) (*pb.SnapshotResponse, error) {
 	manager := streams.manager
 	if err := streams.incomingSlots.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	defer streams.incomingSlots.Release()
+	if header.IsNeededForQuorum {
+		manager.quorumSnapshotCount.Add(1)
+		defer manager.quorumSnapshotCount.Add(-1)
+	}
 	if err := stream.Send(&pb.SnapshotResponse{}); err != nil {
 		return nil, err
 	}
@@ -71,6 +83,11 @@ func (streams *snapshotStreams) receiveAndInstall(ctx context.Context, stream Sn
 	}
 	if err := errors.Join(staging.finishBody(), faults.Reach(ctx, "replica.snapshot.before_install")); err != nil {
 		return nil, err
+	}
+	if header.IsNeededForQuorum {
+		if rejection := staging.checkReserve(); rejection != nil {
+			return &pb.SnapshotResponse{Error: rejection}, nil
+		}
 	}
 	// From here on ctx is ignored: an installation that has begun must end.
 	ctx = context.WithoutCancel(ctx)

@@ -44,7 +44,7 @@ func makeSnapshotStreams(manager *Manager) snapshotStreams {
 }
 
 // sendSnapshot returns the index up to which the target durably has the range.
-func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multiraft.Replica, target *pb.Replica) (uint64, error) {
+func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multiraft.Replica, target *pb.Replica, isNeededForQuorum bool) (uint64, error) {
 	manager := streams.manager
 	if err := streams.outgoingSlots.Acquire(ctx); err != nil {
 		return 0, err
@@ -78,6 +78,7 @@ func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multi
 	}
 	isComplete, err := exchangeChunk(&pb.SnapshotChunk{Header: &pb.SnapshotHeader{
 		ToStoreId: target.StoreId, ToReplicaId: target.ReplicaId, Index: applied.Index, Term: applied.Term, Record: applied.MakeRecord(),
+		IsNeededForQuorum: isNeededForQuorum,
 	}})
 	if isComplete || err != nil {
 		return applied.Index, err

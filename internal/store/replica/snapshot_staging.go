@@ -162,6 +162,18 @@ func (staging *snapshotStaging) closeWriters() (err error) {
 	return err
 }
 
+// checkReserve returns ERROR_CODE_DISK_FULL if commit, which must not fail, would leave less than MinReserveBytes.
+func (staging *snapshotStaging) checkReserve() *pb.Error {
+	config, requiredBytes := staging.manager.config, uint64(MinReserveBytes)
+	for _, chunk := range staging.bufferedChunks {
+		requiredBytes += uint64(len(chunk.Pairs))
+	}
+	if usage, err := config.FS.GetDiskUsage(config.ScratchDirectory); err == nil && usage.AvailBytes < requiredBytes {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "store_id=%d: available_bytes=%d (expected >= %d)", config.StoreID, usage.AvailBytes, requiredBytes)
+	}
+	return nil
+}
+
 // commit atomically clears the snapshot's span and writes the pairs and the records.
 func (staging *snapshotStaging) commit(ctx context.Context) error {
 	if len(staging.tablePaths) > 0 {
