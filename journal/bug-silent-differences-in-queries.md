@@ -18,4 +18,8 @@ Wrong guesses, corrected by MySQL 8.4:
   in `ON` or `HAVING`. So the fix is in the planner, and no stored expression changes its value.
 - With its default settings, MySQL pushes the filter below the grouping too. The expected answer is the one without that optimization.
 
+The first fix pushed only a single comparison. The independent model tester of these fixes found that `BETWEEN`, `OR` and
+`IS NULL` then scanned the whole table (`grouped_derived_filter_loses_index`); they are pushed again. `LIKE` is not, so that
+reproduction still fails: under the default collation, `'ß'` and `'ss'` form one group, and only one is `LIKE 's%'`.
+
 **Cost:** two rare forms are rejected, and other filters on a text key, such as `LIKE`, run after the grouping.

@@ -12,6 +12,9 @@ Found by the independent model testers of clients (`small_wrong_answers`) and of
 | `SHOW WARNINGS` listed the newest first | The engine reverses them | Reversed again |
 | Two of four forms reported the row limit as 0 | They read the variable's default | They read the stored value |
 
+A mistake: `TestMatrix` then failed for `YEAR`, and regenerating it rejected most assignments to that type, because the test's
+driver reads MySQL's `0000` as 0. That was committed unread and undone in the next commit; the test now reads both sides alike.
+
 **Tests:** `TestGateway/reported_values`, `TestGateway/zero_year_text`, `TestEveryFormReportsTheRowLimit`.
 
 **Cost:** none. Other integer uses of an `AVG`, such as a function's count argument, still round half up.

@@ -99,8 +99,9 @@ func TestDifferential(t *testing.T) {
 			t.Logf("mixed_types=%-5t %8d %6.2f%% %s", isMixed, counts[kind], 100*float64(counts[kind])/float64(executionCount), kind)
 		}
 		assert.Greater(t, counts[equalAnswers], executionCount/2, "too few statements are valid")
-		assert.True(t, isMixed || float64(counts[rejected]) < maxRejectedShare*float64(executionCount), "too many statements are rejected")
-		assert.Less(t, float64(counts[rejected]), maxMixedRejectedShare*float64(executionCount), "too many statements are rejected")
+		rejectedCount := float64(counts[rejected] + counts[addedError])
+		assert.True(t, isMixed || rejectedCount < maxRejectedShare*float64(executionCount), "too many statements are rejected")
+		assert.Less(t, rejectedCount, maxMixedRejectedShare*float64(executionCount), "too many statements are rejected")
 	}
 	assert.LessOrEqual(t, totals.abortedSeedCount.Load(), uint64(*workerCount)*(1+(seed-*firstSeed)/minSeedsPerCrash), "too many seeds ended early")
 }

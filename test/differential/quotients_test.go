@@ -68,5 +68,5 @@ func checkQuotients(t *testing.T, reference, gateway *sql.DB) {
 	counts := trial.totals.counts
 	assert.Equal(t, map[outcome]int{equalAnswers: counts[false][equalAnswers]}, counts[false])
 	assert.Zero(t, counts[true][otherReferencePlan]+counts[true][staleReferenceType])
-	assert.Greater(t, counts[true][equalAnswers], counts[true][rejected]/2)
+	assert.Greater(t, counts[true][equalAnswers], (counts[true][rejected]+counts[true][addedError])/2)
 }

@@ -83,7 +83,7 @@ func checkRegressions(t *testing.T, reference, gateway *sql.DB) {
 func checkJoinCancellation(t *testing.T, gateway *sql.DB) {
 	const join = "WITH RECURSIVE digits (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM digits WHERE n < 99), " +
 		"numbers AS (SELECT 100 * a.n + b.n AS n FROM digits a, digits b) " +
-		"SELECT COUNT(*) FROM numbers a, numbers b, numbers c WHERE a.n < 0 XOR b.n < c.n"
+		"SELECT COUNT(*) FROM numbers a, numbers b, numbers c WHERE a.n + b.n + c.n < 0"
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	session, err := gateway.Conn(ctx)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/sqlengine/scalar"
@@ -46,9 +47,22 @@ func (block *block) maySplitGroups(ctx *sql.Context, conjunct *predicate) bool {
 		if !conjunct.slots.Contains(keySlot) || !types.IsTextOnly(key.Type(ctx)) && !types.IsJSON(key.Type(ctx)) {
 			return false
 		}
-		bounds := scalar.ListBounds(conjunct.Expression, func(operand sql.Expression) bool { return getFieldSlot(operand) == keySlot })
-		return bounds == nil || slices.ContainsFunc(bounds, func(bound scalar.Bound) bool { return bound.IsPattern || findSlots(bound.Value).Contains(keySlot) })
+		return mayDistinguishEqualValues(conjunct.Expression, keySlot)
 	})
+}
+
+func mayDistinguishEqualValues(condition sql.Expression, keySlot slot) bool {
+	if !findSlots(condition).Contains(keySlot) {
+		return false
+	}
+	switch condition.(type) {
+	case *expression.And, *expression.Or, *expression.Not, *scalar.RowList:
+		return slices.ContainsFunc(condition.Children(), func(child sql.Expression) bool { return mayDistinguishEqualValues(child, keySlot) })
+	case *expression.IsNull:
+		return getFieldSlot(condition.Children()[0]) != keySlot
+	}
+	bounds := scalar.ListBounds(condition, func(operand sql.Expression) bool { return getFieldSlot(operand) == keySlot })
+	return bounds == nil || slices.ContainsFunc(bounds, func(bound scalar.Bound) bool { return bound.IsPattern || findSlots(bound.Value).Contains(keySlot) })
 }
 
 // stages collects the operators of a block from the last to the first, so that each knows which slots

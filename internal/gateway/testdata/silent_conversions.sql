@@ -36,3 +36,9 @@ SET @n = 1
 SELECT FOUND_ROWS() => 2
 SELECT id INTO @n FROM t WHERE id = 3
 SELECT FOUND_ROWS() => 0
+
+-- Combinations of comparisons in the key's own order are pushed below the grouping.
+CREATE INDEX by_code ON t (code)
+EXPLAIN SELECT * FROM (SELECT code, SUM(amount) total FROM t FORCE INDEX (by_code) GROUP BY code) q WHERE code BETWEEN 'a' AND 'b' OR code IS NULL !~> full scan
+EXPLAIN SELECT * FROM (SELECT code, SUM(amount) total FROM t FORCE INDEX (by_code) GROUP BY code) q WHERE code = 'a' OR code = 'b' !~> full scan
+SELECT total FROM (SELECT code, SUM(amount) total FROM t IGNORE INDEX (by_code) GROUP BY code) q WHERE code IS NULL OR NOT BINARY code <> 'ab' => 11

@@ -328,7 +328,12 @@ func (local *localEvaluator) evaluateCell(cell []testOperand) outcome {
 		if err != nil {
 			return outcome{errorCode: sql.CastSQLError(err).Num, text: err.Error()}
 		}
-		result = local.makeOutcome(describeType(root.Type(local.ctx)).kind, formatted.ToString())
+		resultKind, text := describeType(root.Type(local.ctx)).kind, formatted.ToString()
+		// The driver parses MySQL's text of a YEAR as an integer.
+		if resultKind == kindYear && text == "0000" {
+			text = "0"
+		}
+		result = local.makeOutcome(resultKind, text)
 	}
 	result.hasWarning = len(local.ctx.Warnings()) > 0
 	return result
