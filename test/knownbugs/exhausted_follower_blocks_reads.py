@@ -3,19 +3,16 @@
 With --control, the follower has enough space.
 """
 
-import os
-import shutil
 import time
 
-from reproduction import run_reproduction
+from reproduction import run_reproduction, set_free_bytes
 
 
 def reproduce_bug(cluster, is_control):
     mount_point = cluster.mount_store_disks(900)[2]
     root = cluster.start_with_database()
     root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMBLOB)", "INSERT INTO t VALUES (1, '')")
-    with open(mount_point / "padding", "wb") as padding_file:
-        os.posix_fallocate(padding_file.fileno(), 0, shutil.disk_usage(mount_point).free - ((200 if is_control else 28) << 20))
+    set_free_bytes(mount_point, (200 if is_control else 28) << 20)
     time.sleep(2)
     for index in range(200):
         root.run_sql(f"UPDATE t SET payload = REPEAT('{index:08}', 12500) WHERE id = 1")
