@@ -5,7 +5,6 @@
 
 import os
 import shutil
-import subprocess
 import time
 
 from reproduction import run_reproduction
@@ -13,10 +12,11 @@ from reproduction import run_reproduction
 FREE_BYTES = 28 << 20
 
 
-def read_after_crash(cluster, mount_point, range_mebibytes):
+def reproduce_bug(cluster, is_control):
+    mount_point = cluster.mount_store_disks(900)[2]
     root = cluster.start_with_database()
     root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMBLOB)")
-    for row_id in range(range_mebibytes):
+    for row_id in range(4 if is_control else 40):
         root.run_sql(f"INSERT INTO t VALUES ({row_id}, x'{os.urandom(1 << 20).hex()}')")
     time.sleep(8)  # The store deletes its obsolete logs.
     with open(mount_point / "other_file", "wb") as file:
@@ -26,17 +26,7 @@ def read_after_crash(cluster, mount_point, range_mebibytes):
         root.run_sql(f"UPDATE t SET payload = REPEAT('{index:08}', 12500) WHERE id = 1")
     time.sleep(8)
     cluster.kill_nodes(cluster.list_ranges()[0]["leader"])
-    return cluster.try_sql("SELECT id FROM d.t WHERE id = 1")
-
-
-def reproduce_bug(cluster, is_control):
-    mount_point = cluster.get_data_directory("store-3")
-    mount_point.mkdir(parents=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=900m", "tmpfs", mount_point], check=True)
-    try:
-        result = read_after_crash(cluster, mount_point, 4 if is_control else 40)
-    finally:
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
+    result = cluster.try_sql("SELECT id FROM d.t WHERE id = 1")
     yield "the read returns 1 with two live stores", result, result.error_code is not None
 
 
