@@ -73,10 +73,10 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 
 // Begin starts a transaction at a new snapshot, which garbage collection keeps until Commit or Rollback.
 func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
-	return client.beginAfterLocks(ctx, nil, nil)
+	return client.beginAfterLocks(ctx, nil)
 }
 
-func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys, otherKeys [][]byte) (*Transaction, error) {
+func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys [][]byte) (*Transaction, error) {
 	transaction := client.newTransaction()
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -86,11 +86,7 @@ func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys, otherKeys
 			return nil, convertError(err)
 		}
 	}
-	err := transaction.lockRowsConcurrently(ctx, otherKeys)
-	if err == nil {
-		err = transaction.takeSnapshot(ctx)
-	}
-	if err != nil {
+	if err := transaction.takeSnapshot(ctx); err != nil {
 		transaction.Rollback()
 		return nil, err
 	}

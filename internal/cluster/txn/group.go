@@ -69,11 +69,7 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
 	}
 	if group == nil {
-		err := transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
-		if len(transaction.nextRetry.RowKeys) > 0 && len(plan.RowKeys) > maxRetryKeyCount {
-			transaction.planLargeRetry()
-		}
-		return err
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
 	}
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)

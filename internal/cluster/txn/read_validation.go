@@ -42,7 +42,7 @@ func (client *Client) BeginSerializable(ctx context.Context, retry *RetryPlan) (
 		transaction, err = client.Begin(ctx)
 	} else {
 		// Speculative reads and those of a commit group are not recorded.
-		transaction, err = client.BeginRetry(ctx, RetryPlan{RowKeys: retry.RowKeys, otherRowKeys: retry.otherRowKeys, sequence: retry.sequence}, nil)
+		transaction, err = client.BeginRetry(ctx, RetryPlan{RowKeys: retry.RowKeys, sequence: retry.sequence}, nil)
 	}
 	if err == nil {
 		transaction.reads = &readSet{digests: map[readSpan][sha256.Size]byte{}}

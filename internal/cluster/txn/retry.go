@@ -13,8 +13,6 @@ type RetryPlan struct {
 	RowKeys [][]byte
 	// IsGroupable marks a transaction that changes the row RowKeys[0], and reads or writes no other.
 	IsGroupable bool
-	// otherRowKeys ascend from RowKeys. The retry of a large transaction queues for them only at their leaders.
-	otherRowKeys [][]byte
 	// sequence orders the queues. It is 0 until the first retry, and later retries keep it.
 	sequence uint64
 }
@@ -54,7 +52,7 @@ func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnaps
 	case plan.IsGroupable:
 		transaction, err = client.BeginSpeculative(ctx, checkSnapshot)
 	default:
-		transaction, err = client.beginAfterLocks(ctx, plan.RowKeys, plan.otherRowKeys)
+		transaction, err = client.beginAfterLocks(ctx, plan.RowKeys)
 	}
 	if err != nil {
 		client.queues.releaseKeys(plan.RowKeys, nil)
