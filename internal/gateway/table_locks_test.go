@@ -83,7 +83,10 @@ func testReaderSkipsStateUnderLock(fixture *fixture) {
 func testHolderChangesLockedTable(fixture *fixture) {
 	fixture.execute("LOCK TABLES t READ")
 	fixture.querySession("b", "CREATE TABLE copied LIKE t")
+	// An autocommit INSERT would remove a copied READ lock instead of failing.
+	fixture.querySession("b", "BEGIN")
 	fixture.querySession("b", "INSERT INTO copied VALUES (1, 1)")
+	fixture.querySession("b", "COMMIT")
 	fixture.execute("LOCK TABLES t WRITE", "TRUNCATE t", "CREATE INDEX by_v ON t (v)", "RENAME TABLE t TO u", "INSERT INTO u VALUES (1, 1)")
 	require.Equal(fixture, "1", <-fixture.startWaiter(fixture.Context(), "SELECT COUNT(*) FROM copied"))
 	result := fixture.startWaiter(fixture.Context(), "SELECT COUNT(*) FROM u")

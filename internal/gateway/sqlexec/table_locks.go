@@ -36,6 +36,10 @@ func (session *Session) waitForUnlock(ctx *sql.Context, cause error, deadline ti
 	if !isConflict {
 		return nil
 	}
+	if session.statement != nil {
+		// The retry's AUTO_INCREMENT values must exceed those that the lock's holder generates.
+		session.statement.ReturnGeneratedValues(ctx)
+	}
 	return session.runAsLockClient(ctx, func(ctx *sql.Context) error {
 		waitContext, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()

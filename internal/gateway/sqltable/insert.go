@@ -91,12 +91,12 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 			if schema.countsReplacedRow(inserter.duplicate, fields) {
 				inserter.affectedRowCount++
 			}
-			err = inserter.replaceDuplicate(ctx, nil)
+			_, err = inserter.replaceDuplicate(ctx, nil)
 		case options.UpdateDuplicate != nil:
 			if err := inserter.checkUpsertTarget(ctx, fields); err != nil {
 				return err
 			}
-			return statement.ignoreViolation(ctx, inserter.updateDuplicate(ctx, options))
+			return statement.ignoreViolation(ctx, inserter.updateDuplicate(ctx, options, isGenerated))
 		}
 	}
 	return statement.ignoreViolation(ctx, err)
@@ -131,7 +131,8 @@ func (inserter *Inserter) generateValues(ctx *sql.Context, row sql.Row) (isGener
 	return true, err
 }
 
-func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptions) error {
+// updateDuplicate applies ON DUPLICATE KEY UPDATE. isGenerated means that the statement generated lastID.
+func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptions, isGenerated bool) error {
 	schema := inserter.schema
 	previousID := schema.getInsertID(inserter.duplicate)
 	values, err := schema.decodeRow(inserter.duplicate, schema.columnIndexes)
@@ -145,12 +146,18 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	if err == nil && isChanged {
 		err = options.Check(ctx)
 	}
-	if err == nil {
-		err = inserter.replaceDuplicate(ctx, after)
-	}
 	if err != nil {
 		return err
 	}
+	storesGeneratedID := isGenerated && schema.getInsertID(after) == inserter.lastID
+	change, err := inserter.replaceDuplicate(ctx, after)
+	if err != nil {
+		if storesGeneratedID && inserter.duplicate != nil && schema.getInsertID(inserter.duplicate) == inserter.lastID {
+			return inserter.statement.recordError(ErrGeneratedValueTaken)
+		}
+		return err
+	}
+	change.isGenerated = storesGeneratedID
 	if schema.getInsertID(after) != previousID {
 		inserter.skipInsertedValue(ctx, values)
 	}
@@ -162,12 +169,12 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	return nil
 }
 
-func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte) error {
+func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte) (*rowChange, error) {
 	rowKey, err := inserter.schema.Codec.AppendRowKey(nil, inserter.duplicate)
-	if err == nil {
-		_, err = inserter.changeRow(ctx, rowKey, inserter.duplicate, after)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return inserter.changeRow(ctx, rowKey, inserter.duplicate, after)
 }
 
 // getInsertID returns the AUTO_INCREMENT column as an OK packet holds it, or 0.

@@ -62,6 +62,9 @@ type sequence struct {
 	reservedAt time.Time
 	// lastOrigin is the value from which the last takeValues advanced next.
 	lastOrigin uint64
+	// The last reserveBlock replaced previousCounter at counterRevision.
+	previousCounter uint64
+	counterRevision int64
 	// usedCount is a decaying count of the values that statements have taken, less a penalty for discarded ones.
 	usedCount uint64
 }
@@ -116,7 +119,7 @@ func (sequence *sequence) takeValues(ctx context.Context, table *pb.Table, minim
 	return first, err
 }
 
-// returnValues undoes the last takeValues if its values ended at end, and lowers the counter unless another gateway has raised it.
+// returnValues undoes the last takeValues if its values ended at end, and lowers the counter unless another gateway has written it.
 func (sequence *sequence) returnValues(ctx context.Context, end uint64) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), returnTimeout)
 	defer cancel()
@@ -126,11 +129,11 @@ func (sequence *sequence) returnValues(ctx context.Context, end uint64) error {
 		}
 		sequence.next = sequence.lastOrigin
 		entry, err := sequence.cluster.Metadata.Get(ctx, catalog.MakeSequenceKey(sequence.id.keyspaceID, sequence.id.columnIndex))
-		if counter, _ := metakv.DecodeNumber(entry); err != nil || counter != sequence.end {
+		if counter, _ := metakv.DecodeNumber(entry); err != nil || counter != sequence.end || entry.ModRevision != sequence.counterRevision {
 			return err
 		}
-		// The write may apply even after an error.
-		sequence.end = sequence.next
+		// The write may apply even after an error. Other gateways may have cached previousCounter.
+		sequence.end = max(sequence.next, sequence.previousCounter)
 		_, err = sequence.writeCounter(ctx, entry, sequence.end)
 		return err
 	})
@@ -167,11 +170,12 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 			sequence.next, sequence.end = counter, counter
 		}
 		start := max(sequence.next, minimum)
-		if entry.Exists() && addSaturating(start, count) <= counter {
-			return nil
-		}
 		end := addSaturating(start, sequence.requestedCount.Load())
 		end += min(sequence.usedCount/usedValueDivisor, (sequence.maxValue-min(end, sequence.maxValue))/remainingValueDivisor)
+		if entry.Exists() && addSaturating(start, count) <= counter {
+			// This gateway caches counter as a lower bound. A new revision keeps returnValues on another from lowering it.
+			end = counter
+		}
 		result, err := sequence.writeCounter(ctx, entry, end)
 		if err != nil {
 			// An unknown outcome at most skips a block.
@@ -180,6 +184,7 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 			}
 		} else if result.IsApplied {
 			sequence.end, sequence.reservedAt = end, time.Now()
+			sequence.previousCounter, sequence.counterRevision = counter, result.Revision
 			return nil
 		}
 	}

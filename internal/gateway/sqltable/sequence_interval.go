@@ -33,11 +33,12 @@ func (statement *Statement) ReuseGeneratedValues(attempt *Statement) {
 	}
 }
 
-// ReturnGeneratedValues keeps a statement that has certainly stored nothing from leaving a large gap.
+// ReturnGeneratedValues keeps a statement that has certainly stored nothing from leaving a large gap. A retry takes new values.
 func (statement *Statement) ReturnGeneratedValues(ctx context.Context) {
 	if taken := statement.inserter.values.taken; taken.sequence != nil {
 		// A failure only leaves the gap.
 		_ = taken.sequence.returnValues(ctx, taken.end)
+		statement.inserter.values.taken = takenValues{}
 	}
 }
 

@@ -1,0 +1,44 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+)
+
+func testCachedCounterIsNotLowered(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE)", "INSERT INTO t (u) VALUES (1)")
+	connectionID := fixture.querySession("b", "SELECT CONNECTION_ID()")
+	result := fixture.startWaiter(fixture.Context(), "INSERT INTO t (u) VALUES (1)"+strings.Repeat(", (1)", 999)+" ON DUPLICATE KEY UPDATE u = SLEEP(600)")
+	waitUntil(fixture, func() bool { return strings.Contains(fixture.query("SHOW CREATE TABLE t"), "AUTO_INCREMENT=1002") })
+	fixture.execute("INSERT INTO t VALUES (500, 2)")
+	_, err := fixture.openPool(1).ExecContext(fixture.Context(), "KILL QUERY "+connectionID)
+	require.NoError(fixture, err)
+	require.Equal(fixture, "error 1317", <-result)
+	fixture.execute("INSERT INTO t VALUES (900, 3)", "INSERT INTO t (u) VALUES (4)")
+	require.Equal(fixture, "1002", fixture.query("SELECT id FROM t WHERE u = 4"))
+}
+
+func testWaitingInsertTakesNewValue(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id SMALLINT AUTO_INCREMENT PRIMARY KEY, v INT)", "LOCK TABLES t WRITE", "INSERT INTO t (v) VALUES (1)")
+	result := fixture.startWaiter(fixture.Context(), "INSERT INTO t (v) VALUES (3)")
+	fixture.execute("INSERT INTO t (v) VALUES (2)", "UNLOCK TABLES")
+	require.Empty(fixture, <-result)
+	require.Equal(fixture, "1 | 2 | 3", fixture.query("SELECT v FROM t ORDER BY id"))
+}
+
+func testUpsertSkipsExistingValue(fixture *fixture) {
+	var rows []string
+	for value := range 99 {
+		rows = append(rows, fmt.Sprintf("(%d)", value))
+	}
+	for _, keys := range []string{"PRIMARY KEY (u), KEY (id)", "PRIMARY KEY (u), UNIQUE (id)", "PRIMARY KEY (id), UNIQUE (u)"} {
+		// The second INSERT reserves 101 as a spare value.
+		fixture.execute("DROP TABLE IF EXISTS t", "CREATE TABLE t (id INT AUTO_INCREMENT, u INT, "+keys+")",
+			"INSERT INTO t (u) VALUES "+strings.Join(rows, ","), "INSERT INTO t (u) VALUES (100)")
+		fixture.querySession("b", "INSERT INTO t VALUES (101, 101)")
+		fixture.execute("INSERT INTO t VALUES (NULL, 1) ON DUPLICATE KEY UPDATE id = VALUES(id)")
+		require.Equal(fixture, "102,1 | 101,101", fixture.query("SELECT id, u FROM t WHERE id > 100 ORDER BY u"), keys)
+	}
+}
