@@ -43,7 +43,8 @@ func TestLaterOfTwoMetaRecoveriesPrevails(t *testing.T) {
 		return strings.Contains(cluster.GetHealth(t.Context(), members[0]).Problem, "keeps its data")
 	})
 	cluster.run("cluster", "start")
-	retiredPaths, err := filepath.Glob(filepath.Join(members[0].DataDirectory, "meta", "retired-*"))
+	// A rejoin that is retried because of a concurrent one also retires a directory without a log.
+	retiredPaths, err := filepath.Glob(filepath.Join(members[0].DataDirectory, "meta", "retired-*", "member", "wal"))
 	require.NoError(t, err)
 	require.Len(t, retiredPaths, 1, "the first survivor leads a cluster of its own")
 }

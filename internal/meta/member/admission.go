@@ -46,7 +46,7 @@ type startState struct {
 // decideAdmission returns the next step, and the reason for a wait or a rejoin. peers are the other
 // members that answered; peerCount is the number of other members.
 func decideAdmission(local localState, peers []peerStatus, peerCount int) (action, string) {
-	if local.identity.IsInitialized && local.identity.IsSoleSurvivor && local.identity.checkRecoveries(peers) == nil {
+	if local.identity.IsInitialized && local.identity.IsSoleSurvivor && !local.identity.hasObservedLaterRecovery() && local.identity.checkRecoveries(peers) == nil {
 		return actionRecover, ""
 	}
 	if local.identity.IsRemoved && !local.isRejoinRequested {
@@ -132,7 +132,7 @@ func (identity identity) isUnconfirmedSurvivor(peer peerStatus) bool {
 
 // selectCurrentPeers leaves out the members from before a recovery, which know nothing about the current cluster.
 func selectCurrentPeers(local localState, peers []peerStatus) []peerStatus {
-	recoveryCount := local.identity.RecoveryCount
+	recoveryCount := max(local.identity.RecoveryCount, local.identity.ObservedRecoveryCount)
 	for _, peer := range peers {
 		recoveryCount = max(recoveryCount, peer.Identity.RecoveryCount)
 	}
@@ -174,11 +174,14 @@ func (identity identity) isUnrecordedMember(peer peerStatus) bool {
 }
 
 func findReasonToRejoin(local localState, peers []peerStatus) string {
+	const recoveryReason = "the cluster was recovered without this member"
 	switch {
 	case local.identity.IsRemoved:
 		return "the node was removed"
 	case local.identity.IsDamaged:
 		return "the database is damaged"
+	case local.identity.hasObservedLaterRecovery():
+		return recoveryReason
 	}
 	sequence := local.identity.Sequence
 	if sequence > 0 && local.identity.Address != local.address {
@@ -189,7 +192,7 @@ func findReasonToRejoin(local localState, peers []peerStatus) string {
 		case sequence == 0 && peer.Identity.IsInitialized:
 			return "the disk is empty and the cluster exists"
 		case local.identity.RecoveryCount < peer.Identity.RecoveryCount:
-			return "the cluster was recovered without this member"
+			return recoveryReason
 		case sequence < recordedSequence:
 			return fmt.Sprintf("the disk is old: sequence=%d, but %s recorded %d", sequence, peer.Name, recordedSequence)
 		case local.identity.IsInitialized && len(peer.MemberIDs) > 0 && peer.MemberIDs[local.address] != local.identity.MemberID:

@@ -47,6 +47,8 @@ type identity struct {
 	// RecoveryCount rises, to at least the Unix time in milliseconds, whenever the cluster continues from
 	// one surviving member. Of two members that were recovered separately, the later one thus prevails.
 	RecoveryCount uint64 `json:"recovery_count"`
+	// ObservedRecoveryCount is the highest RecoveryCount of a peer that this disk has seen during admission.
+	ObservedRecoveryCount uint64 `json:"observed_recovery_count,omitempty"`
 	// IsSoleSurvivor makes the next start remove all other members.
 	IsSoleSurvivor bool `json:"is_sole_survivor,omitempty"`
 	// IsDamaged makes the next start rejoin with a copy of the other members' data.

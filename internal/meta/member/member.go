@@ -281,7 +281,15 @@ func (member *Member) transferLeadership(server *etcdserver.EtcdServer) {
 // IsLeader reports whether this member believes that it leads.
 func (member *Member) IsLeader() bool {
 	running := member.running.Load()
-	return running != nil && running.server.Leader() == running.server.MemberID()
+	if running == nil {
+		return false
+	}
+	select {
+	case <-running.server.StopNotify():
+		return false // A stopped etcd keeps its last leader id.
+	default:
+		return running.server.Leader() == running.server.MemberID()
+	}
 }
 
 // WaitForLeadership waits until IsLeader returns expected, or returns ctx.Err().

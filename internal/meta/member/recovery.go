@@ -26,7 +26,7 @@ func MarkAsSoleSurvivor(directory string) error {
 		return fmt.Errorf("%s holds no data of a meta node", directory)
 	}
 	return file.updateIdentity(func(next *identity) {
-		next.IsSoleSurvivor, next.RecoveryCount = true, max(next.RecoveryCount+1, uint64(time.Now().UnixMilli()))
+		next.IsSoleSurvivor, next.RecoveryCount = true, max(next.RecoveryCount+1, next.ObservedRecoveryCount+1, uint64(time.Now().UnixMilli()))
 		next.IsDamaged, next.IsRejoining, next.IsRemoved = false, false, false
 	})
 }
@@ -39,6 +39,25 @@ func (identity identity) checkRecoveries(peers []peerStatus) error {
 		}
 	}
 	return nil
+}
+
+// recordRecoveries persists a later recovery of peers, so that this member does not resume the old cluster while the survivor is down.
+func (member *Member) recordRecoveries(peers []peerStatus) error {
+	for _, peer := range peers {
+		current := member.identity.getIdentity()
+		if !current.IsInitialized || peer.Identity.FoundationID != current.FoundationID ||
+			peer.Identity.RecoveryCount <= max(current.RecoveryCount, current.ObservedRecoveryCount) {
+			continue
+		}
+		if err := member.identity.updateIdentity(func(next *identity) { next.ObservedRecoveryCount = peer.Identity.RecoveryCount }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (identity identity) hasObservedLaterRecovery() bool {
+	return identity.RecoveryCount < identity.ObservedRecoveryCount
 }
 
 // monitorFormerMembers applies checkRecoveries to --join until ctx ends. After a recovery, the members do

@@ -51,6 +51,7 @@ func (member *Member) retireDisk() error {
 	if err := member.identity.updateIdentity(func(next *identity) {
 		next.Sequence, next.IsInitialized, next.Runs, next.PeerRunIDs = 0, false, nil, nil
 		next.IsDamaged, next.IsRejoining, next.IsRemoved = false, false, false
+		next.ObservedRecoveryCount = 0
 	}); err != nil {
 		return err
 	}
@@ -85,7 +86,7 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 		if !slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader }) {
 			peers = append(peers, member.probeUnrecordedMembers(ctx, addresses, peers)...)
 		}
-		if err := errors.Join(member.recordFoundingPeers(peers), member.recordRemoval(peers)); err != nil {
+		if err := errors.Join(member.recordFoundingPeers(peers), member.recordRemoval(peers), member.recordRecoveries(peers)); err != nil {
 			return nil, err
 		}
 		local.identity = member.identity.getIdentity()
