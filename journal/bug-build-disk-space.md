@@ -29,3 +29,7 @@ A build that would fit only after another one has finished is refused, not queue
 
 **Not covered.** The check omits the second set of runs during a combine, and builds that were planned before format version 4.
 A build that does not fit for those reasons pauses at the reserve, and resumes when space is added.
+
+The first zone limit refused a build that fits (`shared_disk_zones_refuse_fitting_build`, found by the independent model tester
+of these fixes). It applied after the stores had divided a shared file system, so a zone's second store took bytes that were then
+discarded. It now limits each store's share. `TestZonesOnOneFileSystemShareItsSpace` shows it.

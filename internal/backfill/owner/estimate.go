@@ -91,21 +91,22 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	maxBytesPerStore, isSpaceKnown := divideRoundingUp(estimate.RequiredBytes+estimate.OtherBuildBytes, max(min(replicaCount, storeCount), 1)), true
 	unassignedBytes, bytesByZone := map[[2]string]uint64{}, map[string]uint64{}
 	for _, status := range stores {
+		bytesByZone[status.Store.Zone] = 0
+	}
+	// The scheduler spreads a range over the zones, so a zone holds only the replicas that the others leave, or one.
+	maxBytesPerZone := uint64(max(replicaCount-len(bytesByZone)+1, 1)) * maxBytesPerStore
+	for _, status := range stores {
 		host, _, _ := net.SplitHostPort(status.Store.Address)
 		fileSystem := [2]string{host, status.Statistics.GetDeviceId()}
 		if _, isCounted := unassignedBytes[fileSystem]; !isCounted {
 			unassignedBytes[fileSystem] = status.Statistics.GetUsableBytes()
 			estimate.AvailableBytes += unassignedBytes[fileSystem]
 		}
-		assignedBytes := min(unassignedBytes[fileSystem], maxBytesPerStore)
+		assignedBytes := min(unassignedBytes[fileSystem], maxBytesPerStore, maxBytesPerZone-bytesByZone[status.Store.Zone])
 		unassignedBytes[fileSystem] -= assignedBytes
 		bytesByZone[status.Store.Zone] += assignedBytes
+		estimate.assignedBytes += assignedBytes
 		isSpaceKnown = isSpaceKnown && status.Statistics.GetCapacityBytes() > 0
-	}
-	// The scheduler spreads a range over the zones, so a zone holds only the replicas that the others leave, or one.
-	maxBytesPerZone := uint64(max(replicaCount-len(bytesByZone)+1, 1)) * maxBytesPerStore
-	for _, zoneBytes := range bytesByZone {
-		estimate.assignedBytes += min(zoneBytes, maxBytesPerZone)
 	}
 	estimate.assignedBytes -= min(estimate.OtherBuildBytes, estimate.assignedBytes)
 	// A store that has not reported yet never refuses a build; a full disk would pause it later.

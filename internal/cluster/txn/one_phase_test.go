@@ -227,9 +227,18 @@ func testSnapshotCheck(t *testing.T, fixture *onePhaseFixture) {
 }
 
 func testTimestampCount(t *testing.T, fixture *onePhaseFixture) {
-	for _, entryKeys := range [][][]byte{nil, {fixture.makeKey("g")}} {
-		if entryKeys != nil {
-			// Otherwise the lock of the entry needs a start timestamp.
+	for _, test := range []struct {
+		entryKeys     [][]byte
+		isStaged      bool
+		expectedCount int64
+	}{
+		{expectedCount: 1},
+		// The lock of an entry needs a start timestamp unless it is staged.
+		{entryKeys: [][]byte{fixture.makeKey("g")}, expectedCount: 2},
+		{entryKeys: [][]byte{fixture.makeKey("g")}, isStaged: true, expectedCount: 1},
+	} {
+		entryKeys := test.entryKeys
+		if test.isStaged {
 			fixture.writer.client.EnableStaging()
 		}
 		// A spare timestamp may have become too old.
@@ -243,7 +252,7 @@ func testTimestampCount(t *testing.T, fixture *onePhaseFixture) {
 			}
 			require.NoError(t, transaction.Commit(fixture.ctx, nil))
 			require.Equal(t, value+1, fixture.readValue("a"))
-			return fixture.transport.timestampRequestCount.Load() == initialCount+1
+			return fixture.transport.timestampRequestCount.Load() == initialCount+test.expectedCount
 		}, waitTimeout, pollInterval)
 	}
 }
