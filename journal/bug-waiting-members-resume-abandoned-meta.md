@@ -14,7 +14,8 @@ only by a rejoin of that or a later cluster, or by `recover-meta` on its own dis
 
 **Cost.** If the survivor dies before the stores have confirmed it, meta is unavailable until it returns or `recover-meta` is repeated.
 
-**What remains.** Two members that have never reached the survivor during their start can still run the old cluster. `checkHistory`
+**What remains.** Two members that have never reached the survivor during their start can still run the old cluster
+(`old_meta_members_miss_recovery`): nothing that they can reach records the recovery. `checkHistory`
 still counts a store's report regardless of its age.
 
 **Tests.** `TestObservedRecoveryPreventsRestart`, `TestStoppedEtcdIsNotLeader`. Both scripts required SQL without the survivor as a

@@ -38,6 +38,7 @@ var reproductions = map[string]reproduction{
 	"failed_insert_exhausts_ids":          {isRacy: true},
 	"generated_id_equals_uncommitted_id":  {isRacy: true},
 	"old_meta_index_blocks_writes":        {isSlow: true},
+	"old_meta_members_miss_recovery":      {isSlow: true},
 	"paused_node_misses_replaced_meta":    {isSlow: true, isRacy: true},
 	"running_meta_serves_damage":          {isRacy: true},
 	"shrunken_rows_keep_space":            {isSlow: true},
