@@ -35,7 +35,7 @@ The independent tester of locks found four more. The second fix had caused the f
 |---|---|---|---|
 | `returned_ids_hide_explicit_id` | A failed statement lowered a counter that another gateway had cached, so that gateway's explicit values no longer raised it. | A gateway rewrites the counter that it caches, which costs a write to meta where a read sufficed. A failed statement undoes only its gateway's last write, and only at that revision. | `cached_counter` |
 | `waiting_insert_keeps_earlier_id` | A retry reused its values after it had waited for a table lock. | It takes new ones. The first attempt leaves a gap. | `lock_wait` |
-| `upsert_stores_existing_generated_id` | The value that `id = VALUES(id)` stored counted as explicit, and was not checked. | It counts as generated. | `upsert_collision` |
+| `upsert_stores_existing_generated_id` | The value that `id = VALUES(id)` stored counted as explicit, and was not checked. So did that of a row that one upsert inserted and then updated. | Both count as generated. | `upsert_collision` |
 
 `generated_id_equals_uncommitted_explicit_id` is open: the lookup sees only committed rows. The guard key prevented that, but made equal
 explicit values conflict, which is the commoner case. A fix needs a guard that explicit writers can share.

@@ -34,11 +34,16 @@ func testUpsertSkipsExistingValue(fixture *fixture) {
 		rows = append(rows, fmt.Sprintf("(%d)", value))
 	}
 	for _, keys := range []string{"PRIMARY KEY (u), KEY (id)", "PRIMARY KEY (u), UNIQUE (id)", "PRIMARY KEY (id), UNIQUE (u)"} {
-		// The second INSERT reserves 101 as a spare value.
-		fixture.execute("DROP TABLE IF EXISTS t", "CREATE TABLE t (id INT AUTO_INCREMENT, u INT, "+keys+")",
-			"INSERT INTO t (u) VALUES "+strings.Join(rows, ","), "INSERT INTO t (u) VALUES (100)")
-		fixture.querySession("b", "INSERT INTO t VALUES (101, 101)")
-		fixture.execute("INSERT INTO t VALUES (NULL, 1) ON DUPLICATE KEY UPDATE id = VALUES(id)")
-		require.Equal(fixture, "102,1 | 101,101", fixture.query("SELECT id, u FROM t WHERE id > 100 ORDER BY u"), keys)
+		for upsert, expectedIDs := range map[string]string{
+			"INSERT INTO t VALUES (NULL, 1) ON DUPLICATE KEY UPDATE id = VALUES(id)": "101 | 102",
+			"INSERT INTO t (u) VALUES (200), (200) ON DUPLICATE KEY UPDATE u = 201":  "101 | 103",
+		} {
+			// The second INSERT reserves 101 as a spare value.
+			fixture.execute("DROP TABLE IF EXISTS t", "CREATE TABLE t (id INT AUTO_INCREMENT, u INT, "+keys+")",
+				"INSERT INTO t (u) VALUES "+strings.Join(rows, ","), "INSERT INTO t (u) VALUES (100)")
+			fixture.querySession("b", "INSERT INTO t VALUES (101, 101)")
+			fixture.execute(upsert)
+			require.Equal(fixture, expectedIDs, fixture.query("SELECT id FROM t WHERE id > 100 ORDER BY id"), "%s: %s", keys, upsert)
+		}
 	}
 }

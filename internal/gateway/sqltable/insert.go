@@ -91,7 +91,7 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 			if schema.countsReplacedRow(inserter.duplicate, fields) {
 				inserter.affectedRowCount++
 			}
-			_, err = inserter.replaceDuplicate(ctx, nil)
+			err = inserter.replaceDuplicate(ctx, nil, false)
 		case options.UpdateDuplicate != nil:
 			if err := inserter.checkUpsertTarget(ctx, fields); err != nil {
 				return err
@@ -150,14 +150,12 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 		return err
 	}
 	storesGeneratedID := isGenerated && schema.getInsertID(after) == inserter.lastID
-	change, err := inserter.replaceDuplicate(ctx, after)
-	if err != nil {
+	if err := inserter.replaceDuplicate(ctx, after, storesGeneratedID); err != nil {
 		if storesGeneratedID && inserter.duplicate != nil && schema.getInsertID(inserter.duplicate) == inserter.lastID {
 			return inserter.statement.recordError(ErrGeneratedValueTaken)
 		}
 		return err
 	}
-	change.isGenerated = storesGeneratedID
 	if schema.getInsertID(after) != previousID {
 		inserter.skipInsertedValue(ctx, values)
 	}
@@ -169,12 +167,20 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	return nil
 }
 
-func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte) (*rowChange, error) {
+func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte, isGenerated bool) error {
 	rowKey, err := inserter.schema.Codec.AppendRowKey(nil, inserter.duplicate)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return inserter.changeRow(ctx, rowKey, inserter.duplicate, after)
+	// The duplicate may be a row of this statement that keeps its generated value.
+	if previous := inserter.byRowKey[string(rowKey)]; after != nil && previous != nil && previous.isGenerated {
+		isGenerated = isGenerated || inserter.schema.getInsertID(after) == inserter.schema.getInsertID(inserter.duplicate)
+	}
+	change, err := inserter.changeRow(ctx, rowKey, inserter.duplicate, after)
+	if err == nil {
+		change.isGenerated = isGenerated
+	}
+	return err
 }
 
 // getInsertID returns the AUTO_INCREMENT column as an OK packet holds it, or 0.
