@@ -15,6 +15,11 @@ Found by the independent model testers of clients (`small_wrong_answers`) and of
 A mistake: `TestMatrix` then failed for `YEAR`, and regenerating it rejected most assignments to that type, because the test's
 driver reads MySQL's `0000` as 0. That was committed unread and undone in the next commit; the test now reads both sides alike.
 
+The independent model tester of these fixes found that `AS UNSIGNED` went through a `DOUBLE` too, unlike in MySQL
+(`unsigned_cast_of_average_loses_digits`), and that `CHAR` padded only its first argument (`char_using_utf16_joins_arguments`).
+Both are fixed. `computed_zero_year_is_padded` is open: MySQL pads only a column, and sends `0` for `MIN` or `COALESCE` of it.
+The padding stays, because a plain column is the common case.
+
 **Tests:** `TestGateway/reported_values`, `TestGateway/zero_year_text`, `TestEveryFormReportsTheRowLimit`.
 
 **Cost:** none. Other integer uses of an `AVG`, such as a function's count argument, still round half up.

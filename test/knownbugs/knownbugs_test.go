@@ -32,6 +32,7 @@ var reproductions = map[string]reproduction{
 	"accepted_loss_breaks_constraints":    {isSlow: true},
 	"bulk_update_starves":                 {isSlow: true, isRacy: true},
 	"database_damage_is_not_found":        {isSlow: true, isRacy: true},
+	"derived_values_differ_from_mysql":    {},
 	"double_power_loss_needs_operator":    {isSlow: true},
 	"dump_changes_typed_json":             {programs: []string{"mariadb", "mariadb-dump"}},
 	"snapshot_exceeds_full_disk":          {isSlow: true, needsRoot: true, programs: []string{"unshare"}},

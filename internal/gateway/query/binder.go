@@ -154,9 +154,9 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 		}
 		return planner.readUnroundedColumn(names, planner.resolveColumn(names, node))
 	case *ast.ConvertExpr:
-		// MySQL converts an AVG to an integer through a DOUBLE, which rounds half to even.
+		// MySQL converts an AVG to a signed integer through a DOUBLE, which rounds half to even.
 		average, isCall := removeParentheses(node.Expr).(*ast.FuncExpr)
-		if isCall && average.Name.Lowered() == "avg" && average.Over == nil && strings.HasSuffix(strings.ToLower(node.Type.Type), "signed") {
+		if isCall && average.Name.Lowered() == "avg" && average.Over == nil && strings.EqualFold(node.Type.Type, "signed") {
 			asDouble := &ast.ConvertExpr{Name: node.Name, Expr: average, Type: &ast.ConvertType{Type: "double"}}
 			return planner.bindUnchecked(names, &ast.ConvertExpr{Name: node.Name, Expr: asDouble, Type: node.Type})
 		}

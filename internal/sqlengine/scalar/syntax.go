@@ -89,6 +89,14 @@ func describeOperation(tree ast.Expr) operation {
 	case *ast.TrimExpr:
 		return describeCall(map[string]string{ast.Leading: "trim leading", ast.Trailing: "trim trailing", ast.Both: "trim"}[tree.Dir], tree.Pattern, tree.Str)
 	case *ast.CharExpr:
+		if characterSet, _ := sql.ParseCharacterSet(strings.ToLower(tree.Type)); codeUnitBytes[characterSet] > 0 && len(tree.Exprs) > 1 {
+			// Each argument gets whole code units.
+			parts := make([]ast.Expr, len(tree.Exprs))
+			for index := range parts {
+				parts[index] = &ast.CharExpr{Exprs: tree.Exprs[index : index+1], Type: tree.Type}
+			}
+			return describeCall("concat", parts...)
+		}
 		if tree.Type != "" {
 			return describeOperation(&ast.ConvertUsingExpr{Expr: &ast.CharExpr{Exprs: tree.Exprs}, Type: tree.Type})
 		}
