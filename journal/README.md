@@ -103,3 +103,125 @@ it was written; [docs/](../docs/) describes the current product.
 - [review-of-build](review-of-build.md): a line-by-line review of the build against G1 to G5, with what it covered.
 - [promise-audit](promise-audit.md): every promise, how it was checked, and the result.
 - [simplification](simplification.md): what a review of the design removed and left, and a check of first use.
+- [strict-checks](strict-checks.md): loosened checks that were restored, and those that were wrong.
+
+## Bugs
+
+Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with its cost, and its test.
+
+- [`accept-old-meta` undid the last removal of a store](bug-accepted-old-meta-undoes-last-removal.md)
+- [Every account change rewrote all accounts](bug-account-changes-rewrite-all-accounts.md)
+- [Account statements were accepted without their effect](bug-account-clauses-without-effect.md)
+- [Accounts from format 3 could not be changed or revoked](bug-account-migration.md)
+- [An apply batch exceeded Pebble's limit](bug-apply-batch-overflow.md)
+- [Generated ids were not consecutive, ran out, repeated or descended](bug-auto-increment.md)
+- [The backlog test replaced its own leader](bug-backlog-test-replaces-leader.md)
+- [Builds that did not fit, used the reserve, or stayed paused](bug-build-disk-space.md)
+- [Builds that stopped making progress with every quorum present](bug-build-livelocks.md)
+- [Workers that exceeded `--memory-bytes`](bug-build-memory.md)
+- [A transaction confused two tables](bug-case-folded-tables.md)
+- [Only stores noticed an old copy of meta, and not always](bug-clients-use-old-meta.md)
+- [A clock that was set back hid a replaced disk](bug-clock-hides-replaced-disk.md)
+- [A garbage collection continued across a snapshot](bug-collection-across-snapshot.md)
+- [Operator commands took a quorum, or deleted healthy replicas](bug-commands-take-quorum.md)
+- [A commit could take effect after its named lock had passed to another session](bug-commit-outlives-named-lock.md)
+- [`KILL QUERY` through another gateway cancelled another client's statement](bug-connection-ids-repeat.md)
+- [Operands that MySQL converts by special rules](bug-conversions-of-operands.md)
+- [Damaged files were not found, or not repaired](bug-damage-is-not-found-or-repaired.md)
+- [A meta node served a damaged file](bug-damaged-meta-member-serves.md)
+- [A degraded worker kept its claims beside idle, healthy workers](bug-degraded-worker-keeps-claims.md)
+- [Deleted large rows kept their space](bug-deleted-large-rows-keep-space.md)
+- [DROP TABLE freed no space on full disks](bug-drop-frees-no-space-on-full-disks.md)
+- [A waiting `DROP INDEX` acted on a renamed table](bug-drop-index-on-renamed-table.md)
+- [One unavailable dropped table stopped all garbage collection](bug-dropped-table-stops-collection.md)
+- [Dumps did not restore, or ran injected SQL](bug-dump-does-not-restore.md)
+- [A dump omitted a default that INSERT applies](bug-dump-omits-working-default.md)
+- [A dump rounded FLOAT values](bug-dump-rounds-float.md)
+- [Index jobs that were retried without end, or outlived their cancellation](bug-endless-index-jobs.md)
+- [A paused meta leader ended live leases, and renewed dead ones](bug-etcd-leases-do-not-exclude.md)
+- [A retried etcd transaction applied twice](bug-etcd-transaction-applies-twice.md)
+- [A follower with an exhausted disk could not rejoin a quorum](bug-exhausted-follower-blocks-reads.md)
+- [A transaction with an expired schema lease read a marked index](bug-expired-lease-reads-marked-index.md)
+- [A follower of a busy range never caught up](bug-follower-repeats-snapshots.md)
+- [A forwarded statement computed another value](bug-forwarded-literals.md)
+- [Full disks stalled the stores for good](bug-full-disks-stall-stores.md)
+- [A meta follower stayed disconnected after a partition](bug-healed-meta-follower-stays-disconnected.md)
+- [Import stored values that INSERT rejects](bug-import-accepts-invalid-values.md)
+- [Import changed or dropped values of database exports](bug-import-changes-exported-values.md)
+- [Import split a file without a header at the wrong delimiter](bug-import-guesses-delimiter.md)
+- [Import stored rows for which a CHECK constraint warns](bug-import-ignores-check-warnings.md)
+- [Import loaded all rows of one key before it reported the duplicate](bug-import-loads-all-duplicates.md)
+- [An import outlived an accepted loss](bug-import-outlives-accepted-loss.md)
+- [Index entries and CHECK constraints depended on the current date](bug-index-depends-on-current-date.md)
+- [Wrong figures of `index estimate`](bug-index-estimate-errors.md)
+- [A query used a key that held other values](bug-index-matched-by-text.md)
+- [An interrupted import reported a failure after it had filled the table](bug-interrupted-import-fills-table.md)
+- [Bytes that are not UTF-8 equalled U+FFFD](bug-invalid-utf8-matches-replacement-character.md)
+- [JSON results ignored `character_set_results`](bug-json-ignores-result-character-set.md)
+- [One absent etcd key deleted a table from all stores](bug-keyspace-deleted-on-absence.md)
+- [A migration ran twice](bug-knex-migration-lock.md)
+- [Concurrent row lookups exhausted a store's memory](bug-large-gets-exhaust-store-memory.md)
+- [A large autocommit statement starves](bug-large-retry-starves.md)
+- [A latin1 column counted UTF-8 bytes](bug-latin1-length.md)
+- [A login with `utf8mb4_0900_bin` was refused](bug-login-with-truncated-collation.md)
+- [A very long retention made tables unreadable](bug-long-retention.md)
+- [Schema leases expired on a gateway with many tables](bug-many-tables-expire-schema-leases.md)
+- [A meta failover hid new ranges for a minute](bug-meta-failover-forgets-new-ranges.md)
+- [Meta formed two histories](bug-meta-forms-two-histories.md)
+- [The checks against old copies of meta stopped a healthy cluster](bug-meta-restart-checks-stop-healthy-cluster.md)
+- [A multi-statement query took quadratic time](bug-multi-statement-quadratic-parse.md)
+- [Two statements that exchanged named locks waited for their whole timeout](bug-named-lock-exchange-hangs.md)
+- [A named lock outlived a connection that waited in `LOCK TABLES`](bug-named-lock-outlives-connection.md)
+- [Session values read in another order](bug-order-of-session-values.md)
+- [An outage was reported as healthy](bug-outage-reported-as-healthy.md)
+- [A text key of the first encoding changed answers](bug-outdated-key-changes-answers.md)
+- [The outcome of a commit depended on its index](bug-parallel-commit.md)
+- [Parameters lost their declared or derived types](bug-parameters-lose-their-types.md)
+- [The parser dropped or misread parts of statements](bug-parser-drops-syntax.md)
+- [Character sets and metadata of the protocol differed from MySQL's](bug-protocol-metadata-and-character-sets.md)
+- [A proved restart waited for a dead store](bug-proved-restart-waits-for-dead-store.md)
+- [Ordinary statements that took quadratic time](bug-quadratic-queries.md)
+- [`range recover` failed although a survivor had every row](bug-range-recover-misses-survivor.md)
+- [Rows that a statement reads ahead](bug-read-ahead-memory.md)
+- [An account with only `SELECT` could use `FOR UPDATE` and list the tables of `mysql`](bug-read-only-account-locks-rows.md)
+- [One `READ` lock aborted the holder of another, and 200 lockers stalled](bug-reader-aborts-lock-holder.md)
+- [Crashes that redid more than one checkpoint](bug-redone-work.md)
+- [Commands accepted losses before they had checked or named them](bug-refused-command-accepts-loss.md)
+- [A refused survivor replaced the current meta data](bug-refused-survivor-replaces-current-meta.md)
+- [Two regressions of the fixes to parameters and row lists](bug-regressions-of-stricter-binding.md)
+- [`remove-node` waited for a snapshot that needed the removal](bug-removal-waits-for-its-own-effect.md)
+- [A removed store joined again, and a removed meta node could not](bug-removed-node-rejoins.md)
+- [Replacing all meta nodes stopped the cluster](bug-replaced-meta-nodes-are-not-discovered.md)
+- [A plain restart of a meta node was reported as an old disk](bug-restart-reported-as-old-disk.md)
+- [A restored store can vote although it has forgotten writes (not fixed)](bug-restored-machine-votes-with-old-disk.md)
+- [A list of rows compared strings as numbers](bug-row-list-uses-scalar-rules.md)
+- [Rows with more than 4,096 fields were unreadable](bug-rows-above-4096-fields.md)
+- [ROLLBACK TO SAVEPOINT dropped locks](bug-savepoint-locks.md)
+- [Session functions and diagnostics differed from MySQL's](bug-session-diagnostics-differ.md)
+- [Seven queries differed from MySQL without an error](bug-silent-differences-in-queries.md)
+- [Seven small results differed from MySQL](bug-small-wrong-answers.md)
+- [A transaction moved its start past another commit](bug-snapshot-advance.md)
+- [A store deleted the only other copy of a split's child](bug-split-child-without-copy.md)
+- [Idle connections kept syntax trees outside every memory budget](bug-statement-caches-outside-budget.md)
+- [One statement crashed or exhausted a gateway](bug-statement-crashes-gateway.md)
+- [A store ignored a peer that was restored with meta](bug-store-ignores-restored-peer.md)
+- [A store that accepted no connections kept leading](bug-store-with-blocked-port-leads.md)
+- [Stored expressions changed their meaning](bug-stored-expression-text.md)
+- [Surplus copies of runs paused a build that fitted](bug-surplus-run-copies.md)
+- [Three locking statements differed from MySQL](bug-table-lock-error-codes.md)
+- [Deadlocks with table locks were invented or missed](bug-table-lock-wait-graph.md)
+- [`LOCK TABLES` did not exclude](bug-table-locks-do-not-exclude.md)
+- [Statements acted on what they had read before a lock wait](bug-tables-change-during-lock-wait.md)
+- [information_schema gave a quarter of a TEXT column's length](bug-text-column-length.md)
+- [An index on a TIME column lost rows](bug-time-index-rounds-bound.md)
+- [Transactions took memory that nothing counted](bug-transaction-memory.md)
+- [Wrong transaction state](bug-transaction-state.md)
+- [Work that outlived KILL](bug-uninterruptible-expressions.md)
+- [A unique build admits a duplicate, and then rolls back](bug-unique-build-admits-duplicate.md)
+- [Ingest checkpoints that no digest covered](bug-unverified-ingest-checkpoints.md)
+- [UPDATE IGNORE did not conflict on a skipped row](bug-update-ignore-skips-lock.md)
+- [An upsert updated another row than MySQL](bug-upsert-key-order.md)
+- [Lock waiters stalled an idle gateway, and load shedding sustained itself](bug-waiters-hold-admission-slots.md)
+- [A waiting schema change acted on a renamed table](bug-waiting-change-follows-renamed-table.md)
+- [Waiting meta members resumed the cluster from before a recovery](bug-waiting-members-resume-abandoned-meta.md)
+- [A wrong index stayed in use after an upgrade or an accepted loss](bug-wrong-index-stays-in-use.md)
