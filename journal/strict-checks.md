@@ -41,3 +41,10 @@ would hang, because the restarted store cannot prove that it has forgotten nothi
 - Few recorded probes use the index in `TestChaos`, since the load ends 2 s after the build: 0 to 17 per seed in these runs. A final query through each index must succeed.
 - No fault test was added for a loss of meta's unsynced writes, a stalled etcd log, a real full disk of meta, two lost disks of one role in a seed, overloaded ranges,
   splits by load, a split after an unapplied merge, or merged watch responses.
+
+## Intermittent tests on a busy machine
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestKillEndsASlowIndexExpression` | It looked its statement up before that had started | It waits |
+| `TestIndexThatLostWritesServesNoQuery` | Inferred: the set-up outlasted the scheduler's warm-up of 10 s, and balancing undid a move. With added delays the scheduler did move the ranges, but none of 92 runs failed. | The stores start before the table exists, the placement is confirmed, and each plan is logged |

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,23 +30,33 @@ func (cluster recoveryCluster) waitForOnlyMismatchedIndex(table, index string) {
 
 func TestIndexThatLostWritesServesNoQuery(t *testing.T) {
 	cluster := startRecoveryCluster(t)
+	cluster.run("cluster", "start", "--stores", "5")
 	cluster.run("sql", "-e", `DROP TABLE d.items; CREATE TABLE d.codes (id INT PRIMARY KEY, value INT, UNIQUE KEY by_value (value), KEY intact (id, value));
 		INSERT INTO d.codes VALUES (1, 1)`)
 	cluster.run("range", "check")
-	cluster.run("cluster", "start", "--stores", "5")
-	moveIndex := func(index, storeNames string) {
-		ranges := runForJSON[[]admin.RangeStatus](cluster.commandRunner, "range", "list", "--table", "d.codes", "--index", index)
-		cluster.run("range", "move", fmt.Sprint(ranges[0].ID), "--to", storeNames)
-	}
-	moveIndex("PRIMARY", "store-3,store-4,store-5")
-	moveIndex("intact", "store-3,store-4,store-5")
-	moveIndex("by_value", "store-1,store-2,store-3")
+	// The scheduler balances an intermediate placement, which can undo a move. It leaves the final one alone.
+	waitUntil(t, "the placement of the ranges", func() bool {
+		isPlaced := true
+		for _, current := range runForJSON[[]admin.RangeStatus](cluster.commandRunner, "range", "list") {
+			storeNames := []string{"store-3", "store-4", "store-5"}
+			if current.Index == "by_value" {
+				storeNames = []string{"store-1", "store-2", "store-3"}
+			}
+			if current.Table == "d.codes" && (len(current.Learners) > 0 || !slices.Equal(slices.Sorted(slices.Values(current.Replicas)), storeNames)) {
+				cluster.run("range", "move", fmt.Sprint(current.ID), "--to", strings.Join(storeNames, ","))
+				isPlaced = false
+			}
+		}
+		return isPlaced
+	})
 	cluster.run("cluster", "stop-node", "store-3")
 	cluster.run("sql", "-e", "INSERT INTO d.codes VALUES (2, 2)")
 	cluster.destroyNodes("store-1", "store-2")
 	require.NoError(t, cluster.LaunchNode(t.Context(), "store-3"))
 	waitUntil(t, "the start of store-3", func() bool {
-		return strings.Contains(cluster.run("range", "recover"), "lack in: index by_value of d.codes.")
+		plan := cluster.run("range", "recover")
+		t.Log(plan)
+		return strings.Contains(plan, "lack in: index by_value of d.codes.")
 	})
 	cluster.run("range", "recover", "--accept-loss-of", "store-1,store-2")
 	cluster.requireValues("d.codes USE INDEX (by_value) WHERE value = 2", "2")
