@@ -11,3 +11,7 @@ only the second could send it, after the removal. The check exempted a waiting r
 **Fix.** It also exempts a range of which any member waits for this removal. A damaged replica still does not count.
 
 **Test.** `TestRemovalIgnoresSnapshotWhoseSenderWaitsForIt`. The seed passes with the fix at that commit; later commits give it another schedule. The bug was not reproduced on real processes.
+
+**A sibling.** The independent model tester of this fix found that a damaged replica did count if its own store was waiting
+(`removal_discards_last_intact_replica`), so `remove-node` gave up the last intact copy. Damage is now checked first.
+`TestRemovalDoesNotCountDamagedReplicaOfWaitingStore` shows it. Such a removal now needs `range recover`.

@@ -129,13 +129,16 @@ func (view View) CheckLiveQuorums(storeID uint64) error {
 // CheckSnapshots returns an error if a range's quorum without the store needs a voter that waits for a snapshot.
 func (view View) CheckSnapshots(storeID uint64) error {
 	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
-		// A replica that waits for the removal of a dead store blocks the snapshots of the ranges that were split from it.
 		store := view.getStore(member.StoreId)
+		if store.findReplicaFault(descriptor) == damagedReplica {
+			return false
+		}
+		// A replica that waits for the removal of a dead store blocks the snapshots of the ranges that were split from it.
 		if store.findReplicaFault(descriptor) == nil || len(store.Statistics.GetAwaitedStoreIds()) > 0 {
 			return true
 		}
 		// A replica that waits for this removal cannot become the leader that sends the snapshot.
-		return store.findReplicaFault(descriptor) != damagedReplica && slices.ContainsFunc(descriptor.Replicas, func(sender *pb.Replica) bool {
+		return slices.ContainsFunc(descriptor.Replicas, func(sender *pb.Replica) bool {
 			return slices.Contains(view.getStore(sender.StoreId).Statistics.GetAwaitedStoreIds(), storeID)
 		})
 	})

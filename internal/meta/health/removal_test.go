@@ -21,3 +21,10 @@ func TestRemovalIgnoresSnapshotWhoseSenderWaitsForIt(t *testing.T) {
 	require.Error(t, checkRemoval(4))
 	require.Error(t, checkRemoval(2, 7))
 }
+
+func TestRemovalDoesNotCountDamagedReplicaOfWaitingStore(t *testing.T) {
+	require.Error(t, makeView(func(stores []registry.Store) {
+		stores[1].IsAlive = false
+		stores[2].Statistics.AwaitedStoreIds, stores[2].Statistics.DamagedRangeIds = []uint64{2}, []uint64{7}
+	}).CheckSnapshots(2))
+}

@@ -21,7 +21,7 @@ func (counter *excisionCounter) ExciseDroppedKeyspaces(context.Context) error {
 
 func TestOnlyStoreWithLowSpaceExcisesDroppedKeyspaces(t *testing.T) {
 	store := startStores(t)[0]
-	counter, reclaimer := &excisionCounter{Ranges: store.Service.ranges}, &spaceReclaimer{Service: store.Service}
+	counter, reclaimer := &excisionCounter{Ranges: store.ranges}, &spaceReclaimer{Service: store.Service}
 	store.SetRanges(counter)
 	require.NoError(t, reclaimer.reclaimSpace(t.Context()))
 	require.Zero(t, counter.callCount)
