@@ -1,6 +1,7 @@
 """A computed zero YEAR is padded, and a BLOB parameter in a derived table cannot be assigned to a JSON column.
+A unique key that serves as the primary key is not reported as one.
 
---control uses another year and a string parameter.
+--control uses another year, a string parameter and a primary key.
 """
 
 from reproduction import run_reproduction
@@ -14,6 +15,9 @@ def reproduce_bug(cluster, is_control):
     yield year, actual, actual != year
     result = root.try_statement("INSERT INTO t SELECT * FROM (SELECT 2021, ? AS document) q", [document])
     yield "OK", result, result.is_sql_error()
+    root.run_sql(f"CREATE TABLE codes (code INT NOT NULL {'PRIMARY KEY' if is_control else 'UNIQUE'})")
+    actual = str(root.run_sql("SELECT column_key FROM information_schema.columns WHERE table_name = 'codes'"))
+    yield "PRI", actual, actual != "PRI"
 
 
 run_reproduction(reproduce_bug)
