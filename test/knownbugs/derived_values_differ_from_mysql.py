@@ -15,8 +15,8 @@ def reproduce_bug(cluster, is_control):
     yield year, actual, actual != year
     result = root.try_statement("INSERT INTO t SELECT * FROM (SELECT 2021, ? AS document) q", [document])
     yield "OK", result, result.is_sql_error()
-    root.run_sql(f"CREATE TABLE codes (code INT NOT NULL {'PRIMARY KEY' if is_control else 'UNIQUE'})")
-    actual = str(root.run_sql("SELECT column_key FROM information_schema.columns WHERE table_name = 'codes'"))
+    root.run_sql(f"CREATE TABLE codes (code INT NOT NULL {'PRIMARY KEY' if is_control else 'UNIQUE'}, other INT, KEY (other, code))")
+    actual = str(root.run_sql("SELECT column_key FROM information_schema.columns WHERE table_name = 'codes' AND column_name = 'code'"))
     yield "PRI", actual, actual != "PRI"
 
 
