@@ -26,6 +26,6 @@ func TestAmbiguousZeroYearIsRejected(t *testing.T) {
 	runImportCases(t, map[string]importCase{
 		"one digit":   {columns: years, contents: "id,value\n1,0\n", expectedError: "write 2000 or 0000"},
 		"two digits":  {columns: years, contents: "id,value\n1,00\n", expectedError: "write 2000 or 0000"},
-		"unambiguous": {columns: years, contents: "id,value\n1,2000\n2,27\n3,0000\n", expected: []string{"1|2000", "2|2027", "3|0"}},
+		"unambiguous": {columns: years, contents: "id,value\n1,2000\n2,27\n3,0000\n", expected: []string{"1|2000", "2|2027", "3|0000"}},
 	})
 }
