@@ -48,3 +48,13 @@ would hang, because the restarted store cannot prove that it has forgotten nothi
 |---|---|---|
 | `TestKillEndsASlowIndexExpression` | It looked its statement up before that had started | It waits |
 | `TestIndexThatLostWritesServesNoQuery` | Inferred: the set-up outlasted the scheduler's warm-up of 10 s, and balancing undid a move. With added delays the scheduler did move the ranges, but none of 92 runs failed. | The stores start before the table exists, the placement is confirmed, and each plan is logged |
+
+## A workload for the bugs of 3bddb47
+
+200 chaos seeds had passed on a release that lost updates without any fault. No workload used a result of one request in the
+next: every increment was computed by the server, and no client derived an id. `TestExclusionUnderFaults` does both, and
+leaves the values without a unique key, so that only the locks protect them.
+
+Against 3bddb47, seeds 1 to 3 all fail: 24 increments are stored twice, and each seed has an id that belongs to another row.
+Those three seeds did not book a seat twice or apply DDL twice. Both need a fault within a short interval, so the constructed
+tests of those bugs remain the stronger check.
