@@ -226,3 +226,4 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Waiting meta members resumed the cluster from before a recovery](bug-waiting-members-resume-abandoned-meta.md)
 - [A wrong index stayed in use after an upgrade or an accepted loss](bug-wrong-index-stays-in-use.md)
 - [A peer's outage uses up the last bytes of a full disk](bug-peer-outage-exhausts-full-disk.md)
+- [A running meta node served damage to its file](bug-running-meta-serves-damage.md)

@@ -12,7 +12,7 @@ it reports the dispute, and a member that has not served yet keeps waiting.
 
 etcd's `HashKV` holds the lock that commits need for its whole scan, and is comparable only between members with the same compaction, so the hash is computed from range reads.
 
-**What remains.** Damage that reaches a running member through its page cache is served for up to 30 s. A damaged leader that sends its file to a
+**What remains.** Damage that reaches a running member through its page cache has [its own entry](bug-running-meta-serves-damage.md). A damaged leader that sends its file to a
 lagging member within that time outvotes the healthy one, whose data is kept in `retired-*`.
 
 **Cost.** Each member reads all keys three times in 30 s.

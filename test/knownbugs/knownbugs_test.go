@@ -42,7 +42,6 @@ var reproductions = map[string]reproduction{
 	"old_meta_members_miss_recovery":      {isSlow: true},
 	"paused_node_misses_replaced_meta":    {isSlow: true, isRacy: true},
 	"peer_outage_exhausts_full_disk":      {isSlow: true, needsRoot: true, isRacy: true, programs: []string{"unshare"}},
-	"running_meta_serves_damage":          {isRacy: true},
 	"shrunken_rows_keep_space":            {isSlow: true},
 	"slow_migration_runs_twice":           {},
 	"space_check_ignores_combine":         {isSlow: true, needsRoot: true, programs: []string{"unshare"}},

@@ -26,6 +26,8 @@ const (
 	hashPageLength       = 500
 	hashTimeout          = 30 * time.Second
 	verificationInterval = 30 * time.Second
+	// minVerificationInterval applies while pairs lack their checksums.
+	minVerificationInterval = 500 * time.Millisecond
 )
 
 var (
@@ -35,19 +37,21 @@ var (
 
 // hashKeys covers the keys that exist at revision. Unlike etcd's HashKV, it blocks no write and does not
 // depend on the revision of the last compaction.
-func hashKeys(ctx context.Context, server *etcdserver.EtcdServer, revision int64) (uint32, error) {
+func hashKeys(ctx context.Context, server *etcdserver.EtcdServer, revision int64) (databaseScan, error) {
 	hash := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	var checksums []uint64
 	for startKey := []byte{0}; ; {
 		page, err := server.KV().Range(ctx, startKey, []byte{}, mvcc.RangeOptions{Rev: revision, Limit: hashPageLength})
 		if err != nil {
-			return 0, err
+			return databaseScan{}, err
 		}
 		for _, pair := range page.KVs {
 			fmt.Fprintf(hash, "%q %d %d %d %d ", pair.Key, pair.CreateRevision, pair.ModRevision, pair.Lease, len(pair.Value))
 			hash.Write(pair.Value)
+			checksums = append(checksums, computeChecksum(pair))
 		}
 		if len(page.KVs) < hashPageLength {
-			return hash.Sum32(), nil
+			return databaseScan{revision: revision, hash: hash.Sum32(), checksums: checksums}, nil
 		}
 		// The second key ensures progress if the last one is damaged.
 		startKey = []byte(max(string(page.KVs[len(page.KVs)-2].Key), string(page.KVs[len(page.KVs)-1].Key)) + "\x00")
@@ -63,11 +67,12 @@ func serveHash(request *http.Request, server *etcdserver.EtcdServer) (uint32, er
 	if err != nil {
 		return 0, err
 	}
-	return hashKeys(request.Context(), server, revision)
+	scan, err := hashKeys(request.Context(), server, revision)
+	return scan.hash, err
 }
 
 // compareHashes returns nil once a peer has this member's hash, or if there is no other voter.
-func (member *Member) compareHashes(ctx context.Context, server *etcdserver.EtcdServer) error {
+func (member *Member) compareHashes(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -86,15 +91,19 @@ func (member *Member) compareHashes(ctx context.Context, server *etcdserver.Etcd
 			}()
 		}
 	}
-	localHash, err := hashKeys(ctx, server, revision)
+	scan, err := hashKeys(ctx, server, revision)
 	if err != nil {
 		return err
 	}
+	defer func() {
+		// A sole voter trusts its file only for the pairs that it cannot know otherwise.
+		member.checksums.addScan(scan, err == nil && (peerCount > 0 || !member.checksums.hasAllPairs()), server.KV().FirstRev())
+	}()
 	countsByHash := map[uint32]int{}
 	for range peerCount {
 		result := <-answers
 		if result.err == nil {
-			if result.hash == localHash {
+			if result.hash == scan.hash {
 				return nil
 			}
 			if countsByHash[result.hash]++; countsByHash[result.hash] > len(voters)/2 {
@@ -119,7 +128,12 @@ func (member *Member) verifyDatabase(ctx context.Context, server *etcdserver.Etc
 		case err == nil:
 			onVerified()
 			backoff.Reset()
-			_ = concurrency.Sleep(ctx, concurrency.System, verificationInterval)
+			_ = concurrency.Sleep(ctx, concurrency.System, minVerificationInterval)
+			select {
+			case <-time.After(verificationInterval - minVerificationInterval):
+			case <-member.checksums.scanRequests:
+			case <-ctx.Done():
+			}
 		case errors.Is(err, errDamaged):
 			return errors.Join(err, member.identity.updateIdentity(func(next *identity) { next.IsDamaged = true }))
 		default:

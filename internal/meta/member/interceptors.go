@@ -4,9 +4,13 @@ import (
 	"context"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 )
+
+// errNotProposed is an error after which a client may send its transaction to another member.
+var errNotProposed = rpctypes.ErrGRPCNoLeader
 
 // checkCall lets only the calls that describe the membership pass before the database is verified.
 func (member *Member) checkCall(ctx context.Context, method string) error {
@@ -14,8 +18,7 @@ func (member *Member) checkCall(ctx context.Context, method string) error {
 		return nil
 	}
 	if !member.isVerified.Load() {
-		// Clients take this error as proof that a transaction was not proposed.
-		return rpctypes.ErrGRPCNoLeader
+		return errNotProposed
 	}
 	if member.config.CheckCall == nil {
 		return nil
@@ -27,12 +30,21 @@ func (member *Member) checkUnaryCall(ctx context.Context, request any, info *grp
 	if err := member.checkCall(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
-	return handle(ctx, request)
+	if transaction, isTransaction := request.(*etcdserverpb.TxnRequest); isTransaction {
+		if err := member.checksums.checkConditions(ctx, member.running.Load().server.KV(), transaction); err != nil {
+			return nil, err
+		}
+	}
+	response, err := handle(ctx, request)
+	if rangeRequest, isRange := request.(*etcdserverpb.RangeRequest); isRange && err == nil {
+		err = member.checksums.checkRange(ctx, rangeRequest, response.(*etcdserverpb.RangeResponse))
+	}
+	return response, err
 }
 
 func (member *Member) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	if err := member.checkCall(stream.Context(), info.FullMethod); err != nil {
 		return err
 	}
-	return handle(service, stream)
+	return handle(service, checkedStream{stream, member.checksums})
 }

@@ -38,13 +38,13 @@ type observedLease struct {
 }
 
 // expireLeases revokes the leases that were not renewed for their TTL, until ctx ends.
-func expireLeases(ctx context.Context, server *etcdserver.EtcdServer) {
+func expireLeases(ctx context.Context, server *etcdserver.EtcdServer, checksums *checksumSet) {
 	var observed map[int64]observedLease
 	var term uint64
 	// agingStartTime is the end of the last poll or of the grace period.
 	var agingStartTime time.Time
 	for concurrency.SleepUntilTick(ctx, concurrency.System, leasePollInterval) == nil {
-		renewals, err := readRenewals(ctx, server)
+		renewals, err := readRenewals(ctx, server, checksums)
 		if err != nil {
 			continue
 		}
@@ -63,12 +63,15 @@ func expireLeases(ctx context.Context, server *etcdserver.EtcdServer) {
 }
 
 // readRenewals returns the renewal key, or nil, of every lease. It needs a quorum.
-func readRenewals(ctx context.Context, server *etcdserver.EtcdServer) (map[int64]*mvccpb.KeyValue, error) {
+func readRenewals(ctx context.Context, server *etcdserver.EtcdServer, checksums *checksumSet) (map[int64]*mvccpb.KeyValue, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaseRequestTimeout)
 	defer cancel()
 	response, err := server.Range(ctx, &etcdserverpb.RangeRequest{
 		Key: []byte(metakv.LeaseRenewalPrefix), RangeEnd: []byte(metakv.LeaseRenewalPrefix + "\xff"),
 	})
+	if err == nil {
+		err = checksums.checkPairs(ctx, response.Header.Revision, response.Kvs...)
+	}
 	if err != nil {
 		return nil, err
 	}

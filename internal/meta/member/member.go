@@ -6,7 +6,7 @@
 //   - A member whose disk is empty, or older than a peer has recorded, never votes under its old
 //     id. It rejoins as a learner with a new id and is promoted once it has caught up.
 //   - A member that cannot prove its disk current starts only under a leader, or once all members have answered.
-//   - A member serves no key before a peer has had the same hash of all keys.
+//   - A member serves no key before a peer has had the same hash of all keys, and none that has changed in its file since.
 //   - etcd's files are never deleted, and only an operator's command lets a minority continue.
 package member
 
@@ -26,7 +26,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -81,6 +80,7 @@ type Member struct {
 	peerClient *http.Client
 	running    atomic.Pointer[runningEtcd]
 	disk       diskMonitor
+	checksums  *checksumSet
 }
 
 type runningEtcd struct {
@@ -94,7 +94,7 @@ func New(config Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Member{config: config, identity: identity, runID: concurrency.System.Uint64() | 1, peerClient: newPeerClient(config.Credentials)}, nil
+	return &Member{config: config, identity: identity, runID: concurrency.System.Uint64() | 1, peerClient: newPeerClient(config.Credentials), checksums: newChecksumSet()}, nil
 }
 
 // Run serves until ctx ends, and then hands over any leadership. It calls registerServices before
@@ -145,7 +145,8 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	defer cancel()
 	tasks.Go(func() { member.monitorDisk(taskContext, server) })
 	tasks.Go(func() { member.maintainDatabase(taskContext, server) })
-	tasks.Go(func() { expireLeases(taskContext, server) })
+	tasks.Go(func() { member.checksums.followWrites(taskContext, server.KV()) })
+	tasks.Go(func() { expireLeases(taskContext, server, member.checksums) })
 	exclusion := make(chan error, 1)
 	reportExclusion := func(err error) {
 		if err != nil {
@@ -331,9 +332,9 @@ func (member *Member) ReadAsLeader(ctx context.Context, key string) ([]byte, err
 	if !member.IsLeader() {
 		return nil, errors.New("this member is not the etcd leader")
 	}
-	result, err := server.KV().Range(ctx, []byte(key), nil, mvcc.RangeOptions{})
-	if err != nil || len(result.KVs) == 0 {
+	pairs, err := member.checksums.readPairs(ctx, server.KV(), []byte(key), nil)
+	if err != nil || len(pairs) == 0 {
 		return nil, err
 	}
-	return result.KVs[0].Value, nil
+	return pairs[0].Value, nil
 }
