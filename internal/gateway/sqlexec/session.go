@@ -53,6 +53,8 @@ type Session struct {
 	transaction *sqltable.Transaction
 	isReadOnly  bool
 	isolation   string
+	// needsRollback is set by requireRollback, and cleared by BEGIN, COMMIT and ROLLBACK.
+	needsRollback bool
 	// These are set by SET TRANSACTION, for one transaction.
 	nextTransactionIsReadOnly *bool
 	nextIsolation             string
@@ -258,10 +260,10 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 	case *ast.Begin:
 		return session.beginTransaction(ctx, tree, statement)
 	case *ast.Commit:
-		session.nextIsolation, session.nextTransactionIsReadOnly = "", nil
+		session.nextIsolation, session.nextTransactionIsReadOnly, session.needsRollback = "", nil, false
 		return session.commitTransaction(ctx)
 	case *ast.Rollback:
-		session.nextIsolation, session.nextTransactionIsReadOnly = "", nil
+		session.nextIsolation, session.nextTransactionIsReadOnly, session.needsRollback = "", nil, false
 		session.rollBackTransaction()
 		return nil
 	case *ast.Savepoint:
@@ -289,7 +291,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		return session.changeAccounts(ctx, statement)
 	case *ast.Flush:
 		if strings.EqualFold(tree.Option.Name, "privileges") {
-			if err := session.commitTransaction(ctx); err != nil {
+			if err := session.commitImplicitly(ctx); err != nil {
 				return err
 			}
 			return session.executor.accounts.reloadAccounts(ctx)

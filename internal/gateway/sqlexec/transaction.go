@@ -57,7 +57,7 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, sta
 func (session *Session) openTransaction() {
 	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
 	session.isolation, session.nextIsolation = cmp.Or(session.nextIsolation, session.settings.isolation), ""
-	session.transaction.IsSerializable = session.isolation == serializable
+	session.transaction.IsSerializable, session.needsRollback = session.isolation == serializable, false
 }
 
 // takeReadOnlyMode returns the access mode of a new transaction.
@@ -75,8 +75,26 @@ func (session *Session) commitBeforeChange(ctx *sql.Context) error {
 		return errReadOnly
 	}
 	session.nextIsolation = ""
-	return session.commitTransaction(ctx)
+	return session.commitImplicitly(ctx)
 }
+
+// commitImplicitly is commitTransaction for a statement that the client may regard as a part of its transaction.
+func (session *Session) commitImplicitly(ctx *sql.Context) error {
+	if session.needsRollback {
+		return errNeedsRollback
+	}
+	err := session.commitTransaction(ctx)
+	if err != nil {
+		session.requireRollback()
+	}
+	return err
+}
+
+var errNeedsRollback = sqlerror.Conflict.New("An earlier error has rolled the transaction back; send ROLLBACK and try restarting transaction")
+
+// requireRollback follows a rollback that MySQL would not perform. The client's next writes are meant for that
+// transaction, so autocommit must not apply them.
+func (session *Session) requireRollback() { session.needsRollback = session.IsAutocommit() }
 
 // commitTransaction ends the open transaction, if any, whatever it returns.
 func (session *Session) commitTransaction(ctx *sql.Context) error {
@@ -112,7 +130,7 @@ func (session *Session) getSavepointTarget() *sqltable.Transaction {
 }
 
 func (session *Session) lockTables(ctx *sql.Context, lock *ast.LockTables) error {
-	if err := session.commitTransaction(ctx); err != nil {
+	if err := session.commitImplicitly(ctx); err != nil {
 		return err
 	}
 	session.releaseTableLocks()
@@ -247,6 +265,9 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 		result, err = session.runStatement(ctx, session.transaction, kind, run)
 	}
 	if sqltable.IsRetryable(err) {
+		if errors.Is(err, catalog.ErrSchemaChanged) && session.transaction.HasWrites() {
+			session.requireRollback()
+		}
 		// Error 1213 tells the client that its whole transaction was rolled back.
 		session.rollBackTransaction()
 		session.removeExpiredTableLocks(ctx, err)
@@ -255,6 +276,9 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 }
 
 func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) (types.OkResult, error) {
+	if kind.IsWrite && session.needsRollback {
+		return types.OkResult{}, errNeedsRollback
+	}
 	if kind.IsWrite && session.takeReadOnlyMode() {
 		return types.OkResult{}, errReadOnly
 	}

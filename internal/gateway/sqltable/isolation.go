@@ -14,7 +14,7 @@ import (
 
 // RefreshSnapshot makes the next statement read the latest commits, as READ COMMITTED requires.
 func (transaction *Transaction) RefreshSnapshot(ctx context.Context) error {
-	if transaction.started != nil && transaction.started.HasWrites() {
+	if transaction.HasWrites() {
 		if err := transaction.recordUniqueValues(ctx); err != nil {
 			return err
 		}

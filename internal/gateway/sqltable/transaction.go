@@ -98,6 +98,11 @@ func (transaction *Transaction) GetRetryPlan() *txn.RetryPlan {
 // IsStarted reports whether the transaction has a snapshot.
 func (transaction *Transaction) IsStarted() bool { return transaction.started != nil }
 
+// HasWrites reports whether the transaction has written or locked a row.
+func (transaction *Transaction) HasWrites() bool {
+	return transaction.started != nil && transaction.started.HasWrites()
+}
+
 // Start takes the snapshot unless there is one.
 func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, err error) {
 	if transaction.started != nil {
