@@ -51,6 +51,7 @@ that can be read in two ways is an error that names the flag which decides it.`,
 	flags.BoolVar(&options.HasNoHeader, "no-header", false, "the first line is a row, with the columns in table order")
 	flags.BoolVar(&options.HasNoQuotes, "no-quotes", false, `treat " as an ordinary character`)
 	flags.BoolVar(&options.IgnoresUnknownColumns, "ignore-unknown-columns", false, "skip the fields whose header is not a column of the table")
+	flags.BoolVar(&options.KeepsZeroIDs, "keep-zero-ids", false, "store a 0 in an AUTO_INCREMENT column as 0 instead of failing")
 	flags.StringVar(&nullText, "null", "", `text that stands for NULL, with its quotes if it has any (default: \N, and an ambiguous NULL is an error)`)
 	flags.StringVar(&options.Encoding, "encoding", "", "character set of files without a byte order mark (default utf-8)")
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", ". or , (default: detect)")

@@ -28,6 +28,8 @@ type Format struct {
 	HasQuotes bool
 	// IgnoresUnknownColumns skips the fields whose header is not a column of the table.
 	IgnoresUnknownColumns bool
+	// KeepsZeroIDs stores a 0 in an AUTO_INCREMENT column, which is otherwise an error.
+	KeepsZeroIDs bool
 	// NullText, if not nil, is the only spelling of NULL in text columns. It includes any quotes.
 	NullText *string
 	// Encoding is a WHATWG label such as "windows-1252". A byte order mark overrides it.

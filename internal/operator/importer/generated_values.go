@@ -35,6 +35,8 @@ func (worker *sortWorker) recordAutoIncrement() error {
 		value, _ := converted.(uint64)
 		if inRange != sql.InRange {
 			value = 0
+		} else if value == 0 && err == nil && !worker.input.options.KeepsZeroIDs {
+			return fmt.Errorf("the AUTO_INCREMENT column %s is 0, for which INSERT generates a value; omit the column to generate all values, or pass --keep-zero-ids", column.Descriptor.Name)
 		}
 		worker.nextAutoIncrement = max(worker.nextAutoIncrement, value, value+1)
 		return err

@@ -46,3 +46,14 @@ func TestImportKeepsAndAdvancesAutoIncrement(t *testing.T) {
 		})
 	}
 }
+
+func TestZeroIDNeedsFlag(t *testing.T) {
+	table := makeTable(t, "id int")
+	table.Columns[0].IsAutoIncrement = true
+	_, err := importRows(t, table, Options{}, "id\n-1\n0\n")
+	require.ErrorContains(t, err, "--keep-zero-ids")
+	require.ErrorContains(t, err, "line 3")
+	rows, err := importRows(t, table, Options{Format: Format{KeepsZeroIDs: true}}, "id\n-1\n0\n")
+	require.NoError(t, err)
+	require.Len(t, rows, 2)
+}
