@@ -22,6 +22,7 @@ func TestSequences(t *testing.T) {
 		"concurrent_batches": testConcurrentBatches, "repeated_row_ids": testRepeatedRowIDs,
 		"initial_counter": testCounterIsPublishedWithTable, "hot_row": testGeneratingStatementIsNotForwarded, "retries": testRetriesReuseValues,
 		"cached_counter": testCachedCounterIsNotLowered, "lock_wait": testWaitingInsertTakesNewValue, "upsert_collision": testUpsertSkipsExistingValue,
+		"failing_query": testFailingQueryTakesNoValues,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster, name)) })
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -35,6 +36,9 @@ func (rows countedRows) produceRows(ctx *sql.Context, row sql.Row, emit func() e
 		buffered = append(buffered, live.saveRow(row))
 		return memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(buffered[len(buffered)-1]))
 	})
+	if err == nil && rows.insertion.query != nil && rows.inserter.IsLargeInterval(generatedCount) {
+		err = rows.checkConstraints(ctx, row, buffered)
+	}
 	rows.inserter.ExpectGeneratedValues(generatedCount)
 	// The inserter charges each row that leaves the buffer.
 	memory.ReleaseAll(ctx)
@@ -43,4 +47,29 @@ func (rows countedRows) produceRows(ctx *sql.Context, row sql.Row, emit func() e
 		buffered[index], err = nil, cmp.Or(emit(), ctx.Err())
 	}
 	return err
+}
+
+// checkConstraints finds the violations in buffered that no generated value affects, before the statement takes its values.
+func (rows countedRows) checkConstraints(ctx *sql.Context, row sql.Row, buffered []sql.Row) error {
+	live, checked := makeSlotList(rows.insertion.live), *rows.insertion.target
+	generated := checked.columns[slices.IndexFunc(checked.columns, func(candidate *column) bool { return candidate.AutoIncrement })]
+	checked.checks = nil
+	for _, check := range rows.insertion.checks {
+		if !findSlots(check.condition).Contains(generated.slot) {
+			checked.checks = append(checked.checks, check)
+		}
+	}
+	checkRow, newRows := checked.makeRowCheck(row), make([]sql.Row, len(buffered))
+	for index, saved := range buffered {
+		live.restoreRow(row, saved)
+		if err := cmp.Or(checkRow(ctx), ctx.Err()); err != nil {
+			return err
+		}
+		// The target has the first slots of the statement.
+		newRows[index] = saved[:len(rows.insertion.getValues(row))]
+	}
+	if rows.inserter.SearchesDuplicates() {
+		return nil
+	}
+	return rows.inserter.CheckDuplicates(ctx, newRows)
 }

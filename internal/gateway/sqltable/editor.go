@@ -178,12 +178,8 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 		if err := editor.recordSpellings(editor.schema.duplicateSearchKeys[:index], fields); err != nil {
 			return err
 		}
-		if editor.duplicate, editor.duplicateKey = existing, key; key.Encoder == nil {
-			return editor.makePrimaryKeyError(&rowChange{after: fields})
-		}
-		// The entry has been encoded for the search.
-		entry, _ := key.Encoder.AppendEntry(nil, newKey, fields)
-		return sqlerror.DuplicateEntry.New("%s", key.Encoder.FormatDuplicate(entry))
+		editor.duplicate, editor.duplicateKey = existing, key
+		return editor.makeDuplicateError(key, newKey, fields)
 	}
 	return editor.recordSpellings(editor.schema.duplicateSearchKeys, fields)
 }

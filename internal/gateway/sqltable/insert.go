@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // Inserter is one execution of an INSERT or a REPLACE. Rows are indexed by column.
@@ -114,7 +115,7 @@ func (inserter *Inserter) generateValues(ctx *sql.Context, row sql.Row) (isGener
 	schema, statement := inserter.schema, inserter.statement
 	cluster, index := statement.transaction.cluster, schema.generatedColumn
 	if last := len(row) - 1; schema.hasRowID {
-		row[last], err = cluster.getSequence(schema, last).takeValues(ctx, schema.Descriptor, 0, 1)
+		row[last], err = cluster.getSequence(schema, last).takeValues(ctx, schema, 0, 1)
 	}
 	if err != nil || !inserter.NeedsGeneratedValue(ctx, row) {
 		return false, statement.recordError(err)
@@ -150,6 +151,10 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 		return err
 	}
 	storesGeneratedID := isGenerated && schema.getInsertID(after) == inserter.lastID
+	if id, taken := schema.getInsertID(after), inserter.values.taken; isGenerated && !storesGeneratedID && taken.first <= id && id < taken.end &&
+		slices.Contains(options.AssignedColumns, schema.generatedColumn) {
+		return inserter.statement.recordError(sqlerror.AutoIncrementConflict.New("Auto-increment value in UPDATE conflicts with internally generated values"))
+	}
 	if err := inserter.replaceDuplicate(ctx, after, storesGeneratedID); err != nil {
 		if storesGeneratedID && inserter.duplicate != nil && schema.getInsertID(inserter.duplicate) == inserter.lastID {
 			return inserter.statement.recordError(ErrGeneratedValueTaken)

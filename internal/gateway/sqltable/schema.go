@@ -51,6 +51,8 @@ type Schema struct {
 	// generatedColumn is the index of the AUTO_INCREMENT column, or -1.
 	generatedColumn int
 	hasRowID        bool
+	// allowsEqualIDs is set if that column has no unique key of its own.
+	allowsEqualIDs bool
 	// isReadOnlyView is set if the indexes that are newer than a transaction's snapshot are omitted.
 	isReadOnlyView bool
 }
@@ -85,6 +87,9 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 		return slices.ContainsFunc(key.GetDeclaredParts(), (*rowcodec.KeyPart).DependsOnCurrentDate)
 	})
 	schema.visibleKeys = slices.DeleteFunc(slices.Clone(schema.readableKeys), func(key *accesspath.Key) bool { return key.Descriptor.IsInvisible })
+	schema.allowsEqualIDs = schema.generatedColumn >= 0 && !slices.ContainsFunc(schema.FindKeysLedBy(schema.generatedColumn), func(key *accesspath.Key) bool {
+		return key.Descriptor.IsUnique && len(key.Descriptor.Parts) == 1
+	})
 	schema.duplicateSearchKeys = slices.Clone(schema.publicKeys)
 	slices.SortStableFunc(schema.duplicateSearchKeys[1:], func(left, right *accesspath.Key) int {
 		return schema.getSearchRank(left) - schema.getSearchRank(right)
@@ -164,7 +169,7 @@ func (schema *Schema) GetDeclaredKeys() []*accesspath.Key {
 // FindKeysLedBy returns the public keys whose first part is a whole column.
 func (schema *Schema) FindKeysLedBy(columnIndex int) []*accesspath.Key {
 	return slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool {
-		return !key.Parts[0].IsWholeColumn() || int(key.Parts[0].Descriptor.ColumnIndex) != columnIndex
+		return len(key.Parts) == 0 || !key.Parts[0].IsWholeColumn() || int(key.Parts[0].Descriptor.ColumnIndex) != columnIndex
 	})
 }
 

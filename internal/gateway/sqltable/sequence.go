@@ -52,6 +52,8 @@ type sequence struct {
 	maxValue uint64
 	// requestedCount is the number of values that the holder of lock and its waiters need.
 	requestedCount atomic.Uint64
+	// writeCount numbers the writes of reserveBlock.
+	writeCount atomic.Uint64
 
 	// lock is a mutex that a killed statement can stop waiting for. It guards the fields below.
 	lock chan struct{}
@@ -60,6 +62,8 @@ type sequence struct {
 	// The reserved values are [next, end).
 	next, end  uint64
 	reservedAt time.Time
+	// blockWriteCount is the writeCount of the write that reserved them.
+	blockWriteCount uint64
 	// lastOrigin is the value from which the last takeValues advanced next.
 	lastOrigin uint64
 	// The last reserveBlock replaced previousCounter at counterRevision.
@@ -97,16 +101,22 @@ func (sequence *sequence) runLocked(ctx context.Context, table *pb.Table, use fu
 }
 
 // takeValues returns the first of count consecutive values that are at least minimum.
-func (sequence *sequence) takeValues(ctx context.Context, table *pb.Table, minimum, count uint64) (first uint64, err error) {
+func (sequence *sequence) takeValues(ctx context.Context, schema *Schema, minimum, count uint64) (first uint64, err error) {
+	// Without a unique key, no conflict would reveal that an open transaction has stored a value of an earlier block.
+	needsNewBlock := schema.allowsEqualIDs && sequence.id.columnIndex == schema.generatedColumn
+	initialWriteCount := sequence.writeCount.Load()
 	sequence.requestedCount.Add(count)
 	withdrawRequest := sync.OnceFunc(func() { sequence.requestedCount.Add(-count) })
 	defer withdrawRequest()
-	err = sequence.runLocked(ctx, table, func() error {
+	err = sequence.runLocked(ctx, schema.Descriptor, func() error {
 		// The next holder of the lock must not reserve these values again.
 		defer withdrawRequest()
+		if needsNewBlock && count > 0 && sequence.blockWriteCount <= initialWriteCount {
+			sequence.next = sequence.end
+		}
 		previousNext := sequence.next
 		if addSaturating(max(sequence.next, minimum), count) > sequence.end {
-			if err := sequence.reserveBlock(ctx, minimum, count); err != nil {
+			if err := sequence.reserveBlock(ctx, minimum, count, !needsNewBlock); err != nil {
 				return err
 			}
 		}
@@ -146,14 +156,14 @@ func (sequence *sequence) writeCounter(ctx context.Context, previous metakv.Entr
 
 // advanceSequence makes this gateway, and every block reserved later, generate values above value.
 func (cluster *Cluster) advanceSequence(ctx context.Context, schema *Schema, columnIndex int, value uint64) error {
-	_, err := cluster.getSequence(schema, columnIndex).takeValues(ctx, schema.Descriptor, addSaturating(value, 1), 0)
+	_, err := cluster.getSequence(schema, columnIndex).takeValues(ctx, schema, addSaturating(value, 1), 0)
 	return err
 }
 
 func addSaturating(left, right uint64) uint64 { return left + min(right, math.MaxUint64-left) }
 
 // reserveBlock makes the block hold at least count values from minimum on.
-func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint64) error {
+func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint64, allowsSpareValues bool) error {
 	if time.Since(sequence.reservedAt) > busyBlockDuration {
 		sequence.usedCount /= 2
 	}
@@ -171,7 +181,10 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 		}
 		start := max(sequence.next, minimum)
 		end := addSaturating(start, sequence.requestedCount.Load())
-		end += min(sequence.usedCount/usedValueDivisor, (sequence.maxValue-min(end, sequence.maxValue))/remainingValueDivisor)
+		writeCount := sequence.writeCount.Add(1)
+		if allowsSpareValues {
+			end += min(sequence.usedCount/usedValueDivisor, (sequence.maxValue-min(end, sequence.maxValue))/remainingValueDivisor)
+		}
 		if entry.Exists() && addSaturating(start, count) <= counter {
 			// This gateway caches counter as a lower bound. A new revision keeps returnValues on another from lowering it.
 			end = counter
@@ -183,7 +196,7 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 				return err
 			}
 		} else if result.IsApplied {
-			sequence.end, sequence.reservedAt = end, time.Now()
+			sequence.end, sequence.reservedAt, sequence.blockWriteCount = end, time.Now(), writeCount
 			sequence.previousCounter, sequence.counterRevision = counter, result.Revision
 			return nil
 		}

@@ -54,7 +54,7 @@ func (editor *editor) checkSequence(ctx context.Context) (greatestAssigned uint6
 		return 0, nil
 	}
 	leadingKeys := schema.FindKeysLedBy(schema.generatedColumn)
-	needsLookups := len(leadingKeys) > 0 && !slices.ContainsFunc(leadingKeys, func(key *accesspath.Key) bool { return key.Descriptor.IsUnique && len(key.Descriptor.Parts) == 1 })
+	needsLookups := len(leadingKeys) > 0 && schema.allowsEqualIDs
 	var lookupContext *sql.Context
 	if needsLookups {
 		lookupContext = sql.NewContext(ctx)

@@ -77,3 +77,11 @@ b> INSERT INTO returned (u) SELECT 0 FROM digits AS tens, digits => error 1062
 INSERT INTO returned VALUES (126, 0), (NULL, 0) => error 1062
 b> INSERT INTO returned VALUES ()
 SELECT id FROM returned => 1
+
+-- As in MySQL, an update must not store a value that its statement has reserved for another row.
+CREATE TABLE reserved (id TINYINT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE)
+INSERT INTO reserved (u) VALUES (1), (2)
+INSERT INTO reserved (u) VALUES (1), (3) ON DUPLICATE KEY UPDATE id = 4 => error 1869
+INSERT IGNORE INTO reserved (u) VALUES (3), (3) ON DUPLICATE KEY UPDATE id = id => error 1869
+INSERT INTO reserved (u) VALUES (1), (3) ON DUPLICATE KEY UPDATE id = 9
+SELECT id, u FROM reserved ORDER BY u LIMIT 2 => 9,1 | 2,2

@@ -88,6 +88,7 @@ const (
 	StatementTooDeep       Code = 1436
 	TooManyStatements      Code = 1461
 	AutoIncrementFailed    Code = 1467
+	AutoIncrementConflict  Code = 1869
 	NoDatabaseGrant        Code = 1141
 	NoTableGrant           Code = 1147
 	TransactionInProgress  Code = 1568
