@@ -142,14 +142,17 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A retried etcd transaction applied twice](bug-etcd-transaction-applies-twice.md)
 - [A follower with an exhausted disk could not rejoin a quorum](bug-exhausted-follower-blocks-reads.md)
 - [A transaction with an expired schema lease read a marked index](bug-expired-lease-reads-marked-index.md)
+- [A failed `INSERT ... SELECT` used up the ids of all its rows](bug-failed-insert-exhausts-ids.md)
 - [A follower of a busy range never caught up](bug-follower-repeats-snapshots.md)
 - [A forwarded statement computed another value](bug-forwarded-literals.md)
 - [Full disks stalled the stores for good](bug-full-disks-stall-stores.md)
+- [A generated id equalled an uncommitted explicit id](bug-generated-id-equals-uncommitted-id.md)
 - [A meta follower stayed disconnected after a partition](bug-healed-meta-follower-stays-disconnected.md)
 - [Import stored values that INSERT rejects](bug-import-accepts-invalid-values.md)
 - [Import changed or dropped values of database exports](bug-import-changes-exported-values.md)
 - [Import split a file without a header at the wrong delimiter](bug-import-guesses-delimiter.md)
 - [Import stored rows for which a CHECK constraint warns](bug-import-ignores-check-warnings.md)
+- [Import stored an id of 0, for which `INSERT` generates one](bug-import-keeps-zero-id.md)
 - [Import loaded all rows of one key before it reported the duplicate](bug-import-loads-all-duplicates.md)
 - [An import outlived an accepted loss](bug-import-outlives-accepted-loss.md)
 - [Index entries and CHECK constraints depended on the current date](bug-index-depends-on-current-date.md)
@@ -199,6 +202,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [ROLLBACK TO SAVEPOINT dropped locks](bug-savepoint-locks.md)
 - [Session functions and diagnostics differed from MySQL's](bug-session-diagnostics-differ.md)
 - [Seven queries differed from MySQL without an error](bug-silent-differences-in-queries.md)
+- [A slow migration ran twice](bug-slow-migration-runs-twice.md)
 - [Seven small results differed from MySQL](bug-small-wrong-answers.md)
 - [A transaction moved its start past another commit](bug-snapshot-advance.md)
 - [A store deleted the only other copy of a split's child](bug-split-child-without-copy.md)
@@ -221,6 +225,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Ingest checkpoints that no digest covered](bug-unverified-ingest-checkpoints.md)
 - [UPDATE IGNORE did not conflict on a skipped row](bug-update-ignore-skips-lock.md)
 - [An upsert updated another row than MySQL](bug-upsert-key-order.md)
+- [An upsert stored an id that was reserved for another of its rows](bug-upsert-stores-reserved-id.md)
 - [Lock waiters stalled an idle gateway, and load shedding sustained itself](bug-waiters-hold-admission-slots.md)
 - [A waiting schema change acted on a renamed table](bug-waiting-change-follows-renamed-table.md)
 - [Waiting meta members resumed the cluster from before a recovery](bug-waiting-members-resume-abandoned-meta.md)

@@ -37,8 +37,8 @@ The independent tester of locks found four more. The second fix had caused the f
 | `waiting_insert_keeps_earlier_id` | A retry reused its values after it had waited for a table lock. | It takes new ones. The first attempt leaves a gap. | `lock_wait` |
 | `upsert_stores_existing_generated_id` | The value that `id = VALUES(id)` stored counted as explicit, and was not checked. So did that of a row that one upsert inserted and then updated. | Both count as generated. | `upsert_collision` |
 
-`generated_id_equals_uncommitted_explicit_id` is open: the lookup sees only committed rows. The guard key prevented that, but made equal
-explicit values conflict, which is the commoner case. A fix needs a guard that explicit writers can share.
+`generated_id_equals_uncommitted_explicit_id` remained: the lookup sees only committed rows. The guard key prevented that, but made equal
+explicit values conflict, which is the commoner case. It has [its own fix](bug-generated-id-equals-uncommitted-id.md).
 
 ## Why gateways still cache values
 

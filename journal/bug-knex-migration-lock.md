@@ -11,7 +11,7 @@ both changed one row. The loser failed with 1213 at its first DDL statement and 
 advances by the [usual proof](bug-snapshot-advance.md), and the statement runs again. That applies while the transaction has made no
 other read that pins its snapshot, has at most 16 rows, and is not `SERIALIZABLE`.
 
-**What remains.** A row lock expires after 250 ms. If the winner takes longer than that from its lock to its first DDL statement, both runners
+**What remained** ([fixed later](bug-slow-migration-runs-twice.md)). A row lock expires after 250 ms. If the winner takes longer than that from its lock to its first DDL statement, both runners
 still proceed. Locks without an expiry would need deadlock detection and replication, since a leader keeps them only in memory, which amounts to pessimistic transactions.
 
 **Cost.** Such a statement takes one more round trip per row, and delays the rows' other writers as a write by primary key does.
