@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,4 +42,19 @@ func TestCompactionLeavesReserveToLogsAndFlushes(t *testing.T) {
 	require.True(t, guard.isFull.Load())
 	fileSystem.availableBytes.Store(minAvailableBytes)
 	require.NoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+}
+
+func TestExhaustedDiskKeepsDatabaseLogShort(t *testing.T) {
+	fileSystem, logger := &fixedSpaceFS{FS: vfs.NewMem()}, slog.New(slog.DiscardHandler)
+	fileSystem.availableBytes.Store(ballastBytes)
+	guard := newDiskSpaceGuard(fileSystem, "", logger, t.Context().Done())
+	db, err := pebble.Open("db", makePebbleOptions(guard, nil, logger))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	require.NoError(t, growMemTables(db))
+	require.NoError(t, db.Set([]byte("key"), make([]byte, 2<<20), pebble.Sync))
+	require.Eventually(t, func() bool {
+		guard.flushIfExhausted(db)
+		return db.Metrics().WAL.Size < 1<<20
+	}, time.Minute, time.Millisecond)
 }

@@ -11,6 +11,7 @@ import (
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/replica"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -42,6 +43,8 @@ type diskSpaceGuard struct {
 	stopped             <-chan struct{}
 	isFull              atomic.Bool
 	hasCompactionFailed atomic.Bool
+	// lastUsage is nil until a measurement has succeeded.
+	lastUsage atomic.Pointer[vfs.DiskUsage]
 	// manager, once set, learns the result of every check.
 	manager atomic.Pointer[replica.Manager]
 }
@@ -53,6 +56,9 @@ func newDiskSpaceGuard(fileSystem vfs.FS, directory string, logger *slog.Logger,
 // measureFreeSpace also updates the state of the disk.
 func (guard *diskSpaceGuard) measureFreeSpace() (vfs.DiskUsage, error) {
 	usage, err := guard.GetDiskUsage(guard.directory)
+	if err == nil {
+		guard.lastUsage.Store(&usage)
+	}
 	isFull := err == nil && usage.AvailBytes < minAvailableBytes
 	guard.setFull(isFull)
 	if manager := guard.manager.Load(); manager != nil {
@@ -66,11 +72,21 @@ func (guard *diskSpaceGuard) measureFreeSpace() (vfs.DiskUsage, error) {
 func (guard *diskSpaceGuard) checkFreeSpace() {
 	usage, _ := guard.measureFreeSpace()
 	path := guard.PathJoin(guard.directory, ballastFileName)
-	if _, err := guard.Stat(path); err != nil && usage.AvailBytes > 4*minAvailableBytes {
+	if _, err := guard.Stat(path); err != nil && usage.AvailBytes > 2*minAvailableBytes {
 		if file, err := guard.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
 			_ = file.Preallocate(0, ballastBytes) // Without support for it, the store has no ballast.
 			_ = file.Close()
 		}
+	}
+}
+
+// flushIfExhausted keeps Pebble's log short. A flush needs as much space as that log before it frees it, and every deletion needs a flush.
+func (guard *diskSpaceGuard) flushIfExhausted(db *pebble.DB) {
+	if usage := guard.lastUsage.Load(); usage == nil || usage.AvailBytes >= exhaustedAvailableBytes {
+		return
+	}
+	if metrics := db.Metrics(); metrics.WAL.Size > spaceCheckIntervalBytes && metrics.MemTable.Count == 1 {
+		_, _ = db.AsyncFlush() // Pebble logs a failure and retries.
 	}
 }
 
@@ -151,6 +167,14 @@ func (file *guardedFile) isSpaceCheckDue(sizeBytes int) bool {
 	}
 	file.uncheckedBytes = 0
 	return true
+}
+
+// Preallocate does nothing on a full disk, where each new log of Pebble would take more than memTableBytes at once.
+func (file *guardedFile) Preallocate(offset, length int64) error {
+	if file.guard.isFull.Load() {
+		return nil
+	}
+	return file.File.Preallocate(offset, length)
 }
 
 // Write continues after the bytes that a failed attempt has written.

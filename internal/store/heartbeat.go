@@ -194,6 +194,7 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
 	for store := sender.store; ctx.Err() == nil; {
 		store.diskSpace.checkFreeSpace()
+		store.diskSpace.flushIfExhausted(store.db)
 		if !sender.waitUntilTick(ctx, store.identity.Fences.Withdrawals.Wait) {
 			break
 		}

@@ -176,6 +176,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	store.diskSpace = newDiskSpaceGuard(fileSystem, store.directory, store.Logger, ctx.Done())
+	_, _ = store.diskSpace.measureFreeSpace()
 	blockCache := pebble.NewCache(cmp.Or(store.CacheBytes, defaultCacheBytes))
 	defer blockCache.Unref()
 	pebbleOptions := makePebbleOptions(store.diskSpace, blockCache, store.Logger)
@@ -214,10 +215,11 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	transport := store.Host.NewTransport()
 	defer transport.Close()
 	proof := store.identity.Proof
+	_, _ = store.diskSpace.measureFreeSpace()
 	store.manager, err = replica.Open(replica.Config{
 		Runtime: store.runtime, StoreID: store.identity.StoreID, ProcessID: store.Meta.GetProcessID(), DB: store.db, PebbleOptions: pebbleOptions, FS: store.diskSpace,
 		WAL: store.identity.WAL, RestartProof: proof.RestartProof, StartSequences: store.identity.StartSequences,
-		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes,
+		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes, GetDiskUsage: store.diskSpace.lastUsage.Load,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
 		LocateStores: store.locateStores, LookupRanges: store.lookupRanges, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,

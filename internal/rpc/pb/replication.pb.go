@@ -268,7 +268,9 @@ type RaftMessage struct {
 	// STATUS_RESPONSE only: the session of the requester.
 	RequesterSessionId uint64 `protobuf:"fixed64,16,opt,name=requester_session_id,json=requesterSessionId,proto3" json:"requester_session_id,omitempty"`
 	// The leader expects another follower to complete the quorum, so the sync and the response may wait.
-	IsDeferrable  bool `protobuf:"varint,17,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	IsDeferrable bool `protobuf:"varint,17,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	// From a leader: a member that has fallen behind on a full disk needs the start of the log.
+	IsLogRetained bool `protobuf:"varint,18,opt,name=is_log_retained,json=isLogRetained,proto3" json:"is_log_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *RaftMessage) GetRequesterSessionId() uint64 {
 func (x *RaftMessage) GetIsDeferrable() bool {
 	if x != nil {
 		return x.IsDeferrable
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsLogRetained() bool {
+	if x != nil {
+		return x.IsLogRetained
 	}
 	return false
 }
@@ -2170,7 +2179,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11is_disk_exhausted\x18\x0e \x01(\bR\x0fisDiskExhausted\x12+\n" +
 	"\x11sync_microseconds\x18\v \x01(\x04R\x10syncMicroseconds\x12%\n" +
 	"\x0estart_sequence\x18\f \x01(\x04R\rstartSequence\x128\n" +
-	"\x18addressee_start_sequence\x18\r \x01(\x04R\x16addresseeStartSequence\"\xf3\x04\n" +
+	"\x18addressee_start_sequence\x18\r \x01(\x04R\x16addresseeStartSequence\"\x9b\x05\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -2189,7 +2198,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x11truncatable_index\x18\x0e \x01(\x04R\x10truncatableIndex\x120\n" +
 	"\x06status\x18\x0f \x01(\v2\x18.rangefill.ReplicaStatusR\x06status\x120\n" +
 	"\x14requester_session_id\x18\x10 \x01(\x06R\x12requesterSessionId\x12#\n" +
-	"\ris_deferrable\x18\x11 \x01(\bR\fisDeferrable\"]\n" +
+	"\ris_deferrable\x18\x11 \x01(\bR\fisDeferrable\x12&\n" +
+	"\x0fis_log_retained\x18\x12 \x01(\bR\risLogRetained\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

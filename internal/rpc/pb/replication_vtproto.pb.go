@@ -88,6 +88,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Status = m.Status.CloneVT()
 	r.RequesterSessionId = m.RequesterSessionId
 	r.IsDeferrable = m.IsDeferrable
+	r.IsLogRetained = m.IsLogRetained
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -869,6 +870,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.IsDeferrable != that.IsDeferrable {
+		return false
+	}
+	if this.IsLogRetained != that.IsLogRetained {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2047,6 +2051,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLogRetained {
+		i--
+		if m.IsLogRetained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsDeferrable {
 		i--
@@ -3825,6 +3841,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.IsDeferrable {
 		n += 3
 	}
+	if m.IsLogRetained {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5239,6 +5258,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeferrable = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogRetained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogRetained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

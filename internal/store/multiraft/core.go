@@ -28,6 +28,7 @@ import (
 	"maps"
 	"math/rand/v2"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"rangefill/internal/rpc/pb"
@@ -44,6 +45,8 @@ type Config struct {
 	StartSequences map[uint64]uint64
 	// MaxLogBytes is the size above which a log is truncated although a replica needs it.
 	MaxLogBytes uint64
+	// GetDiskUsage returns a recent measurement without blocking. It may be nil, and returns nil if there is none.
+	GetDiskUsage func() *vfs.DiskUsage
 	// Seed determines all random choices. It must differ between the processes of a store.
 	Seed    uint64
 	Storage Storage
@@ -72,6 +75,8 @@ type Core struct {
 	walSyncer      syncer
 	databaseSyncer syncer
 	disk           diskSpeed
+	// backlogBytes estimates the space that admitted entries will take, and that GetDiskUsage does not show yet.
+	backlogBytes uint64
 	deferralState
 	checkpointState
 	keyReads timestampcache.KeyReads
@@ -183,6 +188,8 @@ func (core *Core) handleTick() {
 	core.tick++
 	core.peers.tickPeers()
 	core.detectSlowDisk()
+	core.backlogBytes = core.backlogBytes * (backlogDecayTicks - 1) / backlogDecayTicks
+	core.limitUnsavedEntries(core.replicasInWAL)
 	core.expireEarlyMessages()
 	core.unquiesceDeferredReplicas()
 	core.startDeferredApplies()

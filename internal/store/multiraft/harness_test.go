@@ -45,6 +45,8 @@ type testStore struct {
 	startSequences map[uint64]uint64
 	// isDiskHung keeps new syncs from finishing. It also stops the deferral timer, which would restart without end.
 	isDiskHung bool
+	// diskUsage may be nil.
+	diskUsage *vfs.DiskUsage
 	// appliedData holds the data of the applied entries, in log order.
 	appliedData [][]byte
 }
@@ -107,6 +109,7 @@ func (store *testStore) startStore(proof RestartProof) {
 	store.core = New(Config{
 		StoreID: store.storeID, Proof: proof, MaxLogBytes: 1 << 20, Seed: store.cluster.random.Uint64(),
 		StartSequences: store.startSequences, Storage: store, Driver: store, Logger: slog.New(slog.DiscardHandler),
+		GetDiskUsage: func() *vfs.DiskUsage { return store.diskUsage },
 	})
 	store.core.LoadReplica(store.record.CloneVT(), store.applied)
 	require.NoError(store.cluster.t, store.core.FinishLoading())

@@ -16,7 +16,12 @@ type snapshotTarget struct {
 	replicaID, storeID uint64
 }
 
-// recordLaggingVoter notes that target needs a snapshot, unless it is a learner.
+func (target snapshotTarget) canFollowLog() bool {
+	matchIndex := target.sender.replication.getMatchIndex(target.replicaID)
+	return matchIndex > target.sender.log.Record.TruncatedIndex && !target.sender.isBehindOnExhaustedDisk(target.storeID, matchIndex)
+}
+
+// recordLaggingVoter notes that target needs a snapshot or disk space, unless it is a learner.
 func (replica *Replica) recordLaggingVoter(target *pb.Replica) {
 	if target.Role != pb.ReplicaRole_REPLICA_ROLE_LEARNER {
 		replica.core.snapshotTicks[snapshotTarget{replica, target.ReplicaId, target.StoreId}] = replica.core.tick
@@ -29,7 +34,7 @@ func (core *Core) collectLaggingVoters() (voters []*pb.LaggingVoter) {
 		sender := target.sender
 		if sender.isActive() && sender.snapshots.findOutgoing(target.replicaID) != nil {
 			core.snapshotTicks[target] = core.tick
-		} else if !sender.isActive() || core.tick > lastTick+snapshotRetryTicks || sender.replication.getMatchIndex(target.replicaID) > sender.log.Record.TruncatedIndex {
+		} else if !sender.isActive() || core.tick > lastTick+snapshotRetryTicks || target.canFollowLog() {
 			delete(core.snapshotTicks, target)
 			continue
 		}

@@ -41,6 +41,7 @@ func (core *Core) ReplayEntry(entry raftlog.WALEntry) {
 func (core *Core) FinishLoading() (err error) {
 	defer catchFailure(&err)
 	replicas := core.ListReplicas()
+	core.limitUnsavedEntries(replicas)
 	for _, loaded := range replicas {
 		isLogIntact := loaded.applied.Index <= loaded.log.Record.LastIndex
 		requireSuccess(loaded.restoreLog())

@@ -80,6 +80,11 @@ func (peers *peerSet) isStoreLossAccepted(storeID uint64) bool {
 	return found != nil && found.isLossAccepted
 }
 
+func (peers *peerSet) isDiskFull(storeID uint64) bool {
+	found := peers.byStoreID[storeID]
+	return found != nil && found.isDiskFull
+}
+
 func (peers *peerSet) isDeadInMeta(storeID uint64) bool {
 	return slices.Contains(peers.deadInMeta, storeID)
 }

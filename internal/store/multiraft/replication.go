@@ -19,6 +19,8 @@ type logReplication struct {
 	replica *Replica
 	// truncatableIndex is the index up to which no member needs the log.
 	truncatableIndex uint64
+	// isLogRetained is the leader's pb.RaftMessage.IsLogRetained.
+	isLogRetained bool
 	// quiescedIndex is the commit index of the last quiescence announcement.
 	quiescedIndex uint64
 	isQuiescing   bool
@@ -63,7 +65,7 @@ func (replication *logReplication) sendRaftMessage(message *raftpb.Message) {
 		RaftType: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
 		Index: message.GetIndex(), CommitIndex: message.GetCommit(), IsRejection: message.GetReject(),
 		RejectionHint: message.GetRejectHint(), Context: message.Context, TruncatableIndex: replication.truncatableIndex,
-		IsDeferrable: isDeferrable,
+		IsDeferrable: isDeferrable, IsLogRetained: replication.isLogRetained,
 	}
 	for _, entry := range message.Entries {
 		encoded.Entries = append(encoded.Entries, &pb.RaftEntry{
@@ -99,6 +101,9 @@ func (replication *logReplication) handleProtocolMessage(message receivedMessage
 			return
 		}
 		if messageType == raftpb.MsgApp {
+			if !replica.admitBacklog(message.RaftMessage) {
+				return
+			}
 			entryCount = replication.countAppendableEntries(message)
 			replication.isFollowingLazily = message.IsDeferrable
 		}
@@ -153,7 +158,7 @@ func (replication *logReplication) handleLeaderMessage(message receivedMessage) 
 	if replica.applier.isBlocked {
 		replica.core.peers.sendReply(message, &pb.RaftMessage{Kind: kindSnapshotRequest})
 	}
-	replication.truncatableIndex = message.TruncatableIndex
+	replication.truncatableIndex, replication.isLogRetained = message.TruncatableIndex, message.IsLogRetained
 	if message.Kind != kindQuiesce {
 		return true
 	}
@@ -240,8 +245,8 @@ func (replication *logReplication) inspectFollowers() (isCaughtUp bool) {
 	replica := replication.replica
 	record := replica.log.Record
 	isCaughtUp = true
-	previousIndex := replication.truncatableIndex
-	replication.truncatableIndex = record.CommitIndex
+	previousIndex, wasLogRetained := replication.truncatableIndex, replication.isLogRetained
+	replication.truncatableIndex, replication.isLogRetained = record.CommitIndex, false
 	replica.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := membership.FindMember(replica.getDescriptor(), replicaID)
 		if member == nil || replica.core.peers.isStoreLossAccepted(member.StoreId) {
@@ -254,8 +259,13 @@ func (replication *logReplication) inspectFollowers() (isCaughtUp bool) {
 		isCaughtUp = false
 		if progress.Next <= record.TruncatedIndex {
 			replica.snapshots.startSnapshot(member)
-		} else if progress.Match < record.TruncatedIndex && replica.shouldWithholdEntries(member.StoreId) {
+		} else if replica.isBehindOnExhaustedDisk(member.StoreId, progress.Match) {
 			replica.recordLaggingVoter(member) // Withheld entries advance progress.Next too.
+		}
+		// The retention outlasts the full disk until the member has caught up. A new leader knows no match index.
+		if (wasLogRetained || replica.core.peers.isDiskFull(member.StoreId)) && progress.Next > record.TruncatedIndex &&
+			(progress.Match == 0 || progress.Match >= record.TruncatedIndex) && progress.Match < (record.TruncatedIndex+record.LastIndex+1)/2 {
+			replication.isLogRetained = true
 		}
 	})
 	if replication.truncatableIndex > previousIndex {
@@ -306,7 +316,7 @@ func (replication *logReplication) truncateLog() {
 	const minStoredEntryCount = 32
 	record := replica.log.Record
 	index := min(replication.truncatableIndex, replica.applied.Index)
-	if record.SizeBytes > replica.core.config.MaxLogBytes && !replication.isLogNeededAfterSnapshot() {
+	if record.SizeBytes > replica.core.config.MaxLogBytes && !replication.isLogNeededAfterSnapshot() && !replication.isLogNeededByFullDisk() {
 		// Half of the log remains for followers that are only slightly behind.
 		index = max(index, min(replica.applied.Index, (record.TruncatedIndex+record.LastIndex+1)/2))
 	} else if replica.log.HasStoredEntries() && index < min(record.TruncatedIndex+minStoredEntryCount, record.LastIndex) {
@@ -320,7 +330,7 @@ func (replication *logReplication) truncateLog() {
 // who would otherwise need one snapshot after another. The limit grows with the range, as their duration does.
 func (replication *logReplication) isLogNeededAfterSnapshot() bool {
 	replica := replication.replica
-	record, state := replica.log.Record, replica.applied.State
+	record := replica.log.Record
 	if len(replica.snapshots.outgoing) == 0 && !slices.ContainsFunc(replication.snapshotTargets, func(replicaID uint64) bool {
 		matchIndex := replication.getMatchIndex(replicaID)
 		return matchIndex >= record.TruncatedIndex && matchIndex < (record.TruncatedIndex+record.LastIndex+1)/2 &&
@@ -328,11 +338,16 @@ func (replication *logReplication) isLogNeededAfterSnapshot() bool {
 	}) {
 		return false
 	}
-	maxBytes := 8*replica.core.config.MaxLogBytes + state.DeltaStatistics.GetSizeBytes()
+	return record.SizeBytes <= 8*replica.core.config.MaxLogBytes+replica.estimateSnapshotBytes()
+}
+
+func (replica *Replica) estimateSnapshotBytes() uint64 {
+	state := replica.applied.State
+	sizeBytes := state.DeltaStatistics.GetSizeBytes()
 	for _, segment := range state.Segments {
-		maxBytes += segment.File.GetSizeBytes()
+		sizeBytes += segment.File.GetSizeBytes()
 	}
-	return record.SizeBytes <= maxBytes
+	return sizeBytes
 }
 
 func (replication *logReplication) evictEntries() {

@@ -252,6 +252,11 @@ func (log *Log) IsSaved() bool {
 	return log.storedIndex == log.Record.LastIndex
 }
 
+// GetCachedBytes returns the size of the entries in memory, which include all that Save would write.
+func (log *Log) GetCachedBytes() uint64 {
+	return uint64(log.cachedBytes)
+}
+
 // Truncate deletes the entries up to index, which the caller has applied.
 func (log *Log) Truncate(writer Writer, index uint64) error {
 	record := log.Record

@@ -54,6 +54,8 @@ type Config struct {
 	// PebbleOptions are those of DB. They select the format of the tables of a large snapshot.
 	PebbleOptions *pebble.Options
 	FS            vfs.FS
+	// GetDiskUsage is as in multiraft.Config.
+	GetDiskUsage func() *vfs.DiskUsage
 	// WAL holds the recent log entries. The manager replays, starts and closes it.
 	WAL *raftlog.WAL
 	// ScratchDirectory holds snapshots in transit. Open empties it.
@@ -114,7 +116,7 @@ func Open(config Config) (*Manager, error) {
 	}
 	core := multiraft.New(multiraft.Config{
 		StoreID: config.StoreID, ProcessID: config.ProcessID, MaxLogBytes: cmp.Or(config.MaxLogBytes, 16<<20), Seed: config.Runtime.Uint64(),
-		Proof:          config.RestartProof,
+		Proof: config.RestartProof, GetDiskUsage: config.GetDiskUsage,
 		StartSequences: config.StartSequences, Storage: manager.storage, Driver: coreDriver{manager}, Logger: config.Logger,
 	})
 	manager.eventLoop, manager.registry, manager.status = newEventLoop(&manager.config, core), &core.Registry, &core.Status
