@@ -8,7 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
+	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/replica"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +24,8 @@ const (
 	// the store receives only the log entries that a quorum needs.
 	minDiscardableAvailableBytes = 40 << 20
 	exhaustedAvailableBytes      = 32 << 20
+	// minReclamationAvailableBytes is below the space that log entries leave.
+	minReclamationAvailableBytes = multiraft.MinAvailableBytes / 2
 	// spaceCheckIntervalBytes of writes to a file separate two checks of the free space.
 	spaceCheckIntervalBytes = 1 << 20
 	// compactionRetryInterval is needed because Pebble repeats a failed compaction at once.
@@ -47,6 +51,7 @@ type diskSpaceGuard struct {
 	lastUsage atomic.Pointer[vfs.DiskUsage]
 	// manager, once set, learns the result of every check.
 	manager atomic.Pointer[replica.Manager]
+	service atomic.Pointer[dataservice.Service]
 }
 
 func newDiskSpaceGuard(fileSystem vfs.FS, directory string, logger *slog.Logger, stopped <-chan struct{}) *diskSpaceGuard {
@@ -222,6 +227,9 @@ func (file *discardableFile) recordFailure(err error) error {
 
 // getReserveBytes returns the free space that a write must leave.
 func (file *discardableFile) getReserveBytes() uint64 {
+	if service := file.guard.service.Load(); service != nil && service.IsReclaimingSpace() {
+		return minReclamationAvailableBytes
+	}
 	if manager := file.guard.manager.Load(); manager != nil && manager.IsReceivingQuorumSnapshot() {
 		return replica.MinReserveBytes
 	}

@@ -228,6 +228,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		return fmt.Errorf("load the replicas: %w", err)
 	}
 	store.diskSpace.manager.Store(store.manager)
+	store.diskSpace.service.Store(store.service)
 	store.identity.EnableProofs()
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)

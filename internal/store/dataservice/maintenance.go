@@ -24,6 +24,8 @@ const (
 	intervalPerReplica = 2 * time.Millisecond
 	// maxSafePointAdvanceCount limits the ranges that one round wakes. Those with the most garbage go first.
 	maxSafePointAdvanceCount = 64
+	// fullDiskRetryRounds is the mean interval at which a store that is short of space retries a compaction.
+	fullDiskRetryRounds = 8
 )
 
 func (service *Service) runPeriodically(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
@@ -80,7 +82,7 @@ func (service *Service) collectGarbage(ctx context.Context) error {
 		}
 	})
 	// A range may get no further writes. Its lock may remain, so a round retries only one.
-	if len(postponedHeaders) > 0 && service.checkDiskSpace(0) == nil {
+	if len(postponedHeaders) > 0 && (service.checkDiskSpace(0) == nil || service.runtime.Uint64()%fullDiskRetryRounds == 0) {
 		dueHeaders = append(dueHeaders, postponedHeaders[service.runtime.Uint64()%uint64(len(postponedHeaders))])
 	}
 	service.replicaCount.Store(replicaCount)
@@ -117,6 +119,7 @@ func (service *Service) makeCollectionOptions(ctx context.Context, rangeID uint6
 			return service.ranges.RewriteLocally(ctx, rangeID, rewrite)
 		},
 		RunUnit: makeUnitRunner(ctx, service.admission.Maintenance), Random: service.runtime, IsCompactionAllowed: service.checkDiskSpace(0) == nil,
+		UseReserve: service.useReserve,
 	}
 }
 

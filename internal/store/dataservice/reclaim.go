@@ -26,7 +26,7 @@ type spaceReclaimer struct {
 }
 
 func (reclaimer *spaceReclaimer) reclaimSpace(ctx context.Context) error {
-	// The compaction that would remove a dropped table also rewrites its live neighbours, which may not fit.
+	// The compaction that would remove a dropped table or a moved replica also rewrites its live neighbours, which may not fit.
 	if reclaimer.checkDiskSpace(0) != nil {
 		if err := reclaimer.ranges.ExciseDroppedKeyspaces(ctx); err != nil {
 			return err
@@ -48,5 +48,17 @@ func (reclaimer *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 	}
 	reclaimer.delayRoundCount, reclaimer.waitedRoundCount = min(2*reclaimer.delayRoundCount+1, maxReclaimDelayRounds), 0
 	// The keys before delta are those of the Raft logs, whose truncated entries held the same rows.
-	return reclaimer.config.DB.Compact(ctx, []byte{0}, span.End, false)
+	return reclaimer.useReserve(func() error { return reclaimer.config.DB.Compact(ctx, []byte{0}, span.End, false) })
+}
+
+// useReserve runs a compaction that frees more space than it takes.
+func (service *Service) useReserve(compact func() error) error {
+	service.reclamationCount.Add(1)
+	defer service.reclamationCount.Add(-1)
+	return compact()
+}
+
+// IsReclaimingSpace reports whether a compaction is running that may use the disk's reserve.
+func (service *Service) IsReclaimingSpace() bool {
+	return service.reclamationCount.Load() > 0
 }

@@ -79,6 +79,8 @@ type Service struct {
 	staged       stagedSegments
 	// admittedBytes is the size of the uploads in createFile.
 	admittedBytes atomic.Uint64
+	// reclamationCount is the number of calls in useReserve.
+	reclamationCount atomic.Int32
 	// repairs is lossy: the next read of a damaged file requests its repair again.
 	repairs            *concurrency.Queue[repairRequest]
 	damagedFiles       damagedFileSet

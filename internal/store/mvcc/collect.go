@@ -26,6 +26,8 @@ type CollectionOptions struct {
 	Random  rand.Source
 	// IsCompactionAllowed is false if there is no disk space for new segments.
 	IsCompactionAllowed bool
+	// UseReserve then runs the compactions that free more space than they take.
+	UseReserve func(compact func() error) error
 }
 
 // estimateNewlyOldCount assumes that uncollected timestamps are evenly distributed.

@@ -2,13 +2,16 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
@@ -69,16 +72,13 @@ func (pass *collection) getCompactionTimestamp() uint64 { return pass.view.State
 // compactDelta replaces the base of each span that has changed enough with the rows that are visible
 // just below the safe point. Every older version in that span of delta is then redundant.
 func (pass *collection) compactDelta() error {
-	if isDue, err := pass.mayNeedCompaction(); !isDue {
+	need, err := pass.estimateCompactionNeed()
+	if need == noCompaction {
 		return err
-	}
-	if !pass.options.IsCompactionAllowed {
-		pass.retained.IsCompactionPostponed = true
-		return nil
 	}
 	for _, span := range pass.listCompactionSpans() {
 		// The outcome of a lock below the safe point is unknown, so its span must wait.
-		if err := pass.compactSpan(span); errors.Is(err, errLocked) {
+		if err := pass.compactSpan(span, need); errors.Is(err, errLocked) || errors.Is(err, syscall.ENOSPC) {
 			pass.retained.IsCompactionPostponed = true
 		} else if err != nil {
 			return err
@@ -87,7 +87,17 @@ func (pass *collection) compactDelta() error {
 	return nil
 }
 
-func (pass *collection) mayNeedCompaction() (bool, error) {
+// compactionNeed is what the statistics of a range show about its spans.
+type compactionNeed int
+
+const (
+	noCompaction compactionNeed = iota
+	// compactionBySize means that the few changes matter only if they replace large rows.
+	compactionBySize
+	compactionBySizeOrCount
+)
+
+func (pass *collection) estimateCompactionNeed() (compactionNeed, error) {
 	state := pass.view.State
 	statistics := state.DeltaStatistics
 	newCount := statistics.GetUncollectedCount() - estimateNewlyOldCount(statistics, state.SafePoint)
@@ -95,17 +105,24 @@ func (pass *collection) mayNeedCompaction() (bool, error) {
 	// A prewrite compares with the timestamp of an empty segment too, so all replicas must keep it.
 	hasNewSegment := slices.ContainsFunc(state.Segments, func(part *pb.Segment) bool { return part.Timestamp >= state.SafePoint })
 	if hasNewSegment || state.SafePoint == 0 || oldCount == 0 {
-		return false, nil
+		return noCompaction, nil
 	}
 	if oldCount >= pass.engine.MinCompactedVersionCount || statistics.SizeBytes >= minCompactedBytes {
-		return true, nil
+		return compactionBySizeOrCount, nil
 	}
-	base, err := pass.engine.measureBase(state, state.Range.Span)
-	mayHideLargeRows := statistics.RowCountChange < 0 && base.SizeBytes >= minCompactedBytes
-	return err == nil && (mayHideLargeRows || oldCount*base.SizeBytes > minCompactedBytes*base.RowCount), err
+	switch base, err := pass.engine.measureBase(state, state.Range.Span); {
+	case err != nil:
+		return noCompaction, err
+	case statistics.RowCountChange < 0 && base.SizeBytes >= minCompactedBytes || oldCount*base.SizeBytes > minCompactedBytes*base.RowCount:
+		return compactionBySizeOrCount, nil
+	case base.SizeBytes >= minCompactedBytes:
+		return compactionBySize, nil
+	default:
+		return noCompaction, nil
+	}
 }
 
-func (pass *collection) compactSpan(span compactionSpan) error {
+func (pass *collection) compactSpan(span compactionSpan, need compactionNeed) error {
 	changes, err := pass.measureChanges(span.Span)
 	if err != nil || changes.RowCount == 0 {
 		return err
@@ -115,8 +132,12 @@ func (pass *collection) compactSpan(span compactionSpan) error {
 	if isWide {
 		divisor = wideCompactionDivisor
 	}
-	if err != nil || changes.RowCount < base.RowCount/divisor && changes.SizeBytes < max(base.SizeBytes/divisor, minCompactedBytes) {
+	isDueByCount := need == compactionBySizeOrCount && changes.RowCount >= base.RowCount/divisor
+	if err != nil || !isDueByCount && changes.SizeBytes+changes.largeRowBytes < max(base.SizeBytes/divisor, minCompactedBytes) {
 		return err
+	}
+	if !pass.options.IsCompactionAllowed {
+		return pass.shrinkSpan(span, base, changes)
 	}
 	// A segment cannot grow, because its file may have rows outside its span.
 	if isWide && span.segments[0].Span.ContainsSpan(span.Span) {
@@ -140,8 +161,31 @@ func countCompaction(fileKind string, err error) error {
 	return err
 }
 
-// measureChanges counts the keys that a compaction would take from delta, and the bytes of their groups and of the large rows that they delete.
-func (pass *collection) measureChanges(span *pb.Span) (changes Size, err error) {
+// shrinkSpan rewrites a span although the store is short of space, if that frees a quarter of it. Otherwise it returns ENOSPC.
+func (pass *collection) shrinkSpan(span compactionSpan, base Size, changes spanChanges) error {
+	meanRowBytes := base.SizeBytes / max(base.RowCount, 1)
+	addedBytes := max(changes.SizeBytes, changes.insertionCount*meanRowBytes)
+	if max(changes.deletionCount*meanRowBytes, changes.largeRowBytes) <= addedBytes+base.SizeBytes/4 {
+		return syscall.ENOSPC
+	}
+	for _, part := range span.segments {
+		// A file that another range shares would remain.
+		if share, err := pass.engine.MeasureFileShare(part); err != nil || share < 1 {
+			return cmp.Or(err, error(syscall.ENOSPC))
+		}
+	}
+	return pass.options.UseReserve(func() error { return pass.rewriteSpan(span.Span, int(2*pass.engine.segmentBytes)) })
+}
+
+// spanChanges describes the keys that a compaction would take from delta. SizeBytes counts their groups.
+type spanChanges struct {
+	Size
+	insertionCount, deletionCount uint64
+	// largeRowBytes is the size by which they shrink large rows.
+	largeRowBytes uint64
+}
+
+func (pass *collection) measureChanges(span *pb.Span) (changes spanChanges, err error) {
 	delta, err := openDeltaCursor(pass.view.Reader, span, pass.getCompactionTimestamp(), false)
 	if err != nil {
 		return changes, err
@@ -160,13 +204,16 @@ func (pass *collection) measureChanges(span *pb.Span) (changes Size, err error) 
 			changes.RowCount++
 			changes.SizeBytes += delta.record.getGroupBytes()
 			if delta.record.operation == pb.Operation_OPERATION_DELETE {
-				mainKeys.setFile(part.GetFile())
-				rowBytes, err := mainKeys.measureLargeRow(delta.key)
-				if err != nil {
-					return 0, false, err
-				}
-				changes.SizeBytes += uint64(rowBytes)
+				changes.deletionCount++
+			} else if delta.record.isInsert {
+				changes.insertionCount++
 			}
+			mainKeys.setFile(part.GetFile())
+			shrinkageBytes, err := mainKeys.measureShrinkage(delta, part.GetTimestamp())
+			if err != nil {
+				return 0, false, err
+			}
+			changes.largeRowBytes += uint64(shrinkageBytes)
 		}
 		delta.next()
 		return 0, true, nil
@@ -186,6 +233,37 @@ func (source *fileCursor) measureLargeRow(key []byte) (sizeBytes int, err error)
 		}
 	}
 	return 0, nil
+}
+
+// measureReplacedBytes returns the bytes of a large row that change replaces. It is 0 for other keys.
+func (source *fileCursor) measureReplacedBytes(key []byte, change *packedrow.Row) (int, error) {
+	rowBytes, err := source.measureLargeRow(key)
+	if rowBytes == 0 || change.Kind != packedrow.Patch {
+		return rowBytes, err
+	}
+	replaced := fileCursor{engine: source.engine, fields: projection{isPartial: true}, file: source.file}
+	defer replaced.setFile(nil)
+	for index := range change.Fields {
+		if change.IsSet(index) {
+			replaced.fields.fieldIndexes = append(replaced.fields.fieldIndexes, uint32(index))
+		}
+	}
+	row := replaced.fields.makeRow()
+	err = replaced.mergeKey(&row, key)
+	return row.GetSizeBytes(), err
+}
+
+// measureShrinkage returns the size by which the versions of delta's key above minTimestamp, which it may consume, shrink a large row.
+func (source *fileCursor) measureShrinkage(delta *deltaCursor, minTimestamp uint64) (int, error) {
+	if rowBytes, err := source.measureLargeRow(delta.key); rowBytes == 0 {
+		return 0, err
+	}
+	var change packedrow.Row
+	if err := delta.mergeVersions(&change, minTimestamp); err != nil {
+		return 0, err
+	}
+	replacedBytes, err := source.measureReplacedBytes(delta.key, &change)
+	return max(replacedBytes-change.GetSizeBytes(), 0), err
 }
 
 // rewriteSpan writes new main files.

@@ -25,9 +25,10 @@ func (quietLogger) Infof(string, ...any) {}
 
 // testStore is an engine with the part of replication that commits batches.
 type testStore struct {
-	t        require.TestingT
-	database *pebble.DB
-	engine   *Engine
+	t          require.TestingT
+	database   *pebble.DB
+	engine     *Engine
+	isDiskFull bool
 }
 
 func openTestStore(t require.TestingT, fileSystem vfs.FS, directory string) *testStore {
@@ -88,7 +89,7 @@ func (store *testStore) makeCollectionOptions(state **pb.RangeState, beforeRewri
 		*state = next
 		return batch.Commit(pebble.NoSync)
 	}
-	return CollectionOptions{Rewrite: rewriteRange, RunUnit: runUnitAtOnce, Random: concurrency.System, IsCompactionAllowed: true}
+	return CollectionOptions{Rewrite: rewriteRange, RunUnit: runUnitAtOnce, Random: concurrency.System, IsCompactionAllowed: !store.isDiskFull, UseReserve: runUnitAtOnce}
 }
 
 func runUnitAtOnce(unit func() error) error { return unit() }

@@ -108,14 +108,11 @@ func (builder *patchBuilder) addChange() error {
 			oldBytes += sizeBytes
 		}
 	}
-	if row.Kind == packedrow.Deletion {
-		rowBytes, err := builder.mainKeys.measureLargeRow(changes.key)
-		if err != nil {
-			return err
-		}
-		oldBytes = max(oldBytes, rowBytes)
+	largeRowBytes, err := builder.mainKeys.measureReplacedBytes(changes.key, row)
+	if err != nil {
+		return err
 	}
-	builder.replacedBytes += uint64(len(changes.key) + max(oldBytes, row.GetSizeBytes()))
+	builder.replacedBytes += uint64(len(changes.key) + max(oldBytes, largeRowBytes, row.GetSizeBytes()))
 	builder.writer.Add(changes.key, row)
 	return nil
 }

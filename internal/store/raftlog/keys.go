@@ -53,6 +53,11 @@ func MakeTombstoneKey(rangeID uint64) []byte {
 	return makeRangeKey(tombstonePrefix, rangeID)
 }
 
+// GetTombstoneKeyRange returns the bounds of the tombstones of all ranges.
+func GetTombstoneKeyRange() pebble.KeyRange {
+	return pebble.KeyRange{Start: MakeTombstoneKey(1), End: []byte{tombstonePrefix + 1}}
+}
+
 // MakeRetainedSpanKey returns the key of the pb.RetainedSpan that starts at startKey. It uses the range id 0
 // instead of a new prefix, because the table of a snapshot's records must end before the ingest marker.
 func MakeRetainedSpanKey(startKey []byte) []byte {

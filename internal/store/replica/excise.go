@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,46 +16,61 @@ import (
 // minExcisedBytes keeps most empty spans out, whose estimate includes a block of their neighbours.
 const minExcisedBytes = 1 << 20
 
-// droppedSpan is a physical span of a dropped keyspace.
-type droppedSpan struct {
-	pebble.KeyRange
-	keyspaceID uint32
-}
-
 // ExciseDroppedKeyspaces implements Ranges.
 func (manager *Manager) ExciseDroppedKeyspaces(ctx context.Context) error {
 	spans, err := manager.listDroppedSpans()
-	if err != nil || len(spans) == 0 {
-		return err
-	}
-	// An excision is durable at once and also changes open views. So the keyspace must have no view,
-	// and no replica that a crash could restore.
-	states, err := manager.listReferencedStates(ctx, func(string) {})
-	for _, span := range spans {
-		if err == nil && !slices.ContainsFunc(states, func(state *pb.RangeState) bool {
-			return state.Range != nil && keys.GetKeyspaceID(state.Range.Span.StartKey) == span.keyspaceID
-		}) {
-			err = manager.config.DB.Excise(ctx, span.KeyRange)
-		}
+	for index := 0; index < len(spans) && err == nil; index++ {
+		err = manager.exciseSpan(ctx, spans[index])
 	}
 	return err
 }
 
-// listDroppedSpans returns the spans that still take at least minExcisedBytes of Pebble's tables.
-func (manager *Manager) listDroppedSpans() (spans []droppedSpan, err error) {
+// listDroppedSpans returns the spans of the dropped keyspaces, and those of the ranges that have left the store.
+func (manager *Manager) listDroppedSpans() (spans []*pb.Span, err error) {
 	db := manager.config.DB
-	err = visitPairs(db, makePrefixSpan(raftlog.DroppedKeyspacePrefix), func(key, _ []byte) error {
-		keyspaceID := binary.BigEndian.Uint32(key[1:])
-		for _, span := range manager.config.StateMachine.GetPhysicalSpans(keys.MakeKeyspaceSpan(keyspaceID)) {
-			usedBytes, err := db.EstimateDiskUsage(span.Start, span.End)
-			if err != nil {
-				return err
-			}
-			if usedBytes >= minExcisedBytes {
-				spans = append(spans, droppedSpan{span, keyspaceID})
-			}
-		}
+	err = errors.Join(visitPairs(db, makePrefixSpan(raftlog.DroppedKeyspacePrefix), func(key, _ []byte) error {
+		spans = append(spans, keys.MakeKeyspaceSpan(binary.BigEndian.Uint32(key[1:])))
 		return nil
-	})
+	}), visitPairs(db, raftlog.GetTombstoneKeyRange(), func(_, value []byte) error {
+		tombstone := &pb.RangeTombstone{}
+		err := tombstone.UnmarshalVT(value)
+		if span := tombstone.Successor.GetSpan(); span != nil && len(manager.registry.ListOverlappingReplicas(span, 1)) == 0 {
+			spans = append(spans, span)
+		}
+		return err
+	}))
 	return spans, err
+}
+
+// exciseSpan does nothing unless span is vacant, and still takes at least minExcisedBytes of Pebble's tables.
+func (manager *Manager) exciseSpan(ctx context.Context, span *pb.Span) error {
+	var physicalSpans []pebble.KeyRange
+	for _, physicalSpan := range manager.config.StateMachine.GetPhysicalSpans(span) {
+		usedBytes, err := manager.config.DB.EstimateDiskUsage(physicalSpan.Start, physicalSpan.End)
+		if err != nil {
+			return err
+		}
+		if usedBytes >= minExcisedBytes {
+			physicalSpans = append(physicalSpans, physicalSpan)
+		}
+	}
+	if len(physicalSpans) == 0 {
+		return nil
+	}
+	// The wait ignores ctx, because a caller that left would never release the span.
+	isReserved, err := callLoop(context.WithoutCancel(ctx), manager, func(finish func(bool)) { finish(manager.core.ReserveVacantSpan(span)) })
+	if !isReserved {
+		return err
+	}
+	defer manager.events.postEvents(manager.core.ReleaseVacantSpan)
+	// An excision is durable at once and also changes open views. So the span must have no view,
+	// and no replica that a crash could restore.
+	states, err := manager.listReferencedStates(ctx, func(string) {})
+	if slices.ContainsFunc(states, func(state *pb.RangeState) bool { return state.Range != nil && state.Range.Span.Overlaps(span) }) {
+		return nil
+	}
+	for index := 0; index < len(physicalSpans) && err == nil; index++ {
+		err = manager.config.DB.Excise(ctx, physicalSpans[index])
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/rand"
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,4 +40,32 @@ func TestDroppedKeyspaceIsExcisedAfterItsLastView(t *testing.T) {
 		require.NoError(t, closer.Close())
 	}
 	require.ErrorIs(t, err, pebble.ErrNotFound)
+}
+
+func TestMovedReplicaIsExcisedUnlessItHasReturned(t *testing.T) {
+	cluster, key := startWithRanges(t, 4), makeKey(0)
+	manager, count := cluster.getProcess(3).manager, cluster.incrementCounter(key)
+	db, physicalKey, value := manager.config.DB, makePhysicalKey(physicalPrefixes[0], makeKey(1)), make([]byte, 2*minExcisedBytes)
+	_, _ = rand.Read(value)
+	moveReplica := func(storeID uint64) {
+		cluster.changeRange(key, cluster.makeMove(1, 2, storeID))
+		cluster.requireConsistency()
+	}
+	// Unlike a compaction, an excision removes the value from an open snapshot.
+	isExcisedAfter := func(change func()) bool {
+		require.NoError(t, errors.Join(db.Set(physicalKey, value, pebble.NoSync), db.Flush()))
+		snapshot := db.NewSnapshot()
+		defer func() { require.NoError(t, snapshot.Close()) }()
+		change()
+		require.NoError(t, errors.Join(manager.ExciseDroppedKeyspaces(t.Context()), db.Flush()))
+		_, closer, err := snapshot.Get(physicalKey)
+		if err == nil {
+			require.NoError(t, closer.Close())
+		}
+		return errors.Is(err, pebble.ErrNotFound)
+	}
+	require.True(t, isExcisedAfter(func() { moveReplica(4) }))
+	moveReplica(3)
+	require.False(t, isExcisedAfter(func() {}))
+	cluster.requireCounter(key, count)
 }

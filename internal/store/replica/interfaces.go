@@ -111,6 +111,6 @@ type Ranges interface {
 	// open view or a snapshot in progress needs. A file that is absent from it is not needed after
 	// a crash either.
 	ListReferencedFiles() (map[string]struct{}, error)
-	// ExciseDroppedKeyspaces deletes the Pebble tables of dropped keyspaces. Unlike a compaction, it rewrites no data.
+	// ExciseDroppedKeyspaces deletes the Pebble tables of dropped keyspaces and removed replicas. Unlike a compaction, it rewrites no data.
 	ExciseDroppedKeyspaces(ctx context.Context) error
 }
