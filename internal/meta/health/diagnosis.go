@@ -81,6 +81,9 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 		store := view.getStore(storeID)
 		if fault := store.findReplicaFault(descriptor); store.isServing && fault != nil {
 			result.addFinding(store.Name+" "+fault.cause, fault.remedy)
+			if store.Statistics.GetIsDiskFull() {
+				result.addFinding("", "free disk space on "+store.Name)
+			}
 			if store.recoveringRangeIDs[descriptor.RangeId] {
 				awaitedStoreIDs = append(awaitedStoreIDs, store.Statistics.GetAwaitedStoreIds()...)
 			}

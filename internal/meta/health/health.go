@@ -128,13 +128,14 @@ func (view View) CheckLiveQuorums(storeID uint64) error {
 
 // CheckSnapshots returns an error if a range's quorum without the store needs a voter that waits for a snapshot.
 func (view View) CheckSnapshots(storeID uint64) error {
+	isBlocked := view.findStoresOfWaitingRanges(storeID)
 	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
 		store := view.getStore(member.StoreId)
 		if store.findReplicaFault(descriptor) == damagedReplica {
 			return false
 		}
 		// A replica that waits for the removal of a dead store blocks the snapshots of the ranges that were split from it.
-		if store.findReplicaFault(descriptor) == nil || len(store.Statistics.GetAwaitedStoreIds()) > 0 {
+		if store.findReplicaFault(descriptor) == nil || len(store.Statistics.GetAwaitedStoreIds()) > 0 || isBlocked[member.StoreId] {
 			return true
 		}
 		// A replica that waits for this removal cannot become the leader that sends the snapshot.
@@ -142,6 +143,24 @@ func (view View) CheckSnapshots(storeID uint64) error {
 			return slices.Contains(view.getStore(sender.StoreId).Statistics.GetAwaitedStoreIds(), storeID)
 		})
 	})
+}
+
+// findStoresOfWaitingRanges returns the members of the ranges in which a replica waits for awaitedStoreID.
+// Such a member cannot learn of a split that it has missed, and so refuses the snapshots of the children.
+func (view View) findStoresOfWaitingRanges(awaitedStoreID uint64) map[uint64]bool {
+	storeIDs := map[uint64]bool{}
+	for entry := range view.snapshot.IterateEntries() {
+		descriptor := entry.GetRange()
+		if slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool {
+			store := view.getStore(member.StoreId)
+			return store.recoveringRangeIDs[descriptor.RangeId] && slices.Contains(store.Statistics.GetAwaitedStoreIds(), awaitedStoreID)
+		}) {
+			for _, member := range descriptor.Replicas {
+				storeIDs[member.StoreId] = true
+			}
+		}
+	}
+	return storeIDs
 }
 
 func (view View) checkQuorums(storeID uint64, isCounted func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool) error {

@@ -2,9 +2,12 @@ package health
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/rpc/pb"
 )
@@ -27,4 +30,20 @@ func TestRemovalDoesNotCountDamagedReplicaOfWaitingStore(t *testing.T) {
 		stores[1].IsAlive = false
 		stores[2].Statistics.AwaitedStoreIds, stores[2].Statistics.DamagedRangeIds = []uint64{2}, []uint64{7}
 	}).CheckSnapshots(2))
+}
+
+// Store 3 has missed the split of range 7 from range 8, whose replica on store 4 waits for the removal of store 2.
+func TestRemovalIgnoresSnapshotWhoseParentRangeWaitsForIt(t *testing.T) {
+	var stores []registry.Store
+	makeView(func(created []registry.Store) { stores = created })
+	stores[0].Statistics.LaggingVoters, stores[1].IsAlive = []*pb.LaggingVoter{{RangeId: 7, StoreId: 3}}, false
+	ranges := directory.New()
+	for rangeID, storeID := range map[uint64]uint64{7: 1, 8: 4} {
+		ranges.Update([]*pb.RangeReport{{Route: &pb.RangeRoute{Range: &pb.RangeDescriptor{
+			RangeId: rangeID, Epoch: 1, Span: keys.MakeKeyspaceSpan(uint32(rangeID)), Replicas: []*pb.Replica{{StoreId: storeID}, {StoreId: 2}, {StoreId: 3}},
+		}}}}, time.Time{})
+	}
+	require.Error(t, NewView(ranges.TakeSnapshot(), stores).CheckSnapshots(2))
+	stores[3].Statistics.AwaitedStoreIds, stores[3].Statistics.RecoveringRangeIds = []uint64{2}, []uint64{8}
+	require.NoError(t, NewView(ranges.TakeSnapshot(), stores).CheckSnapshots(2))
 }
