@@ -230,5 +230,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A waiting schema change acted on a renamed table](bug-waiting-change-follows-renamed-table.md)
 - [Waiting meta members resumed the cluster from before a recovery](bug-waiting-members-resume-abandoned-meta.md)
 - [A wrong index stayed in use after an upgrade or an accepted loss](bug-wrong-index-stays-in-use.md)
-- [A peer's outage uses up the last bytes of a full disk](bug-peer-outage-exhausts-full-disk.md)
+- [A peer's outage used up the last bytes of a full disk](bug-peer-outage-exhausts-full-disk.md)
+- [Rows that an UPDATE had shrunk kept their space](bug-shrunken-rows-keep-space.md)
+- [A removal waited for the snapshot of a split's child](bug-removal-waits-for-split-child.md)
 - [A running meta node served damage to its file](bug-running-meta-serves-damage.md)

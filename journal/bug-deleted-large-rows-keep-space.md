@@ -9,7 +9,6 @@ Reproduction: `deleted_large_rows_keep_space`.
 **Fix.** A deletion also counts the size of its block if the row is the last one of a block above 64 KiB. A large row ends its
 block, so the block index shows that without a read of the rows.
 
-**Not covered.** An `UPDATE` that shrinks a few such rows frees their space only at the segment's next rewrite. Counting it would
-rewrite a segment for every change of a small column in a large row.
+An `UPDATE` that shrinks such rows was [fixed later](bug-shrunken-rows-keep-space.md).
 
 **Test.** `TestDeletionOfFewLargeRowsFreesTheirSpace`.

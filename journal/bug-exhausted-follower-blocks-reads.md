@@ -1,6 +1,6 @@
 # A follower with an exhausted disk could not rejoin a quorum
 
-Reproductions: `exhausted_follower_blocks_reads`, and `snapshot_exceeds_full_disk`, which is open.
+Reproductions: `exhausted_follower_blocks_reads`, `snapshot_exceeds_full_disk`, and `backlog_exceeds_full_disk`, which is open.
 
 **Found by** the independent tester of the fix for [full disks](bug-full-disks-stall-stores.md), which caused it. One store
 had 28 MiB free during 20 MB of updates. Status showed no under-replicated range, and after the leader's crash reads failed with error 1205.
@@ -12,9 +12,17 @@ withheld entries as sent, so the leader attempted no snapshot, and did not repor
 free space above 16 MiB. A follower whose withheld entries are truncated is reported as lagging, which `cluster status` and
 `wait-until-stoppable` count.
 
-**Open.** A range whose snapshot does not fit stays unavailable until the other store returns or space is freed. Keeping
-the log instead would only move the limit, and a long backlog would take the follower's last byte.
+A snapshot needs space beside the old data, so 20 MB of missed updates still made a range of 40 MiB unavailable. All members now retain
+a log that is smaller than the range for such a follower, which [paces the backlog](bug-peer-outage-exhausts-full-disk.md) by its free space.
 
-**Cost.** One more field in the snapshot header.
+**Open.** A follower that cannot store what it has missed cannot complete a quorum. The range waits for space or for the other store.
 
-**Tests.** `TestExhaustedFollowerAcceptsSnapshotForQuorum`, `TestExhaustedFollowerBehindTruncatedLogIsReported`.
+| Option, not built | Why not |
+|---|---|
+| The new leader serves reads without committing an entry of its term. | The old leader may hold a one-phase commit that only such an entry rules out. It could commit later, below the timestamp of a read. |
+| The follower deletes its old data first. | That is one of two live copies, and it does not help a range that has grown. |
+| The follower adopts the log's position without the data. | It could not lead, yet would refuse its vote to the returning store if the new leader failed. |
+
+**Cost.** One more field in the snapshot header, and one in Raft's messages. A retained log takes up to the size of its range, while a quarter of the disk is free.
+
+**Tests.** `TestExhaustedFollowerAcceptsSnapshotForQuorum`, `TestExhaustedFollowerBehindTruncatedLogIsReported`, `TestLogSmallerThanRangeIsRetainedForFullDisk`.
