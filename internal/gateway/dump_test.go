@@ -23,6 +23,7 @@ var (
 func TestDump(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
 	t.Run("new_unique_index", func(t *testing.T) { testDefinitionFollowsSnapshot(newFixture(t, cluster, "snapshot_definition")) })
+	t.Run("typed_values", func(t *testing.T) { testDumpKeepsTypedValues(newFixture(t, cluster, "typed_values")) })
 	t.Run("round_trip", func(t *testing.T) {
 		for seed := *firstDumpSeed; seed < *firstDumpSeed+*dumpSeedCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -45,6 +46,28 @@ func testDefinitionFollowsSnapshot(fixture *fixture) {
 	require.Equal(fixture, "7 | 7", fixture.query("SELECT email FROM t"))
 	fixture.execute("COMMIT")
 	require.Contains(fixture, fixture.query("SHOW CREATE TABLE t"), "newer")
+}
+
+func testDumpKeepsTypedValues(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, document JSON, flags SET('', 'a', '1'), state ENUM('0', ''), created TIMESTAMP DEFAULT '2027-01-31', ratio FLOAT DEFAULT 1234567)",
+		"INSERT IGNORE INTO t (id, document, flags, state) VALUES (1, NULL, 0, 0), (2, CAST(12345678901234567890.10 AS JSON), 1, 1), (3, '[1.5, \"é\"]', 3, 2), (4, NULL, 4, NULL)",
+		"UPDATE t SET document = JSON_ARRAY(1.50, NULL, 'é', JSON_OBJECT('long', DATE '2027-01-31', 'z', TIME '-01:02:03.4'), 1e0, created, TIMESTAMP '2027-01-31 01:02:03', "+
+			"5000000000, CAST(5 AS UNSIGNED), CAST(-7 AS DECIMAL)) WHERE id = 1")
+	const selectTypes = "SELECT JSON_TYPE(element) FROM t, JSON_TABLE(JSON_EXTRACT(document, '$[*]', '$[3].*'), '$[*]' COLUMNS (n FOR ORDINALITY, element JSON PATH '$')) e WHERE id = 1 ORDER BY n"
+	const selectValues = "SELECT document, flags + 0, state + 0 FROM t ORDER BY id"
+	expectedValues := fixture.query(selectValues)
+	for _, characterSet := range []string{"utf8mb4", "binary"} {
+		fixture.runClientProgram("mariadb", fixture.runClientProgram("mariadb-dump", "", "--single-transaction", "--default-character-set="+characterSet, "--databases", fixture.database))
+		require.Equal(fixture, expectedValues, fixture.query(selectValues))
+		require.Equal(fixture, "DECIMAL | NULL | STRING | OBJECT | DOUBLE | TIMESTAMP | DATETIME | INTEGER | UNSIGNED INTEGER | DECIMAL | TIME | DATE", fixture.query(selectTypes))
+	}
+	require.Equal(fixture, "12345678901234567890.10,,1234570", fixture.query("SELECT SQL_NO_CACHE document, flags, CONCAT(ratio) FROM t WHERE id = 2"))
+	annotated := fixture.query("SELECT /*!40001 SQL_NO_CACHE */ document FROM t WHERE id = 1")
+	require.JSONEq(fixture, fixture.query("SELECT document FROM t WHERE id = 1"), annotated)
+	for _, edited := range []string{"[1," + annotated[1:], strings.Replace(annotated, "2027-01-31", "never", 1), annotated[:len(annotated)-1]} {
+		_, err := fixture.getSession("a").ExecContext(fixture.Context(), "UPDATE t SET document = ?", edited)
+		require.ErrorContains(fixture, err, "type annotation for another document")
+	}
 }
 
 func testDumpRoundTrip(fixture *fixture, seed uint64) {

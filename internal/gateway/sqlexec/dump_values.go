@@ -4,27 +4,21 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/scalar"
 )
 
-// selectFloatFormat returns a writer that keeps all digits of a FLOAT if the query has SQL_NO_CACHE,
-// with which dump programs read rows.
-func selectFloatFormat(query ast.SelectStatement, writer ResultWriter) ResultWriter {
-	if selection, isSelect := query.(*ast.Select); isSelect && selection.QueryOpts.SQLNoCache {
-		return exactFloatWriter{writer}
-	}
-	return writer
+// dumpWriter sends each value as a text that restores it exactly.
+type dumpWriter struct {
+	ResultWriter
+	columns sql.Schema
 }
 
-type exactFloatWriter struct{ ResultWriter }
-
-func (writer exactFloatWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
+func (writer dumpWriter) WriteRow(ctx *sql.Context, row sql.Row) (err error) {
 	row = slices.Clone(row)
-	for index, value := range row {
-		if number, isFloat := value.(float32); isFloat {
-			row[index] = scalar.ExactFloat(number)
+	for index, column := range writer.columns {
+		if row[index], err = scalar.ConvertForDump(ctx, row[index], column.Type); err != nil {
+			return err
 		}
 	}
 	return writer.ResultWriter.WriteRow(ctx, row)

@@ -152,7 +152,9 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 		}
 	default:
 		var rowCount int64
-		writer = selectFloatFormat(selection, writer)
+		if statement.IsDumpQuery {
+			writer = dumpWriter{writer, bound.GetColumns()}
+		}
 		writer.StartRows(ctx, bound.GetColumns())
 		err = bound.ProduceRows(ctx, func(row sql.Row) error {
 			rowCount++

@@ -88,6 +88,8 @@ func (state *evaluation) convertToText(value any, from *operand) string {
 		return value
 	case []byte:
 		return string(value)
+	case dumpText:
+		return string(value)
 	case *apd.Decimal:
 		return from.roundToScale(value).Text('f')
 	case float64:
@@ -202,6 +204,8 @@ func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any
 		if valueType.Type() == sqltypes.Float32 {
 			return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, formatDouble(roundFloat(value))...)), nil
 		}
+	case dumpText:
+		return sqltypes.MakeTrusted(valueType.Type(), append(buffer, value...)), nil
 	case ExactFloat:
 		return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, value.String()...)), nil
 	case *apd.Decimal:

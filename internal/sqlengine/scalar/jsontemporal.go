@@ -66,15 +66,18 @@ func parseStoredTemporal(number string) (_ jsonTemporal, isTemporal bool) {
 	return jsonTemporal{temporalType(exponent[0] - '0'), microseconds}, err == nil
 }
 
-func containsTemporal(element any) bool {
+// containsMarkedElement finds a date, a time, or an integer with a stored suffix.
+func containsMarkedElement(element any) bool {
 	_, isTemporal := element.(jsonTemporal)
-	return isTemporal || slices.ContainsFunc(listJSONChildren(element), containsTemporal)
+	return isTemporal || getStoredIntegerSuffix(element) != "" || slices.ContainsFunc(listJSONChildren(element), containsMarkedElement)
 }
 
-// FormatStoredTemporals returns a result of EncodeJSON with strings for its dates and times.
+var storedMarkPattern = regexp.MustCompile(`E[1-6]($|[,\]}])`)
+
+// FormatStoredTemporals returns a result of EncodeJSON with strings for its dates and times, and with plain integers.
 func FormatStoredTemporals(field []byte) []byte {
-	if storedTemporalPattern.Match(field) {
-		if document, err := DecodeJSON(field); err == nil && containsTemporal(document.Val) {
+	if storedMarkPattern.Match(field) {
+		if document, err := DecodeJSON(field); err == nil && containsMarkedElement(document.Val) {
 			return appendJSON(nil, document.Val, false)
 		}
 	}

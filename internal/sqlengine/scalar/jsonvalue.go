@@ -28,6 +28,8 @@ const (
 	maxJSONDepth = 100
 	// storedDecimalSuffix distinguishes a DECIMAL from a DOUBLE in a stored document.
 	storedDecimalSuffix = "E0"
+	// These mark a stored integer whose digits alone would be parsed as the other type.
+	storedSignedSuffix, storedUnsignedSuffix = "E5", "E6"
 )
 
 // ParseJSON returns the document of a JSON text.
@@ -54,7 +56,9 @@ func parseJSON(text []byte, isStored bool) (document types.JSONDocument, err err
 	if !isStored && measureJSON(document.Val, 0).depth > maxJSONDepth+1 {
 		return document, fmt.Errorf("the depth exceeds %d", maxJSONDepth)
 	}
-	document.Val, err = convertJSONNumbers(document.Val, isStored)
+	if document.Val, err = applyAnnotation(document.Val, text[decoder.InputOffset():]); err == nil {
+		document.Val, err = convertJSONNumbers(document.Val, isStored)
+	}
 	return document, err
 }
 
@@ -76,6 +80,12 @@ func convertJSONNumbers(element any, isStored bool) (_ any, err error) {
 		}
 		if unsigned, err := strconv.ParseUint(string(element), 10, 64); err == nil {
 			return unsigned, nil
+		}
+		if digits, isSigned := strings.CutSuffix(string(element), storedSignedSuffix); isStored && isSigned {
+			return strconv.ParseInt(digits, 10, 64)
+		}
+		if digits, isUnsigned := strings.CutSuffix(string(element), storedUnsignedSuffix); isStored && isUnsigned {
+			return strconv.ParseUint(digits, 10, 64)
 		}
 		if isStored && strings.HasSuffix(string(element), storedDecimalSuffix) {
 			return parseDecimal(string(element)), nil
@@ -135,7 +145,17 @@ func appendJSON(destination []byte, element any, isStored bool) []byte {
 		}
 		return append(destination, '}')
 	}
-	return fmt.Append(destination, element)
+	return append(fmt.Append(destination, element), selectValue(isStored, getStoredIntegerSuffix(element), "")...)
+}
+
+func getStoredIntegerSuffix(element any) string {
+	switch element := element.(type) {
+	case int64:
+		return selectValue(element > math.MaxUint32, storedSignedSuffix, "")
+	case uint64:
+		return selectValue(element <= math.MaxUint32, storedUnsignedSuffix, "")
+	}
+	return ""
 }
 
 func appendJSONString(destination []byte, text string) []byte {

@@ -29,6 +29,8 @@ type Statement struct {
 	IsCacheable bool
 	// IsTemplate is set if the parameters are the literals that Parameterize has replaced.
 	IsTemplate bool
+	// IsDumpQuery is set for the SELECT with which mysqldump and mariadb-dump read rows.
+	IsDumpQuery bool
 	// LimitParameters names the parameters in LIMIT and OFFSET.
 	LimitParameters []string
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.
@@ -56,7 +58,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 		return nil, "", complexityError
 	}
 	source, remainder := scanFirstStatement(text, options)
-	statement = &Statement{ParserOptions: options}
+	statement = &Statement{ParserOptions: options, IsDumpQuery: strings.HasPrefix(text, "SELECT /*!40001 SQL_NO_CACHE */")}
 	optionCount, err := rewriteSource(source, statement)
 	if statement.Text = strings.TrimSpace(source.applyEdits()); err == nil && len(source.edits) > 0 {
 		err = checkComplexity(ctx, statement.Text, options)
