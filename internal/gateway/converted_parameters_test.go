@@ -19,8 +19,9 @@ func testConvertedParameterTypes(fixture *fixture) {
 		{"name LIKE CONCAT('%', ?, '%')", text, "1"},
 		{"JSON_VALID(?)", "\xfc\x00\x02{}", "1"},
 		{"UPPER(?)", text, "É"},
-		{"UPPER(?)", bytes, "\xff"},
-		{"UPPER(?)", text, "É"},
+		{"CONCAT(?)", text, "é"},
+		{"CONCAT(?)", bytes, "\xff"},
+		{"CONCAT(?)", text, "é"},
 	} {
 		if statementIDs[test.expression] == "" {
 			statementIDs[test.expression] = client.prepareStatement("REPLACE INTO t SELECT 1, " + test.expression + " FROM shops")

@@ -15,10 +15,10 @@ func init() { protocolTests["zero_year_text"] = testZeroYearText }
 func testZeroYearText(fixture *fixture) {
 	fixture.execute("CREATE TABLE t (model_year YEAR)", "INSERT INTO t VALUES (0)")
 	client := fixture.openRawSession()
-	client.sendCommand(protocol.ComQuery, "SELECT * FROM t")
+	client.sendCommand(protocol.ComQuery, "SELECT *, COALESCE(model_year), (SELECT MIN(model_year) FROM t), 0 * PI() FROM t")
 	client.readUntilEOF()
 	rows, _ := client.readUntilEOF()
-	assert.Equal(fixture, "\x040000", string(rows[0]))
+	assert.Equal(fixture, "\x040000\x010\x010\x080.000000", string(rows[0]))
 }
 
 func TestEveryFormReportsTheRowLimit(t *testing.T) {

@@ -67,7 +67,11 @@ func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
 			encoder.AppendBinaryFloat(number)
 			continue
 		}
-		value, err := scalar.FormatResult(ctx, column.Type, writer.scratch[:0], row[index])
+		valueType := column.Type
+		if _, isFixed := scalar.GetFixedScale(valueType); isFixed && encoder.IsBinary {
+			valueType = types.Float64
+		}
+		value, err := scalar.FormatResult(ctx, valueType, writer.scratch[:0], row[index])
 		if err == nil && len(encoder.Payload)+value.Len() > flushBytes {
 			// The value is copied to the payload, and then to the output.
 			err = memory.AddBytes(ctx, 2*int64(value.Len()))
@@ -146,6 +150,8 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 			field.Decimals = uint32(temporal.Precision())
 		} else if types.IsTimespan(column.Type) {
 			field.Decimals = types.MaxDatetimePrecision
+		} else if scale, isFixed := scalar.GetFixedScale(column.Type); isFixed {
+			field.Decimals = uint32(scale)
 		} else if types.IsFloat(column.Type) {
 			field.Decimals = unfixedDecimals
 		}

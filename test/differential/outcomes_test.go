@@ -55,8 +55,7 @@ var storageErrorNumbers = []uint16{1022, 1030}
 var collationErrorNumbers = []uint16{1267, 1270, 1271}
 
 func isValueError(err error) bool {
-	// With an empty column name, error 1366 is about an operand.
-	return slices.Contains(valueErrorNumbers, sqlclient.GetErrorNumber(err)) || sqlclient.GetErrorNumber(err) == 1366 && strings.Contains(err.Error(), "for column ''")
+	return slices.Contains(valueErrorNumbers, sqlclient.GetErrorNumber(err))
 }
 
 func isRejection(err error) bool {

@@ -51,6 +51,10 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 		return mergeRestrictions(alternatives...)
 	case *scalar.RowList:
 		return analysis.restrictOne(predicate.Expression)
+	case RangeHint:
+		if analysis.part.IsWholeColumn() && analysis.part.HasExactOrder() {
+			return analysis.restrictOne(predicate.Expression)
+		}
 	case Disjunction:
 		var alternatives []restriction
 		if analysis.query.Row == nil || !predicate.VisitAlternatives(analysis.ctx, analysis.query.Row, analysis.query.ColumnIDs, func(alternative sql.Expression) bool {

@@ -68,7 +68,7 @@ func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Express
 		if call.function.IsUnrounded = true; call.name == "avg" || planner.isQuotient(call.arguments[0]) {
 			planner.unroundedSlots.Add(call.output.slot)
 		}
-		return scalar.NewConversion(planner.ctx, call.output.makeField(), call.output.Type)
+		return call.function.ReadUnroundedResult(planner.ctx, call.output.makeField())
 	}
 	return planner.readFunctionResult(call.output)
 }
@@ -79,7 +79,7 @@ func (planner *planner) readFunctionResult(output *column) sql.Expression {
 	if kind := output.Type.Type(); kind == sqltypes.Time || kind == sqltypes.Float32 {
 		return scalar.NewConversion(planner.ctx, output.makeField(), output.Type)
 	}
-	return output.makeField()
+	return scalar.NewComputedValue(planner.ctx, output.makeField())
 }
 
 func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *aggregate {

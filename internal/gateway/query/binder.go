@@ -153,13 +153,6 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 			return requireValue(planner.BindVariable(planner.ctx, node))
 		}
 		return planner.readUnroundedColumn(names, planner.resolveColumn(names, node))
-	case *ast.ConvertExpr:
-		// MySQL converts an AVG to a signed integer through a DOUBLE, which rounds half to even.
-		average, isCall := removeParentheses(node.Expr).(*ast.FuncExpr)
-		if isCall && average.Name.Lowered() == "avg" && average.Over == nil && strings.EqualFold(node.Type.Type, "signed") {
-			asDouble := &ast.ConvertExpr{Name: node.Name, Expr: average, Type: &ast.ConvertType{Type: "double"}}
-			return planner.bindUnchecked(names, &ast.ConvertExpr{Name: node.Name, Expr: asDouble, Type: node.Type})
-		}
 	case *ast.SQLVal:
 		if node.Type == ast.ValArg {
 			return requireValue(planner.BindParameter(strings.TrimPrefix(string(node.Val), ":")))
@@ -352,5 +345,5 @@ func (planner *planner) convertMemberToText(value sql.Expression) sql.Expression
 	if isEnumerated(value.Type(planner.ctx)) {
 		return scalar.NewText(planner.ctx, value)
 	}
-	return value
+	return scalar.NewComputedValue(planner.ctx, value)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/scalar"
 )
 
@@ -63,6 +64,15 @@ func mayDistinguishEqualValues(condition sql.Expression, keySlot slot) bool {
 	}
 	bounds := scalar.ListBounds(condition, func(operand sql.Expression) bool { return getFieldSlot(operand) == keySlot })
 	return bounds == nil || slices.ContainsFunc(bounds, func(bound scalar.Bound) bool { return bound.IsPattern || findSlots(bound.Value).Contains(keySlot) })
+}
+
+// appendPatternHint lets a LIKE on a grouping key, which runs after the grouping, restrict the key range before it.
+func appendPatternHint(conjuncts []*predicate, conjunct *predicate) []*predicate {
+	bounds := scalar.ListBounds(conjunct.Expression, func(operand sql.Expression) bool { return getFieldSlot(operand) != 0 })
+	if len(bounds) != 1 || !bounds[0].IsPattern || conjunct.slots.Len() != 1 || conjunct.isVolatile || conjunct.hasSubquery {
+		return conjuncts
+	}
+	return append(conjuncts, &predicate{Expression: accesspath.RangeHint{Expression: conjunct.Expression}, slots: conjunct.slots})
 }
 
 // stages collects the operators of a block from the last to the first, so that each knows which slots

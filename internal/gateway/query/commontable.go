@@ -70,7 +70,7 @@ func (planner *planner) bindCommonTable(definition *commonTable, name string) *s
 	if definition.mayBeRecursive && definition.isNamedIn(query) {
 		bound = planner.trackReferences(func() *boundQuery { return planner.bindRecursion(definition, query) })
 	} else {
-		bound = planner.bindNestedQuery(definition.parent, definition.previous, query)
+		bound = planner.bindDerivedQuery(definition.parent, definition.previous, query)
 	}
 	if bound.isVolatile && definition.referenceCount > 1 {
 		checkError(sqlerror.NewNotSupported("several references to the common table %s, which calls a function such as RAND", definition.syntax.As))

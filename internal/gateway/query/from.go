@@ -151,7 +151,7 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 		if node.Lateral {
 			parent = &preceding
 		}
-		return planner.addUnroundedColumns(makeDerivedTable(planner.bindNestedQuery(parent, preceding.commonTable, table.Select), node.As.String(), table.Columns))
+		return planner.addUnroundedColumns(makeDerivedTable(planner.bindDerivedQuery(parent, preceding.commonTable, table.Select), node.As.String(), table.Columns))
 	case *ast.ValuesStatement:
 		return makeDerivedTable(planner.bindValues(preceding, table), node.As.String(), table.Columns)
 	}

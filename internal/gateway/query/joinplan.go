@@ -107,6 +107,11 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 				return !conjunct.slots.Intersects(computed) && !member.derived.isVolatile && !body.maySplitGroups(planner.ctx, conjunct)
 			}
 			inner.conjuncts, local = partitionSlice(local, isPushable)
+			for _, conjunct := range local {
+				if !conjunct.slots.Intersects(computed) && !member.derived.isVolatile {
+					inner.conjuncts = appendPatternHint(inner.conjuncts, conjunct)
+				}
+			}
 			if pushed, kept := partitionSlice(correlated, isPushable); body.isSelectProjectJoin() && len(body.from.sources) == 1 && len(pushed) > 0 {
 				inner.conjuncts, correlated, isCacheable = append(inner.conjuncts, pushed...), kept, false
 			}

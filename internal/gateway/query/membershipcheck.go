@@ -15,7 +15,7 @@ func (test *anyComparison) checkOperand(index int) {
 	switch {
 	case !isBlock && planner.quotients.Contains(output.slot):
 		checkError(sqlerror.NewNotSupported("IN, ANY or ALL over a set operation of the quotient %s; ROUND it", output.Name))
-	case isEnumerated(left.Type(planner.ctx)) && types.IsNumber(output.Type):
+	case isEnumerated(left.Type(planner.ctx)) && types.IsNumber(scalar.GetColumnType(output.Type)):
 		checkError(sqlerror.NewNotSupported("comparing the ENUM or SET value %s with the numbers of a subquery; CAST it", left))
 	case isBlock && len(body.from.sources) == 0 && types.IsText(scalar.GetColumnType(output.Type)) && getFieldSlot(left) != 0 &&
 		(left.Type(planner.ctx).Equals(types.Int64) || left.Type(planner.ctx).Equals(types.Uint64)):
@@ -36,7 +36,7 @@ func (test *membership) checkNullAwareLookup() {
 	}
 	for index, left := range test.left {
 		// The lookup also rounds its key to the type of the column.
-		if leftType, output := left.Type(test.planner.ctx), test.outputs[index]; types.IsInteger(output.Type) && types.IsNumber(leftType) && !types.IsInteger(leftType) {
+		if leftType, output := left.Type(test.planner.ctx), test.outputs[index]; types.IsInteger(output.Type) && types.IsNumber(scalar.GetColumnType(leftType)) && !types.IsInteger(leftType) {
 			checkError(sqlerror.NewNotSupported("NOT IN, or IN as a value, of a %s over the integers of a materialized derived table; use EXISTS", leftType))
 		} else if (!test.outerSlots.Empty() || len(test.left) > 1) && (left.IsNullable(test.planner.ctx) || output.Nullable) {
 			checkError(sqlerror.NewNotSupported("NOT IN, or IN as a value, of nullable operands over a materialized derived table, with a correlation or a row; use EXISTS"))

@@ -300,7 +300,7 @@ func (planner *planner) roundResultItems(block *block, hasVariables bool) {
 		default:
 			selected.value = scalar.NewBranchRounded(selected.value)
 		}
-		selected.value = scalar.NewPrinted(planner.ctx, selected.value)
+		checkError(scalar.CheckResult(selected.value))
 	}
 }
 

@@ -78,6 +78,7 @@ func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement,
 			operation.operands = append(operation.operands, planner.bindOperand(names, query, operators[index]))
 			operation.operands[index].checkColumnCount(len(operation.operands[0].outputs))
 		}
+		planner.typeOperandParameters(operation, queries[len(queries)-1])
 		bound := &boundQuery{body: operation}
 		for index, first := range operation.operands[0].outputs {
 			description := sql.Column{Name: first.Name}

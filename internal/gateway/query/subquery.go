@@ -40,6 +40,8 @@ func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimi
 		// MySQL removes those clauses before it applies the offset.
 		checkError(sqlerror.NewNotSupported("EXISTS over DISTINCT or GROUP BY with an OFFSET; use a derived table"))
 	}
+	// A subquery is not stored, so MySQL keeps bytes that are not UTF-8.
+	_ = planner.typeStoredParameters(created.boundQuery)
 	planner.subqueries = append(planner.subqueries, created)
 	created.number, created.inputSlots = len(planner.subqueries), makeSlotList(created.outerSlots)
 	for _, output := range created.outputs {

@@ -153,7 +153,7 @@ func (planner *planner) bindFrameBound(call *windowCall, syntax *ast.FrameBound,
 		return bound
 	}
 	_, isInterval := syntax.Expr.(*ast.IntervalExpr)
-	if len(call.order) != 1 || isInterval && !types.IsTime(call.order[0].valueType) || !isInterval && !types.IsNumber(call.order[0].valueType) {
+	if len(call.order) != 1 || isInterval && !types.IsTime(call.order[0].valueType) || !isInterval && !types.IsNumber(scalar.GetColumnType(call.order[0].valueType)) {
 		checkError(sqlerror.WrongWindow.New("RANGE with a distance needs one ORDER BY expression: a number, or a date for an INTERVAL"))
 	}
 	key, operator := call.order[0], ast.PlusStr

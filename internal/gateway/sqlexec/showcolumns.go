@@ -35,6 +35,9 @@ func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.Ro
 	for _, row := range rows {
 		column := columns[columns.IndexOfColName(row[0].(string))]
 		row[fields.IndexOfColName("Default")] = scalar.DescribeDefault(ctx, column)
+		if indexes := listing.Node.(*plan.ShowColumns).Indexes; len(indexes) > 0 {
+			row[fields.IndexOfColName("Key")] = describeColumnKey(indexes, column.Name)
+		}
 		if collated, isCollated := column.Type.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary {
 			row[fields.IndexOfColName("Type")] = collated.StringWithTableCollation(collated.Collation())
 			if index := fields.IndexOfColName("Collation"); index >= 0 {

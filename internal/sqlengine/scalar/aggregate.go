@@ -216,3 +216,17 @@ func getAccumulatedDocument(state *accumulator) any {
 	}
 	return nil
 }
+
+// averageName names the result of AVG, which MySQL converts to an integer through a DOUBLE, so that a half is rounded to even.
+const averageName = "average"
+
+// ReadUnroundedResult returns field, which holds the value of a buffer with IsUnrounded, as an operand.
+func (bound *Aggregate) ReadUnroundedResult(ctx *sql.Context, field sql.Expression) sql.Expression {
+	return newInternalCall(ctx, selectValue(bound.name == "avg", averageName, "conversion"), implicitConversion, bound.result.valueType, field)
+}
+
+// mayBeAverage also follows the branches of IF and CASE.
+func (described operand) mayBeAverage() bool {
+	inner, isCall := described.source.(*call)
+	return isCall && (inner.name == averageName || described.keepsScale && slices.ContainsFunc(inner.operands, operand.mayBeAverage))
+}

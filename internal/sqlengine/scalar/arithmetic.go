@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -175,6 +176,10 @@ const maxIntermediateDigits = 72
 // Elsewhere it keeps them, because existing indexes may hold values that depend on them.
 type unpaddedDifferenceKey struct{}
 
+func withUnpaddedDifferences(ctx *sql.Context) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, unpaddedDifferenceKey{}, true))
+}
+
 func computeWithDecimals(in *invocation, left, right *apd.Decimal) any {
 	result := new(apd.Decimal)
 	var err error
@@ -242,7 +247,8 @@ func inferSignType(ctx *sql.Context, bound *call) (sql.Type, error) {
 	argument := &bound.operands[0]
 	if bound.name == "negate" && argument.kind.isInteger() && !hasParameter(ctx, argument.source) {
 		if number, isInteger := readInteger(evaluateConstant(ctx, argument, classAny)); isInteger && (number.isNegative || number.magnitude > -math.MinInt64) {
-			return makeDecimalType(20, 0), nil
+			// The digits decide the type of CEIL and FLOOR, and so the encoding of existing indexes.
+			return makeDecimalType(selectValue(argument.isInDefinition, 20, int(number.makeDecimal().NumDigits())+1), 0), nil
 		}
 	}
 	switch {

@@ -1,7 +1,6 @@
 package scalar
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -39,6 +38,7 @@ func (binder binder) bindAssignment(source sql.Expression, columnName string, co
 		return nil, err
 	}
 	bound := &assignment{describeOperand(binder.ctx, source), describeType(columnType), columnName}
+	bound.from.isAssigned = true
 	if candidate := (signature{"assignment", bound.to.kind.String(), bound.from.kind}); !binder.isAccepted(candidate) {
 		return nil, sqlerror.NewNotSupported("assigning a value of type %s to the %s column %s; %s", bound.from.kind, bound.to.kind, columnName, suggestCasts(candidate))
 	}
@@ -66,7 +66,7 @@ type assigner struct {
 
 func (bound *assignment) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if bound.from.kind == kindDecimal && bound.to.kind.isString() {
-		ctx = ctx.WithContext(context.WithValue(ctx.Context, unpaddedDifferenceKey{}, true))
+		ctx = withUnpaddedDifferences(ctx)
 	}
 	state := assigner{evaluation: evaluation{ctx: ctx}, assignment: bound}
 	if state.value = state.evaluateUnrounded(&bound.from, row); state.value == nil {
@@ -214,7 +214,7 @@ func (state *assigner) readString(maxLength int) string {
 	if state.from.kind == kindBit {
 		return fmt.Sprint(state.value)
 	}
-	text := state.convertToText(state.value, &state.from)
+	text := state.convertToStoredText(state.value, &state.from)
 	if (state.from.kind == kindFloat || state.from.kind == kindDouble) && len(text) > maxLength {
 		state.rejectValue("rounding %s to the length of the column %s; use ROUND", text, state.columnName)
 	}

@@ -152,7 +152,8 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 	if err != nil {
 		return nil, err
 	}
-	bound.result = describeType(resultType)
+	bound.result = describeType(derivePrintedType(binder.ctx, bound, resultType))
+	bound.result.hasParameterBytes = bound.returnsParameterBytes()
 	bound.result.isChosen, bound.result.keepsScale = function.isLazy && len(untyped) > 0, name == "if" || name == "case"
 	for _, described := range untyped {
 		bound.result.choiceKinds |= selectValue(bound.result.isChosen, 1<<described.kind|described.choiceKinds, 0)
@@ -162,6 +163,21 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 		bound.result.valueType = bound.result.makeType()
 	}
 	return bound, nil
+}
+
+func (bound *call) listOperands(class parameterClass) (operands []operand) {
+	for index, described := range bound.operands {
+		if bound.classes[index] == class {
+			operands = append(operands, described)
+		}
+	}
+	return operands
+}
+
+// convertsDecimalToJSON reports whether a statement's call puts a computed DECIMAL into a document, which shows its unpadded digits.
+func (bound *call) convertsDecimalToJSON(index int) bool {
+	described := &bound.operands[index]
+	return described.kind == kindDecimal && bound.result.kind == kindJSON && !described.isColumn && !described.isInDefinition
 }
 
 func (bound *call) Resolved() bool               { return areResolved(bound.operands) }
@@ -322,10 +338,15 @@ func (in *invocation) allowsLength(byteCount int) bool {
 // evaluateArgument returns an argument converted to the class of its parameter.
 func (in *invocation) evaluateArgument(index int) any {
 	described, class := &in.operands[index], in.classes[index]
-	if class == classText || class == classBytes || class == className {
+	if class == classText || class == classBytes || class == className || (class == classInteger || class == classBits) && described.mayBeAverage() {
 		described = in.findPrintedOperand(described)
 	}
+	ctx := in.ctx
+	if in.convertsDecimalToJSON(index) {
+		in.ctx = withUnpaddedDifferences(ctx)
+	}
 	value := in.convertValue(in.evaluateUnrounded(described, in.row), described, class, in.shared.collation)
+	in.ctx = ctx
 	// Some drivers send binary values as strings, which a concatenation passes on unchanged.
 	if text, isText := value.(string); isText && class == classText && !described.isColumn && in.name != "concat" && in.name != "concat_ws" {
 		in.checkText(text, described)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -36,6 +37,9 @@ func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expressio
 		function = defineFunction("u", returnSigned, func(in *invocation) any { return int64(in.getBits(0)) })
 	case "unsigned":
 		function = defineFunction("u", returnUnsigned, getFirstArgument)
+		if described := describeOperand(binder.ctx, arguments[0]); described.kind == kindDecimal && described.mayBeAverage() {
+			function = defineFunction("d", returnUnsigned, castDecimalToUnsigned)
+		}
 	case "double":
 		function = defineFunction("f", returnDouble, getFirstArgument)
 	case "float":
@@ -62,7 +66,7 @@ func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expressio
 		if err != nil {
 			return nil, err
 		}
-		arguments = []sql.Expression{binder.printTemporalParameter(arguments[0])}
+		arguments = []sql.Expression{binder.printTemporalParameter(arguments[0], temporalParameterText)}
 		name, function = selectValue(collation == sql.Collation_binary, "binary", "char"), defineStringCast(collation, parseLength(target.Length, -1))
 	default:
 		return nil, sqlerror.NewNotSupported("CAST to %s; use the function %[1]s", strings.ToUpper(name))
@@ -81,6 +85,13 @@ func findDefaultCollation(ctx *sql.Context, characterSetName string) (sql.Collat
 		err = sqlerror.NewNotSupported("the character set %s; use utf8mb4", characterSetName)
 	}
 	return selectValue(characterSet == sql.CharacterSet_utf8mb4, defaultCollation, characterSet.DefaultCollation()), err
+}
+
+func castDecimalToUnsigned(in *invocation) any {
+	if number, isInRange := roundToInteger(in.getDecimal(0), apd.RoundHalfUp); isInRange && !number.isNegative {
+		return number
+	}
+	return in.convertToInteger(in.values[0], &operand{kind: kindDecimal}).getBits()
 }
 
 func castToFloat(in *invocation) any {

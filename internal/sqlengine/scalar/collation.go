@@ -46,10 +46,15 @@ func (derived derivation) makeType() sql.Type {
 	return derivedText{plain.(types.StringType), derived.coercibility}
 }
 
-// GetColumnType returns valueType with the coercibility of a stored column.
+// GetColumnType returns valueType with the coercibility and the text of a stored column.
 func GetColumnType(valueType sql.Type) sql.Type {
-	if derived, isDerived := valueType.(derivedText); isDerived {
+	switch derived := valueType.(type) {
+	case derivedText:
 		return derived.StringType
+	case fixedDouble:
+		return types.Float64
+	case computedYear:
+		return types.Year
 	}
 	return valueType
 }

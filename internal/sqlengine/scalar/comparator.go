@@ -33,6 +33,8 @@ type comparator struct {
 	rejectsFraction bool
 	// rejectsLargeText is set for a string that MySQL compares exactly with a BIGINT column only if its plan makes that a constant.
 	rejectsLargeText bool
+	// tolerance is a result of findTolerance.
+	tolerance float64
 }
 
 func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error) {
@@ -86,7 +88,7 @@ func chooseDomain(left, right *operand) kind {
 		return kindJSON
 	case first == kindTime && (second == kindTime || isConverted && !second.hasDate()):
 		return kindTime
-	case first == kindDate && isConverted && second.isNumber():
+	case first == kindDate && isConverted && second.isNumber() && !right.isParameter():
 		return kindDate
 	case first.hasDate() && (!second.isNumber() || isConverted), second.hasDate() && !first.isNumber():
 		return kindDatetime
@@ -186,7 +188,7 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			}
 			return selectValue[any](rule.domain == kindDate, truncateToDate(instant.(time.Time)), instant)
 		}
-		if from.readsInvalidAsZeroDate && !strings.ContainsAny(state.convertToText(value, from), "0123456789") {
+		if from.readsInvalidAsZeroDate && nonDatePattern.MatchString(state.convertToText(value, from)) {
 			return types.ZeroTime
 		}
 	}
@@ -204,7 +206,7 @@ func (state *evaluation) checkText(text string, from *operand) {
 func (rule comparator) compareValues(state *evaluation, left, right any) int {
 	switch rule.domain {
 	case kindDouble:
-		return cmp.Compare(left.(float64), right.(float64))
+		return selectValue(math.Abs(left.(float64)-right.(float64)) < rule.tolerance, 0, cmp.Compare(left.(float64), right.(float64)))
 	case kindText:
 		return compareText(rule.collation, left.(string), right.(string))
 	case kindDate, kindDatetime:
@@ -244,7 +246,7 @@ func (rule comparator) followsKeyOrder(described *operand, isEquality bool) bool
 	case kindTime:
 		return group == kindTime
 	default:
-		return group.isNumber() && rule.domain != kindJSON
+		return group.isNumber() && rule.domain != kindJSON && rule.tolerance == 0
 	}
 }
 

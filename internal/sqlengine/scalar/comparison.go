@@ -47,6 +47,9 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 			return nil, err
 		}
 		expanded, err := binder.bindRowComparison(operator, arguments[0], arguments[1:])
+		if err == nil && len(arguments) > 2 && !isStoredDefinition(binder.ctx) {
+			expanded, err = binder.checkRowCollations(expanded, arguments[0], arguments[1:])
+		}
 		if err == nil && len(arguments) > minSortedElementCount && !IsVolatile(binder.ctx, arguments[0]) {
 			expanded = makeRowList(expanded)
 		}
@@ -82,9 +85,12 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 		// MySQL drops the time of such a string, unless its plan makes that a constant.
 		rules[0].domain = kindDate
 	}
+	if operator != "in" && rules[0].domain == kindDouble {
+		rules[0].tolerance = findTolerance(operands[0], operands[1])
+	}
 	bound := newComparison(operator, operands, rules...)
 	bound.mixedConstants = listMixedConstants(operands)
-	if operator == "in" && rules[0].domain == kindTime && !operands[0].isColumn && hasOtherTimeFormat(operands) {
+	if operator == "in" && rules[0].domain == kindTime && (!operands[0].isColumn && hasOtherTimeFormat(operands) || hasParameterInOtherTimeFormat(binder.ctx, operands)) {
 		return nil, newTimeListError(operands[0])
 	}
 	// MySQL compares with the elements of such a list one by one.
@@ -322,7 +328,8 @@ func (bound *comparison) searchConstants(state *evaluation, value any) any {
 		return nil
 	}
 	rule, candidates := bound.rules[0], bound.constants
-	if len(candidates) >= minSortedElementCount {
+	// Integers with equal bits are not adjacent in the sorted list.
+	if len(candidates) >= minSortedElementCount && !rule.comparesBits {
 		position, _ := slices.BinarySearchFunc(candidates, value, func(left, right any) int { return rule.compareValues(state, left, right) })
 		candidates = candidates[position:min(position+1, len(candidates))]
 	}
@@ -337,7 +344,7 @@ func (bound *comparison) searchConstants(state *evaluation, value any) any {
 // SplitEquality returns the sides of an equality, converted so that they are equal if their keys are.
 func SplitEquality(predicate sql.Expression) (left, right sql.Expression, isEquality bool) {
 	bound, isComparison := predicate.(*comparison)
-	if !isComparison || bound.operator != "=" {
+	if !isComparison || bound.operator != "=" || bound.rules[0].tolerance != 0 {
 		return nil, nil, false
 	}
 	return bound.rules[0].makeOperandExpression(bound.operands[0]), bound.rules[0].makeOperandExpression(bound.operands[1]), true

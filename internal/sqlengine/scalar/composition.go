@@ -23,7 +23,7 @@ func checkComposition(ctx *sql.Context, bound *call) error {
 		return err
 	}
 	for _, described := range bound.operands {
-		if inner, isCall := described.source.(*call); isCall && (dependsOnFunction(bound, inner) || castsChosenFraction(bound, inner) && !isStoredDefinition(ctx)) {
+		if inner, isCall := described.source.(*call); isCall && (dependsOnFunction(bound, inner) || countsParameterBytes(bound, inner) || castsChosenFraction(bound, inner) && !isStoredDefinition(ctx)) {
 			return sqlerror.NewNotSupported("%s as an operand of %s; CAST that operand", inner, bound.name)
 		}
 	}

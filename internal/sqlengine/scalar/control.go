@@ -98,12 +98,7 @@ func isIntegerConstant(described operand) bool {
 }
 
 func inferCommonType(ctx *sql.Context, bound *call) (resultType sql.Type, err error) {
-	var results []operand
-	for index, described := range bound.operands {
-		if bound.classes[index] == classAny {
-			results = append(results, described)
-		}
-	}
+	results := bound.listOperands(classAny)
 	if bound.name == "case" {
 		results = append(results[1:], results[0])
 	}
@@ -156,7 +151,7 @@ func (in *invocation) chooseBranch() int {
 func computeBranch(in *invocation) any {
 	index := in.chooseBranch()
 	value := in.evaluateAsResult(index)
-	if number, isDecimal := value.(*apd.Decimal); isDecimal && -int(number.Exponent) < in.operands[index].scale {
+	if number, isDecimal := value.(*apd.Decimal); isDecimal && -int(number.Exponent) < in.operands[index].scale && in.ctx.Value(unpaddedDifferenceKey{}) == nil {
 		return in.operands[index].roundToScale(number)
 	}
 	return value
@@ -184,7 +179,12 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 		operands := describeOperands(binder.ctx, []sql.Expression{subject, arguments[index]})
 		// Unlike for =, a constant is not converted to the type of a column.
 		operands[0].isColumn, operands[1].isColumn = false, false
-		if containsKind(operands, kind.isInteger) {
+		if operands[0].kind.isString() && operands[1].isParameter() && operands[1].kind.isTemporal() {
+			binder.convertParameterToText(&operands[1])
+		}
+		// Text that is no number is compared as a literal is. No plan with CASE is cached.
+		if containsKind(operands, kind.isInteger) && !IsNonNumericText(binder.ctx, arguments[index]) ||
+			operands[1].isParameter() && findComparedType(operands[1].kind, operands[0].kind) != nil {
 			if err := binder.typeComparedParameters(operands); err != nil {
 				return nil, err
 			}
@@ -234,7 +234,12 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 	if err != nil {
 		return nil, err
 	}
-	if first, second := describeOperand(binder.ctx, value).kind, describeOperand(binder.ctx, excluded).kind; first.isTemporal() {
+	first, second := describeOperand(binder.ctx, value).kind, describeOperand(binder.ctx, excluded).kind
+	if second.isTemporal() && isUntyped(excluded) && !isUntyped(value) && !first.hasDate() && first != kindJSON {
+		// The comparison has converted the parameter.
+		second = kindNull
+	}
+	if first.isTemporal() {
 		// The result is a string, from which MySQL derives numbers and dates by rules of its own.
 		if !second.isString() && second != kindNull && (!first.hasDate() || !second.hasDate()) {
 			return nil, sqlerror.NewNotSupported("NULLIF of a %s and a %s; write CASE WHEN", first, second)
@@ -244,7 +249,12 @@ func (binder binder) bindNullIf(value, excluded sql.Expression) (sql.Expression,
 	} else if second.isTemporal() && first != kindNull {
 		return nil, sqlerror.NewNotSupported("NULLIF of a %s and a %s; write CASE WHEN", first, second)
 	}
-	return binder.bindCall("case", controlFunctions["case"], []sql.Expression{value, isExcluded, expression.NewLiteral(nil, types.Null)})
+	bound, err := binder.bindCall("case", controlFunctions["case"], []sql.Expression{value, isExcluded, expression.NewLiteral(nil, types.Null)})
+	if err == nil && value.Type(binder.ctx) == types.Year {
+		// MySQL sends the text of the column.
+		bound.(*call).result.valueType = types.Year
+	}
+	return bound, err
 }
 
 // computeExtremum is GREATEST or LEAST.
@@ -285,7 +295,12 @@ func FindCommonType(ctx *sql.Context, sources ...sql.Expression) (sql.Type, erro
 		return nil, err
 	}
 	commonType, _, err := findCommonType(ctx, operands)
-	return commonType, err
+	if _, isFixed := findFixedScale(operands...); (isFixed || commonType != types.Float64) &&
+		slices.ContainsFunc(operands, func(described operand) bool { return described.kind == kindDouble && described.differsInDefinition() }) {
+		// MySQL rounds the stored value, but not its text.
+		return nil, sqlerror.NewNotSupported("arithmetic on PI() as a column of a set operation, or beside the default of LAG or LEAD; CAST it to DOUBLE")
+	}
+	return selectValue[sql.Type](commonType == computedYear{types.Year}, types.Year, commonType), err
 }
 
 var implicitConversion = defineFunction("x", nil, computeFirstValue).markLazy().setSyntax("%s")

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -93,6 +94,11 @@ func (state *evaluation) convertToText(value any, from *operand) string {
 	case *apd.Decimal:
 		return from.roundToScale(value).Text('f')
 	case float64:
+		if fixed, isFixed := from.valueType.(fixedDouble); fixed.isSum {
+			state.rejectValue("a SUM or an AVG of arithmetic on PI() as a string; CAST it to DOUBLE first")
+		} else if isFixed {
+			return formatFixedDouble(value, fixed.scale)
+		}
 		return shortenDouble(value, maxDoubleLength)
 	case float32:
 		return shortenDouble(roundFloat(value), maxFloatLength)
@@ -113,14 +119,26 @@ func (state *evaluation) convertToText(value any, from *operand) string {
 	case from.kind == kindSet:
 		members, err := from.valueType.(sql.SetType).BitsToString(number.magnitude)
 		state.setError(err)
-		return members
+		// MySQL writes no comma after a leading member ''.
+		return strings.TrimPrefix(members, selectValue(from.isInDefinition, "", ","))
 	case from.kind == kindBit:
 		byteCount := (int(from.valueType.(types.BitType).NumberOfBits()) + 7) / 8
 		return string(binary.BigEndian.AppendUint64(nil, number.magnitude)[8-byteCount:])
+	case from.valueType == computedYear{types.Year} && number.magnitude == 0:
+		// MySQL pads it only if its plan has stored it in a temporary table.
+		state.rejectValue("the computed YEAR 0000 as a string; CAST it to UNSIGNED first")
 	case from.kind == kindYear:
 		return fmt.Sprintf("%04d", number.magnitude)
 	}
 	return selectValue(number.isNegative, "-", "") + strconv.FormatUint(number.magnitude, 10)
+}
+
+// convertToStoredText is convertToText for a column, which receives all digits of a DOUBLE.
+func (state *evaluation) convertToStoredText(value any, from *operand) string {
+	if number, isDouble := value.(float64); isDouble {
+		return shortenDouble(number, maxDoubleLength)
+	}
+	return state.convertToText(value, from)
 }
 
 func (state *evaluation) convertToBytes(value any, from *operand) string {
@@ -193,12 +211,20 @@ func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any
 	}
 	switch value := value.(type) {
 	case float64:
+		if scale, isFixed := GetFixedScale(valueType); isFixed {
+			return sqltypes.MakeTrusted(sqltypes.Float64, append(buffer, formatFixedDouble(value, scale)...)), nil
+		}
 		if valueType.Type() == sqltypes.Float64 {
 			return sqltypes.MakeTrusted(sqltypes.Float64, append(buffer, formatDouble(value)...)), nil
 		}
 	case int16:
 		if valueType.Type() == sqltypes.Year {
-			return sqltypes.MakeTrusted(sqltypes.Year, fmt.Appendf(buffer, "%04d", value)), nil
+			return sqltypes.MakeTrusted(sqltypes.Year, fmt.Appendf(buffer, "%0*d", selectValue(valueType == types.Year, 4, 1), value)), nil
+		}
+	case uint64:
+		if valueType.Type() == sqltypes.Set {
+			members, err := valueType.SQL(ctx, buffer, value)
+			return sqltypes.MakeTrusted(sqltypes.Set, bytes.TrimPrefix(members.Raw(), []byte(","))), err
 		}
 	case float32:
 		if valueType.Type() == sqltypes.Float32 {
@@ -374,6 +400,9 @@ func (state *evaluation) convertToInteger(value any, from *operand) integer {
 	var isInRange bool
 	switch value := state.reduceToNumber(value, from).(type) {
 	case *apd.Decimal:
+		if from.isCallOf(averageName) {
+			return state.convertToInteger(state.convertToDouble(value, from), from)
+		}
 		number, isInRange = roundToInteger(value, apd.RoundHalfUp)
 		if from.kind.isTemporal() && number.magnitude%100 == 60 {
 			state.rejectValue("rounding the time %s to an integer; CAST it to a type without fractional seconds first", value)

@@ -5,9 +5,6 @@ package scalar
 
 import (
 	"math"
-	"strconv"
-
-	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // doubleDouble is the unevaluated sum of high and a low that is below half of its last place.
@@ -136,46 +133,4 @@ func computeOtherLeg(leg float64) doubleDouble {
 	square := addExactly(1, -leg).multiplyBy(addExactly(1, leg))
 	root := makeDoubleDouble(math.Sqrt(square.high))
 	return selectValue(root.high == 0, root, square.divideBy(root).addTerm(root).scaleBy(0.5))
-}
-
-// piScale is the number of fractional digits with which MySQL prints PI().
-const piScale = 6
-
-// findPrintedScale returns the fractional digits to which MySQL prints an operand, if those are fixed.
-func findPrintedScale(described *operand) (scale int, isFixed bool) {
-	switch {
-	case described.kind.isExact():
-		return described.scale, true
-	case described.isCallOf("pi"):
-		return piScale, true
-	case !described.isCallOf("+", "-", "*", "/", "%", "negate", "abs", "coalesce", "ifnull", "if", "case", "greatest", "least"):
-		return 0, false
-	}
-	operands, classes := described.source.(*call).operands, described.source.(*call).classes
-	for index := len(operands) - 1; index >= 0; index-- {
-		if classes[index] != classAny {
-			continue
-		}
-		operandScale, isFixed := findPrintedScale(&operands[index])
-		if scale = max(scale, operandScale); !isFixed {
-			return 0, false
-		}
-	}
-	scale += selectValue(described.isCallOf("/"), divisionExtraScale, 0)
-	return scale, scale <= maxScale
-}
-
-// NewPrinted rounds arithmetic on PI() and exact numbers as MySQL prints it.
-func NewPrinted(ctx *sql.Context, source sql.Expression) sql.Expression {
-	bound, isCall := source.(*call)
-	if !isCall || bound.result.kind != kindDouble {
-		return source
-	}
-	scale, isFixed := findPrintedScale(new(describeOperand(ctx, source)))
-	if !isFixed {
-		return source
-	}
-	return newInternalCall(ctx, "printed value", defineFunction("f", nil, func(in *invocation) any {
-		return parseDouble(strconv.FormatFloat(in.getDouble(0), 'f', scale, 64))
-	}).setSyntax("%s"), bound.result.valueType, source)
 }

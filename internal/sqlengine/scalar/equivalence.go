@@ -10,7 +10,7 @@ import (
 )
 
 // IsSameExpression reports whether two expressions over one table have the same value for every row. Sessions
-// with different collations may have bound them, so the collation of the result itself may differ.
+// with different collations may have bound them, so the collation of the result itself may differ. left belongs to a table definition.
 func IsSameExpression(ctx *sql.Context, left, right sql.Expression) bool {
 	return isSameNode(ctx, left, right) && slices.EqualFunc(left.Children(), right.Children(), func(leftChild, rightChild sql.Expression) bool {
 		return IsSameExpression(ctx, leftChild, rightChild)
@@ -24,7 +24,7 @@ func isSameNode(ctx *sql.Context, left, right sql.Expression) bool {
 		return isCall && node.isSameOperation(other)
 	case *comparison:
 		other, isComparison := right.(*comparison)
-		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules)
+		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules) && !slices.ContainsFunc(other.operands, operand.differsInDefinition)
 	case *expression.GetField:
 		other, isField := right.(*expression.GetField)
 		return isField && node.Name() == other.Name()
@@ -49,6 +49,8 @@ func (bound *call) isSameOperation(other *call) bool {
 	ignoresCollation := strings.HasPrefix(bound.name, "cast to ") || slices.Contains([]string{"if", "case", "coalesce", "ifnull"}, bound.name)
 	for index := range bound.operands {
 		switch class := bound.classes[index]; {
+		case other.convertsDecimalToJSON(index), other.operands[index].differsInDefinition() && numericFunctions[bound.name] == nil:
+			return false
 		case class == classText || bound.name == "greatest" || bound.name == "least":
 			if bound.shared.collation != other.shared.collation {
 				return false

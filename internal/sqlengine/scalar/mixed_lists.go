@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -85,6 +86,9 @@ type checkedBound struct {
 	isRange   bool
 }
 
+// Children exposes a bound that is a column, which must not be taken for a constant.
+func (bound checkedBound) Children() []sql.Expression { return []sql.Expression{bound.Expression} }
+
 func (bound checkedBound) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err := checkMixedConstants(ctx, bound.constants, bound.isRange); err != nil {
 		return nil, err
@@ -155,4 +159,41 @@ func checkCollationSequence(ctx *sql.Context, operands []operand) (err error) {
 		merged.derivation, err = mergeDerivations(ctx, merged, operands[index])
 	}
 	return err
+}
+
+// checkRowCollations takes the expansion of left IN (rows). MySQL compares each string under the collation of its
+// element in left, whatever the coercibilities. The result fails for a row on which that makes a difference.
+func (binder binder) checkRowCollations(expanded sql.Expression, leftRow sql.Expression, rows []sql.Expression) (sql.Expression, error) {
+	left, rows, hasConversion := flattenRow(leftRow), slices.Clone(rows), false
+	for index := range rows {
+		rows[index] = flattenRow(rows[index])
+	}
+	for index, subject := range describeOperands(binder.ctx, left) {
+		for rowIndex := 0; rowIndex < len(rows) && subject.kind.isString() && !subject.isParameter(); rowIndex++ {
+			element := describeOperand(binder.ctx, rows[rowIndex].(expression.Tuple)[index])
+			if merged, _ := mergeDerivations(binder.ctx, subject, element); !element.kind.isString() || merged.collation == subject.collation {
+				continue
+			}
+			hasConversion = true
+			rows[rowIndex].(expression.Tuple)[index] = NewConversion(binder.ctx, element.source, makeStringType(subject.collation))
+		}
+	}
+	if !hasConversion {
+		return expanded, nil
+	}
+	converted, err := binder.bindRowComparison("in", left, rows)
+	if err != nil {
+		return nil, err
+	}
+	return NewAgreement(binder.ctx, expanded, converted, sqlerror.NewNotSupported("a list of rows under another collation than that of %s; add the COLLATE clause there", left)), nil
+}
+
+func flattenRow(row sql.Expression) (elements expression.Tuple) {
+	if !isRow(row) {
+		return expression.Tuple{row}
+	}
+	for _, element := range row.(expression.Tuple) {
+		elements = append(elements, flattenRow(element)...)
+	}
+	return elements
 }

@@ -13,7 +13,7 @@ import (
 
 var (
 	nestedSeed  = flag.Uint64("nested-seed", 1, "the seed of TestNestedExpressions")
-	nestedCount = flag.Int("nested-count", 0, "the number of expressions of TestNestedExpressions")
+	nestedCount = flag.Int("nested-count", 5000, "the number of expressions of TestNestedExpressions")
 )
 
 // nestedForms lists the expressions of each sort: numbers (N), strings (S), dates (D), times (T), documents (J) and conditions (B).
@@ -38,9 +38,6 @@ var nestedKinds = map[byte][]kind{
 
 // TestNestedExpressions compares random compositions with MySQL. The matrix has only one construct in each cell.
 func TestNestedExpressions(t *testing.T) {
-	if *nestedCount == 0 {
-		t.Skip("pass -nested-count")
-	}
 	edgeValues, random := readEdgeValues(t), rand.New(rand.NewPCG(*nestedSeed, 0))
 	current := &template{text: "NULL"}
 	reference, local := newReferenceEvaluator(t, startReference(t, &edgeValues), current), newLocalEvaluator(t, current)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
@@ -94,10 +95,14 @@ type operand struct {
 	digitCount, scale int
 	derivation
 	isConstant, isColumn bool
+	// isAssigned is set for the whole value of a column.
+	isAssigned bool
 	// isInDefinition is the result of isDefinition at binding.
 	isInDefinition bool
 	// readsInvalidAsZeroDate is set by typeStringComparison.
 	readsInvalidAsZeroDate bool
+	// hasParameterBytes is set for a binary string that comes from BLOB parameters. MySQL compares it as text.
+	hasParameterBytes bool
 	// isChosen is set for the result of COALESCE, IF and the like. keepsScale is set for IF and CASE,
 	// whose values may have fewer fractional digits than their type.
 	isChosen, keepsScale bool
@@ -145,6 +150,7 @@ func describeOperand(ctx *sql.Context, source sql.Expression) operand {
 	case *expression.GetField:
 		described.isColumn = true
 	case *call:
+		described.hasParameterBytes = node.result.hasParameterBytes
 		described.isConstant, described.isChosen, described.keepsScale = node.result.isConstant, node.result.isChosen, node.result.keepsScale
 		if described.kind, described.choiceKinds = node.result.kind, node.result.choiceKinds; described.kind.isString() {
 			described.coercibility = node.result.coercibility
@@ -152,12 +158,30 @@ func describeOperand(ctx *sql.Context, source sql.Expression) operand {
 	case constant:
 		described.isConstant, described.coercibility = true, max(described.coercibility, literalCoercibility)
 		described.describeLiteral()
+		described.hasParameterBytes = described.isBinaryParameter()
+	case *comparison, *expression.And, *expression.Or, *expression.Not, *expression.IsNull:
+		// That can decide a type, and so the encoding of an existing index.
+		described.isConstant = !described.isInDefinition && isConstantCondition(source)
 	case *expression.UserVar:
 		described.isConstant = true
 	case *expression.SystemVar, sql.FunctionExpression:
 		described.coercibility = max(described.coercibility, systemCoercibility)
 	}
 	return described
+}
+
+func isConstantCondition(source sql.Expression) bool {
+	switch node := source.(type) {
+	case constant:
+		return true
+	case *call:
+		return node.result.isConstant
+	case *comparison:
+		return !slices.ContainsFunc(node.operands, func(described operand) bool { return !described.isConstant })
+	case *expression.And, *expression.Or, *expression.Not, *expression.IsNull:
+		return !slices.ContainsFunc(node.Children(), func(child sql.Expression) bool { return !isConstantCondition(child) })
+	}
+	return false
 }
 
 // describeLiteral uses the value of a literal, but not of a parameter, which a cached plan replaces.

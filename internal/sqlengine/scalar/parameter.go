@@ -82,11 +82,12 @@ var parameterConversion = defineFunction("x", nil, func(in *invocation) any {
 		_, hasTime, dateStatus := parseDatetime(text)
 		value, isValid = span, status == parseValid && (!hasTime || dateStatus != parseValid)
 	} else if in.result.kind.hasDate() {
-		_, hasTime, status := in.readDatetime(value, from)
+		instant, hasTime, status := in.readDatetime(value, from)
+		hasTime = hasTime || from.kind.isNumber() && instant.Equal(types.ZeroTime)
 		isValid = status == parseValid && (!hasTime || in.result.kind != kindDate)
 	}
 	if !isValid {
-		return in.rejectValue("the parameter %.64q next to an operand of type %s; CAST one of them", text, in.result.kind)
+		return in.rejectValue("the parameter %.64q next to an operand of type %s; CAST one of them", in.convertToText(in.values[0], from), in.result.kind)
 	}
 	return in.convertToType(value, from, &in.result)
 }).setSyntax("%s")
@@ -94,7 +95,14 @@ var parameterConversion = defineFunction("x", nil, func(in *invocation) any {
 // typeComparedParameters converts the parameters that are compared with a computed TIME or integer.
 // Other comparisons convert any constant as MySQL converts a parameter.
 func (binder binder) typeComparedParameters(operands []operand) (err error) {
-	binder.convertBinaryParameters(operands)
+	if binder.convertBinaryParameters(operands, operands); !slices.ContainsFunc(operands, operand.hasOwnCollation) {
+		binder.convertTextParameters(operands)
+	}
+	for index := range operands {
+		if operands[index].hasParameterBytes && !operands[index].isParameter() {
+			operands[index].coercibility = numericCoercibility
+		}
+	}
 	hasTemporal := containsKind(operands, kind.isTemporal)
 	isList := len(operands) > 2
 	for _, described := range operands {
@@ -119,12 +127,13 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 	needsConversion := isDerived && (typed.kind == kindTime || typed.kind.isInteger())
 	for position := range operands {
 		switch described := &operands[position]; {
-		case typed.kind == kindTime && (!isList || index == 0) && described.isParameter() && described.kind == kindDatetime:
-			binder.convertParameter(described, types.Time)
-		case isDerived:
+		case !described.isParameter():
+		case isList && index > 0:
 			err = cmp.Or(err, checkTemporalParameter(*described, typed.kind))
-		case typed.kind == kindText && described.isParameter():
+		case typed.kind.isString():
 			binder.typeStringComparison(&operands[index], described)
+		case isDerived || described.kind.isTemporal():
+			binder.convertParameter(described, findComparedType(described.kind, typed.kind))
 		}
 		if err = cmp.Or(err, binder.propagateToOperand(&operands[position], typed.kind)); needsConversion {
 			binder.convertParameter(&operands[position], deriveParameterType(operands[position], typed.kind))
@@ -135,11 +144,8 @@ func (binder binder) typeComparedParameters(operands []operand) (err error) {
 
 // typeParameters converts the parameters among the operands of a call to the types that MySQL derives for them.
 func (binder binder) typeParameters(bound *call) error {
-	if numericFunctions[bound.name] != nil || bound.name == "coalesce" || bound.name == "ifnull" {
-		binder.convertBinaryParameters(bound.operands)
-	}
-	if slices.Contains(textParameterFunctions, bound.name) {
-		binder.convertTextParameters(bound.operands)
+	if err := binder.typeBinaryArguments(bound); err != nil {
+		return err
 	}
 	// Without another operand, a numeric function has a default.
 	context := selectValue(bound.name == "round" || bound.name == "truncate", kindDecimal, selectValue(numericFunctions[bound.name] != nil, kindDouble, kindNull))
@@ -164,10 +170,12 @@ func (binder binder) typeParameters(bound *call) error {
 		case isText && index == 0 && readsParameterAsOtherTemporal(bound.name, described.source.(*Parameter)):
 			return sqlerror.NewNotSupported("%s of the parameter %s; CAST it to CHAR", strings.ToUpper(bound.name), described.source)
 		case bound.name == "field" && described.isParameter() && described.kind.isTemporal():
-			bound.operands[index] = describeOperand(binder.ctx, binder.printTemporalParameter(described.source))
+			bound.operands[index] = describeOperand(binder.ctx, binder.printTemporalParameter(described.source, temporalParameterText))
 		case bound.classes[index] != classAny || !derivesParameterTypes(bound.name) && (bound.name != "field" || !context.isInteger()):
 		case controlFunctions[bound.name] != nil && context == kindTime && described.isParameter() && described.kind == kindDatetime:
 			target = types.Time
+		case (bound.name == "greatest" || bound.name == "least") && context.hasDate() && described.isParameter() && described.kind.isNumber():
+			target = parameterTypes[context]
 		case isVariable && described.kind == kindDecimal:
 			target = widestDecimalType
 		default:
@@ -184,7 +192,7 @@ func (binder binder) typeParameters(bound *call) error {
 		}
 		binder.convertParameter(&bound.operands[index], target)
 	}
-	return checkTemporalArguments(bound, context)
+	return checkTemporalArguments(binder.ctx, bound, context)
 }
 
 // readsParameterAsOtherTemporal reports whether MySQL may parse a time as a date, or the reverse.
@@ -218,7 +226,7 @@ func deriveParameterType(described operand, context kind) sql.Type {
 	switch {
 	case !described.isParameter() || !isConvertible:
 		return nil
-	case context == kindSigned || context == kindUnsigned:
+	case context == kindSigned || context == kindUnsigned || context == kindYear:
 		parameter := described.source.(*Parameter)
 		if parameter.decidesType = isText; isText && isIntegerText(parameter.Literal) {
 			return types.Int64

@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // ParseParameter returns the value of a parameter in the type that the client has declared. An
@@ -36,7 +38,13 @@ func NewDecimalParameter(number *apd.Decimal) *expression.Literal {
 	return expression.NewLiteral(number, makeDecimalType(maxPrecision, max(-int(number.Exponent), 0)))
 }
 
-// temporalParameterText prints a time without a fraction of zero, as MySQL stores such a parameter in a string column.
+// assignedParameterText omits any fraction, as MySQL does when it stores a temporal parameter in a string column.
+var assignedParameterText = defineFunction("n", nil, func(in *invocation) any {
+	whole, _, _ := strings.Cut(in.getText(0), ".")
+	return whole
+}).setSyntax("%s")
+
+// temporalParameterText prints a time without a fraction of zero.
 var temporalParameterText = defineFunction("n", nil, func(in *invocation) any {
 	return strings.TrimSuffix(in.getText(0), ".000000")
 }).setSyntax("%s")
@@ -44,49 +52,104 @@ var temporalParameterText = defineFunction("n", nil, func(in *invocation) any {
 // typeAssignedParameters gives the parameters of source the type that MySQL derives from a column of the kind target.
 func (binder binder) typeAssignedParameters(source sql.Expression, target kind) (sql.Expression, error) {
 	if target.isString() {
-		return binder.printTemporalParameter(source), nil
+		return binder.printTemporalParameter(source, assignedParameterText), nil
 	}
 	return binder.propagateKind(source, target)
 }
 
-// printTemporalParameter applies temporalParameterText if source is a temporal parameter.
-func (binder binder) printTemporalParameter(source sql.Expression) sql.Expression {
+// printTemporalParameter applies printer if source is a temporal parameter.
+func (binder binder) printTemporalParameter(source sql.Expression, printer *definition) sql.Expression {
 	if _, isParameter := source.(*Parameter); !isParameter || !describeOperand(binder.ctx, source).kind.isTemporal() {
 		return source
 	}
-	return newInternalCall(binder.ctx, "parameter text", temporalParameterText, makeStringType(defaultCollation), source)
+	return newInternalCall(binder.ctx, "parameter text", printer, derivation{defaultCollation, literalCoercibility}.makeType(), source)
 }
 
-// convertBinaryParameters makes each BLOB parameter text if the first typed operand is a number, a date or a time.
-func (binder binder) convertBinaryParameters(operands []operand) {
-	if index := slices.IndexFunc(operands, operand.isTyped); index < 0 || !operands[index].kind.isNumber() && !operands[index].kind.isTemporal() {
+// convertBinaryParameters makes each BLOB parameter text if the first typed one of peers is no string.
+func (binder binder) convertBinaryParameters(operands, peers []operand) {
+	if index := slices.IndexFunc(peers, operand.isTyped); index < 0 || !peers[index].kind.isNumber() && !peers[index].kind.isTemporal() {
 		return
 	}
 	for index, described := range operands {
-		if described.isParameter() && described.kind == kindBinary {
+		if described.isBinaryParameter() {
 			operands[index] = binder.readBytesAsText(described.source.(*Parameter))
 		}
 	}
 }
 
-// textParameterFunctions read a BLOB parameter as text in MySQL. Others, such as LEFT, count its bytes.
+// textParameterFunctions read a BLOB parameter as text in MySQL. Others, such as LEFT, count its bytes, but also return text.
 var textParameterFunctions = strings.Fields("concat concat_ws greatest json_valid least lower upper")
 
+func (described operand) isBinaryParameter() bool {
+	return described.kind == kindBinary && described.isParameter()
+}
+
+func (described operand) hasOwnCollation() bool {
+	return described.coercibility < literalCoercibility
+}
+
+// typeBinaryArguments makes the BLOB parameters of a call text where MySQL does.
+func (binder binder) typeBinaryArguments(bound *call) error {
+	if !slices.ContainsFunc(bound.operands, operand.isBinaryParameter) {
+		return nil
+	}
+	if derivesParameterTypes(bound.name) {
+		binder.convertBinaryParameters(bound.operands, bound.listOperands(classAny))
+	}
+	// Bytes and characters of ASCII are the same. No plan with these functions is cached.
+	isASCII := (stringFunctions[bound.name] != nil || controlFunctions[bound.name] != nil) && !slices.ContainsFunc(bound.operands, func(described operand) bool {
+		return described.isBinaryParameter() && !IsPrintableASCII(described.source.(*Parameter).Value().([]byte))
+	})
+	if isASCII || slices.Contains(textParameterFunctions, bound.name) || bound.name == "like" && !slices.ContainsFunc(bound.operands, operand.hasOwnCollation) {
+		if !binder.convertTextParameters(bound.operands) && slices.Contains([]string{"greatest", "least", "lower", "upper"}, bound.name) {
+			return errInvalidTextParameter
+		}
+	}
+	return nil
+}
+
+// returnsParameterBytes reports whether the result of a call is a binary string only because of BLOB parameters.
+func (bound *call) returnsParameterBytes() bool {
+	return bound.result.kind == kindBinary && (stringFunctions[bound.name] != nil || controlFunctions[bound.name] != nil) &&
+		slices.ContainsFunc(bound.operands, func(described operand) bool { return described.hasParameterBytes }) &&
+		!slices.ContainsFunc(bound.operands, func(described operand) bool {
+			return described.collation == sql.Collation_binary && !described.hasParameterBytes
+		})
+}
+
+// countsParameterBytes reports whether outer counts the characters of NULLIF of a BLOB parameter, where MySQL counts its bytes.
+func countsParameterBytes(outer, inner *call) bool {
+	if inner.name != "case" || !slices.Contains([]string{"char_length", "left", "reverse", "right", "substring"}, outer.name) {
+		return false
+	}
+	parameter, isParameter := inner.operands[0].source.(*Parameter)
+	return isParameter && parameter.readsBytesAsText && !IsPrintableASCII(parameter.Value().(string))
+}
+
+var errInvalidTextParameter = sqlerror.NewNotSupported("a BLOB parameter that is not UTF-8 where MySQL truncates it as text; CAST it to BINARY")
+
+// TypeStoredParameters takes the values of one column of a temporary table, in which a BLOB parameter is text.
+func TypeStoredParameters(ctx *sql.Context, values ...sql.Expression) error {
+	return selectValue(newBinder(ctx).convertTextParameters(describeOperands(ctx, values)), nil, errInvalidTextParameter)
+}
+
 // convertTextParameters makes each BLOB parameter that holds UTF-8 text, unless another operand is a binary string.
-func (binder binder) convertTextParameters(operands []operand) {
+// It returns false if a parameter remains binary only because of its bytes.
+func (binder binder) convertTextParameters(operands []operand) bool {
 	if slices.ContainsFunc(operands, func(described operand) bool {
 		return described.collation == sql.Collation_binary && described.isTyped()
 	}) {
-		return
+		return true
 	}
 	for index, described := range operands {
-		if described.isParameter() && described.kind == kindBinary {
+		if described.isBinaryParameter() {
 			parameter := described.source.(*Parameter)
 			if parameter.dependsOnEncoding = true; isValidText(parameter.Literal) {
 				operands[index] = binder.readBytesAsText(parameter)
 			}
 		}
 	}
+	return !slices.ContainsFunc(operands, operand.isBinaryParameter)
 }
 
 func (binder binder) readBytesAsText(parameter *Parameter) operand {

@@ -65,11 +65,12 @@ func NewStoredQuotient(ctx *sql.Context, quotient, dividend sql.Expression) sql.
 // table, it evaluates original itself, and so does not convert constants to its type as to a column's.
 func NewMergedValue(ctx *sql.Context, field, original sql.Expression) sql.Expression {
 	from := describeOperand(ctx, original)
-	if !from.kind.isTemporal() && from.kind != kindHex && (!from.kind.isInteger() || from.digitCount < 19) && (from.kind != kindDecimal || !from.keepsScale) {
+	if !from.kind.isTemporal() && from.kind != kindHex && !from.hasParameterBytes && (!from.kind.isInteger() || from.digitCount < 19) && (from.kind != kindDecimal || !from.keepsScale) {
 		return field
 	}
 	merged := newInternalCall(ctx, "merged value", mergedValue, from.valueType, field)
 	merged.result.kind, merged.result.keepsScale, merged.operands[0].keepsScale = from.kind, from.keepsScale, from.keepsScale
+	merged.result.hasParameterBytes = from.hasParameterBytes
 	return merged
 }
 

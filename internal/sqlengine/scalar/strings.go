@@ -273,6 +273,10 @@ func (in *invocation) isCancelled() bool {
 }
 
 func computeSetPosition(in *invocation) any {
+	if in.getText(0) == "" && in.operands[1].kind == kindSet && in.operands[1].differsInDefinition() {
+		// MySQL tests the bit, which the text does not show.
+		return in.rejectValue("FIND_IN_SET of the member '' of %s; test its bit with &", in.operands[1].source)
+	}
 	if in.getText(1) == "" || len(in.getText(1)) < len(in.getText(0)) {
 		return 0
 	}

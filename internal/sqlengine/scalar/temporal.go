@@ -302,7 +302,7 @@ func (state *evaluation) readTime(value any, from *operand) (span types.Timespan
 		return getTimeOfDay(typed.UTC()), parseValid
 	}
 	if !from.kind.isNumber() {
-		span, status = parseTime(state.readTemporalText(value, from, classTime))
+		span, status = state.parseTimeText(state.readTemporalText(value, from, classTime), from)
 	} else if span, status = parseTime(state.convertToDecimal(value, from).Text('f')); status == parseTruncated {
 		status = parseUnsupported
 	}
@@ -310,6 +310,25 @@ func (state *evaluation) readTime(value any, from *operand) (span types.Timespan
 		state.rejectValue("the time %.64q; write 'hh:mm:ss'", state.convertToText(value, from))
 	}
 	return span, status
+}
+
+// parseTimeText is parseTime for a string, which MySQL rounds by its last fractional digit instead of its seventh, unless it has a date.
+func (state *evaluation) parseTimeText(text string, from *operand) (types.Timespan, parseStatus) {
+	span, status := parseTime(text)
+	whole, fraction, _ := strings.Cut(text, ".")
+	digitCount := countDigits(fraction)
+	if digitCount <= maxFractionDigits+1 || from.isInDefinition {
+		return span, status
+	}
+	if _, hasTime, _ := parseDatetime(whole); hasTime {
+		return span, status
+	}
+	rounded, status := parseTime(whole + "." + fraction[:maxFractionDigits] + fraction[digitCount-1:])
+	if rounded != span && !from.isConstant && !from.isAssigned {
+		// An index on the expression holds span.
+		state.rejectValue("the computed time %.64q, which has more than 7 fractional digits; truncate it with LEFT", text)
+	}
+	return rounded, status
 }
 
 // convertToDatetime returns a time.Time or nil.

@@ -48,7 +48,7 @@ func ConvertForVariable(ctx *sql.Context, value any, valueType sql.Type) (any, s
 		value, to = roundDecimal(number, scale, apd.RoundHalfUp), describeType(makeDecimalType(from.digitCount, scale))
 	case from.kind.isInteger():
 		to = describeType(makeIntegerType(from.kind != kindSigned))
-	case from.kind == kindFloat:
+	case from.kind == kindFloat, from.kind == kindDouble:
 		to = describeType(types.Float64)
 	case from.kind >= kindText:
 		to = describeType(makeStringType(from.collation))
