@@ -123,6 +123,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Only stores noticed an old copy of meta, and not always](bug-clients-use-old-meta.md)
 - [A clock that was set back hid a replaced disk](bug-clock-hides-replaced-disk.md)
 - [A garbage collection continued across a snapshot](bug-collection-across-snapshot.md)
+- [A key lost rows if a bound was a column](bug-column-bound-loses-rows.md)
 - [Operator commands took a quorum, or deleted healthy replicas](bug-commands-take-quorum.md)
 - [A commit could take effect after its named lock had passed to another session](bug-commit-outlives-named-lock.md)
 - [`KILL QUERY` through another gateway cancelled another client's statement](bug-connection-ids-repeat.md)
@@ -134,6 +135,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [DROP TABLE freed no space on full disks](bug-drop-frees-no-space-on-full-disks.md)
 - [A waiting `DROP INDEX` acted on a renamed table](bug-drop-index-on-renamed-table.md)
 - [One unavailable dropped table stopped all garbage collection](bug-dropped-table-stops-collection.md)
+- [A dump changed the types inside JSON, and empty members](bug-dump-changes-typed-json.md)
 - [Dumps did not restore, or ran injected SQL](bug-dump-does-not-restore.md)
 - [A dump omitted a default that INSERT applies](bug-dump-omits-working-default.md)
 - [A dump rounded FLOAT values](bug-dump-rounds-float.md)
@@ -226,6 +228,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [UPDATE IGNORE did not conflict on a skipped row](bug-update-ignore-skips-lock.md)
 - [An upsert updated another row than MySQL](bug-upsert-key-order.md)
 - [An upsert stored an id that was reserved for another of its rows](bug-upsert-stores-reserved-id.md)
+- [The documented differences from MySQL](bug-values-differ-from-mysql.md)
 - [Lock waiters stalled an idle gateway, and load shedding sustained itself](bug-waiters-hold-admission-slots.md)
 - [A waiting schema change acted on a renamed table](bug-waiting-change-follows-renamed-table.md)
 - [Waiting meta members resumed the cluster from before a recovery](bug-waiting-members-resume-abandoned-meta.md)

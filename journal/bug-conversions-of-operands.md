@@ -37,6 +37,8 @@ MySQL takes logarithms, powers and trigonometry from its host's C library, so th
 
 ## Not fixed
 
+All but the long JSON numbers and `NO_ZERO_DATE` were [fixed later](bug-values-differ-from-mysql.md).
+
 - **Time parameters.** With `'09:00:00'`, MySQL returns 00:00:00 for `CAST(? AS TIME)` and `TIME_FORMAT(?, ...)`, and misses the equal row in `time IN (?, ?)`. With a `TIME`,
   `? + INTERVAL 1 HOUR` is NULL. With literals, or a column in the last case, it gives our answers. Copying that would lose values, and a rejection would break programs that get the right one.
 - **`PI()`** keeps 6 digits in MySQL's strings, derived tables, aggregates and comparisons (`PI() = 3.141593` is true). That needs a `DOUBLE` type with a scale in every operator,

@@ -1,0 +1,55 @@
+# The documented differences from MySQL
+
+**Found by** the independent model testers of SQL (`values_differ_from_mysql`, `derived_values_differ_from_mysql`), the fuzzer and `TestNestedExpressions`. Each row was compared with MySQL 8.4.2.
+
+| Statement | MySQL | Now |
+|---|---|---|
+| `CONCAT(PI())`, `PI() = 3.141593`, `SUM(PI() * n)` | The `DOUBLE` has a scale, which decides its text and a tolerance | The type `fixedDouble`; 1235 in a set operation, and for a sum as a string |
+| `MIN(year)` of 0000 | `0` | The type `computedYear`; 1235 as a string |
+| `JSON_ARRAY(d + -d)`; `IF(1, d - d, 1)` in a string column | `[0]`; `0` | The same |
+| `AVG(n)` as a count or a bit operand, also under `IF`; cast to `UNSIGNED` above 2^63 | Through a `DOUBLE`; exactly | The same |
+| `(s, n) IN (('A' COLLATE utf8mb4_bin, 1), ...)` | Uses the collation on the left | 1235 for a row on which that matters |
+| `CEIL(-(-1))`, `-NULLIF(-1, 1.5)` | Counts the digits of the literal; a condition of constants is a constant | The same types |
+| -1 in a list of 8 numbers with 2^64-1 (seed 8100015) | Matches the bits | 1235, as for a short list; the binary search had skipped the check |
+| The time `'0.00000000005'` (seed 8100568) | Rounds by the last digit | The same for a constant or an assignment, else 1235 |
+| `SET('', 'a')` with both members | `a` | The same |
+| `column_key` without a primary key | `PRI` for the first unique key of whole `NOT NULL` columns | The same, also in `SHOW COLUMNS` |
+| A `DATETIME` parameter in a string column | Drops the fraction | The same |
+| A `BLOB` parameter in a comparison, a derived table or a `UNION` | Is text; truncates invalid UTF-8 | The same; 1235 |
+| `CAST(? AS TIME)` of `'09:00:00'`, `time IN (?, ?)`, a `TIME` before `+ INTERVAL`, `COALESCE(?, time)` of a `DATETIME` as a result | Loses or changes the value | 1235. A program that works with MySQL cannot depend on them. |
+
+An [earlier attempt](bug-conversions-of-operands.md) left most of these because indexes hold the old values. Table definitions now keep those, and `IsSameExpression` does not match them with a query's expression that may differ.
+
+## Parameters that 3bddb47 answered
+
+A comparison of 160 expressions with 27 parameter values each, on MySQL and both versions, listed what had become error 1235. These are answered again: a date or a time against a number, a number against a computed
+date or time, a date or a time against any kind of string, and other text in `CASE n WHEN ?`. Outside `time IN (?, ?)`, about 70 of the 4,320 combinations remain rejected although 3bddb47 agreed. They make no sense, as
+`date = ?` with a `TIME`, or 7 for a date. Text that is not UTF-8 also [remains an error](bug-invalid-utf8-matches-replacement-character.md).
+
+## `LIKE` below a grouping
+
+The filter itself cannot be pushed, since it separates `'ß'` from the equal `'ss'`. Its key range can: equal values have one encoding in a key on the whole column. `RangeHint` restricts only such a key, and the filter runs after the grouping.
+
+## Where MySQL has no single answer
+
+| Statement | One answer | The other |
+|---|---|---|
+| `MIN(year) ... GROUP BY n` of 0000 | `0000` | `0` with an index on `(n, year)` |
+| `JSON_ARRAY(SUM(d)) ... GROUP BY g` of 1.50 and -1.50 | `[0.00]` | `[0]` with an index on `(g, d)` |
+| `CONCAT(SUM(PI() * id)) ... GROUP BY g` | 18.849556 | 18.84955592153876 with an index on `g` |
+
+`mysqld` imports `sin`, `log`, `exp` and `pow` from the host's C library. Of 12,000 random calls, all had that library's result, and 9 had another than ours.
+
+## Wrong guesses
+
+- That a `TIME` parameter beside a date gets the current date, and that a `BLOB` beside JSON is text. Both agreed for `=` and differed for `<`.
+- That every `DOUBLE` computed from exact operands has a scale. `NULL + 1` has none.
+
+## Not fixed
+
+MySQL's JSON parser changed 293 of 3,000 random `DOUBLE` values, and contradicts itself: `CAST('0.9999999999999999' AS JSON) = CAST(0.9999999999999999e0 AS JSON)` is false. Copying it would store another number than the client sent,
+and change stored numbers whenever a program writes a document back. Rejecting those numbers would refuse a tenth of what JavaScript prints. Both are worse than the difference.
+
+**Tests.** `TestGateway/printed_values`, `mismatched_parameter_types`, `compared_temporal_parameters`, `zero_year_text` and `grouped_patterns`.
+
+**Cost.** A query does not use an index on one of the changed expressions. A long `IN` list that mixes unsigned integers with other types is searched linearly.
