@@ -24,7 +24,7 @@ func testMismatchedParameterTypes(fixture *fixture) {
 		"INSERT INTO t VALUES (20200203, 'a7', '2020-02-03 04:05:06', '04:05:06', 2020, NULL)")
 	client := fixture.openRawSession()
 	runStatement := func(text, parameter string) int {
-		return int(client.runCommand(protocol.ComStmtExecute, client.prepareStatement(text)+withoutCursor+"\x00\x01"+parameter))
+		return client.runCommand(protocol.ComStmtExecute, client.prepareStatement(text)+withoutCursor+"\x00\x01"+parameter)
 	}
 	for _, test := range []struct{ expression, parameter, expected string }{
 		{"?", fractionalInstant, "2020-02-03 04:05:06"},
