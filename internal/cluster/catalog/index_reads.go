@@ -18,6 +18,13 @@ func (lease *Lease) isRecentlyRenewed() bool {
 	return !lease.isSuperseded && manager.catalog.runtime.GetUptime()-lease.renewalUptime < manager.ttl/2
 }
 
+// IsSuperseded reports whether a new transaction would get another lease.
+func (lease *Lease) IsSuperseded() bool {
+	lease.manager.condition.Lock()
+	defer lease.manager.condition.Unlock()
+	return lease.isSuperseded
+}
+
 // CheckIndexRead follows each read through index, which is verified in the lease's version. It fails with
 // ErrSchemaChanged if the index has been marked or removed since, because a loss does not wait for an expired lease.
 func (lease *Lease) CheckIndexRead(ctx context.Context, index *pb.Index) error {

@@ -183,8 +183,8 @@ func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, ke
 	if hasNull || isPublic(key) && bytes.HasPrefix(oldEntry, prefix) {
 		return checks, nil
 	}
-	if isPublic(key) && editor.schema.Descriptor.FindUnverifiedIndex(key.Descriptor).GetMayLackEntries() {
-		return nil, editor.schema.makeUnverifiedIndexError(key)
+	if err := editor.requireCompleteIndex(ctx, key); err != nil {
+		return nil, err
 	}
 	if !change.isChecked || !isPublic(key) {
 		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, change: change})

@@ -170,6 +170,9 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 			return editor.statement.recordError(err)
 		}
 		if existing == nil {
+			if err := editor.confirmMissingDuplicate(ctx, key, oldKey, newKey, fields); err != nil {
+				return editor.statement.recordError(err)
+			}
 			continue
 		}
 		if hasInexactUniqueness(key) && !slices.Equal(encodeExactValue(key, existing), encodeExactValue(key, fields)) {
