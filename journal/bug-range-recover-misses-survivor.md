@@ -17,4 +17,4 @@
 
 **Tests.** `survey_test.go` (operator/admin) and `TestSurvivorRepeatsMergeAndLaterSplit` (store/replica).
 
-**Limit.** A survivor whose own descriptor has a quorum of remaining stores is not recovered, although the range may since have moved entirely to lost stores. Its hole is reported as unrecoverable.
+A survivor whose own descriptor has a quorum of remaining stores [was covered later](bug-range-recover-ignores-former-member.md).

@@ -31,6 +31,8 @@ type rangeSurvey struct {
 	// ranges is in key order, and includes the descriptors that fill the directory's holes.
 	ranges   []*pb.RangeDescriptor
 	hasHoles bool
+	// staleEpochs holds by range id the outdated descriptors of the directory, which count as holes.
+	staleEpochs map[uint64]uint64
 	// inventories holds the data of each live store in the holes and in the ranges with a lost member.
 	inventories map[uint64]*pb.ListReplicasResponse
 	steps       []recoveryStep
@@ -91,9 +93,13 @@ func (client *Client) trySurveyRanges(ctx context.Context, isLost func(registry.
 	for _, store := range survey.stores {
 		survey.isLost[store.StoreId] = isLost(store)
 	}
+	client.findStaleRanges(ctx, survey, reports)
 	spansByStore := map[uint64][]*pb.Span{}
 	for _, report := range reports {
 		descriptor := report.Route.Range
+		if _, isStale := survey.staleEpochs[descriptor.RangeId]; isStale {
+			continue
+		}
 		if survey.ranges = append(survey.ranges, descriptor); survey.hasLostMember(descriptor) {
 			for _, member := range descriptor.Replicas {
 				spansByStore[member.StoreId] = append(spansByStore[member.StoreId], descriptor.Span)
@@ -109,7 +115,7 @@ func (client *Client) trySurveyRanges(ctx context.Context, isLost func(registry.
 	for _, store := range survey.stores {
 		if spans := slices.Concat(spansByStore[store.StoreId], holes); store.IsAlive && !survey.isLost[store.StoreId] && len(spans) > 0 {
 			group.Go(func() error {
-				inventory, err := client.listReplicas(ctx, store, spans)
+				inventory, err := client.listReplicas(ctx, store, &pb.ListReplicasRequest{Spans: spans})
 				mutex.Lock()
 				defer mutex.Unlock()
 				survey.inventories[store.StoreId] = inventory
@@ -125,13 +131,14 @@ func (client *Client) trySurveyRanges(ctx context.Context, isLost func(registry.
 	return survey, nil
 }
 
-func (client *Client) listReplicas(ctx context.Context, store registry.Store, spans []*pb.Span) (inventory *pb.ListReplicasResponse, err error) {
-	slices.SortFunc(spans, func(left, right *pb.Span) int { return bytes.Compare(left.StartKey, right.StartKey) })
+func (client *Client) listReplicas(ctx context.Context, store registry.Store, request *pb.ListReplicasRequest) (inventory *pb.ListReplicasResponse, err error) {
+	request.StoreId = store.StoreId
+	slices.SortFunc(request.Spans, func(left, right *pb.Span) int { return bytes.Compare(left.StartKey, right.StartKey) })
 	ctx, cancel := context.WithTimeout(ctx, listReplicasTimeout)
 	defer cancel()
 	storeClient, err := client.Meta.GetRangeAdminClient(ctx, store.StoreId)
 	if err == nil {
-		inventory, err = storeClient.ListReplicas(ctx, &pb.ListReplicasRequest{StoreId: store.StoreId, Spans: spans})
+		inventory, err = storeClient.ListReplicas(ctx, request)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s counts as alive, but does not list its replicas: %w", store.FormatName(), err)
@@ -186,8 +193,13 @@ func (survey *rangeSurvey) describeStartOfHole(hole *pb.Span) *pb.RangeDescripto
 	if !slices.Contains(replicas, newest) || !bytes.Equal(newest.Span.StartKey, hole.StartKey) {
 		clipped.RangeId = 0
 	}
-	if clipped.EqualVT(newest) {
+	if epoch, isStale := survey.staleEpochs[newest.RangeId]; clipped.EqualVT(newest) && (!isStale || newest.Epoch > epoch) {
 		return clipped
+	}
+	if survey.hasQuorum(clipped) {
+		survey.replaceFormerMembers(clipped)
+		// The tombstones of unknown members must not refuse their new replicas.
+		clipped.NextReplicaId += unknownEpochMargin
 	}
 	if survey.hasQuorum(clipped) {
 		// The stores refuse its recovery, and the range that has replaced it is unknown.

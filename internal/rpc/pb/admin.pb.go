@@ -499,9 +499,11 @@ type ListReplicasRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// Ascending.
-	Spans         []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spans []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The replicas that the directory places on this store.
+	ReplicaIdsByRangeId map[uint64]uint64 `protobuf:"bytes,3,rep,name=replica_ids_by_range_id,json=replicaIdsByRangeId,proto3" json:"replica_ids_by_range_id,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListReplicasRequest) Reset() {
@@ -548,14 +550,23 @@ func (x *ListReplicasRequest) GetSpans() []*Span {
 	return nil
 }
 
-// Both lists are in key order.
+func (x *ListReplicasRequest) GetReplicaIdsByRangeId() map[uint64]uint64 {
+	if x != nil {
+		return x.ReplicaIdsByRangeId
+	}
+	return nil
+}
+
+// Both lists of descriptors are in key order.
 type ListReplicasResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*RangeDescriptor     `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The descriptors of former replicas, clipped to the spans whose data is retained.
 	RetainedSpans []*RangeDescriptor `protobuf:"bytes,2,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The keys of replica_ids_by_range_id whose replica was removed from its range.
+	RemovedRangeIds []uint64 `protobuf:"varint,3,rep,packed,name=removed_range_ids,json=removedRangeIds,proto3" json:"removed_range_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListReplicasResponse) Reset() {
@@ -598,6 +609,13 @@ func (x *ListReplicasResponse) GetReplicas() []*RangeDescriptor {
 func (x *ListReplicasResponse) GetRetainedSpans() []*RangeDescriptor {
 	if x != nil {
 		return x.RetainedSpans
+	}
+	return nil
+}
+
+func (x *ListReplicasResponse) GetRemovedRangeIds() []uint64 {
+	if x != nil {
+		return x.RemovedRangeIds
 	}
 	return nil
 }
@@ -698,13 +716,18 @@ const file_admin_proto_rawDesc = "" +
 	"\x11ProbePeersRequest\x12*\n" +
 	"\x11stopping_store_id\x18\x01 \x01(\x04R\x0fstoppingStoreId\"H\n" +
 	"\x12ProbePeersResponse\x122\n" +
-	"\x15unreachable_store_ids\x18\x01 \x03(\x04R\x13unreachableStoreIds\"W\n" +
+	"\x15unreachable_store_ids\x18\x01 \x03(\x04R\x13unreachableStoreIds\"\x8e\x02\n" +
 	"\x13ListReplicasRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12%\n" +
-	"\x05spans\x18\x02 \x03(\v2\x0f.rangefill.SpanR\x05spans\"\x91\x01\n" +
+	"\x05spans\x18\x02 \x03(\v2\x0f.rangefill.SpanR\x05spans\x12m\n" +
+	"\x17replica_ids_by_range_id\x18\x03 \x03(\v27.rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntryR\x13replicaIdsByRangeId\x1aF\n" +
+	"\x18ReplicaIdsByRangeIdEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbd\x01\n" +
 	"\x14ListReplicasResponse\x126\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1a.rangefill.RangeDescriptorR\breplicas\x12A\n" +
-	"\x0eretained_spans\x18\x02 \x03(\v2\x1a.rangefill.RangeDescriptorR\rretainedSpans\"\xa9\x01\n" +
+	"\x0eretained_spans\x18\x02 \x03(\v2\x1a.rangefill.RangeDescriptorR\rretainedSpans\x12*\n" +
+	"\x11removed_range_ids\x18\x03 \x03(\x04R\x0fremovedRangeIds\"\xa9\x01\n" +
 	"\x13RecoverRangeRequest\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12E\n" +
@@ -734,7 +757,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_admin_proto_goTypes = []any{
 	(*AdminResponse)(nil),         // 0: rangefill.AdminResponse
 	(*CreateRangesRequest)(nil),   // 1: rangefill.CreateRangesRequest
@@ -748,49 +771,51 @@ var file_admin_proto_goTypes = []any{
 	(*ListReplicasRequest)(nil),   // 9: rangefill.ListReplicasRequest
 	(*ListReplicasResponse)(nil),  // 10: rangefill.ListReplicasResponse
 	(*RecoverRangeRequest)(nil),   // 11: rangefill.RecoverRangeRequest
-	(*Error)(nil),                 // 12: rangefill.Error
-	(*RangeRoute)(nil),            // 13: rangefill.RangeRoute
-	(*RangeHeader)(nil),           // 14: rangefill.RangeHeader
-	(*Span)(nil),                  // 15: rangefill.Span
-	(*RangeDescriptor)(nil),       // 16: rangefill.RangeDescriptor
+	nil,                           // 12: rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntry
+	(*Error)(nil),                 // 13: rangefill.Error
+	(*RangeRoute)(nil),            // 14: rangefill.RangeRoute
+	(*RangeHeader)(nil),           // 15: rangefill.RangeHeader
+	(*Span)(nil),                  // 16: rangefill.Span
+	(*RangeDescriptor)(nil),       // 17: rangefill.RangeDescriptor
 }
 var file_admin_proto_depIdxs = []int32{
-	12, // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
-	13, // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
-	13, // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
-	14, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
-	14, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
-	14, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
-	14, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
-	14, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
-	15, // 8: rangefill.ListReplicasRequest.spans:type_name -> rangefill.Span
-	16, // 9: rangefill.ListReplicasResponse.replicas:type_name -> rangefill.RangeDescriptor
-	16, // 10: rangefill.ListReplicasResponse.retained_spans:type_name -> rangefill.RangeDescriptor
-	16, // 11: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
-	16, // 12: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
-	1,  // 13: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
-	2,  // 14: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
-	3,  // 15: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
-	4,  // 16: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
-	5,  // 17: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
-	6,  // 18: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
-	11, // 19: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
-	9,  // 20: rangefill.RangeAdmin.ListReplicas:input_type -> rangefill.ListReplicasRequest
-	7,  // 21: rangefill.RangeAdmin.ProbePeers:input_type -> rangefill.ProbePeersRequest
-	0,  // 22: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
-	0,  // 23: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
-	0,  // 24: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
-	0,  // 25: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
-	0,  // 26: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
-	0,  // 27: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
-	0,  // 28: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
-	10, // 29: rangefill.RangeAdmin.ListReplicas:output_type -> rangefill.ListReplicasResponse
-	8,  // 30: rangefill.RangeAdmin.ProbePeers:output_type -> rangefill.ProbePeersResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
+	14, // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
+	14, // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
+	15, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
+	15, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
+	15, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
+	15, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
+	15, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
+	16, // 8: rangefill.ListReplicasRequest.spans:type_name -> rangefill.Span
+	12, // 9: rangefill.ListReplicasRequest.replica_ids_by_range_id:type_name -> rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntry
+	17, // 10: rangefill.ListReplicasResponse.replicas:type_name -> rangefill.RangeDescriptor
+	17, // 11: rangefill.ListReplicasResponse.retained_spans:type_name -> rangefill.RangeDescriptor
+	17, // 12: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
+	17, // 13: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
+	1,  // 14: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
+	2,  // 15: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
+	3,  // 16: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
+	4,  // 17: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
+	5,  // 18: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
+	6,  // 19: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
+	11, // 20: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
+	9,  // 21: rangefill.RangeAdmin.ListReplicas:input_type -> rangefill.ListReplicasRequest
+	7,  // 22: rangefill.RangeAdmin.ProbePeers:input_type -> rangefill.ProbePeersRequest
+	0,  // 23: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
+	0,  // 24: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
+	0,  // 25: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
+	0,  // 26: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
+	0,  // 27: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
+	0,  // 28: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
+	0,  // 29: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
+	10, // 30: rangefill.RangeAdmin.ListReplicas:output_type -> rangefill.ListReplicasResponse
+	8,  // 31: rangefill.RangeAdmin.ProbePeers:output_type -> rangefill.ProbePeersResponse
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -805,7 +830,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

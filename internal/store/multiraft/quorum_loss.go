@@ -30,6 +30,12 @@ func (core *Core) ListSurvivors(descriptor *pb.RangeDescriptor) (storeIDs []uint
 	return storeIDs, nil
 }
 
+// IsReplicaRemoved reports whether the store has destroyed that replica because of a later descriptor.
+func (registry *Registry) IsReplicaRemoved(rangeID, replicaID uint64) (bool, error) {
+	tombstone, err := registry.tombstones.ReadTombstone(rangeID)
+	return tombstone.GetSuccessor() != nil && replicaID < tombstone.GetMinReplicaId(), err
+}
+
 // MakeForcedApplyCondition returns a condition that commits the log without a quorum, and holds once it is applied.
 func (replica *Replica) MakeForcedApplyCondition() Condition {
 	var finalIndex uint64
@@ -126,8 +132,13 @@ func (replica *Replica) isMergedInto(later *pb.RangeDescriptor) bool {
 // and those of its children, and the frozen neighbours that it absorbs, or nil if a span is missing.
 func (replica *Replica) planMissedChanges(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor) (states []*pb.RangeState, absorbed []*Replica) {
 	state, own := replica.applied.State, replica.getDescriptor()
+	members := own.Replicas
+	if _, rejection := replica.core.ListSurvivors(own); rejection != nil && newest.FindReplica(replica.core.storeID) != nil {
+		// The former members are a quorum, which would serve a child beside the range that has its keys.
+		members = newest.Replicas
+	}
 	makeDescriptor := func(rangeID uint64, span *pb.Span) *pb.RangeDescriptor {
-		return &pb.RangeDescriptor{RangeId: rangeID, Span: span, Replicas: own.Replicas, Epoch: own.Epoch, NextReplicaId: own.NextReplicaId}
+		return &pb.RangeDescriptor{RangeId: rangeID, Span: span, Replicas: members, Epoch: own.Epoch, NextReplicaId: max(own.NextReplicaId, newest.NextReplicaId)}
 	}
 	for {
 		right := replica.core.FindReplicaByKey(state.Range.Span.EndKey)

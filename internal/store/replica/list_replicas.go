@@ -31,5 +31,12 @@ func (server AdminServer) ListReplicas(_ context.Context, request *pb.ListReplic
 			response.RetainedSpans = append(response.RetainedSpans, retained.State.Range)
 		}
 	}
+	for rangeID, replicaID := range request.ReplicaIdsByRangeId {
+		if isRemoved, err := manager.registry.IsReplicaRemoved(rangeID, replicaID); err != nil {
+			return nil, err
+		} else if isRemoved {
+			response.RemovedRangeIds = append(response.RemovedRangeIds, rangeID)
+		}
+	}
 	return response, nil
 }

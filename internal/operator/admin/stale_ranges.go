@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"rangefill/internal/meta/registry"
+	"rangefill/internal/rpc/pb"
+)
+
+// findStaleRanges sets staleEpochs. If all stores of a range are lost, the directory may know it only from a
+// former member, whose descriptor seems to have a quorum. The tombstones of its other members disprove that.
+func (client *Client) findStaleRanges(ctx context.Context, survey *rangeSurvey, reports []*pb.RangeReport) {
+	replicaIDsByStore := map[uint64]map[uint64]uint64{}
+	for _, report := range reports {
+		for _, member := range report.Route.Range.Replicas {
+			if replicaIDsByStore[member.StoreId] == nil {
+				replicaIDsByStore[member.StoreId] = map[uint64]uint64{}
+			}
+			replicaIDsByStore[member.StoreId][report.Route.Range.RangeId] = member.ReplicaId
+		}
+	}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	removedStoreIDs := map[uint64][]uint64{}
+	for _, store := range survey.stores {
+		if replicaIDs := replicaIDsByStore[store.StoreId]; store.IsAlive && !survey.isLost[store.StoreId] && replicaIDs != nil {
+			group.Go(func() {
+				// A store that does not answer keeps counting as a member.
+				response, _ := client.listReplicas(ctx, store, &pb.ListReplicasRequest{ReplicaIdsByRangeId: replicaIDs})
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, rangeID := range response.GetRemovedRangeIds() {
+					removedStoreIDs[rangeID] = append(removedStoreIDs[rangeID], store.StoreId)
+				}
+			})
+		}
+	}
+	group.Wait()
+	survey.staleEpochs = map[uint64]uint64{}
+	for _, report := range reports {
+		if descriptor := report.Route.Range; survey.hasQuorum(descriptor) && !descriptor.HasQuorum(func(member *pb.Replica) bool {
+			return !survey.isLost[member.StoreId] && !slices.Contains(removedStoreIDs[descriptor.RangeId], member.StoreId)
+		}) {
+			survey.staleEpochs[descriptor.RangeId] = descriptor.Epoch
+		}
+	}
+}
+
+// replaceFormerMembers puts a lost store in the place of each live member of the outdated descriptor that has none
+// of its data. No live store has a newer descriptor, so the replicas of those members have moved to lost stores.
+func (survey *rangeSurvey) replaceFormerMembers(descriptor *pb.RangeDescriptor) {
+	lostIndex := slices.IndexFunc(survey.stores, func(store registry.Store) bool { return survey.isLost[store.StoreId] })
+	for _, member := range descriptor.Replicas {
+		if inventory := survey.inventories[member.StoreId]; lostIndex >= 0 && inventory != nil &&
+			len(listOverlapping(inventory.Replicas, descriptor.Span))+len(listOverlapping(inventory.RetainedSpans, descriptor.Span)) == 0 {
+			member.StoreId = survey.stores[lostIndex].StoreId
+		}
+	}
+}

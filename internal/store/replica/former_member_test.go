@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/rpc/pb"
+)
+
+func TestRepeatedSplitGivesFormerMembersNoQuorum(t *testing.T) {
+	cluster, key, childKey := startWithRanges(t, 5), makeKey(0), makeKey(10)
+	count, original := cluster.incrementCounter(key), cluster.findRange(key)
+	cluster.requireConsistency()
+	countRemovedReplicas := func() int {
+		response, err := AdminServer{Manager: cluster.getProcess(2).manager}.ListReplicas(t.Context(),
+			&pb.ListReplicasRequest{StoreId: 2, ReplicaIdsByRangeId: map[uint64]uint64{original.RangeId: original.FindReplica(2).ReplicaId}})
+		require.NoError(t, err)
+		return len(response.RemovedRangeIds)
+	}
+	require.Zero(t, countRemovedReplicas())
+	cluster.crashStore(3)
+	cluster.changeRange(key, cluster.makeMove(1, 3, 4))
+	cluster.waitUntil("store 2 reports its removal", func() error {
+		if removedCount := countRemovedReplicas(); removedCount != 1 {
+			return fmt.Errorf("removed_count=%d", removedCount)
+		}
+		return nil
+	})
+	cluster.changeRange(key, cluster.makeSplit(childKey))
+	parent, child := cluster.findRange(key), cluster.findRange(childKey)
+	cluster.acceptLoss(1, 4)
+	cluster.startStore(3)
+	cluster.acceptLoss(1, 4)
+
+	require.Nil(t, cluster.recoverRange(3, parent, child).Error)
+
+	repeated := cluster.getProcess(3).manager.registry.FindReplica(child.RangeId).GetPublishedState().State.Range
+	require.Nil(t, repeated.FindReplica(2))
+	require.Nil(t, cluster.recoverRange(3, child).Error)
+	cluster.requireCounter(key, count)
+	cluster.incrementCounter(childKey)
+}
