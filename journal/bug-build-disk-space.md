@@ -27,7 +27,7 @@ now looks the range up before it accepts a refusal (`TestIngestFollowsARangeThat
 No move gives up a zone, so the new store must be in the full store's zone or in a new one.
 A build that would fit only after another one has finished is refused, not queued, because the other may stay paused indefinitely.
 
-**Not covered.** The check omits the second set of runs during a combine, and builds that were planned before format version 4.
+**Not covered.** The check omits builds that were planned before format version 4, and [at first](bug-run-copies-fill-one-store.md) the second set of runs during a combine.
 A build that does not fit for those reasons pauses at the reserve, and resumes when space is added.
 
 The first zone limit refused a build that fits (`shared_disk_zones_refuse_fitting_build`, found by the independent model tester

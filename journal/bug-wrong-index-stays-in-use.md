@@ -21,8 +21,8 @@
 
 **Cost.** Until its verification, queries that need an index scan the table. A verification reads the table and the index once, is not paced, and starts again if the owner dies. Its result is a schema change, which can fail a long transaction or a running import of that table.
 
-**Limit.** While a verification is pending, a unique index that lacks an entry admits a duplicate of that value; the verification then fails. Refusing those writes would stop every table with a unique index during each upgrade.
+**Later.** Writes [wait for a pending unique index](bug-unverified-unique-index-admits-duplicate.md), which at first admitted duplicates.
 
 **A store that dies during its drain** (found in review). `remove-node` decided once, before it polled, whether a restarted store awaited the removed one. It now decides before each request that can accept the loss. Test: `TestRemovalPreparesLossOfStoreThatDiesDuringDrain` (operator/admin).
 
-**Blocked verifications** (found in review). The quorums were checked only before a verification, so four that lost theirs later kept all other indexes waiting. A verification now ends after 50 s without a quorum, and starts again when that returns. A range that is unavailable although its stores are alive still occupies a slot. Test: `TestRunningVerificationEndsDuringLongOutage` (cluster/verify).
+**Blocked verifications** (found in review). The quorums were checked only before a verification, so four that lost theirs later kept all other indexes waiting. A verification now ends after 50 s without a quorum, and starts again when that returns. A range that is unavailable although its stores are alive [was covered later](bug-partitioned-workers-stall-builds.md). Test: `TestRunningVerificationEndsDuringLongOutage` (cluster/verify).

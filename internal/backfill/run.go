@@ -83,6 +83,7 @@ func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, er
 		Name: name, SlotCount: uint32(slotCount), IsSlotCountFixed: options.SlotCount > 0,
 		SlotBytes:    min(bufferBytes/slotCount, maxSlotBytes),
 		RunCopyCount: uint32(options.RunCopyCount), CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount,
+		MaxMergeWidth: uint32(options.MaxMergeWidth),
 	}, nil
 }
 

@@ -31,7 +31,7 @@ type Estimate struct {
 	IndexBytes uint64 `json:"index_bytes"`
 	// TemporaryBytes is the size of all copies of the runs.
 	TemporaryBytes uint64 `json:"temporary_bytes"`
-	// RequiredBytes covers all replicas and the runs.
+	// RequiredBytes covers all replicas and the runs, or two sets of runs during a combine if that is more.
 	RequiredBytes uint64 `json:"required_bytes"`
 	// AvailableBytes excludes the reserves for transactions.
 	AvailableBytes uint64 `json:"available_bytes"`
@@ -57,7 +57,10 @@ func EstimateBuild(ctx context.Context, client *kvclient.Client, table *pb.Table
 	}
 	// Any worker can become the owner, so the estimate assumes one with the most copies.
 	planner := resources.Workers[max(slices.IndexFunc(resources.Workers, func(worker *pb.WorkerRegistration) bool { return worker.RunCopyCount != 1 }), 0)]
-	sizing := Sizing{CheckpointRowLimit: planner.CheckpointRowLimit, SubtaskRowCount: planner.SubtaskRowCount, RunCopyCount: int(planner.RunCopyCount)}
+	sizing := Sizing{
+		CheckpointRowLimit: planner.CheckpointRowLimit, SubtaskRowCount: planner.SubtaskRowCount,
+		RunCopyCount: int(planner.RunCopyCount), MaxMergeWidth: int(planner.MaxMergeWidth),
+	}
 	layout, err := computeLayout(ctx, client, table, indexes, resources.Workers, sizing, estimateSampleRowCount)
 	if err != nil {
 		return nil, err
@@ -85,6 +88,10 @@ func (layout *layout) makeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	storeCount := uint64(len(stores))
 	estimate.TemporaryBytes = min(uint64(layout.plan.GetRunCopyCount()), storeCount) * layout.runBytes
 	estimate.RequiredBytes = min(replicaCount, storeCount)*layout.indexBytes + estimate.TemporaryBytes
+	if layout.needsCombine {
+		// The inputs and outputs of the combines coexist, but only before the index is written.
+		estimate.RequiredBytes = max(estimate.RequiredBytes, 2*estimate.TemporaryBytes)
+	}
 	estimate.OtherBuildBytes = min(replicaCount, storeCount)*layout.pendingSpace.IndexBytes + layout.pendingSpace.TemporaryBytes
 
 	// A store holds at most one replica of the index, so its space beyond that share is of no use.

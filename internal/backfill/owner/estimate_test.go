@@ -2,6 +2,7 @@ package owner
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,4 +39,12 @@ func TestEstimateCountsOnlySpaceThatABuildCanUse(t *testing.T) {
 func TestEstimatedDurationExcludesUnindexedColumns(t *testing.T) {
 	sized := &layout{plan: &pb.JobPlan{EstimatedRowCount: 2_000_000}, slotCount: 1, tableBytes: 7 << 30, projectedBytesPerRow: 10}
 	assert.Less(t, sized.makeEstimate(nil, 0).DurationSeconds, 1.0)
+}
+
+func TestEstimateCoversInputsAndOutputsOfCombine(t *testing.T) {
+	stores := slices.Repeat([]*pb.StoreStatus{{Store: &pb.StoreAddress{IsAlive: true}}}, 3)
+	for indexBytes, expectedBytes := range map[uint64]uint64{10: 400, 100: 500} {
+		sized := &layout{plan: &pb.JobPlan{}, slotCount: 1, indexBytes: indexBytes, runBytes: 100, needsCombine: true}
+		assert.Equal(t, expectedBytes, sized.makeEstimate(stores, 0).RequiredBytes)
+	}
 }

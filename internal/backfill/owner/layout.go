@@ -85,6 +85,8 @@ type layout struct {
 	projectedBytesPerRow uint64
 	// indexBytes and runBytes estimate one copy of all indexes and of all runs.
 	indexBytes, runBytes uint64
+	// needsCombine predicts more runs than the merge width.
+	needsCombine bool
 	// pendingSpace is that of the other builds.
 	pendingSpace queue.PendingSpace
 	// partitionSuffixes holds, per index, the first key of every partition but the first, without
@@ -263,6 +265,7 @@ func computeLayout(ctx context.Context, client *kvclient.Client, table *pb.Table
 		}
 	}
 	runRowCount = max(min(rowCount/scanCount, runRowCount, plan.CheckpointRowLimit), 1)
+	result.needsCombine = rowCount/runRowCount > uint64(plan.MaxMergeWidth)
 	result.sample, result.projectedBytesPerRow = sample, sample.projectedBytesPerRow
 	result.scanKeys = chooseWeightedCutKeys(sample.rowKeys, makeScanWeights(scanCount, result.slotCount))
 	for _, sorted := range sample.entries {

@@ -13,6 +13,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/catalog"
@@ -53,7 +54,7 @@ type term struct {
 // Run campaigns under lease, and acts as the owner while elected, until ctx ends. The ownership ends
 // when the caller revokes the lease.
 func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
-	for {
+	for unreachableTimeout := initialUnreachableTimeout; ; {
 		var election metakv.Entry
 		var revision int64
 		err := config.Mirror.WaitForState(ctx, func(state *queue.State) bool {
@@ -70,8 +71,12 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 				Config: config, catalog: catalog.New(config.Runtime, config.Metadata, config.Cluster),
 				claim: &pb.Claim{Key: metakv.OwnerKey, FencingToken: election.CreateRevision},
 			}
-			current.driveJobs(ctx)
+			hasResigned := current.driveJobs(ctx, unreachableTimeout)
 			isOwnerGauge.Set(0)
+			if hasResigned {
+				unreachableTimeout = min(2*unreachableTimeout, maxUnreachableTimeout)
+				_ = concurrency.Sleep(ctx, config.Runtime, campaignDelay)
+			}
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
@@ -90,10 +95,11 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 }
 
 // driveJobs runs one driver per active job until the term ends.
-func (term *term) driveJobs(ctx context.Context) {
+func (term *term) driveJobs(ctx context.Context, unreachableTimeout time.Duration) (hasResigned bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	group, _ := concurrency.NewGroup(ctx, term.Runtime, 0)
 	group.Go(func() error { term.repairRuns(ctx); return nil })
+	group.Go(func() error { hasResigned = term.resignIfStoreIsUnreachable(ctx, unreachableTimeout); return nil })
 	for isElected := true; isElected; {
 		var started []*driver
 		err := term.Mirror.WaitForState(ctx, func(state *queue.State) bool {
@@ -111,6 +117,7 @@ func (term *term) driveJobs(ctx context.Context) {
 	}
 	cancel()
 	_ = group.Wait()
+	return hasResigned
 }
 
 // reconcileDrivers interrupts the steps that a control has made obsolete, and returns a driver for

@@ -32,7 +32,8 @@ type runRecord struct {
 	plan  *pb.JobPlan
 }
 
-// runRepair restores the copies of runs that are on dead, lost or draining stores, and deletes surplus copies.
+// runRepair restores the copies of runs that are missing or on dead, lost or draining stores, moves those on
+// nearly full stores, and deletes surplus copies.
 type runRepair struct {
 	*term
 	// deathUptimes holds when each dead store was first seen dead.
@@ -44,11 +45,16 @@ type runRepair struct {
 	isHealthy map[uint64]bool
 	// isIdle is true if the last round found only healthy stores and no record to change.
 	isIdle bool
+	// missingCopies and moves belong to one round, and are keyed by file name.
+	missingCopies                   map[string][]uint64
+	moves                           map[string]runMove
+	nextAuditUptime, nextMoveUptime time.Duration
 }
 
 // repairRuns serves running and paused jobs until ctx ends.
 func (term *term) repairRuns(ctx context.Context) {
-	repair := &runRepair{term: term, deathUptimes: map[uint64]time.Duration{}}
+	uptime := term.Runtime.GetUptime()
+	repair := &runRepair{term: term, deathUptimes: map[uint64]time.Duration{}, nextAuditUptime: uptime, nextMoveUptime: uptime}
 	hasRuns := func(state *queue.State) bool { return slices.ContainsFunc(state.ListJobs(), needsRuns) }
 	// The counters carry the timeout of slow copies to the next round.
 	counters, interval := &kvclient.Counters{}, supervisionInterval
@@ -73,19 +79,29 @@ func (repair *runRepair) runRound(ctx context.Context) error {
 	}
 	repair.classifyStores(stores)
 	areAllHealthy := len(repair.isHealthy) == len(stores)
-	if repair.isIdle = repair.isIdle && areAllHealthy; repair.isIdle {
+	uptime := repair.Runtime.GetUptime()
+	isAuditDue, isMoveDue := uptime >= repair.nextAuditUptime, uptime >= repair.nextMoveUptime && repair.isAnyJobPausedByFullDisk()
+	if repair.isIdle = repair.isIdle && areAllHealthy && !isAuditDue && !isMoveDue; repair.isIdle {
 		return nil
 	}
 	records, err := repair.listRecords(ctx)
 	if err != nil {
 		return err
 	}
-	repair.isIdle = areAllHealthy
+	repair.isIdle, repair.missingCopies, repair.moves = areAllHealthy, nil, nil
+	if isAuditDue {
+		repair.missingCopies, repair.nextAuditUptime = repair.findMissingCopies(ctx, records), uptime+runAuditInterval
+	}
+	if isMoveDue {
+		repair.moves = planRunMoves(records, stores, repair.isHealthy)
+		defer func() { repair.nextMoveUptime = repair.Runtime.GetUptime() + runMoveInterval }()
+	}
 	// A failure does not cancel the other copies.
 	group, _ := concurrency.NewGroup(ctx, repair.Runtime, maxParallelRunRepairs)
 	for _, record := range records {
 		if slices.ContainsFunc(record.parts, func(part *pb.RunPart) bool {
-			return len(selectStores(part, repair.isRetaining)) < record.plan.GetRunCopyCount() || len(repair.listSurplusStores(part, record.plan)) > 0
+			return len(selectStores(part, repair.isRetaining)) < record.plan.GetRunCopyCount() || len(repair.listSurplusStores(part, record.plan)) > 0 ||
+				len(repair.missingCopies[part.FileName]) > 0 || repair.moves[part.FileName] != runMove{}
 		}) {
 			repair.isIdle = false
 			group.Go(func() error { return repair.repairRecord(ctx, record) })
@@ -154,7 +170,7 @@ func selectStores(part *pb.RunPart, isSelected map[uint64]bool) []uint64 {
 	return slices.DeleteFunc(slices.Clone(part.StoreIds), func(storeID uint64) bool { return !isSelected[storeID] })
 }
 
-// repairRecord deletes surplus copies, adds a copy to each part that lacks one, and records the changes that succeeded.
+// repairRecord deletes surplus copies, performs moves, adds a copy to each part that lacks one, and records the changes that succeeded.
 func (repair *runRepair) repairRecord(ctx context.Context, record runRecord) error {
 	run := (&pb.Run{Span: record.run.GetSpan(), Parts: record.parts}).CloneVT()
 	var stored queue.Record = run
@@ -162,19 +178,28 @@ func (repair *runRepair) repairRecord(ctx context.Context, record runRecord) err
 	if record.run == nil {
 		stored, placement.Seed = run.Parts[0], path.Dir(record.key)+"/"
 	}
+	for _, part := range run.Parts {
+		part.StoreIds = slices.DeleteFunc(part.StoreIds, func(storeID uint64) bool { return slices.Contains(repair.missingCopies[part.FileName], storeID) })
+	}
 	isChanged, copyErr := repair.deleteSurplusCopies(ctx, record, run.Parts)
 	for _, part := range run.Parts {
+		if len(repair.missingCopies[part.FileName]) > 0 {
+			isChanged = true
+		} else if move, isMoved := repair.moves[part.FileName]; isMoved {
+			if err := repair.copyPart(ctx, record, part, move.sourceID, move.targetID); err != nil {
+				copyErr = err
+				continue
+			}
+			// The next round deletes the last copy as surplus.
+			others := slices.DeleteFunc(part.StoreIds, func(storeID uint64) bool { return storeID == move.sourceID })
+			part.StoreIds, isChanged = append(others, move.targetID, move.sourceID), true
+		}
 		holders, sources := selectStores(part, repair.isRetaining), selectStores(part, repair.isAlive)
 		if len(holders) >= record.plan.GetRunCopyCount() || len(sources) == 0 || part.SizeBytes == 0 {
 			continue
 		}
 		for _, storeID := range placement.ChooseStores(repair.targets, holders, 1) {
-			err := repair.KV.PutFile(ctx, storeID, &pb.PutFileRequest{
-				File: &pb.FileReference{Name: part.FileName, SizeBytes: part.SizeBytes, Checksum: part.Checksum},
-				Kind: pb.FileKind_FILE_KIND_RUN, JobId: record.jobID, Claim: repair.claim, IsVolatile: record.plan.HasVolatileRuns,
-				SourceStoreId: sources[repair.Runtime.Uint64()%uint64(len(sources))],
-			})
-			if err != nil {
+			if err := repair.copyPart(ctx, record, part, sources[repair.Runtime.Uint64()%uint64(len(sources))], storeID); err != nil {
 				placement.FailureCounts[storeID]++
 				copyErr = err
 			} else {
@@ -190,4 +215,11 @@ func (repair *runRepair) repairRecord(ctx context.Context, record runRecord) err
 		[]metakv.Condition{metakv.RequireCreatedAt(repair.claim.Key, repair.claim.FencingToken), metakv.RequireModifiedAt(record.key, record.modRevision)},
 		metakv.Put(record.key, queue.Encode(stored)))
 	return errors.Join(err, copyErr)
+}
+
+func (repair *runRepair) copyPart(ctx context.Context, record runRecord, part *pb.RunPart, sourceID, targetID uint64) error {
+	return repair.KV.PutFile(ctx, targetID, &pb.PutFileRequest{
+		File: &pb.FileReference{Name: part.FileName, SizeBytes: part.SizeBytes, Checksum: part.Checksum},
+		Kind: pb.FileKind_FILE_KIND_RUN, JobId: record.jobID, Claim: repair.claim, IsVolatile: record.plan.HasVolatileRuns, SourceStoreId: sourceID,
+	})
 }

@@ -18,10 +18,6 @@ import (
 
 const (
 	supervisionInterval = time.Second
-	// stallTimeout is half again the longest interval between the writes of an active claim. It doubles with each
-	// revocation, so that a subtask also finishes if one step, such as one message, takes longer.
-	stallTimeout                 = 30 * time.Second
-	maxStallTimeoutDoublingCount = 16
 	// An active claim is revoked only if its checkpoint takes this many times as long as those of another worker.
 	minSlowdownFactor = 3
 	// A job that a full disk paused is resumed once no disk is full, and otherwise tried again
@@ -308,7 +304,7 @@ func (driver *driver) revokeStalledClaims(ctx context.Context, current *snapshot
 			continue
 		}
 		id := subtask.Record.Id
-		checkpointAge, timeout := now.Sub(timers.lastCheckpoints[id].time), getStallTimeout(subtask.Record)
+		checkpointAge, timeout := now.Sub(timers.lastCheckpoints[id].time), queue.GetStallTimeout(subtask.Record)
 		if checkpointAge < timeout || len(operations) >= maxPageOperationCount || recordBytes >= maxPageBytes {
 			continue
 		}
@@ -329,16 +325,12 @@ func (driver *driver) revokeStalledClaims(ctx context.Context, current *snapshot
 	}
 	next := driver.job.CloneVT()
 	queue.AddJobEvent(next, now, "revocation", "revoked %d claims without progress for %s, such as that of %s on subtask %d",
-		revokedCount, getStallTimeout(example.Record), example.Holder, example.Record.Id)
+		revokedCount, queue.GetStallTimeout(example.Record), example.Holder, example.Record.Id)
 	if err := driver.writeJob(ctx, next, conditions, operations...); err != nil {
 		return err
 	}
 	revokedClaimsCounter.Add(float64(revokedCount))
 	return nil
-}
-
-func getStallTimeout(subtask *pb.Subtask) time.Duration {
-	return stallTimeout << min(subtask.RevocationCount, maxStallTimeoutDoublingCount)
 }
 
 // describeSlowStores names the stores that most likely slow a build, or returns "".
@@ -369,13 +361,18 @@ func describeSlowStores(stores []*pb.StoreStatus) string {
 	return ""
 }
 
-// supervisePause notices a dropped table, and resumes a job that a full disk paused.
+// supervisePause notices a dropped table, deletes obsolete runs, and resumes a job that a full disk paused.
 func (driver *driver) supervisePause(ctx context.Context) error {
 	for pauseDuration := time.Duration(0); ; pauseDuration += supervisionInterval {
+		var obsoleteRuns []queue.Run
 		waitContext, cancel := driver.Runtime.WithTimeout(ctx, supervisionInterval)
 		err := driver.Mirror.WaitForState(waitContext, func(state *queue.State) bool {
 			job := state.GetJob(driver.jobID)
-			return job == nil || job.ModRevision != driver.modRevision
+			if job == nil {
+				return true
+			}
+			obsoleteRuns = job.GetObsoleteRuns()
+			return job.ModRevision != driver.modRevision
 		})
 		cancel()
 		if err == nil || ctx.Err() != nil {
@@ -383,6 +380,9 @@ func (driver *driver) supervisePause(ctx context.Context) error {
 		}
 		if _, err := driver.catalog.GetTableByID(ctx, driver.job.TableId); err != nil {
 			return err
+		}
+		if len(obsoleteRuns) > 0 {
+			return driver.deleteObsoleteRuns(ctx, obsoleteRuns)
 		}
 		if !driver.job.IsPausedByFullDisk || pauseDuration < minDiskPause {
 			continue

@@ -3,12 +3,24 @@ package queue
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"rangefill/internal/rpc/pb"
 )
 
-// maxRevokedWorkerCount bounds the size of a subtask's record.
-const maxRevokedWorkerCount = 16
+const (
+	// stallTimeout is half again the longest interval between the writes of an active claim. It doubles with each
+	// revocation, so that a subtask also finishes if one step, such as one message, takes longer.
+	stallTimeout                 = 30 * time.Second
+	maxStallTimeoutDoublingCount = 16
+	// maxRevokedWorkerCount bounds the size of a subtask's record.
+	maxRevokedWorkerCount = 16
+)
+
+// GetStallTimeout returns how long a claim on subtask may last without a checkpoint.
+func GetStallTimeout(subtask *pb.Subtask) time.Duration {
+	return stallTimeout << min(subtask.RevocationCount, maxStallTimeoutDoublingCount)
+}
 
 // RecordRevocation updates subtask for the revocation of the claim of workerName.
 func RecordRevocation(subtask *pb.Subtask, workerName string) {

@@ -115,6 +115,7 @@ func (task *execution) commitSubtask(ctx context.Context, shouldRelease bool, wo
 		if faults.IsDisabled(faults.ConditionalCheckpoint) {
 			conditions = nil
 		}
+		task.unrecordedCopies = nil
 		result, err := queue.CommitUntilKnown(ctx, worker.Runtime, worker.Metadata, conditions, operations...)
 		if err != nil {
 			return false, err

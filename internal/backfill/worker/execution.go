@@ -88,6 +88,8 @@ type execution struct {
 	maxScanRowCount uint64
 	runCount        int
 	badCopies       map[runCopy]bool
+	// unrecordedCopies may exist on their stores, but no write to meta has named them.
+	unrecordedCopies []runCopy
 	// runRevisions maps the key of each input run to the revision at which its copies were listed.
 	runRevisions  map[string]int64
 	retryCounters kvclient.Counters
@@ -106,6 +108,7 @@ func (task *execution) run() {
 	var backoff concurrency.Backoff
 	for {
 		err := task.runAttempt(ctx)
+		task.deleteUnrecordedCopies()
 		failure, isFailure := errors.AsType[*pb.JobFailure](err)
 		switch code := pb.GetErrorCode(err); {
 		case ctx.Err() != nil || errors.Is(err, errClaimEnded):

@@ -55,6 +55,9 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 		errs := make([]error, len(targets))
 		group, _ := concurrency.NewGroup(ctx, worker.Runtime, 0)
 		for index, storeID := range targets {
+			if failureCounts[storeID] == 0 {
+				task.unrecordedCopies = append(task.unrecordedCopies, runCopy{part.FileName, storeID})
+			}
 			// A merge reads the first copy while that works.
 			request := &pb.PutFileRequest{
 				File: file, Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.id.jobID, Claim: task.claim, RowCount: entryCount, Data: data,

@@ -138,6 +138,7 @@ func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.
 		for _, task := range tasks {
 			group.Go(func() error { worker.executeSubtask(task); return nil })
 			group.Go(func() error { task.reportActivity(); return nil })
+			group.Go(func() error { task.revokeClaimIfUnsupervised(); return nil })
 		}
 		for _, request := range requests {
 			group.Go(func() error { worker.requestClaims(ctx, request); return nil })

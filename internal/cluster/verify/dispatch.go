@@ -5,7 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +23,8 @@ const (
 	taskRowCount      = 1 << 20
 	maxTaskRangeCount = 1024
 	tasksPerWorker    = 8
+	// initialRequestTimeout takes a request from a worker that cannot reach the stores. It doubles after each round in which it expired.
+	initialRequestTimeout = 15 * time.Second
 )
 
 // planSpans divides a keyspace into spans of about taskRowCount rows.
@@ -82,6 +86,13 @@ func runRequests(ctx context.Context, meta *metaclient.Client, kv *kvclient.Clie
 	if err != nil {
 		return err
 	}
+	return dispatchRequests(ctx, executors, kv, requests, onResponse)
+}
+
+func dispatchRequests(ctx context.Context, executors []executor, kv *kvclient.Client, requests []*pb.DigestSpanRequest,
+	onResponse func(requestIndex int, response *pb.DigestSpanResponse),
+) error {
+	timeout := initialRequestTimeout
 	pendingIndexes := make(chan int, len(requests))
 	for index := range requests {
 		pendingIndexes <- index
@@ -95,7 +106,7 @@ func runRequests(ctx context.Context, meta *metaclient.Client, kv *kvclient.Clie
 				return digestSpan(ctx, kv, request)
 			}}
 		}
-		hasFailed := make([]bool, len(executors))
+		hasFailed, hasTimedOut := make([]bool, len(executors)), make([]bool, len(executors))
 		group, groupContext := errgroup.WithContext(ctx)
 		for slot := range slotCount * len(executors) {
 			group.Go(func() error {
@@ -106,8 +117,13 @@ func runRequests(ctx context.Context, meta *metaclient.Client, kv *kvclient.Clie
 					default:
 						return nil
 					}
-					response, err := executors[slot%len(executors)](groupContext, requests[index])
+					requestContext, cancel := context.WithTimeout(groupContext, timeout)
+					response, err := executors[slot%len(executors)](requestContext, requests[index])
+					cancel()
 					mutex.Lock()
+					if deadline, _ := requestContext.Deadline(); err != nil && !time.Now().Before(deadline) {
+						hasTimedOut[slot%len(executors)], err = true, errWorkerFailed
+					}
 					if err == nil {
 						onResponse(index, response)
 					} else {
@@ -126,9 +142,13 @@ func runRequests(ctx context.Context, meta *metaclient.Client, kv *kvclient.Clie
 		if err := group.Wait(); err != nil {
 			return err
 		}
+		haveAllFailed := !slices.Contains(hasFailed, false)
+		if slices.Contains(hasTimedOut, true) {
+			timeout *= 2
+		}
 		var liveExecutors []executor
 		for index, execute := range executors {
-			if !hasFailed[index] {
+			if !hasFailed[index] || haveAllFailed && hasTimedOut[index] {
 				liveExecutors = append(liveExecutors, execute)
 			}
 		}

@@ -106,7 +106,7 @@ func CheckIndex(ctx context.Context, meta *metaclient.Client, database, tableNam
 	if err != nil {
 		return nil, err
 	}
-	return checkTableIndex(ctx, meta, table, indexName)
+	return checkTableIndex(ctx, meta, table, indexName, nil)
 }
 
 func findPublicIndex(table catalog.Table, indexName string) (*pb.Index, error) {
@@ -118,12 +118,12 @@ func findPublicIndex(table catalog.Table, indexName string) (*pb.Index, error) {
 }
 
 // checkTableIndex is CheckIndex for a table version that was read before the call.
-func checkTableIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string) (*IndexReport, error) {
+func checkTableIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string, slot *verificationSlot) (*IndexReport, error) {
 	index, err := findPublicIndex(table, indexName)
 	if err != nil {
 		return nil, err
 	}
-	check := &indexCheck{meta: meta, kv: kvclient.Connect(meta), table: table.Table, index: index, report: &IndexReport{
+	check := &indexCheck{meta: meta, kv: kvclient.Connect(meta), table: table.Table, index: index, slot: slot, report: &IndexReport{
 		Table: table.GetQualifiedName(), Index: index.Name, Mismatches: []Mismatch{},
 	}}
 	if check.encoder, err = rowcodec.NewIndexEncoder(table.Table, index); err != nil {
@@ -157,6 +157,7 @@ type indexCheck struct {
 	encoder  *rowcodec.IndexEncoder
 	snapshot *txn.Transaction
 	report   *IndexReport
+	slot     *verificationSlot
 
 	tableSpans, indexSpans []*pb.Span
 }
@@ -250,6 +251,7 @@ func (check *indexCheck) runPass(ctx context.Context, filter *pb.HashFilter) (pa
 	result := passResult{expected: makeTotal(), actual: makeTotal()}
 	firstEntries, lastEntries := make([][]byte, len(requests)), make([][]byte, len(requests))
 	err := runRequests(ctx, check.meta, check.kv, requests, func(requestIndex int, response *pb.DigestSpanResponse) {
+		check.slot.acquireOrRenew(ctx)
 		total := result.actual
 		if requestIndex < len(check.tableSpans) {
 			total = result.expected

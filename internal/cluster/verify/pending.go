@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
@@ -20,7 +21,7 @@ import (
 
 const (
 	pendingPollInterval = 200 * time.Millisecond
-	// maxConcurrentIndexCount bounds the load, and lets other indexes pass a large one.
+	// maxConcurrentIndexCount bounds the load, and lets other indexes pass a large one. Unique indexes count separately.
 	maxConcurrentIndexCount = 4
 	retryInterval           = 2 * time.Second
 	// A running verification is cancelled after maxFailedQuorumCheckCount consecutive failed checks.
@@ -30,7 +31,11 @@ const (
 
 // CheckAndMarkIndex is CheckIndex, and records in the catalog whether queries may read the index.
 func CheckAndMarkIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string) (*IndexReport, error) {
-	report, err := checkTableIndex(ctx, meta, table, indexName)
+	return checkAndMarkIndexInSlot(ctx, meta, table, indexName, nil)
+}
+
+func checkAndMarkIndexInSlot(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string, slot *verificationSlot) (*IndexReport, error) {
+	report, err := checkTableIndex(ctx, meta, table, indexName, slot)
 	index := table.FindIndex(indexName)
 	if err != nil || report.IsVerified && table.FindUnverifiedIndex(index) == nil {
 		return report, err
@@ -51,12 +56,14 @@ func RunPendingVerifications(ctx context.Context, meta *metaclient.Client, worke
 	go election.Run(ctx)
 	var activeKeyspaceIDs sync.Map
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentIndexCount)
+	// Writes wait for unique indexes, so those do not queue behind the others.
+	slotsByUniqueness := map[bool]*semaphore.Weighted{true: semaphore.NewWeighted(maxConcurrentIndexCount), false: semaphore.NewWeighted(maxConcurrentIndexCount)}
+	isOwner := func() bool { return string(election.Get(metakv.OwnerKey).Value) == workerName }
 	for concurrency.Sleep(ctx, concurrency.System, pendingPollInterval) == nil {
 		tables, _ := pendingTables.Load().([]catalog.Table)
 		for _, table := range tables {
 			for _, index := range table.ListPendingIndexes() {
-				if string(election.Get(metakv.OwnerKey).Value) != workerName {
+				if !isOwner() {
 					break
 				}
 				if _, isActive := activeKeyspaceIDs.LoadOrStore(index.KeyspaceId, nil); isActive {
@@ -64,9 +71,17 @@ func RunPendingVerifications(ctx context.Context, meta *metaclient.Client, worke
 				}
 				group.Go(func() error {
 					defer activeKeyspaceIDs.Delete(index.KeyspaceId)
+					slot := &verificationSlot{slots: slotsByUniqueness[index.IsUnique]}
+					defer slot.releaseIfHeld()
+					if slot.acquireOrRenew(ctx); !isOwner() {
+						return nil
+					}
 					logger := logger.With("table", table.GetQualifiedName(), "index", index.Name)
-					if err := checkPendingIndex(ctx, meta, table.TableId, index.KeyspaceId, logger); err != nil && ctx.Err() == nil {
+					if err := checkPendingIndex(ctx, meta, table.TableId, index.KeyspaceId, slot, logger); err != nil && ctx.Err() == nil {
 						logger.Warn("the verification of an index will be repeated", "error", err)
+						// The pause within the slot limits the rate of failing attempts.
+						_ = concurrency.Sleep(ctx, concurrency.System, pendingPollInterval)
+						slot.releaseIfHeld()
 						return concurrency.Sleep(ctx, concurrency.System, retryInterval)
 					}
 					return nil
@@ -106,8 +121,8 @@ func checkQuorums(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...u
 	return nil
 }
 
-// checkIndexWhileAvailable is CheckAndMarkIndex, but fails during a long outage, so that other indexes get its slot.
-func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, table catalog.Table, index *pb.Index) (*IndexReport, error) {
+// checkIndexWhileAvailable is CheckAndMarkIndex, but fails during a long outage, so that its snapshot does not block garbage collection.
+func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, table catalog.Table, index *pb.Index, slot *verificationSlot) (*IndexReport, error) {
 	if err := checkQuorums(ctx, meta, table.KeyspaceId, index.KeyspaceId); err != nil {
 		return nil, err
 	}
@@ -122,7 +137,7 @@ func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, tabl
 			}
 		}
 	}()
-	report, err := CheckAndMarkIndex(ctx, meta, table, index.Name)
+	report, err := checkAndMarkIndexInSlot(ctx, meta, table, index.Name, slot)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -130,7 +145,7 @@ func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, tabl
 }
 
 // checkPendingIndex does nothing if the index no longer waits for a verification.
-func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uint64, keyspaceID uint32, logger *slog.Logger) error {
+func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uint64, keyspaceID uint32, slot *verificationSlot, logger *slog.Logger) error {
 	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTableByID(ctx, tableID)
 	if err != nil {
 		return err
@@ -139,7 +154,7 @@ func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uin
 		if index.KeyspaceId != keyspaceID {
 			continue
 		}
-		switch report, err := checkIndexWhileAvailable(ctx, meta, table, index); {
+		switch report, err := checkIndexWhileAvailable(ctx, meta, table, index, slot); {
 		case err != nil:
 			return err
 		case report.IsVerified:

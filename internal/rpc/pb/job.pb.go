@@ -1267,6 +1267,7 @@ type WorkerRegistration struct {
 	RunCopyCount       uint32 `protobuf:"varint,5,opt,name=run_copy_count,json=runCopyCount,proto3" json:"run_copy_count,omitempty"`
 	CheckpointRowLimit uint64 `protobuf:"varint,6,opt,name=checkpoint_row_limit,json=checkpointRowLimit,proto3" json:"checkpoint_row_limit,omitempty"`
 	SubtaskRowCount    uint64 `protobuf:"varint,7,opt,name=subtask_row_count,json=subtaskRowCount,proto3" json:"subtask_row_count,omitempty"`
+	MaxMergeWidth      uint32 `protobuf:"varint,8,opt,name=max_merge_width,json=maxMergeWidth,proto3" json:"max_merge_width,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1346,6 +1347,13 @@ func (x *WorkerRegistration) GetCheckpointRowLimit() uint64 {
 func (x *WorkerRegistration) GetSubtaskRowCount() uint64 {
 	if x != nil {
 		return x.SubtaskRowCount
+	}
+	return 0
+}
+
+func (x *WorkerRegistration) GetMaxMergeWidth() uint32 {
+	if x != nil {
+		return x.MaxMergeWidth
 	}
 	return 0
 }
@@ -1452,7 +1460,7 @@ const file_job_proto_rawDesc = "" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"T\n" +
 	"\x03Run\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\x99\x02\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\xc1\x02\n" +
 	"\x12WorkerRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1462,7 +1470,8 @@ const file_job_proto_rawDesc = "" +
 	"\x13is_slot_count_fixed\x18\x04 \x01(\bR\x10isSlotCountFixed\x12$\n" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
-	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount*\x9a\x01\n" +
+	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\x9a\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +

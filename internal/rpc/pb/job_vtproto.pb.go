@@ -311,6 +311,7 @@ func (m *WorkerRegistration) CloneVT() *WorkerRegistration {
 	r.RunCopyCount = m.RunCopyCount
 	r.CheckpointRowLimit = m.CheckpointRowLimit
 	r.SubtaskRowCount = m.SubtaskRowCount
+	r.MaxMergeWidth = m.MaxMergeWidth
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -813,6 +814,9 @@ func (this *WorkerRegistration) EqualVT(that *WorkerRegistration) bool {
 		return false
 	}
 	if this.SubtaskRowCount != that.SubtaskRowCount {
+		return false
+	}
+	if this.MaxMergeWidth != that.MaxMergeWidth {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1707,6 +1711,11 @@ func (m *WorkerRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxMergeWidth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMergeWidth))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SubtaskRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubtaskRowCount))
 		i--
@@ -2142,6 +2151,9 @@ func (m *WorkerRegistration) SizeVT() (n int) {
 	}
 	if m.SubtaskRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubtaskRowCount))
+	}
+	if m.MaxMergeWidth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMergeWidth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4621,6 +4633,25 @@ func (m *WorkerRegistration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SubtaskRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxMergeWidth", wireType)
+			}
+			m.MaxMergeWidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxMergeWidth |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,36 @@
+package verify
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// slotIdleTimeout is far above the duration of one request.
+const slotIdleTimeout = 10 * time.Second
+
+// verificationSlot is one verification's share of a semaphore. It is released after slotIdleTimeout
+// without a renewal, so that a blocked verification keeps its results, but delays no other.
+// It is not safe for concurrent use.
+type verificationSlot struct {
+	slots *semaphore.Weighted
+	// expiry is active exactly while the slot is held.
+	expiry *time.Timer
+}
+
+// acquireOrRenew waits while all slots are taken. A nil slot is unlimited.
+func (slot *verificationSlot) acquireOrRenew(ctx context.Context) {
+	if slot == nil {
+		return
+	}
+	if slot.expiry != nil && slot.expiry.Stop() || slot.slots.Acquire(ctx, 1) == nil {
+		slot.expiry = time.AfterFunc(slotIdleTimeout, func() { slot.slots.Release(1) })
+	}
+}
+
+func (slot *verificationSlot) releaseIfHeld() {
+	if slot.expiry != nil && slot.expiry.Stop() {
+		slot.slots.Release(1)
+	}
+}
