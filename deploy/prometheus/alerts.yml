@@ -11,7 +11,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: RangefillNoMetaLeader
-        expr: max(rangefill_meta_is_leader) == 0
+        expr: absent(rangefill_meta_is_leader == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
