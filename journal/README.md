@@ -183,6 +183,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [The outcome of a commit depended on its index](bug-parallel-commit.md)
 - [Parameters lost their declared or derived types](bug-parameters-lose-their-types.md)
 - [The parser dropped or misread parts of statements](bug-parser-drops-syntax.md)
+- [A worker that was cut from the stores stalled builds and verifications](bug-partitioned-workers-stall-builds.md)
 - [Character sets and metadata of the protocol differed from MySQL's](bug-protocol-metadata-and-character-sets.md)
 - [A proved restart waited for a dead store](bug-proved-restart-waits-for-dead-store.md)
 - [Ordinary statements that took quadratic time](bug-quadratic-queries.md)
@@ -234,6 +235,9 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Waiting meta members resumed the cluster from before a recovery](bug-waiting-members-resume-abandoned-meta.md)
 - [A wrong index stayed in use after an upgrade or an accepted loss](bug-wrong-index-stays-in-use.md)
 - [A peer's outage used up the last bytes of a full disk](bug-peer-outage-exhausts-full-disk.md)
+- [`range recover` ignored a former member with the only copy](bug-range-recover-ignores-former-member.md)
 - [Rows that an UPDATE had shrunk kept their space](bug-shrunken-rows-keep-space.md)
 - [A removal waited for the snapshot of a split's child](bug-removal-waits-for-split-child.md)
+- [Run files kept an accepted build paused, or went missing unnoticed](bug-run-copies-fill-one-store.md)
 - [A running meta node served damage to its file](bug-running-meta-serves-damage.md)
+- [An unverified unique index admitted a duplicate](bug-unverified-unique-index-admits-duplicate.md)

@@ -16,3 +16,7 @@ the `INSERT` would fail. No row is lost, and no wrong index becomes public.
 | Undo the write once the merge finds the duplicate | An acknowledged write is lost. |
 
 Each breaks a more important promise. MySQL's online build also accepts such a write and then fails. The manual now states the actual rule.
+
+**Checked again.** Two tables that differ only in a row that nobody has read need opposite answers to the same `INSERT`, so any correct
+answer follows a read of all unscanned rows. Searching the runs, or filters of them, covers only the scanned rows, and the script's duplicate is
+the last row. A scan that all waiting writes share is the second option. No further option was found.

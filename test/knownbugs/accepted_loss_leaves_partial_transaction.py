@@ -1,4 +1,4 @@
-"""After `range recover`, a transaction is left in part, and a unique index admits a duplicate until a worker has verified it.
+"""After `range recover`, a transaction is left in part.
 
 With --control, the surviving store has missed no write.
 """
@@ -22,9 +22,6 @@ def reproduce_bug(cluster, is_control):
     require_condition(lambda: cluster.try_command("range", "recover", "--accept-loss-of", "store-1,store-2").returncode == 0, "exit status 0 for `range recover`")
     row_counts = root.run_sql("SELECT (SELECT COUNT(*) FROM users), (SELECT COUNT(*) FROM profiles)")
     yield "both rows of the transaction, or neither", row_counts, len(set(row_counts.rows[0])) > 1
-    write = root.try_statement("INSERT INTO users VALUES (2, 7)")
-    users = root.run_sql("SELECT * FROM users FORCE INDEX (PRIMARY)")
-    yield "one row with code=7", f"INSERT: {write}; rows: {users}", len(users.rows) > 1
 
 
 run_reproduction(reproduce_bug)
