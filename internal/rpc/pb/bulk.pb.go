@@ -69,6 +69,138 @@ func (FileKind) EnumDescriptor() ([]byte, []int) {
 	return file_bulk_proto_rawDescGZIP(), []int{0}
 }
 
+type ExportRowsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RangeHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The replica must be sealed and have this safe point.
+	SafePoint uint64 `protobuf:"varint,2,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// The rest of the new segment, without files. With a fencing token it is an ingested one. Otherwise
+	// it has the rows that are visible just below the safe point.
+	Segment       *Segment `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRowsRequest) Reset() {
+	*x = ExportRowsRequest{}
+	mi := &file_bulk_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRowsRequest) ProtoMessage() {}
+
+func (x *ExportRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRowsRequest.ProtoReflect.Descriptor instead.
+func (*ExportRowsRequest) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ExportRowsRequest) GetHeader() *RangeHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ExportRowsRequest) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
+}
+
+func (x *ExportRowsRequest) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+type ExportRowsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first rows of the span, up to a size limit or to damage.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Tuples        [][]byte `protobuf:"bytes,2,rep,name=tuples,proto3" json:"tuples,omitempty"`
+	IsComplete    bool     `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	Error         *Error   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRowsResponse) Reset() {
+	*x = ExportRowsResponse{}
+	mi := &file_bulk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRowsResponse) ProtoMessage() {}
+
+func (x *ExportRowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRowsResponse.ProtoReflect.Descriptor instead.
+func (*ExportRowsResponse) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExportRowsResponse) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ExportRowsResponse) GetTuples() [][]byte {
+	if x != nil {
+		return x.Tuples
+	}
+	return nil
+}
+
+func (x *ExportRowsResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *ExportRowsResponse) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type ProbeLocksRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ranges       []*RangeHeader         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -81,7 +213,7 @@ type ProbeLocksRequest struct {
 
 func (x *ProbeLocksRequest) Reset() {
 	*x = ProbeLocksRequest{}
-	mi := &file_bulk_proto_msgTypes[0]
+	mi := &file_bulk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -93,7 +225,7 @@ func (x *ProbeLocksRequest) String() string {
 func (*ProbeLocksRequest) ProtoMessage() {}
 
 func (x *ProbeLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[0]
+	mi := &file_bulk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -106,7 +238,7 @@ func (x *ProbeLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLocksRequest.ProtoReflect.Descriptor instead.
 func (*ProbeLocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{0}
+	return file_bulk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProbeLocksRequest) GetRanges() []*RangeHeader {
@@ -140,7 +272,7 @@ type ProbeLocksResponse struct {
 
 func (x *ProbeLocksResponse) Reset() {
 	*x = ProbeLocksResponse{}
-	mi := &file_bulk_proto_msgTypes[1]
+	mi := &file_bulk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +284,7 @@ func (x *ProbeLocksResponse) String() string {
 func (*ProbeLocksResponse) ProtoMessage() {}
 
 func (x *ProbeLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[1]
+	mi := &file_bulk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +297,7 @@ func (x *ProbeLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLocksResponse.ProtoReflect.Descriptor instead.
 func (*ProbeLocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{1}
+	return file_bulk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProbeLocksResponse) GetAreLockFree() []bool {
@@ -186,7 +318,7 @@ type RangeSpan struct {
 
 func (x *RangeSpan) Reset() {
 	*x = RangeSpan{}
-	mi := &file_bulk_proto_msgTypes[2]
+	mi := &file_bulk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +330,7 @@ func (x *RangeSpan) String() string {
 func (*RangeSpan) ProtoMessage() {}
 
 func (x *RangeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[2]
+	mi := &file_bulk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +343,7 @@ func (x *RangeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpan.ProtoReflect.Descriptor instead.
 func (*RangeSpan) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{2}
+	return file_bulk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeSpan) GetHeader() *RangeHeader {
@@ -239,7 +371,7 @@ type BulkResponse struct {
 
 func (x *BulkResponse) Reset() {
 	*x = BulkResponse{}
-	mi := &file_bulk_proto_msgTypes[3]
+	mi := &file_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +383,7 @@ func (x *BulkResponse) String() string {
 func (*BulkResponse) ProtoMessage() {}
 
 func (x *BulkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[3]
+	mi := &file_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +396,7 @@ func (x *BulkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkResponse.ProtoReflect.Descriptor instead.
 func (*BulkResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{3}
+	return file_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BulkResponse) GetError() *Error {
@@ -290,7 +422,7 @@ type RangeResult struct {
 
 func (x *RangeResult) Reset() {
 	*x = RangeResult{}
-	mi := &file_bulk_proto_msgTypes[4]
+	mi := &file_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +434,7 @@ func (x *RangeResult) String() string {
 func (*RangeResult) ProtoMessage() {}
 
 func (x *RangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[4]
+	mi := &file_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +447,7 @@ func (x *RangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResult.ProtoReflect.Descriptor instead.
 func (*RangeResult) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{4}
+	return file_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeResult) GetError() *Error {
@@ -341,7 +473,7 @@ type ScanBlocksRequest struct {
 
 func (x *ScanBlocksRequest) Reset() {
 	*x = ScanBlocksRequest{}
-	mi := &file_bulk_proto_msgTypes[5]
+	mi := &file_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +485,7 @@ func (x *ScanBlocksRequest) String() string {
 func (*ScanBlocksRequest) ProtoMessage() {}
 
 func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[5]
+	mi := &file_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +498,7 @@ func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{5}
+	return file_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanBlocksRequest) GetTimestamp() uint64 {
@@ -416,7 +548,7 @@ type RowBlock struct {
 
 func (x *RowBlock) Reset() {
 	*x = RowBlock{}
-	mi := &file_bulk_proto_msgTypes[6]
+	mi := &file_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +560,7 @@ func (x *RowBlock) String() string {
 func (*RowBlock) ProtoMessage() {}
 
 func (x *RowBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[6]
+	mi := &file_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +573,7 @@ func (x *RowBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBlock.ProtoReflect.Descriptor instead.
 func (*RowBlock) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{6}
+	return file_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RowBlock) GetData() []byte {
@@ -475,7 +607,7 @@ type ScanChunk struct {
 
 func (x *ScanChunk) Reset() {
 	*x = ScanChunk{}
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +619,7 @@ func (x *ScanChunk) String() string {
 func (*ScanChunk) ProtoMessage() {}
 
 func (x *ScanChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +632,7 @@ func (x *ScanChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChunk.ProtoReflect.Descriptor instead.
 func (*ScanChunk) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{7}
+	return file_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanChunk) GetSpanIndex() uint32 {
@@ -554,7 +686,7 @@ type ScanBlocksResponse struct {
 
 func (x *ScanBlocksResponse) Reset() {
 	*x = ScanBlocksResponse{}
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +698,7 @@ func (x *ScanBlocksResponse) String() string {
 func (*ScanBlocksResponse) ProtoMessage() {}
 
 func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +711,7 @@ func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ScanBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{8}
+	return file_bulk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanBlocksResponse) GetChunks() []*ScanChunk {
@@ -606,7 +738,7 @@ type SampleRowsRequest struct {
 
 func (x *SampleRowsRequest) Reset() {
 	*x = SampleRowsRequest{}
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +750,7 @@ func (x *SampleRowsRequest) String() string {
 func (*SampleRowsRequest) ProtoMessage() {}
 
 func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +763,7 @@ func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsRequest.ProtoReflect.Descriptor instead.
 func (*SampleRowsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{9}
+	return file_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SampleRowsRequest) GetSpans() []*RangeSpan {
@@ -688,7 +820,7 @@ type SampleRowsResponse struct {
 
 func (x *SampleRowsResponse) Reset() {
 	*x = SampleRowsResponse{}
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +832,7 @@ func (x *SampleRowsResponse) String() string {
 func (*SampleRowsResponse) ProtoMessage() {}
 
 func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +845,7 @@ func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsResponse.ProtoReflect.Descriptor instead.
 func (*SampleRowsResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{10}
+	return file_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SampleRowsResponse) GetBlocks() [][]byte {
@@ -741,7 +873,7 @@ type SpanEstimate struct {
 
 func (x *SpanEstimate) Reset() {
 	*x = SpanEstimate{}
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +885,7 @@ func (x *SpanEstimate) String() string {
 func (*SpanEstimate) ProtoMessage() {}
 
 func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +898,7 @@ func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanEstimate.ProtoReflect.Descriptor instead.
 func (*SpanEstimate) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{11}
+	return file_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SpanEstimate) GetError() *Error {
@@ -813,7 +945,7 @@ type PutFileRequest struct {
 
 func (x *PutFileRequest) Reset() {
 	*x = PutFileRequest{}
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +957,7 @@ func (x *PutFileRequest) String() string {
 func (*PutFileRequest) ProtoMessage() {}
 
 func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +970,7 @@ func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFileRequest.ProtoReflect.Descriptor instead.
 func (*PutFileRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{12}
+	return file_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutFileRequest) GetFile() *FileReference {
@@ -915,7 +1047,7 @@ type FileExtent struct {
 
 func (x *FileExtent) Reset() {
 	*x = FileExtent{}
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1059,7 @@ func (x *FileExtent) String() string {
 func (*FileExtent) ProtoMessage() {}
 
 func (x *FileExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1072,7 @@ func (x *FileExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileExtent.ProtoReflect.Descriptor instead.
 func (*FileExtent) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{13}
+	return file_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileExtent) GetName() string {
@@ -978,7 +1110,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1122,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1135,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{14}
+	return file_bulk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadFilesRequest) GetKind() FileKind {
@@ -1046,7 +1178,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1190,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1203,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{15}
+	return file_bulk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadFilesResponse) GetData() []byte {
@@ -1108,7 +1240,7 @@ type DeleteRunsRequest struct {
 
 func (x *DeleteRunsRequest) Reset() {
 	*x = DeleteRunsRequest{}
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1252,7 @@ func (x *DeleteRunsRequest) String() string {
 func (*DeleteRunsRequest) ProtoMessage() {}
 
 func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1265,7 @@ func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRunsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRunsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{16}
+	return file_bulk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteRunsRequest) GetJobId() uint64 {
@@ -1175,7 +1307,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1319,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1332,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{17}
+	return file_bulk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Segment) GetSpan() *Span {
@@ -1256,7 +1388,7 @@ type RangeIngest struct {
 
 func (x *RangeIngest) Reset() {
 	*x = RangeIngest{}
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1400,7 @@ func (x *RangeIngest) String() string {
 func (*RangeIngest) ProtoMessage() {}
 
 func (x *RangeIngest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1413,7 @@ func (x *RangeIngest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeIngest.ProtoReflect.Descriptor instead.
 func (*RangeIngest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{18}
+	return file_bulk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeIngest) GetHeader() *RangeHeader {
@@ -1308,7 +1440,7 @@ type IngestRequest struct {
 
 func (x *IngestRequest) Reset() {
 	*x = IngestRequest{}
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1452,7 @@ func (x *IngestRequest) String() string {
 func (*IngestRequest) ProtoMessage() {}
 
 func (x *IngestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1465,7 @@ func (x *IngestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestRequest.ProtoReflect.Descriptor instead.
 func (*IngestRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{19}
+	return file_bulk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IngestRequest) GetClaim() *Claim {
@@ -1361,7 +1493,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1505,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1518,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{20}
+	return file_bulk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SealRequest) GetClaim() *Claim {
@@ -1413,7 +1545,7 @@ type ChecksumRangesRequest struct {
 
 func (x *ChecksumRangesRequest) Reset() {
 	*x = ChecksumRangesRequest{}
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1557,7 @@ func (x *ChecksumRangesRequest) String() string {
 func (*ChecksumRangesRequest) ProtoMessage() {}
 
 func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1570,7 @@ func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{21}
+	return file_bulk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChecksumRangesRequest) GetTimestamp() uint64 {
@@ -1465,7 +1597,7 @@ type ChecksumRangesResponse struct {
 
 func (x *ChecksumRangesResponse) Reset() {
 	*x = ChecksumRangesResponse{}
-	mi := &file_bulk_proto_msgTypes[22]
+	mi := &file_bulk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1609,7 @@ func (x *ChecksumRangesResponse) String() string {
 func (*ChecksumRangesResponse) ProtoMessage() {}
 
 func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[22]
+	mi := &file_bulk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1622,7 @@ func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{22}
+	return file_bulk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChecksumRangesResponse) GetChecksums() []*RangeChecksum {
@@ -1512,7 +1644,7 @@ type RangeChecksum struct {
 
 func (x *RangeChecksum) Reset() {
 	*x = RangeChecksum{}
-	mi := &file_bulk_proto_msgTypes[23]
+	mi := &file_bulk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1656,7 @@ func (x *RangeChecksum) String() string {
 func (*RangeChecksum) ProtoMessage() {}
 
 func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[23]
+	mi := &file_bulk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1669,7 @@ func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksum.ProtoReflect.Descriptor instead.
 func (*RangeChecksum) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{23}
+	return file_bulk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RangeChecksum) GetError() *Error {
@@ -1573,7 +1705,18 @@ var File_bulk_proto protoreflect.FileDescriptor
 const file_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"bulk.proto\x12\trangefill\x1a\fcommon.proto\x1a\x11transaction.proto\"\x83\x01\n" +
+	"bulk.proto\x12\trangefill\x1a\fcommon.proto\x1a\x11transaction.proto\"\x90\x01\n" +
+	"\x11ExportRowsRequest\x12.\n" +
+	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x02 \x01(\x04R\tsafePoint\x12,\n" +
+	"\asegment\x18\x03 \x01(\v2\x12.rangefill.SegmentR\asegment\"\x89\x01\n" +
+	"\x12ExportRowsResponse\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06tuples\x18\x02 \x03(\fR\x06tuples\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12&\n" +
+	"\x05error\x18\x04 \x01(\v2\x10.rangefill.ErrorR\x05error\"\x83\x01\n" +
 	"\x11ProbeLocksRequest\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\x12#\n" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x19\n" +
@@ -1682,7 +1825,7 @@ const file_bulk_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum*4\n" +
 	"\bFileKind\x12\x15\n" +
 	"\x11FILE_KIND_SEGMENT\x10\x00\x12\x11\n" +
-	"\rFILE_KIND_RUN\x10\x012\x86\x05\n" +
+	"\rFILE_KIND_RUN\x10\x012\xd1\x05\n" +
 	"\x04Bulk\x12K\n" +
 	"\n" +
 	"ScanBlocks\x12\x1c.rangefill.ScanBlocksRequest\x1a\x1d.rangefill.ScanBlocksResponse0\x01\x12I\n" +
@@ -1696,7 +1839,9 @@ const file_bulk_proto_rawDesc = "" +
 	"\x04Seal\x12\x16.rangefill.SealRequest\x1a\x17.rangefill.BulkResponse\x12U\n" +
 	"\x0eChecksumRanges\x12 .rangefill.ChecksumRangesRequest\x1a!.rangefill.ChecksumRangesResponse\x12I\n" +
 	"\n" +
-	"ProbeLocks\x12\x1c.rangefill.ProbeLocksRequest\x1a\x1d.rangefill.ProbeLocksResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"ProbeLocks\x12\x1c.rangefill.ProbeLocksRequest\x1a\x1d.rangefill.ProbeLocksResponse\x12I\n" +
+	"\n" +
+	"ExportRows\x12\x1c.rangefill.ExportRowsRequest\x1a\x1d.rangefill.ExportRowsResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_bulk_proto_rawDescOnce sync.Once
@@ -1711,98 +1856,105 @@ func file_bulk_proto_rawDescGZIP() []byte {
 }
 
 var file_bulk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_bulk_proto_goTypes = []any{
 	(FileKind)(0),                  // 0: rangefill.FileKind
-	(*ProbeLocksRequest)(nil),      // 1: rangefill.ProbeLocksRequest
-	(*ProbeLocksResponse)(nil),     // 2: rangefill.ProbeLocksResponse
-	(*RangeSpan)(nil),              // 3: rangefill.RangeSpan
-	(*BulkResponse)(nil),           // 4: rangefill.BulkResponse
-	(*RangeResult)(nil),            // 5: rangefill.RangeResult
-	(*ScanBlocksRequest)(nil),      // 6: rangefill.ScanBlocksRequest
-	(*RowBlock)(nil),               // 7: rangefill.RowBlock
-	(*ScanChunk)(nil),              // 8: rangefill.ScanChunk
-	(*ScanBlocksResponse)(nil),     // 9: rangefill.ScanBlocksResponse
-	(*SampleRowsRequest)(nil),      // 10: rangefill.SampleRowsRequest
-	(*SampleRowsResponse)(nil),     // 11: rangefill.SampleRowsResponse
-	(*SpanEstimate)(nil),           // 12: rangefill.SpanEstimate
-	(*PutFileRequest)(nil),         // 13: rangefill.PutFileRequest
-	(*FileExtent)(nil),             // 14: rangefill.FileExtent
-	(*ReadFilesRequest)(nil),       // 15: rangefill.ReadFilesRequest
-	(*ReadFilesResponse)(nil),      // 16: rangefill.ReadFilesResponse
-	(*DeleteRunsRequest)(nil),      // 17: rangefill.DeleteRunsRequest
-	(*Segment)(nil),                // 18: rangefill.Segment
-	(*RangeIngest)(nil),            // 19: rangefill.RangeIngest
-	(*IngestRequest)(nil),          // 20: rangefill.IngestRequest
-	(*SealRequest)(nil),            // 21: rangefill.SealRequest
-	(*ChecksumRangesRequest)(nil),  // 22: rangefill.ChecksumRangesRequest
-	(*ChecksumRangesResponse)(nil), // 23: rangefill.ChecksumRangesResponse
-	(*RangeChecksum)(nil),          // 24: rangefill.RangeChecksum
-	(*RangeHeader)(nil),            // 25: rangefill.RangeHeader
-	(*Span)(nil),                   // 26: rangefill.Span
-	(*Error)(nil),                  // 27: rangefill.Error
-	(*Lock)(nil),                   // 28: rangefill.Lock
-	(*FileReference)(nil),          // 29: rangefill.FileReference
-	(*Claim)(nil),                  // 30: rangefill.Claim
+	(*ExportRowsRequest)(nil),      // 1: rangefill.ExportRowsRequest
+	(*ExportRowsResponse)(nil),     // 2: rangefill.ExportRowsResponse
+	(*ProbeLocksRequest)(nil),      // 3: rangefill.ProbeLocksRequest
+	(*ProbeLocksResponse)(nil),     // 4: rangefill.ProbeLocksResponse
+	(*RangeSpan)(nil),              // 5: rangefill.RangeSpan
+	(*BulkResponse)(nil),           // 6: rangefill.BulkResponse
+	(*RangeResult)(nil),            // 7: rangefill.RangeResult
+	(*ScanBlocksRequest)(nil),      // 8: rangefill.ScanBlocksRequest
+	(*RowBlock)(nil),               // 9: rangefill.RowBlock
+	(*ScanChunk)(nil),              // 10: rangefill.ScanChunk
+	(*ScanBlocksResponse)(nil),     // 11: rangefill.ScanBlocksResponse
+	(*SampleRowsRequest)(nil),      // 12: rangefill.SampleRowsRequest
+	(*SampleRowsResponse)(nil),     // 13: rangefill.SampleRowsResponse
+	(*SpanEstimate)(nil),           // 14: rangefill.SpanEstimate
+	(*PutFileRequest)(nil),         // 15: rangefill.PutFileRequest
+	(*FileExtent)(nil),             // 16: rangefill.FileExtent
+	(*ReadFilesRequest)(nil),       // 17: rangefill.ReadFilesRequest
+	(*ReadFilesResponse)(nil),      // 18: rangefill.ReadFilesResponse
+	(*DeleteRunsRequest)(nil),      // 19: rangefill.DeleteRunsRequest
+	(*Segment)(nil),                // 20: rangefill.Segment
+	(*RangeIngest)(nil),            // 21: rangefill.RangeIngest
+	(*IngestRequest)(nil),          // 22: rangefill.IngestRequest
+	(*SealRequest)(nil),            // 23: rangefill.SealRequest
+	(*ChecksumRangesRequest)(nil),  // 24: rangefill.ChecksumRangesRequest
+	(*ChecksumRangesResponse)(nil), // 25: rangefill.ChecksumRangesResponse
+	(*RangeChecksum)(nil),          // 26: rangefill.RangeChecksum
+	(*RangeHeader)(nil),            // 27: rangefill.RangeHeader
+	(*Error)(nil),                  // 28: rangefill.Error
+	(*Span)(nil),                   // 29: rangefill.Span
+	(*Lock)(nil),                   // 30: rangefill.Lock
+	(*FileReference)(nil),          // 31: rangefill.FileReference
+	(*Claim)(nil),                  // 32: rangefill.Claim
 }
 var file_bulk_proto_depIdxs = []int32{
-	25, // 0: rangefill.ProbeLocksRequest.ranges:type_name -> rangefill.RangeHeader
-	25, // 1: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
-	26, // 2: rangefill.RangeSpan.span:type_name -> rangefill.Span
-	27, // 3: rangefill.BulkResponse.error:type_name -> rangefill.Error
-	5,  // 4: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
-	27, // 5: rangefill.RangeResult.error:type_name -> rangefill.Error
-	3,  // 6: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
-	7,  // 7: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
-	27, // 8: rangefill.ScanChunk.error:type_name -> rangefill.Error
-	28, // 9: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
-	8,  // 10: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
-	3,  // 11: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
-	12, // 12: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
-	27, // 13: rangefill.SpanEstimate.error:type_name -> rangefill.Error
-	29, // 14: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
-	0,  // 15: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
-	30, // 16: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
-	0,  // 17: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
-	14, // 18: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
-	27, // 19: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
-	30, // 20: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
-	26, // 21: rangefill.Segment.span:type_name -> rangefill.Span
-	29, // 22: rangefill.Segment.file:type_name -> rangefill.FileReference
-	29, // 23: rangefill.Segment.patch_file:type_name -> rangefill.FileReference
-	25, // 24: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
-	18, // 25: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
-	30, // 26: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
-	19, // 27: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
-	30, // 28: rangefill.SealRequest.claim:type_name -> rangefill.Claim
-	25, // 29: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
-	3,  // 30: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
-	24, // 31: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
-	27, // 32: rangefill.RangeChecksum.error:type_name -> rangefill.Error
-	28, // 33: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
-	6,  // 34: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
-	10, // 35: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
-	13, // 36: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
-	15, // 37: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
-	17, // 38: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
-	20, // 39: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
-	21, // 40: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
-	22, // 41: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
-	1,  // 42: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
-	9,  // 43: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
-	11, // 44: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
-	4,  // 45: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
-	16, // 46: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
-	4,  // 47: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
-	4,  // 48: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
-	4,  // 49: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
-	23, // 50: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
-	2,  // 51: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 0: rangefill.ExportRowsRequest.header:type_name -> rangefill.RangeHeader
+	20, // 1: rangefill.ExportRowsRequest.segment:type_name -> rangefill.Segment
+	28, // 2: rangefill.ExportRowsResponse.error:type_name -> rangefill.Error
+	27, // 3: rangefill.ProbeLocksRequest.ranges:type_name -> rangefill.RangeHeader
+	27, // 4: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
+	29, // 5: rangefill.RangeSpan.span:type_name -> rangefill.Span
+	28, // 6: rangefill.BulkResponse.error:type_name -> rangefill.Error
+	7,  // 7: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
+	28, // 8: rangefill.RangeResult.error:type_name -> rangefill.Error
+	5,  // 9: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
+	9,  // 10: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
+	28, // 11: rangefill.ScanChunk.error:type_name -> rangefill.Error
+	30, // 12: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
+	10, // 13: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
+	5,  // 14: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
+	14, // 15: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
+	28, // 16: rangefill.SpanEstimate.error:type_name -> rangefill.Error
+	31, // 17: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
+	0,  // 18: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
+	32, // 19: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
+	0,  // 20: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
+	16, // 21: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
+	28, // 22: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
+	32, // 23: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
+	29, // 24: rangefill.Segment.span:type_name -> rangefill.Span
+	31, // 25: rangefill.Segment.file:type_name -> rangefill.FileReference
+	31, // 26: rangefill.Segment.patch_file:type_name -> rangefill.FileReference
+	27, // 27: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
+	20, // 28: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
+	32, // 29: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
+	21, // 30: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
+	32, // 31: rangefill.SealRequest.claim:type_name -> rangefill.Claim
+	27, // 32: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
+	5,  // 33: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
+	26, // 34: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
+	28, // 35: rangefill.RangeChecksum.error:type_name -> rangefill.Error
+	30, // 36: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
+	8,  // 37: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
+	12, // 38: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
+	15, // 39: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
+	17, // 40: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
+	19, // 41: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
+	22, // 42: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
+	23, // 43: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
+	24, // 44: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
+	3,  // 45: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
+	1,  // 46: rangefill.Bulk.ExportRows:input_type -> rangefill.ExportRowsRequest
+	11, // 47: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
+	13, // 48: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
+	6,  // 49: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
+	18, // 50: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
+	6,  // 51: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
+	6,  // 52: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
+	6,  // 53: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
+	25, // 54: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
+	4,  // 55: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
+	2,  // 56: rangefill.Bulk.ExportRows:output_type -> rangefill.ExportRowsResponse
+	47, // [47:57] is the sub-list for method output_type
+	37, // [37:47] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_bulk_proto_init() }
@@ -1818,7 +1970,7 @@ func file_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulk_proto_rawDesc), len(file_bulk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

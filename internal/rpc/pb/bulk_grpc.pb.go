@@ -28,6 +28,7 @@ const (
 	Bulk_Seal_FullMethodName           = "/rangefill.Bulk/Seal"
 	Bulk_ChecksumRanges_FullMethodName = "/rangefill.Bulk/ChecksumRanges"
 	Bulk_ProbeLocks_FullMethodName     = "/rangefill.Bulk/ProbeLocks"
+	Bulk_ExportRows_FullMethodName     = "/rangefill.Bulk/ExportRows"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -53,6 +54,8 @@ type BulkClient interface {
 	ChecksumRanges(ctx context.Context, in *ChecksumRangesRequest, opts ...grpc.CallOption) (*ChecksumRangesResponse, error)
 	// ProbeLocks inspects this store's replicas without waking their Raft groups.
 	ProbeLocks(ctx context.Context, in *ProbeLocksRequest, opts ...grpc.CallOption) (*ProbeLocksResponse, error)
+	// ExportRows returns rows of this store's replica, for a peer that rebuilds a damaged segment.
+	ExportRows(ctx context.Context, in *ExportRowsRequest, opts ...grpc.CallOption) (*ExportRowsResponse, error)
 }
 
 type bulkClient struct {
@@ -174,6 +177,16 @@ func (c *bulkClient) ProbeLocks(ctx context.Context, in *ProbeLocksRequest, opts
 	return out, nil
 }
 
+func (c *bulkClient) ExportRows(ctx context.Context, in *ExportRowsRequest, opts ...grpc.CallOption) (*ExportRowsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExportRowsResponse)
+	err := c.cc.Invoke(ctx, Bulk_ExportRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -197,6 +210,8 @@ type BulkServer interface {
 	ChecksumRanges(context.Context, *ChecksumRangesRequest) (*ChecksumRangesResponse, error)
 	// ProbeLocks inspects this store's replicas without waking their Raft groups.
 	ProbeLocks(context.Context, *ProbeLocksRequest) (*ProbeLocksResponse, error)
+	// ExportRows returns rows of this store's replica, for a peer that rebuilds a damaged segment.
+	ExportRows(context.Context, *ExportRowsRequest) (*ExportRowsResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -233,6 +248,9 @@ func (UnimplementedBulkServer) ChecksumRanges(context.Context, *ChecksumRangesRe
 }
 func (UnimplementedBulkServer) ProbeLocks(context.Context, *ProbeLocksRequest) (*ProbeLocksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeLocks not implemented")
+}
+func (UnimplementedBulkServer) ExportRows(context.Context, *ExportRowsRequest) (*ExportRowsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExportRows not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -392,6 +410,24 @@ func _Bulk_ProbeLocks_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_ExportRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExportRowsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).ExportRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_ExportRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).ExportRows(ctx, req.(*ExportRowsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -422,6 +458,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProbeLocks",
 			Handler:    _Bulk_ProbeLocks_Handler,
+		},
+		{
+			MethodName: "ExportRows",
+			Handler:    _Bulk_ExportRows_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

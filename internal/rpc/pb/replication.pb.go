@@ -1451,8 +1451,10 @@ type LogRecord struct {
 	MinVoteTerm uint64 `protobuf:"varint,12,opt,name=min_vote_term,json=minVoteTerm,proto3" json:"min_vote_term,omitempty"`
 	// The replica may have applied, and then forgotten, a split at or below this index.
 	RecoveredIndex uint64 `protobuf:"varint,13,opt,name=recovered_index,json=recoveredIndex,proto3" json:"recovered_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The statuses that the replica relays for the recovery of other members.
+	RelayedStatuses []*FencedStatus `protobuf:"bytes,14,rep,name=relayed_statuses,json=relayedStatuses,proto3" json:"relayed_statuses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -1574,6 +1576,13 @@ func (x *LogRecord) GetRecoveredIndex() uint64 {
 		return x.RecoveredIndex
 	}
 	return 0
+}
+
+func (x *LogRecord) GetRelayedStatuses() []*FencedStatus {
+	if x != nil {
+		return x.RelayedStatuses
+	}
+	return nil
 }
 
 // WALRecord is the state of the write-ahead log at the last sync of the database.
@@ -2279,7 +2288,7 @@ const file_replication_proto_rawDesc = "" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
-	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xcd\x03\n" +
+	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\x91\x04\n" +
 	"\tLogRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -2297,7 +2306,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x03(\v2\x12.rangefill.LogFileR\x05files\x124\n" +
 	"\x16is_recovery_unfinished\x18\v \x01(\bR\x14isRecoveryUnfinished\x12\"\n" +
 	"\rmin_vote_term\x18\f \x01(\x04R\vminVoteTerm\x12'\n" +
-	"\x0frecovered_index\x18\r \x01(\x04R\x0erecoveredIndex\"\xc0\x01\n" +
+	"\x0frecovered_index\x18\r \x01(\x04R\x0erecoveredIndex\x12B\n" +
+	"\x10relayed_statuses\x18\x0e \x03(\v2\x17.rangefill.FencedStatusR\x0frelayedStatuses\"\xc0\x01\n" +
 	"\tWALRecord\x12.\n" +
 	"\x13first_file_sequence\x18\x01 \x01(\x04R\x11firstFileSequence\x12\x1f\n" +
 	"\vframe_count\x18\x02 \x01(\x04R\n" +
@@ -2435,20 +2445,21 @@ var file_replication_proto_depIdxs = []int32{
 	12, // 25: rangefill.ReplicaRecord.recent_splits:type_name -> rangefill.EntryPosition
 	33, // 26: rangefill.AppliedRecord.delta_statistics:type_name -> rangefill.DeltaStatistics
 	16, // 27: rangefill.LogRecord.files:type_name -> rangefill.LogFile
-	23, // 28: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
-	12, // 29: rangefill.RangeTombstone.recent_splits:type_name -> rangefill.EntryPosition
-	32, // 30: rangefill.RetainedSpan.state:type_name -> rangefill.RangeState
-	34, // 31: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
-	11, // 32: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
-	20, // 33: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
-	27, // 34: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
-	21, // 35: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
-	22, // 36: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
-	36, // [36:37] is the sub-list for method output_type
-	35, // [35:36] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	5,  // 28: rangefill.LogRecord.relayed_statuses:type_name -> rangefill.FencedStatus
+	23, // 29: rangefill.RangeTombstone.successor:type_name -> rangefill.RangeDescriptor
+	12, // 30: rangefill.RangeTombstone.recent_splits:type_name -> rangefill.EntryPosition
+	32, // 31: rangefill.RetainedSpan.state:type_name -> rangefill.RangeState
+	34, // 32: rangefill.StoreIdentity.meta_position:type_name -> rangefill.MetaPosition
+	11, // 33: rangefill.SnapshotHeader.record:type_name -> rangefill.ReplicaRecord
+	20, // 34: rangefill.SnapshotChunk.header:type_name -> rangefill.SnapshotHeader
+	27, // 35: rangefill.SnapshotResponse.error:type_name -> rangefill.Error
+	21, // 36: rangefill.Raft.InstallSnapshot:input_type -> rangefill.SnapshotChunk
+	22, // 37: rangefill.Raft.InstallSnapshot:output_type -> rangefill.SnapshotResponse
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -506,6 +506,13 @@ func (m *LogRecord) CloneVT() *LogRecord {
 		}
 		r.Files = tmpContainer
 	}
+	if rhs := m.RelayedStatuses; rhs != nil {
+		tmpContainer := make([]*FencedStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RelayedStatuses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1621,6 +1628,23 @@ func (this *LogRecord) EqualVT(that *LogRecord) bool {
 	}
 	if this.RecoveredIndex != that.RecoveredIndex {
 		return false
+	}
+	if len(this.RelayedStatuses) != len(that.RelayedStatuses) {
+		return false
+	}
+	for i, vx := range this.RelayedStatuses {
+		vy := that.RelayedStatuses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FencedStatus{}
+			}
+			if q == nil {
+				q = &FencedStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3111,6 +3135,18 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RelayedStatuses) > 0 {
+		for iNdEx := len(m.RelayedStatuses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RelayedStatuses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if m.RecoveredIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredIndex))
 		i--
@@ -4305,6 +4341,12 @@ func (m *LogRecord) SizeVT() (n int) {
 	}
 	if m.RecoveredIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveredIndex))
+	}
+	if len(m.RelayedStatuses) > 0 {
+		for _, e := range m.RelayedStatuses {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7633,6 +7675,40 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedStatuses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayedStatuses = append(m.RelayedStatuses, &FencedStatus{})
+			if err := m.RelayedStatuses[len(m.RelayedStatuses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

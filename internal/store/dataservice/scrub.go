@@ -117,7 +117,16 @@ func (service *Service) listRepairRequests(name string) (requests []repairReques
 func (service *Service) retryDamagedFiles(ctx context.Context) {
 	retryUptimes := service.damagedFiles.copyRetryUptimes()
 	for _, name := range slices.Sorted(maps.Keys(retryUptimes)) {
-		if service.runtime.GetUptime() < retryUptimes[name] {
+		isRebuilt := false
+		for _, request := range service.listRepairRequests(name) {
+			if err := service.rebuildSegments(ctx, request); err != nil {
+				service.logWarning("rebuild of a damaged segment failed", err)
+			} else {
+				service.config.Logger.Warn("rebuilt a damaged segment from the rows of its replicas", "name", name, "range_id", request.rangeID)
+				isRebuilt = true
+			}
+		}
+		if !isRebuilt && service.runtime.GetUptime() < retryUptimes[name] {
 			continue
 		}
 		if requests := service.listRepairRequests(name); len(requests) > 0 {

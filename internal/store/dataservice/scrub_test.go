@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,9 @@ import (
 func (store *testStore) corruptOnlyFileAt(offsets ...int64) {
 	fileNames, err := store.fileSystem.List("files")
 	require.NoError(store.t, err)
+	store.visitSegmentFiles(func(_ *pb.RangeState, used *pb.FileReference) {
+		fileNames = slices.DeleteFunc(fileNames, func(name string) bool { return !strings.Contains(name, used.Name) })
+	})
 	file, err := store.fileSystem.OpenReadWrite(store.fileSystem.PathJoin("files", fileNames[0]), vfs.WriteCategoryUnspecified)
 	require.NoError(store.t, err)
 	for _, offset := range offsets {

@@ -95,9 +95,9 @@ func (machine stateMachine) ImportSegment(data []byte) (*pb.FileReference, error
 
 // repairRequest names a damaged segment file and the stores that may have a copy.
 type repairRequest struct {
-	rangeID  uint64
-	file     *pb.FileReference
-	storeIDs []uint64
+	rangeID, epoch uint64
+	file           *pb.FileReference
+	storeIDs       []uint64
 }
 
 // makeRepairRequest returns the zero value unless err reports a damaged file.
@@ -106,7 +106,7 @@ func makeRepairRequest(state *pb.RangeState, err error) repairRequest {
 	if !isDamage {
 		return repairRequest{}
 	}
-	request := repairRequest{rangeID: state.Range.RangeId, file: damage.File}
+	request := repairRequest{rangeID: state.Range.RangeId, epoch: state.Range.Epoch, file: damage.File}
 	for _, member := range state.Range.Replicas {
 		request.storeIDs = append(request.storeIDs, member.StoreId)
 	}

@@ -22,6 +22,7 @@ type rangeChanges struct {
 	isChanging     bool
 	abandonedTicks int32
 	splitInquiry   *splitInquiry
+	childInquiry   *childInquiry
 }
 
 // BeginChange admits one coordinator at a time. The exclusion only avoids wasted work: the commands

@@ -64,27 +64,29 @@ func (recovery *recovery) sendFencedStatus(fencedStoreID uint64, version *pb.Fen
 // keepFencedStatuses holds the latest status for each pair of stores.
 func (recovery *recovery) keepFencedStatuses(statuses []*pb.FencedStatus) {
 	recovery.lastFencedStatusTick = recovery.replica.core.tick
+	// Queued batches may refer to the old slice.
+	relayed := slices.Clone(recovery.replica.log.Record.RelayedStatuses)
 	for _, status := range statuses {
-		// Queued batches may refer to the old slice.
-		others := slices.DeleteFunc(slices.Clone(recovery.relayed.GetFencedStatuses()), func(kept *pb.FencedStatus) bool {
+		relayed = append(slices.DeleteFunc(relayed, func(kept *pb.FencedStatus) bool {
 			return kept.ReplicaId == status.ReplicaId && kept.FencedStoreId == status.FencedStoreId
-		})
-		recovery.relayed = &pb.ReplicaStatus{FencedStatuses: append(others, status)}
+		}), status)
 	}
+	// No sync is needed, because the addressee checks the version of a status.
+	requireSuccess(recovery.replica.log.SaveRelayedStatuses(recovery.replica.core.storage, relayed))
 }
 
 // dropUnneededFencedStatuses frees the statuses once each fenced store has returned or left the range,
 // and no status has arrived for fencedStatusRetentionTicks.
 func (recovery *recovery) dropUnneededFencedStatuses() {
 	replica := recovery.replica
-	if replica.core.tick < recovery.lastFencedStatusTick+fencedStatusRetentionTicks {
+	if !replica.isActive() || len(replica.log.Record.RelayedStatuses) == 0 || replica.core.tick < recovery.lastFencedStatusTick+fencedStatusRetentionTicks {
 		return
 	}
-	if !slices.ContainsFunc(recovery.relayed.GetFencedStatuses(), func(status *pb.FencedStatus) bool {
+	if !slices.ContainsFunc(replica.log.Record.RelayedStatuses, func(status *pb.FencedStatus) bool {
 		return replica.getDescriptor().FindReplica(status.FencedStoreId) != nil &&
 			(replica.core.peers.isDeadInMeta(status.FencedStoreId) || replica.core.peers.isDeadInMeta(status.Version.GetStoreId()))
 	}) {
-		recovery.relayed = nil
+		requireSuccess(replica.log.SaveRelayedStatuses(replica.core.storage, nil))
 	}
 }
 

@@ -61,9 +61,7 @@ type recovery struct {
 	// deferredMessage is the last message ignored while recovering.
 	deferredMessage *receivedMessage
 	// recoveredEpoch is that of the descriptor whose voters voterStatuses describes.
-	recoveredEpoch uint64
-	// relayed, which may be nil, holds the fenced statuses for the recovery of other members.
-	relayed              *pb.ReplicaStatus
+	recoveredEpoch       uint64
 	lastFencedStatusTick uint64
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
+	"rangefill/internal/store/raftlog"
 )
 
 // The steps of a move from stores 1, 2, 3 to stores 1, 2, 4.
@@ -87,11 +88,12 @@ func TestHeartbeatDoesNotCommitEntryOfAnotherTerm(t *testing.T) {
 func TestRelayedStatusStandsForVoterOnlyIfItKeptItsFence(t *testing.T) {
 	const diskSequence = 7
 	for name, test := range map[string]struct {
-		fencedStoreID            uint64
-		minVersion               *pb.FenceVersion
-		isThirdBehind, isElected bool
+		fencedStoreID                              uint64
+		minVersion                                 *pb.FenceVersion
+		isThirdBehind, isThirdRestarted, isElected bool
 	}{
 		"fence kept":                {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1, DiskSequence: diskSequence}, isElected: true},
+		"third voter has restarted": {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1}, isThirdRestarted: true, isElected: true},
 		"fence withdrawn":           {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1, DiskSequence: diskSequence + 1}},
 		"later process":             {fencedStoreID: 2, minVersion: &pb.FenceVersion{StoreId: 1, ProcessId: 1}},
 		"another store is fenced":   {fencedStoreID: 4, minVersion: &pb.FenceVersion{StoreId: 1}},
@@ -115,6 +117,12 @@ func TestRelayedStatusStandsForVoterOnlyIfItKeptItsFence(t *testing.T) {
 			first.core, test.isThirdBehind = nil, false
 			second.startStore(RestartProof{MinFenceVersions: []*pb.FenceVersion{test.minVersion}})
 			third := cluster.getStore(3)
+			if test.isThirdRestarted {
+				third.record = &pb.LogRecord{}
+				require.NoError(t, raftlog.ReadMessage(third.db, raftlog.MakeRecordKey(1, raftlog.LogRecordKind), third.record))
+				third.applied = third.getReplica().applied
+				third.startStore(RestartProof{IsStateComplete: true})
+			}
 			third.addEvent(third.getReplica().election.forgetLeader)
 			cluster.runTicks(200)
 			require.Equal(t, test.isElected, third.getReplica().GetTerm() > lastTerm, "an election has passed its pre-vote")
@@ -127,9 +135,9 @@ func TestFencedStatusIsFreedOnceBothStoresStayAlive(t *testing.T) {
 	first, third := cluster.getStore(1), cluster.getStore(3)
 	first.addEvent(func() { first.core.AnnounceFences([]uint64{2}, 1) })
 	cluster.runTicks(fencedStatusRetentionTicks - 1)
-	require.NotNil(t, third.getReplica().recovery.relayed)
+	require.NotNil(t, third.getReplica().log.Record.RelayedStatuses)
 	cluster.runTicks(2 * auditIntervalTicks)
-	require.Nil(t, third.getReplica().recovery.relayed)
+	require.Nil(t, third.getReplica().log.Record.RelayedStatuses)
 }
 
 // Raft elects a candidate on the votes of two followers, even if its own term is not durable.

@@ -119,6 +119,7 @@ func (core *Core) auditRetainedSpans() {
 // ReleaseRetainedSpans takes applied descriptors, and deletes the retained data of the ranges that have left this store.
 func (core *Core) ReleaseRetainedSpans(descriptors []*pb.RangeDescriptor) {
 	for _, descriptor := range descriptors {
+		core.recordChildDescriptor(descriptor, false)
 		overlapping, _ := core.findRetainedSpans(descriptor.Span)
 		for _, retained := range overlapping {
 			if former := retained.State.Range; descriptor.Epoch > former.Epoch && descriptor.FindReplica(core.storeID) == nil {

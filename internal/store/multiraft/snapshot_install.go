@@ -45,6 +45,7 @@ func (core *Core) PlanInstall(header *pb.SnapshotHeader) *InstallPlan {
 	case header.ToReplicaId < core.readTombstone(descriptor.RangeId).GetMinReplicaId():
 		return refuseSnapshot("replica_id=%d of range_id=%d has been destroyed", header.ToReplicaId, descriptor.RangeId)
 	}
+	core.recordChildSnapshot(header)
 	plan := &InstallPlan{reservedSpan: descriptor.Span.CloneVT()}
 	if own := core.replicas[descriptor.RangeId]; own != nil && own.ReplicaID == header.ToReplicaId {
 		own.processRaftOutput()

@@ -93,7 +93,7 @@ func (replica *Replica) handleStatusRequest(request receivedMessage) {
 	record := replica.log.Record
 	status := &pb.ReplicaStatus{
 		Range: replica.getDescriptor(), IsLeader: replica.IsLeader(), MatchIndex: replica.replication.getMatchIndex(request.FromReplicaId),
-		AppliedIndex: replica.applied.Index, AppliedTerm: replica.applied.Term, FencedStatuses: replica.recovery.relayed.GetFencedStatuses(),
+		AppliedIndex: replica.applied.Index, AppliedTerm: replica.applied.Term, FencedStatuses: record.RelayedStatuses,
 		RecentSplits: replica.applied.RecentSplits,
 	}
 	if status.IsLeader && request.CommitIndex < record.CommitIndex {

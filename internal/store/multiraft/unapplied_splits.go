@@ -54,14 +54,16 @@ func (replica *Replica) findCommittedIndex(splits []*pb.EntryPosition) uint64 {
 // commitUnappliedSplits starts to apply the log up to the last of splits, the committed splits of the
 // range. While it returns true, the replica's data must not be deleted.
 func (replica *Replica) commitUnappliedSplits(splits []*pb.EntryPosition) (isSplitPending bool) {
-	// A blocked replica applies nothing until a snapshot has replaced it, and acknowledges no further split.
-	if !replica.isActive() || replica.applier.isBlocked {
+	if !replica.isActive() {
 		return false
 	}
 	replica.processRaftOutput()
 	index := replica.findCommittedIndex(splits)
 	if index == 0 {
 		return false
+	}
+	if replica.applier.isBlocked {
+		return replica.awaitSplitChildren(index)
 	}
 	if index > replica.log.Record.CommitIndex && !replica.applier.isBusy && len(replica.syncWaiters) == 0 {
 		repairEndTick := replica.snapshots.repairEndTick
@@ -83,17 +85,29 @@ func isSplitEntry(entryType raftpb.EntryType, data []byte) bool {
 	return err == nil && command.GetSplit() != nil
 }
 
+// listSplitCommands returns the unapplied splits up to lastIndex.
+func (replica *Replica) listSplitCommands(lastIndex uint64) (commands []*pb.RaftCommand) {
+	entries, err := replica.log.Entries(replica.applied.Index+1, lastIndex+1, math.MaxUint64)
+	requireSuccess(err)
+	for _, entry := range entries {
+		if isSplitEntry(entry.GetType(), entry.Data) {
+			_, command, err := raftcommand.Decode(entry.GetType(), entry.Data)
+			requireSuccess(err)
+			commands = append(commands, command)
+		}
+	}
+	return commands
+}
+
 // awaitSplitOutcome reports whether an obsolete replica must first learn if a split in its log was committed.
 // The range that has absorbed its own does not name those splits, but a former member's replica or tombstone does.
 func (replica *Replica) awaitSplitOutcome(evidence *pb.RangeDescriptor) (isWaiting bool) {
 	core, descriptor := replica.core, replica.getDescriptor()
-	if evidence.RangeId == replica.RangeID || evidence.Span.ContainsSpan(descriptor.Span) || !replica.isActive() || replica.applier.isBlocked {
+	if evidence.RangeId == replica.RangeID || evidence.Span.ContainsSpan(descriptor.Span) || !replica.isActive() {
 		return false
 	}
 	if replica.changes.splitInquiry == nil {
-		entries, err := replica.log.Entries(replica.applied.Index+1, replica.log.Record.LastIndex+1, math.MaxUint64)
-		requireSuccess(err)
-		if !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return isSplitEntry(entry.GetType(), entry.Data) }) {
+		if len(replica.listSplitCommands(replica.log.Record.LastIndex)) == 0 {
 			return false
 		}
 		replica.changes.splitInquiry = &splitInquiry{map[uint64]bool{core.storeID: true}}

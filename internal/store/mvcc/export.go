@@ -38,11 +38,16 @@ func (engine *Engine) readReusableFile(part *pb.Segment) ([]byte, error) {
 	return data, err
 }
 
-func (engine *Engine) encodeSegment(part *pb.Segment, runUnit UnitRunner) ([]byte, error) {
-	cursor := &rowCursor{
+// openBaseCursor reads parts without delta.
+func (engine *Engine) openBaseCursor(parts ...*pb.Segment) *rowCursor {
+	return &rowCursor{
 		rowCursorOptions: rowCursorOptions{pattern: segment.BulkScan}, segmentCursors: engine.makeSegmentCursors(projection{}),
-		delta: &deltaCursor{}, pendingSegments: []*pb.Segment{part},
+		delta: &deltaCursor{}, pendingSegments: parts,
 	}
+}
+
+func (engine *Engine) encodeSegment(part *pb.Segment, runUnit UnitRunner) ([]byte, error) {
+	cursor := engine.openBaseCursor(part)
 	defer cursor.segmentCursors.close()
 	var writer segment.Writer
 	if err := cursor.visitRows(runUnit, func() error { return writer.Add(cursor.key, cursor.row.Fields) }); err != nil {

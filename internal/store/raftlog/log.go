@@ -195,6 +195,12 @@ func (log *Log) SetRecoveryState(isUnfinished bool, minVoteTerm, recoveredIndex 
 	log.Record.IsRecoveryUnfinished, log.Record.MinVoteTerm, log.Record.RecoveredIndex = isUnfinished, minVoteTerm, recoveredIndex
 }
 
+// SaveRelayedStatuses replaces those of the record, and calls Save.
+func (log *Log) SaveRelayedStatuses(writer Writer, statuses []*pb.FencedStatus) error {
+	log.Record.RelayedStatuses = statuses
+	return log.Save(writer)
+}
+
 // AddFile keeps a file referenced until index is truncated. It takes effect with the next Append.
 func (log *Log) AddFile(index uint64, name string) {
 	log.Record.Files = append(log.Record.Files, &pb.LogFile{Index: index, Name: name})

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -58,4 +59,20 @@ func TestFollowerKeepsChildOfUnappliedSplit(t *testing.T) {
 			cluster.requireCounter(childKey, childCount)
 		})
 	}
+}
+
+// The delay lets store 2 acknowledge the split before its first increment meets the damage.
+func TestFollowerThatIsBlockedAfterAcknowledgingSplitIsRepaired(t *testing.T) {
+	parentKey, childKey := makeKey(1), makeKey(10)
+	cluster := startWithBase(t, parentKey)
+	cluster.crashStore(3)
+	cluster.corruptBase(2, parentKey)
+	cluster.getProcess(2).machine.applyDelay.Store(int64(time.Second))
+	cluster.incrementCounter(parentKey)
+	childCount := cluster.incrementCounter(childKey)
+	cluster.changeRange(parentKey, cluster.makeSplit(childKey))
+	cluster.getProcess(2).machine.applyDelay.Store(0)
+	cluster.requireCounter(childKey, childCount)
+	cluster.startStore(3)
+	cluster.requireConsistency()
 }
