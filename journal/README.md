@@ -238,6 +238,9 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [`range recover` ignored a former member with the only copy](bug-range-recover-ignores-former-member.md)
 - [Rows that an UPDATE had shrunk kept their space](bug-shrunken-rows-keep-space.md)
 - [A removal waited for the snapshot of a split's child](bug-removal-waits-for-split-child.md)
+- [Damaged replicas could not repair each other](bug-damaged-replicas-cannot-repair-each-other.md)
+- [A damaged follower dropped a split that it had acknowledged](bug-blocked-follower-drops-split.md)
+- [A restart of the third replica made a range wait for an operator](bug-restart-loses-relayed-status.md)
 - [Run files kept an accepted build paused, or went missing unnoticed](bug-run-copies-fill-one-store.md)
 - [A running meta node served damage to its file](bug-running-meta-serves-damage.md)
 - [An unverified unique index admitted a duplicate](bug-unverified-unique-index-admits-duplicate.md)

@@ -30,8 +30,7 @@ child has no quorum stops the splits and the repair of the parent because of ano
 **Cost.** About 8 bytes per term with a split, in a range's record and statuses. A store that missed a split frees the
 child's space at the child's snapshot instead of the parent's. A new record type, which 3bddb47 does not read.
 
-**What remains** needs two faults. If the follower finds damage that blocks an entry before the split only after it has
-acknowledged the split, and the leader's disk is lost too, `range recover` has the follower's applied state without its log.
+A follower that finds damage only after it has acknowledged the split needed [a later fix](bug-blocked-follower-drops-split.md).
 
 **Tests.** `TestUnappliedSplitSurvivesLossOfItsLeader`, `TestBlockedReplicaAcknowledgesNoSplit`,
 `TestRangeIsRecoveredFromRetainedSpan`, `TestRetainedSpanIsReleased`, `TestRangeWithoutReplicaIsUnavailable`.
