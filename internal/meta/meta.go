@@ -71,6 +71,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		Credentials: environment.Credentials, Logger: environment.Logger, ReportProblem: environment.ReportProblem,
 		DatabaseMaxBytes: cmp.Or(options.DatabaseMaxBytes, DefaultDatabaseMaxBytes), IsRejoinRequested: config.IsRejoinRequested(),
 		IsHistoryConfirmed: func() bool { return server.isHistoryConfirmed.Load() },
+		IsHistoryAdmitted:  func() bool { return server.baseline.IsHistoryAdmitted() },
 		CheckCall:          func(ctx context.Context) error { return server.CheckCall(ctx) },
 	})
 	if err != nil {

@@ -180,6 +180,8 @@ func findReasonToRejoin(local localState, peers []peerStatus) string {
 		return "the node was removed"
 	case local.identity.IsDamaged:
 		return "the database is damaged"
+	case local.identity.ResumptionTime != 0:
+		return abandonedRecoveryReason
 	case local.identity.hasObservedLaterRecovery():
 		return recoveryReason
 	}

@@ -49,6 +49,12 @@ type identity struct {
 	RecoveryCount uint64 `json:"recovery_count"`
 	// ObservedRecoveryCount is the highest RecoveryCount of a peer that this disk has seen during admission.
 	ObservedRecoveryCount uint64 `json:"observed_recovery_count,omitempty"`
+	// PreviousRecoveryCount is set while a recovery from this disk is tentative.
+	PreviousRecoveryCount *uint64 `json:"previous_recovery_count,omitempty"`
+	// AdmissionTime is the Unix time in milliseconds at which the stores last admitted a process of this member.
+	AdmissionTime uint64 `json:"admission_time,omitempty"`
+	// ResumptionTime is the AdmissionTime of a peer for which a recovery was abandoned. Unless 0, it makes the next start rejoin.
+	ResumptionTime uint64 `json:"resumption_time,omitempty"`
 	// IsSoleSurvivor makes the next start remove all other members.
 	IsSoleSurvivor bool `json:"is_sole_survivor,omitempty"`
 	// IsDamaged makes the next start rejoin with a copy of the other members' data.

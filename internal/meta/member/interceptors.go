@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // errNotProposed is an error after which a client may send its transaction to another member.
@@ -36,6 +38,9 @@ func (member *Member) checkUnaryCall(ctx context.Context, request any, info *grp
 		}
 	}
 	response, err := handle(ctx, request)
+	if err := member.recordAdmission(); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
 	if rangeRequest, isRange := request.(*etcdserverpb.RangeRequest); isRange && err == nil {
 		err = member.checksums.checkRange(ctx, rangeRequest, response.(*etcdserverpb.RangeResponse))
 	}

@@ -60,6 +60,8 @@ type Config struct {
 	CheckCall func(ctx context.Context) error
 	// IsHistoryConfirmed reports whether the stores have found nothing missing from this member's data.
 	IsHistoryConfirmed func() bool
+	// IsHistoryAdmitted, if set, reports whether the stores may learn a position of this member's history.
+	IsHistoryAdmitted func() bool
 	// IsRejoinRequested lets a removed member join as a new one.
 	IsRejoinRequested bool
 	// ReportProblem receives the reason why the member cannot take part, and "" once it can.
@@ -74,6 +76,8 @@ type Member struct {
 	runID uint64
 	// isVerified is true once a peer has had the same keys, and isDisputed while the latest that answered had others.
 	isVerified, isDisputed atomic.Bool
+	// admissionOnce writes identity.AdmissionTime.
+	admissionOnce sync.Once
 
 	start      atomic.Pointer[startState]
 	isAdmitted atomic.Bool
@@ -253,6 +257,7 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 				next.IsLearner = false
 			}
 		})
+		err = cmp.Or(err, member.recordAdmission())
 		member.disk.writeStartTime.Store(nil)
 		member.config.ReportProblem(cmp.Or(describeWriteFailure(err), recorded.describeDivergence(peers), member.describeDispute()))
 	}

@@ -122,6 +122,8 @@ func (member *Member) probePeers(ctx context.Context, addresses []string, query 
 				// address is another name of this node.
 			case peer.Name == member.config.Name:
 				failures = append(failures, fmt.Errorf("%s has the same --name %q as this node", address, peer.Name))
+			case member.identity.getIdentity().hasResumedAfter(peer.Identity):
+				failures = append(failures, fmt.Errorf("%s has not yet abandoned its recovery", peer.Name))
 			case !slices.ContainsFunc(peers, func(other peerStatus) bool { return other.Address == peer.Address }):
 				peers = append(peers, peer)
 			}
@@ -150,6 +152,10 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 	case running == nil:
 		http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
 	case request.URL.Path == rejoinPath:
+		if err := member.finalizeRecovery(); err != nil {
+			writeResult(writer, nil, err)
+			return
+		}
 		members, err := addLearner(request, running.server)
 		writeResult(writer, members, err)
 	case request.URL.Path == hashPath:

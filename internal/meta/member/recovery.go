@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,8 +27,9 @@ func MarkAsSoleSurvivor(directory string) error {
 		return fmt.Errorf("%s holds no data of a meta node", directory)
 	}
 	return file.updateIdentity(func(next *identity) {
-		next.IsSoleSurvivor, next.RecoveryCount = true, max(next.RecoveryCount+1, next.ObservedRecoveryCount+1, uint64(time.Now().UnixMilli()))
-		next.IsDamaged, next.IsRejoining, next.IsRemoved = false, false, false
+		next.PreviousRecoveryCount = cmp.Or(next.PreviousRecoveryCount, new(next.RecoveryCount))
+		next.IsSoleSurvivor, next.RecoveryCount = true, max(next.RecoveryCount+1, next.ObservedRecoveryCount+1, next.ResumptionTime+1, uint64(time.Now().UnixMilli()))
+		next.IsDamaged, next.IsRejoining, next.IsRemoved, next.ResumptionTime = false, false, false, 0
 	})
 }
 
@@ -65,7 +67,10 @@ func (identity identity) hasObservedLaterRecovery() bool {
 func (member *Member) monitorFormerMembers(ctx context.Context) (err error) {
 	for err == nil && member.identity.getIdentity().RecoveryCount > 0 && concurrency.SleepUntilTick(ctx, concurrency.System, sequenceInterval) == nil {
 		peers, _ := member.probePeers(ctx, member.config.JoinAddresses, "")
-		err = member.identity.getIdentity().checkRecoveries(peers)
+		err = errors.Join(member.abandonRecovery(peers), member.identity.getIdentity().checkRecoveries(peers))
+		if member.identity.getIdentity().ResumptionTime != 0 {
+			return errRecoveryAbandoned
+		}
 	}
 	return err
 }

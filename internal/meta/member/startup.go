@@ -51,7 +51,7 @@ func (member *Member) retireDisk() error {
 	if err := member.identity.updateIdentity(func(next *identity) {
 		next.Sequence, next.IsInitialized, next.Runs, next.PeerRunIDs = 0, false, nil, nil
 		next.IsDamaged, next.IsRejoining, next.IsRemoved = false, false, false
-		next.ObservedRecoveryCount = 0
+		next.ObservedRecoveryCount, next.PreviousRecoveryCount, next.AdmissionTime, next.ResumptionTime = 0, nil, 0, 0
 	}); err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 		if !slices.ContainsFunc(peers, func(peer peerStatus) bool { return peer.IsConfirmedLeader }) {
 			peers = append(peers, member.probeUnrecordedMembers(ctx, addresses, peers)...)
 		}
-		if err := errors.Join(member.recordFoundingPeers(peers), member.recordRemoval(peers), member.recordRecoveries(peers)); err != nil {
+		if err := errors.Join(member.abandonRecovery(peers), member.recordFoundingPeers(peers), member.recordRemoval(peers), member.recordRecoveries(peers)); err != nil {
 			return nil, err
 		}
 		local.identity = member.identity.getIdentity()
@@ -151,7 +151,7 @@ func (member *Member) probeUnrecordedMembers(ctx context.Context, probedAddresse
 		if !current.IsInitialized {
 			return !peer.IsConfirmedLeader
 		}
-		return !current.isUnrecordedMember(peer)
+		return !current.isUnrecordedMember(peer) && !peer.Identity.hasResumedAfter(current)
 	})
 }
 
