@@ -111,6 +111,9 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 			fmt.Fprintf(output, "\n%s cannot serve: %s\n", escapeText(member.Name), escapeText(member.Problem))
 		}
 	}
+	if status.MajorityProblem != "" {
+		fmt.Fprintf(output, "\nWaiting: %s\n", escapeText(status.MajorityProblem))
+	}
 	for _, problem := range status.RangeProblems {
 		printRangeProblem(output, problem)
 	}

@@ -65,6 +65,9 @@ func (service service) PersistPosition(_ context.Context, request *pb.PersistPos
 	if err == nil {
 		revision, err = leader.registry.PersistPosition(ctx, revision)
 	}
+	if err == nil && request.RequiresMajority {
+		err = leader.registry.WaitForMajority(ctx, revision)
+	}
 	switch {
 	case err == nil:
 		return &pb.PersistPositionResponse{Revision: revision}, nil

@@ -119,7 +119,10 @@ func (service service) ListStores(context.Context, *pb.Empty) (*pb.ListStoresRes
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ListStoresResponse{RangeCount: uint64(leader.directory.GetRangeCount()), Stores: listStoreStatuses(leader.registry), Health: leader.health.Load()}, nil
+	return &pb.ListStoresResponse{
+		RangeCount: uint64(leader.directory.GetRangeCount()), Stores: listStoreStatuses(leader.registry), Health: leader.health.Load(),
+		MajorityProblem: leader.registry.CheckMajority(),
+	}, nil
 }
 
 func listStoreStatuses(stores *registry.Registry) (statuses []*pb.StoreStatus) {

@@ -126,10 +126,20 @@ func (catalog *Catalog) commitOperations(ctx context.Context, conditions []metak
 	}
 }
 
-// PersistRevision returns once the stores would refuse a copy of etcd that lacks a committed revision.
+// PersistRevision returns once a majority of the stores, or every live one, would refuse a copy of etcd that lacks a committed revision.
 // Its error wraps txn.ErrOutcomeUnknown.
 func (catalog *Catalog) PersistRevision(ctx context.Context, revision int64) error {
 	return catalog.persistChange(ctx, &pb.PersistPositionRequest{Revision: revision})
+}
+
+// PersistOnMajority is PersistRevision for all committed changes, but also waits while most stores are down. Those
+// could otherwise confirm a copy of etcd without the changes. It precedes an acknowledgement to a user.
+func (catalog *Catalog) PersistOnMajority(ctx context.Context) error {
+	_, revision, err := catalog.store.List(ctx, metakv.KeyspaceCounterKey)
+	if err != nil {
+		return fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
+	}
+	return catalog.persistChange(ctx, &pb.PersistPositionRequest{Revision: revision, RequiresMajority: true})
 }
 
 func (catalog *Catalog) persistChange(ctx context.Context, request *pb.PersistPositionRequest) error {

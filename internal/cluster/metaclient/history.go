@@ -98,7 +98,7 @@ func (client *Client) FollowPosition(ctx context.Context, onAdvance func(*pb.Met
 
 // PersistPosition returns once the stores would refuse a copy of meta that lacks request.Revision.
 func (client *Client) PersistPosition(ctx context.Context, request *pb.PersistPositionRequest) error {
-	for isPersisted := !request.IsReplacement && request.Revision <= client.persistedRevision.Load(); !isPersisted; {
+	for isPersisted := !request.IsReplacement && !request.RequiresMajority && request.Revision <= client.persistedRevision.Load(); !isPersisted; {
 		response, err := callLeader(ctx, client, PollDuration+attemptTimeout, pb.MetaClient.PersistPosition, request)
 		if err != nil {
 			return errors.Join(ctx.Err(), err)

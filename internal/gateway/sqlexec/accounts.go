@@ -181,7 +181,7 @@ func (accounts *accounts) applyChange(ctx *sql.Context, changeDraft func(draft *
 		if result.IsApplied {
 			draft.revision = result.Revision
 			accounts.loadIfNewer(draft)
-			return accounts.catalog.PersistRevision(ctx, result.Revision)
+			return accounts.catalog.PersistOnMajority(ctx)
 		}
 	}
 }

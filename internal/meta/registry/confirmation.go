@@ -40,7 +40,10 @@ func (registry *Registry) checkHistory() string {
 	if len(registry.listUnknownPositions()) > 0 || registry.isCurrent(registry.refusedHeartbeat) {
 		return OldMetaRefusal.String()
 	}
-	count, totalCount := registry.countWitnesses(func(state *storeState) bool { return state.statistics != nil || state.isStarting })
+	count, totalCount := registry.countWitnesses(func(state *storeState) bool {
+		// A store that has fallen silent may have continued under another history.
+		return (state.statistics != nil || state.isStarting) && concurrency.GetElapsedTime(registry.config.Runtime, state.lastContactTime) < LivenessTimeout
+	})
 	if totalCount > 0 && count <= totalCount/2 {
 		return fmt.Sprintf("%d of %d stores have reported since the meta nodes started (expected a majority); start the others, "+
 			"or give them up with `rangefill cluster remove-node` or `rangefill range recover`", count, totalCount)
@@ -106,6 +109,37 @@ func (registry *Registry) recordDurablePosition(state *storeState, durable *pb.M
 	return state.durableRevision < requestedRevision
 }
 
+// hasMajority also counts the stores that a minority has presumed lost, since an old copy of meta counts them. It requires condition.
+func (registry *Registry) hasMajority(isCounted func(*storeState) bool) bool {
+	count, totalCount := registry.countWitnesses(isCounted)
+	for _, state := range registry.stores {
+		if stored := state.record; stored.IsPresumedLost && stored.WasLostWithMajority && !stored.IsLossAccepted && !stored.IsReplaced {
+			totalCount++
+		}
+	}
+	return totalCount == 0 || count > totalCount/2
+}
+
+// CheckMajority returns "" if a majority of the stores can sync a position, and otherwise the consequence and the remedy.
+func (registry *Registry) CheckMajority() string {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	if registry.hasMajority(func(state *storeState) bool { return state.isAlive && !state.statistics.GetIsDiskStalled() }) {
+		return ""
+	}
+	return "no majority of the stores is running, so account changes and schema changes other than drops are not acknowledged; start the others, " +
+		"or give them up with `rangefill cluster remove-node` or `rangefill range recover`"
+}
+
+// WaitForMajority returns once a majority of the stores has synced the position at a revision that PersistPosition has returned.
+func (registry *Registry) WaitForMajority(ctx context.Context, revision int64) error {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	return registry.waitForSyncs(ctx, func() bool {
+		return registry.hasMajority(func(state *storeState) bool { return state.durableRevision >= revision })
+	})
+}
+
 // isPersisted does not wait for a majority that cannot form, since dropping a table or an index is the
 // remedy for dead stores and full disks. It requires condition.
 func (registry *Registry) isPersisted(revision int64) bool {
@@ -137,13 +171,18 @@ func (registry *Registry) PersistPosition(ctx context.Context, revision int64) (
 		registry.requestPosition()
 	}
 	persistedRevision = registry.requestedPosition.GetRevision()
-	for err == nil && !registry.isPersisted(persistedRevision) {
+	return persistedRevision, registry.waitForSyncs(ctx, func() bool { return registry.isPersisted(persistedRevision) })
+}
+
+// waitForSyncs requires condition.
+func (registry *Registry) waitForSyncs(ctx context.Context, isSatisfied func() bool) (err error) {
+	for err == nil && !isSatisfied() {
 		hasProgress := registry.hasPersistProgress
 		registry.condition.Unlock()
 		err = hasProgress.Wait(ctx)
 		registry.condition.Lock()
 	}
-	return persistedRevision, err
+	return err
 }
 
 // notifyPersistWaiters requires condition, whose broadcast would also wake the poll of every node.

@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,4 +76,25 @@ func TestPersistPositionWaitsForMajorityOfDisks(t *testing.T) {
 		}
 		require.NoError(t, <-result)
 	})
+}
+
+func TestOldReportDoesNotAdmitHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry, requests := restartWithThreeStores(t)
+		registerStore(t, registry, requests[0])
+		time.Sleep(LivenessTimeout)
+		registerStore(t, registry, requests[1])
+		require.Contains(t, registry.CheckHistory(), "1 of 3 stores")
+		registerStore(t, registry, requests[0])
+		require.Empty(t, registry.CheckHistory())
+	})
+}
+
+func TestPresumedLossDoesNotMakeMinorityAMajority(t *testing.T) {
+	registry, _ := restartWithThreeStores(t)
+	registry.stores[2].isAlive, registry.stores[3].isAlive = false, false
+	require.NoError(t, errors.Join(registry.PresumeLost(2), registry.PresumeLost(3)))
+	require.NotEmpty(t, registry.CheckMajority())
+	require.NoError(t, errors.Join(registry.AcceptLoss(2), registry.AcceptLoss(3)))
+	require.Empty(t, registry.CheckMajority())
 }

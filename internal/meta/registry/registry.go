@@ -53,6 +53,8 @@ type record struct {
 	IsLossAccepted bool `json:"is_lost"`
 	IsPresumedLost bool `json:"is_presumed_lost,omitempty"`
 	IsReplaced     bool `json:"is_replaced,omitempty"`
+	// WasLostWithMajority keeps a store that is presumed lost in the count of hasMajority.
+	WasLostWithMajority bool `json:"was_lost_with_majority,omitempty"`
 	// IsNodeRemoved means that the accepted loss is that of the node, not only of this disk.
 	IsNodeRemoved bool `json:"is_node_removed,omitempty"`
 	// RegistrationID identifies the request that created the record.
@@ -359,7 +361,8 @@ func (registry *Registry) RemoveNode(storeID uint64) error {
 
 // PresumeLost has a dead store's replicas replaced, until the store returns.
 func (registry *Registry) PresumeLost(storeID uint64) error {
-	return registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost = true })
+	isMajorityDead := registry.CheckMajority() != ""
+	return registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost, next.WasLostWithMajority = true, isMajorityDead })
 }
 
 func (registry *Registry) updateRecord(storeID uint64, change func(*record)) error {

@@ -35,6 +35,8 @@ type Status struct {
 	Nodes         []NodeStatus   `json:"nodes"`
 	// UnverifiedIndexes serve no query.
 	UnverifiedIndexes []UnverifiedIndex `json:"unverified_indexes"`
+	// MajorityProblem says why schema and account changes wait, or is empty.
+	MajorityProblem string `json:"majority_problem,omitempty"`
 	// Warning says why the fields that come from the meta nodes are missing, or is empty.
 	Warning string `json:"warning,omitempty"`
 }
@@ -166,7 +168,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	slices.SortFunc(status.Nodes, func(left, right NodeStatus) int {
 		return cmp.Or(slices.Index(node.Roles, left.Role)-slices.Index(node.Roles, right.Role), len(left.Name)-len(right.Name), cmp.Compare(left.Name, right.Name))
 	})
-	status.RangeCount = view.stores.GetRangeCount()
+	status.RangeCount, status.MajorityProblem = view.stores.GetRangeCount(), view.stores.GetMajorityProblem()
 	status.UnverifiedIndexes = listUnverifiedIndexes(view.tables)
 	status.addRangeHealth(view.stores.GetHealth())
 	for index := range status.Nodes {

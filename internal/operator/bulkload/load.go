@@ -138,7 +138,7 @@ func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table,
 	defer cancel()
 	stopCancellation := context.AfterFunc(ctx, cancel)
 	defer stopCancellation()
-	return load.catalog.ReplaceKeyspaces(publicationContext, current, catalog.Replacement{
+	published, err := load.catalog.ReplaceKeyspaces(publicationContext, current, catalog.Replacement{
 		Next: next, Lease: load.session.GetLease(), AutoIncrement: autoIncrement,
 		Check: func(checkContext context.Context) error {
 			if err := load.CheckEmpty(checkContext, current); err != nil {
@@ -150,6 +150,10 @@ func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table,
 			return nil
 		},
 	})
+	if err != nil {
+		return published, err
+	}
+	return published, load.catalog.PersistOnMajority(publicationContext)
 }
 
 // CheckEmpty fails with ErrTableNotEmpty if the table has a row now.

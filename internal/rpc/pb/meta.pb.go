@@ -703,8 +703,10 @@ type PersistPositionRequest struct {
 	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The revision has published a table of ReplacedTables, which the stores must sync too.
 	IsReplacement bool `protobuf:"varint,2,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Otherwise the live stores suffice, even if they are no majority.
+	RequiresMajority bool `protobuf:"varint,3,opt,name=requires_majority,json=requiresMajority,proto3" json:"requires_majority,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PersistPositionRequest) Reset() {
@@ -747,6 +749,13 @@ func (x *PersistPositionRequest) GetRevision() int64 {
 func (x *PersistPositionRequest) GetIsReplacement() bool {
 	if x != nil {
 		return x.IsReplacement
+	}
+	return false
+}
+
+func (x *PersistPositionRequest) GetRequiresMajority() bool {
+	if x != nil {
+		return x.RequiresMajority
 	}
 	return false
 }
@@ -2083,12 +2092,14 @@ func (x *RangeHealth) GetProblems() []*RangeProblem {
 }
 
 type ListStoresResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stores        []*StoreStatus         `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	RangeCount    uint64                 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	Health        *RangeHealth           `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Stores     []*StoreStatus         `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	RangeCount uint64                 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Health     *RangeHealth           `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
+	// Why schema and account changes wait, or empty.
+	MajorityProblem string `protobuf:"bytes,4,opt,name=majority_problem,json=majorityProblem,proto3" json:"majority_problem,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListStoresResponse) Reset() {
@@ -2140,6 +2151,13 @@ func (x *ListStoresResponse) GetHealth() *RangeHealth {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *ListStoresResponse) GetMajorityProblem() string {
+	if x != nil {
+		return x.MajorityProblem
+	}
+	return ""
 }
 
 type LookupRangesRequest struct {
@@ -2810,10 +2828,11 @@ const file_meta_proto_rawDesc = "" +
 	"\vprocess_ids\x18\x01 \x03(\x06R\n" +
 	"processIds\x12'\n" +
 	"\x0fstart_sequences\x18\x02 \x03(\x04R\x0estartSequences\x124\n" +
-	"\x16omitted_start_sequence\x18\x03 \x01(\x04R\x14omittedStartSequence\"[\n" +
+	"\x16omitted_start_sequence\x18\x03 \x01(\x04R\x14omittedStartSequence\"\x88\x01\n" +
 	"\x16PersistPositionRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12%\n" +
-	"\x0eis_replacement\x18\x02 \x01(\bR\risReplacement\"5\n" +
+	"\x0eis_replacement\x18\x02 \x01(\bR\risReplacement\x12+\n" +
+	"\x11requires_majority\x18\x03 \x01(\bR\x10requiresMajority\"5\n" +
 	"\x17PersistPositionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\":\n" +
 	"\x14AcceptOldMetaRequest\x12\"\n" +
@@ -2938,12 +2957,13 @@ const file_meta_proto_rawDesc = "" +
 	"\vRangeHealth\x126\n" +
 	"\x17unavailable_range_count\x18\x01 \x01(\x04R\x15unavailableRangeCount\x12?\n" +
 	"\x1cunder_replicated_range_count\x18\x02 \x01(\x04R\x19underReplicatedRangeCount\x123\n" +
-	"\bproblems\x18\x03 \x03(\v2\x17.rangefill.RangeProblemR\bproblems\"\x95\x01\n" +
+	"\bproblems\x18\x03 \x03(\v2\x17.rangefill.RangeProblemR\bproblems\"\xc0\x01\n" +
 	"\x12ListStoresResponse\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.rangefill.StoreStatusR\x06stores\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
 	"rangeCount\x12.\n" +
-	"\x06health\x18\x03 \x01(\v2\x16.rangefill.RangeHealthR\x06health\"\xe3\x01\n" +
+	"\x06health\x18\x03 \x01(\v2\x16.rangefill.RangeHealthR\x06health\x12)\n" +
+	"\x10majority_problem\x18\x04 \x01(\tR\x0fmajorityProblem\"\xe3\x01\n" +
 	"\x13LookupRangesRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +

@@ -219,6 +219,7 @@ func (m *PersistPositionRequest) CloneVT() *PersistPositionRequest {
 	r := new(PersistPositionRequest)
 	r.Revision = m.Revision
 	r.IsReplacement = m.IsReplacement
+	r.RequiresMajority = m.RequiresMajority
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -689,6 +690,7 @@ func (m *ListStoresResponse) CloneVT() *ListStoresResponse {
 	r := new(ListStoresResponse)
 	r.RangeCount = m.RangeCount
 	r.Health = m.Health.CloneVT()
+	r.MajorityProblem = m.MajorityProblem
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreStatus, len(rhs))
 		for k, v := range rhs {
@@ -1233,6 +1235,9 @@ func (this *PersistPositionRequest) EqualVT(that *PersistPositionRequest) bool {
 		return false
 	}
 	if this.IsReplacement != that.IsReplacement {
+		return false
+	}
+	if this.RequiresMajority != that.RequiresMajority {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1979,6 +1984,9 @@ func (this *ListStoresResponse) EqualVT(that *ListStoresResponse) bool {
 		return false
 	}
 	if !this.Health.EqualVT(that.Health) {
+		return false
+	}
+	if this.MajorityProblem != that.MajorityProblem {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2902,6 +2910,16 @@ func (m *PersistPositionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresMajority {
+		i--
+		if m.RequiresMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IsReplacement {
 		i--
@@ -4272,6 +4290,13 @@ func (m *ListStoresResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MajorityProblem) > 0 {
+		i -= len(m.MajorityProblem)
+		copy(dAtA[i:], m.MajorityProblem)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MajorityProblem)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Health != nil {
 		size, err := m.Health.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5120,6 +5145,9 @@ func (m *PersistPositionRequest) SizeVT() (n int) {
 	if m.IsReplacement {
 		n += 2
 	}
+	if m.RequiresMajority {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5645,6 +5673,10 @@ func (m *ListStoresResponse) SizeVT() (n int) {
 	}
 	if m.Health != nil {
 		l = m.Health.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MajorityProblem)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7434,6 +7466,26 @@ func (m *PersistPositionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplacement = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10966,6 +11018,38 @@ func (m *ListStoresResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Health.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityProblem", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MajorityProblem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
