@@ -51,10 +51,11 @@ keep all their rows. Use this only if the current directories are gone and 'rang
 names this command.`,
 		Example: "  rangefill cluster accept-old-meta --dir /tmp/shop",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
-		err := client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{IsCheckOnly: true})
+		differences, err := client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{IsCheckOnly: true})
 		if err == nil {
 			command.PrintErrln("Giving up the schema changes, account changes and settings since the copy was taken.",
 				"Dropped accounts, revoked privileges and replaced passwords are valid again until you repeat those statements.")
+			printCatalogDifferences(command.ErrOrStderr(), differences)
 			err = client.MarkAllIndexesUnverified(command.Context())
 		}
 		if err == nil {
@@ -62,7 +63,7 @@ names this command.`,
 			err = client.Jobs.AbandonRestoredJobs(command.Context())
 		}
 		if err == nil {
-			err = client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{})
+			_, err = client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{})
 		}
 		if err != nil {
 			return err
@@ -70,6 +71,18 @@ names this command.`,
 		_, err = fmt.Fprintln(command.OutOrStdout(), "The old data is accepted, and its unfinished builds are cancelled.", verificationAdvice)
 		return err
 	})
+}
+
+func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResponse) {
+	if keyspaceIDs := differences.UnlistedKeyspaceIds; len(keyspaceIDs) > 0 {
+		fmt.Fprintf(output, "The copy lacks the tables and indexes with these keyspace ids, whose data the stores keep: %v.\n", keyspaceIDs)
+	}
+	if names := differences.DroppedIndexes; len(names) > 0 {
+		fmt.Fprintf(output, "Dropping the indexes that were dropped since: %s.\n", escapeText(strings.Join(names, ", ")))
+	}
+	if names := differences.DroppedTables; len(names) > 0 {
+		fmt.Fprintf(output, "These tables were dropped since and have no data, so drop them again: %s.\n", escapeText(strings.Join(names, ", ")))
+	}
 }
 
 func newDeleteOrphanedDataCommand() *cobra.Command {

@@ -21,7 +21,7 @@ func (service service) AcceptOldDisk(_ context.Context, request *pb.StoreName) (
 }
 
 // AcceptOldMeta first makes sure that nothing issued after the copy was taken is issued again.
-func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldMetaRequest) (*pb.Empty, error) {
+func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldMetaRequest) (*pb.AcceptOldMetaResponse, error) {
 	leader, err := service.getLeader()
 	if err != nil {
 		return nil, err
@@ -31,8 +31,13 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 	if len(positions) == 0 {
 		return nil, status.Error(codes.FailedPrecondition, "no running store has seen a later state of the meta nodes")
 	}
+	isDroppedByID, replacedTables := leader.registry.ListRefusedKeyspaces(), leader.registry.FindLatestReplacedTables().GetTables()
+	response, err := leader.catalog.CompareWithStores(ctx, isDroppedByID, replacedTables)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
 	if request.IsCheckOnly {
-		return &pb.Empty{}, nil
+		return response, nil
 	}
 	latest := &pb.MetaPosition{}
 	for _, position := range positions {
@@ -47,16 +52,19 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 		// A grant shows that the new high-water mark is durable.
 		_, err = leader.meta.GetTimestamp(ctx)
 	}
-	for _, replaced := range leader.registry.FindLatestReplacedTables().GetTables() {
+	for _, replaced := range replacedTables {
 		if err == nil {
 			err = leader.catalog.RepeatReplacement(ctx, replaced)
 		}
+	}
+	if err == nil {
+		err = leader.catalog.RepeatIndexDrops(ctx, isDroppedByID)
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	service.server.logger.Warn("old meta data is accepted", "store_count", len(positions))
-	return &pb.Empty{}, leader.registry.AcceptPositions(positions)
+	return response, leader.registry.AcceptPositions(positions)
 }
 
 // replacedTables is the list that the stores keep for AcceptOldMeta. It is zero until the catalog is loaded.

@@ -65,6 +65,19 @@ func (AcceptingCluster) PersistPosition(context.Context, *pb.PersistPositionRequ
 	return nil
 }
 
+func applyReplacement(current *pb.Table, replaced *pb.ReplacedTable) *pb.Table {
+	next := current.CloneVT()
+	next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
+	next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {
+		position := slices.IndexFunc(replaced.Indexes, func(other *pb.ReplacedIndex) bool { return other.DefinitionHash == hashDefinition(index) })
+		if position >= 0 {
+			index.KeyspaceId, index.Encoding, index.State = replaced.Indexes[position].KeyspaceId, replaced.Indexes[position].Encoding, pb.IndexState_INDEX_STATE_PUBLIC
+		}
+		return position < 0
+	})
+	return next
+}
+
 // RepeatReplacement gives a table of an old copy of etcd the keyspaces that it got after the copy was
 // taken, and removes the indexes that replaced lacks. It has no effect unless the table has older keyspaces.
 func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.ReplacedTable) error {
@@ -76,15 +89,7 @@ func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.Repl
 		if err != nil || current.KeyspaceId >= replaced.KeyspaceId {
 			return err
 		}
-		next := current.CloneVT()
-		next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
-		next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {
-			position := slices.IndexFunc(replaced.Indexes, func(other *pb.ReplacedIndex) bool { return other.DefinitionHash == hashDefinition(index) })
-			if position >= 0 {
-				index.KeyspaceId, index.Encoding, index.State = replaced.Indexes[position].KeyspaceId, replaced.Indexes[position].Encoding, pb.IndexState_INDEX_STATE_PUBLIC
-			}
-			return position < 0
-		})
+		next := applyReplacement(current.Table, replaced)
 		// The copy does not know whether these keyspaces were unverified.
 		markIndexesUnverified(next, next.Version+1)
 		var pending change

@@ -195,9 +195,8 @@ func (client *Client) AcceptOldDisk(ctx context.Context, name string) error {
 }
 
 // AcceptOldMeta admits the stores that are being refused because they have seen a later state of meta.
-func (client *Client) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldMetaRequest) error {
-	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldMeta, request)
-	return err
+func (client *Client) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldMetaRequest) (*pb.AcceptOldMetaResponse, error) {
+	return callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldMeta, request)
 }
 
 // DeleteOrphanedKeyspaces returns the keyspaces that stores hold and meta does not know, and has them

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -153,6 +154,7 @@ func (registry *Registry) refuseForOldMeta(request *pb.RegisterStoreRequest) str
 	position.StoreCount = max(position.StoreCount, request.StoreId)
 	return registry.recordRefusal(request.Name, refusedRequest{
 		Refusal: OldMetaRefusal, storeID: request.StoreId, unknownPosition: position, replacedTables: request.ReplacedTables,
+		keyspaceIDs: request.KeyspaceIds, droppedKeyspaceIDs: request.DroppedKeyspaceIds,
 	})
 }
 
@@ -166,6 +168,25 @@ func (registry *Registry) FindLatestReplacedTables() (latest *pb.ReplacedTables)
 		}
 	}
 	return latest
+}
+
+// ListRefusedKeyspaces returns the keyspaces of the stores that are being refused because meta is older, and whether any has dropped them.
+func (registry *Registry) ListRefusedKeyspaces() (isDroppedByID map[uint32]bool) {
+	registry.condition.Lock()
+	refusals := slices.DeleteFunc(slices.Collect(maps.Values(registry.refusals)), func(refused refusedRequest) bool { return !registry.isCurrent(refused) })
+	registry.condition.Unlock()
+	isDroppedByID = map[uint32]bool{}
+	for _, refused := range refusals {
+		for _, keyspaceID := range refused.keyspaceIDs {
+			isDroppedByID[keyspaceID] = false
+		}
+	}
+	for _, refused := range refusals {
+		for _, keyspaceID := range refused.droppedKeyspaceIDs {
+			isDroppedByID[keyspaceID] = true
+		}
+	}
+	return isDroppedByID
 }
 
 // listUnknownPositions requires condition.

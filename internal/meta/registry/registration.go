@@ -35,6 +35,8 @@ type refusedRequest struct {
 	// unknownPosition is set if the store has seen a state that meta lacks.
 	unknownPosition *pb.MetaPosition
 	replacedTables  *pb.ReplacedTables
+	// keyspaceIDs and droppedKeyspaceIDs are set with unknownPosition.
+	keyspaceIDs, droppedKeyspaceIDs []uint32
 }
 
 // isCurrent reports whether the store still repeats the request.

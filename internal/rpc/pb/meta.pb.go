@@ -503,8 +503,11 @@ type RegisterStoreRequest struct {
 	// The greatest keyspace id on the disk.
 	LastKeyspaceId uint32     `protobuf:"varint,13,opt,name=last_keyspace_id,json=lastKeyspaceId,proto3" json:"last_keyspace_id,omitempty"`
 	Takeovers      *Takeovers `protobuf:"bytes,14,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The keyspaces of which the disk has a replica, and those that it has dropped.
+	KeyspaceIds        []uint32 `protobuf:"varint,15,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
+	DroppedKeyspaceIds []uint32 `protobuf:"varint,16,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -631,6 +634,20 @@ func (x *RegisterStoreRequest) GetLastKeyspaceId() uint32 {
 func (x *RegisterStoreRequest) GetTakeovers() *Takeovers {
 	if x != nil {
 		return x.Takeovers
+	}
+	return nil
+}
+
+func (x *RegisterStoreRequest) GetKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.KeyspaceIds
+	}
+	return nil
+}
+
+func (x *RegisterStoreRequest) GetDroppedKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.DroppedKeyspaceIds
 	}
 	return nil
 }
@@ -807,7 +824,7 @@ func (x *PersistPositionResponse) GetRevision() int64 {
 
 type AcceptOldMetaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only fail if no store is refused.
+	// Only return the response, or fail if no store is refused.
 	IsCheckOnly   bool `protobuf:"varint,1,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -850,6 +867,69 @@ func (x *AcceptOldMetaRequest) GetIsCheckOnly() bool {
 	return false
 }
 
+// AcceptOldMetaResponse compares the copy with the disks of the stores that refuse it.
+type AcceptOldMetaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores hold these keyspaces, and no table or index of the copy has them.
+	UnlistedKeyspaceIds []uint32 `protobuf:"varint,1,rep,packed,name=unlisted_keyspace_ids,json=unlistedKeyspaceIds,proto3" json:"unlisted_keyspace_ids,omitempty"`
+	// The qualified names of the copy's tables and indexes that were dropped since.
+	DroppedTables  []string `protobuf:"bytes,2,rep,name=dropped_tables,json=droppedTables,proto3" json:"dropped_tables,omitempty"`
+	DroppedIndexes []string `protobuf:"bytes,3,rep,name=dropped_indexes,json=droppedIndexes,proto3" json:"dropped_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AcceptOldMetaResponse) Reset() {
+	*x = AcceptOldMetaResponse{}
+	mi := &file_meta_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptOldMetaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptOldMetaResponse) ProtoMessage() {}
+
+func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptOldMetaResponse.ProtoReflect.Descriptor instead.
+func (*AcceptOldMetaResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AcceptOldMetaResponse) GetUnlistedKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.UnlistedKeyspaceIds
+	}
+	return nil
+}
+
+func (x *AcceptOldMetaResponse) GetDroppedTables() []string {
+	if x != nil {
+		return x.DroppedTables
+	}
+	return nil
+}
+
+func (x *AcceptOldMetaResponse) GetDroppedIndexes() []string {
+	if x != nil {
+		return x.DroppedIndexes
+	}
+	return nil
+}
+
 // ReplacedTables lists the tables whose keyspaces a bulk load or TRUNCATE has replaced. Every store keeps
 // a copy, without which an old copy of meta could not find the rows of those tables.
 type ReplacedTables struct {
@@ -863,7 +943,7 @@ type ReplacedTables struct {
 
 func (x *ReplacedTables) Reset() {
 	*x = ReplacedTables{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +955,7 @@ func (x *ReplacedTables) String() string {
 func (*ReplacedTables) ProtoMessage() {}
 
 func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +968,7 @@ func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTables.ProtoReflect.Descriptor instead.
 func (*ReplacedTables) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplacedTables) GetTimestamp() uint64 {
@@ -918,7 +998,7 @@ type ReplacedTable struct {
 
 func (x *ReplacedTable) Reset() {
 	*x = ReplacedTable{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1010,7 @@ func (x *ReplacedTable) String() string {
 func (*ReplacedTable) ProtoMessage() {}
 
 func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1023,7 @@ func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
 func (*ReplacedTable) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplacedTable) GetTableId() uint64 {
@@ -986,7 +1066,7 @@ type ReplacedIndex struct {
 
 func (x *ReplacedIndex) Reset() {
 	*x = ReplacedIndex{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1078,7 @@ func (x *ReplacedIndex) String() string {
 func (*ReplacedIndex) ProtoMessage() {}
 
 func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1091,7 @@ func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedIndex.ProtoReflect.Descriptor instead.
 func (*ReplacedIndex) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplacedIndex) GetDefinitionHash() uint64 {
@@ -1045,7 +1125,7 @@ type DeleteOrphanedKeyspacesRequest struct {
 
 func (x *DeleteOrphanedKeyspacesRequest) Reset() {
 	*x = DeleteOrphanedKeyspacesRequest{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1137,7 @@ func (x *DeleteOrphanedKeyspacesRequest) String() string {
 func (*DeleteOrphanedKeyspacesRequest) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1150,7 @@ func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteOrphanedKeyspacesRequest) GetIsDataLossAccepted() bool {
@@ -1089,7 +1169,7 @@ type DeleteOrphanedKeyspacesResponse struct {
 
 func (x *DeleteOrphanedKeyspacesResponse) Reset() {
 	*x = DeleteOrphanedKeyspacesResponse{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1181,7 @@ func (x *DeleteOrphanedKeyspacesResponse) String() string {
 func (*DeleteOrphanedKeyspacesResponse) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1194,7 @@ func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteOrphanedKeyspacesResponse) GetKeyspaceIds() []uint32 {
@@ -1151,7 +1231,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1243,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1256,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -1269,7 +1349,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1361,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1374,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -1359,7 +1439,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1451,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1464,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -1516,7 +1596,7 @@ type LaggingVoter struct {
 
 func (x *LaggingVoter) Reset() {
 	*x = LaggingVoter{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1608,7 @@ func (x *LaggingVoter) String() string {
 func (*LaggingVoter) ProtoMessage() {}
 
 func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1621,7 @@ func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
 func (*LaggingVoter) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LaggingVoter) GetRangeId() uint64 {
@@ -1570,7 +1650,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1662,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1675,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1646,7 +1726,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1738,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1751,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -1784,7 +1864,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1876,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1889,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -1901,7 +1981,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1993,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2006,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -1965,7 +2045,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2057,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2070,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -2042,7 +2122,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2134,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2147,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -2104,7 +2184,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2196,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2209,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -2177,7 +2257,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2269,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2282,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -2257,7 +2337,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2349,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2362,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -2314,7 +2394,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2406,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2419,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2389,7 +2469,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2481,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2494,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2452,7 +2532,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2544,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2557,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2510,7 +2590,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2602,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2615,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -2556,7 +2636,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2648,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2661,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -2608,7 +2688,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2700,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2713,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoreName) GetName() string {
@@ -2659,7 +2739,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2751,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2764,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2726,7 +2806,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2818,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2831,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -2805,7 +2885,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"\xbf\x04\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"\x94\x05\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2823,7 +2903,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x17previous_start_sequence\x18\v \x01(\x04R\x15previousStartSequence\x12B\n" +
 	"\x0freplaced_tables\x18\f \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTables\x12(\n" +
 	"\x10last_keyspace_id\x18\r \x01(\rR\x0elastKeyspaceId\x122\n" +
-	"\ttakeovers\x18\x0e \x01(\v2\x14.rangefill.TakeoversR\ttakeovers\"\x8b\x01\n" +
+	"\ttakeovers\x18\x0e \x01(\v2\x14.rangefill.TakeoversR\ttakeovers\x12!\n" +
+	"\fkeyspace_ids\x18\x0f \x03(\rR\vkeyspaceIds\x120\n" +
+	"\x14dropped_keyspace_ids\x18\x10 \x03(\rR\x12droppedKeyspaceIds\"\x8b\x01\n" +
 	"\tTakeovers\x12\x1f\n" +
 	"\vprocess_ids\x18\x01 \x03(\x06R\n" +
 	"processIds\x12'\n" +
@@ -2836,7 +2918,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x17PersistPositionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\":\n" +
 	"\x14AcceptOldMetaRequest\x12\"\n" +
-	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\"`\n" +
+	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\"\x9b\x01\n" +
+	"\x15AcceptOldMetaResponse\x122\n" +
+	"\x15unlisted_keyspace_ids\x18\x01 \x03(\rR\x13unlistedKeyspaceIds\x12%\n" +
+	"\x0edropped_tables\x18\x02 \x03(\tR\rdroppedTables\x12'\n" +
+	"\x0fdropped_indexes\x18\x03 \x03(\tR\x0edroppedIndexes\"`\n" +
 	"\x0eReplacedTables\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xc9\x01\n" +
@@ -3009,7 +3095,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xa3\t\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xb3\t\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -3026,8 +3112,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12L\n" +
 	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x127\n" +
-	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x12B\n" +
-	"\rAcceptOldMeta\x12\x1f.rangefill.AcceptOldMetaRequest\x1a\x10.rangefill.Empty\x12p\n" +
+	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x12R\n" +
+	"\rAcceptOldMeta\x12\x1f.rangefill.AcceptOldMetaRequest\x1a .rangefill.AcceptOldMetaResponse\x12p\n" +
 	"\x17DeleteOrphanedKeyspaces\x12).rangefill.DeleteOrphanedKeyspacesRequest\x1a*.rangefill.DeleteOrphanedKeyspacesResponse\x128\n" +
 	"\x0eCheckStoreStop\x12\x14.rangefill.StoreName\x1a\x10.rangefill.EmptyB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
@@ -3044,7 +3130,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*LatencyReport)(nil),                   // 1: rangefill.LatencyReport
@@ -3058,107 +3144,108 @@ var file_meta_proto_goTypes = []any{
 	(*PersistPositionRequest)(nil),          // 9: rangefill.PersistPositionRequest
 	(*PersistPositionResponse)(nil),         // 10: rangefill.PersistPositionResponse
 	(*AcceptOldMetaRequest)(nil),            // 11: rangefill.AcceptOldMetaRequest
-	(*ReplacedTables)(nil),                  // 12: rangefill.ReplacedTables
-	(*ReplacedTable)(nil),                   // 13: rangefill.ReplacedTable
-	(*ReplacedIndex)(nil),                   // 14: rangefill.ReplacedIndex
-	(*DeleteOrphanedKeyspacesRequest)(nil),  // 15: rangefill.DeleteOrphanedKeyspacesRequest
-	(*DeleteOrphanedKeyspacesResponse)(nil), // 16: rangefill.DeleteOrphanedKeyspacesResponse
-	(*RegisterStoreResponse)(nil),           // 17: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),                     // 18: rangefill.RangeReport
-	(*StoreStatistics)(nil),                 // 19: rangefill.StoreStatistics
-	(*LaggingVoter)(nil),                    // 20: rangefill.LaggingVoter
-	(*RangeLoad)(nil),                       // 21: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),                // 22: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),               // 23: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),                     // 24: rangefill.StoreStatus
-	(*RangeProblem)(nil),                    // 25: rangefill.RangeProblem
-	(*RangeHealth)(nil),                     // 26: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),              // 27: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 28: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 29: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 30: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 31: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 32: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),               // 33: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 34: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 35: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 36: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 37: rangefill.RemoveStoreResponse
-	nil,                                     // 38: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 39: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 40: rangefill.KeyEncoding
-	(*FenceVersion)(nil),                    // 41: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 42: rangefill.RangeRoute
-	(*Span)(nil),                            // 43: rangefill.Span
-	(*StoreAddress)(nil),                    // 44: rangefill.StoreAddress
-	(*Empty)(nil),                           // 45: rangefill.Empty
+	(*AcceptOldMetaResponse)(nil),           // 12: rangefill.AcceptOldMetaResponse
+	(*ReplacedTables)(nil),                  // 13: rangefill.ReplacedTables
+	(*ReplacedTable)(nil),                   // 14: rangefill.ReplacedTable
+	(*ReplacedIndex)(nil),                   // 15: rangefill.ReplacedIndex
+	(*DeleteOrphanedKeyspacesRequest)(nil),  // 16: rangefill.DeleteOrphanedKeyspacesRequest
+	(*DeleteOrphanedKeyspacesResponse)(nil), // 17: rangefill.DeleteOrphanedKeyspacesResponse
+	(*RegisterStoreResponse)(nil),           // 18: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),                     // 19: rangefill.RangeReport
+	(*StoreStatistics)(nil),                 // 20: rangefill.StoreStatistics
+	(*LaggingVoter)(nil),                    // 21: rangefill.LaggingVoter
+	(*RangeLoad)(nil),                       // 22: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 23: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 24: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 25: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 26: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 27: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),              // 28: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 29: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 30: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 31: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 32: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 33: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),               // 34: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 35: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 36: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 37: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 38: rangefill.RemoveStoreResponse
+	nil,                                     // 39: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 40: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 41: rangefill.KeyEncoding
+	(*FenceVersion)(nil),                    // 42: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 43: rangefill.RangeRoute
+	(*Span)(nil),                            // 44: rangefill.Span
+	(*StoreAddress)(nil),                    // 45: rangefill.StoreAddress
+	(*Empty)(nil),                           // 46: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	3,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	39, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	12, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
+	40, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	13, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
 	8,  // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
-	13, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	40, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	14, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	40, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	39, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	14, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
+	41, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	15, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
+	41, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	40, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 9: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	41, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	38, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	42, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	21, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	20, // 14: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	43, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	19, // 16: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	18, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	39, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	39, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	44, // 20: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	39, // 21: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	12, // 22: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	44, // 23: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	19, // 24: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	25, // 25: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	24, // 26: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	26, // 27: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	43, // 28: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	29, // 29: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	18, // 30: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	18, // 31: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	44, // 32: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	42, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	39, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	43, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	22, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	21, // 14: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
+	44, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	20, // 16: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	19, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	40, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	40, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	45, // 20: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	40, // 21: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	13, // 22: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	45, // 23: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	20, // 24: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	26, // 25: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	25, // 26: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	27, // 27: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	44, // 28: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	30, // 29: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	19, // 30: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	19, // 31: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	45, // 32: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
 	7,  // 33: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	22, // 34: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	45, // 35: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	28, // 36: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	29, // 37: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	32, // 38: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	33, // 39: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	39, // 40: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	23, // 34: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	46, // 35: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	29, // 36: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	30, // 37: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	33, // 38: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	34, // 39: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	40, // 40: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
 	9,  // 41: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
 	1,  // 42: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
 	2,  // 43: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	36, // 44: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	35, // 45: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	37, // 44: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	36, // 45: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
 	11, // 46: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	15, // 47: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	35, // 48: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	17, // 49: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	23, // 50: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	27, // 51: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	31, // 52: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	30, // 53: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	45, // 54: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	34, // 55: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	39, // 56: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	16, // 47: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	36, // 48: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	18, // 49: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	24, // 50: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	28, // 51: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	32, // 52: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	31, // 53: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	46, // 54: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	35, // 55: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	40, // 56: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
 	10, // 57: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	45, // 58: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	46, // 58: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
 	2,  // 59: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	37, // 60: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	45, // 61: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	45, // 62: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.Empty
-	16, // 63: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	45, // 64: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	38, // 60: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	46, // 61: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	12, // 62: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	17, // 63: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	46, // 64: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
 	49, // [49:65] is the sub-list for method output_type
 	33, // [33:49] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
@@ -3179,7 +3266,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -69,7 +69,7 @@ type MetaClient interface {
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
 	AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
-	AcceptOldMeta(ctx context.Context, in *AcceptOldMetaRequest, opts ...grpc.CallOption) (*Empty, error)
+	AcceptOldMeta(ctx context.Context, in *AcceptOldMetaRequest, opts ...grpc.CallOption) (*AcceptOldMetaResponse, error)
 	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
 	DeleteOrphanedKeyspaces(ctx context.Context, in *DeleteOrphanedKeyspacesRequest, opts ...grpc.CallOption) (*DeleteOrphanedKeyspacesResponse, error)
 	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
@@ -214,9 +214,9 @@ func (c *metaClient) AcceptOldDisk(ctx context.Context, in *StoreName, opts ...g
 	return out, nil
 }
 
-func (c *metaClient) AcceptOldMeta(ctx context.Context, in *AcceptOldMetaRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *metaClient) AcceptOldMeta(ctx context.Context, in *AcceptOldMetaRequest, opts ...grpc.CallOption) (*AcceptOldMetaResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(AcceptOldMetaResponse)
 	err := c.cc.Invoke(ctx, Meta_AcceptOldMeta_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -276,7 +276,7 @@ type MetaServer interface {
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
 	AcceptOldDisk(context.Context, *StoreName) (*Empty, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
-	AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*Empty, error)
+	AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*AcceptOldMetaResponse, error)
 	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
 	DeleteOrphanedKeyspaces(context.Context, *DeleteOrphanedKeyspacesRequest) (*DeleteOrphanedKeyspacesResponse, error)
 	// CheckStoreStop fails with FAILED_PRECONDITION if a range needs the store for its quorum.
@@ -330,7 +330,7 @@ func (UnimplementedMetaServer) RemoveStore(context.Context, *RemoveStoreRequest)
 func (UnimplementedMetaServer) AcceptOldDisk(context.Context, *StoreName) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptOldDisk not implemented")
 }
-func (UnimplementedMetaServer) AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*Empty, error) {
+func (UnimplementedMetaServer) AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*AcceptOldMetaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptOldMeta not implemented")
 }
 func (UnimplementedMetaServer) DeleteOrphanedKeyspaces(context.Context, *DeleteOrphanedKeyspacesRequest) (*DeleteOrphanedKeyspacesResponse, error) {

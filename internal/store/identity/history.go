@@ -3,6 +3,7 @@ package identity
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,27 +38,28 @@ func (identity *Identity) recordTakeover() error {
 	return writeMessage(identity.config.WAL.DB, makeTakeoversKey(), takeovers)
 }
 
-// readLastKeyspaceID returns the greatest id of a keyspace that the disk holds or has dropped.
-func readLastKeyspaceID(db *pebble.DB) (lastID uint32, err error) {
+// readKeyspaceIDs returns the keyspaces that the disk holds, and those that it has dropped.
+func readKeyspaceIDs(db *pebble.DB) (heldIDs, droppedIDs []uint32, err error) {
 	for _, prefix := range []byte{raftlog.RecordPrefix, raftlog.DroppedKeyspacePrefix} {
 		iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
 		if err != nil {
-			return 0, err
+			return nil, nil, err
 		}
 		for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 			var record pb.ReplicaRecord
 			if prefix == raftlog.DroppedKeyspacePrefix {
-				lastID = max(lastID, binary.BigEndian.Uint32(iterator.Key()[1:]))
+				droppedIDs = append(droppedIDs, binary.BigEndian.Uint32(iterator.Key()[1:]))
 			} else if raftlog.GetRecordKind(iterator.Key()) == raftlog.ReplicaRecordKind {
 				err = record.UnmarshalVT(iterator.Value())
 			}
 			if startKey := record.State.GetRange().GetSpan().GetStartKey(); len(startKey) >= keys.PrefixLength {
-				lastID = max(lastID, keys.GetKeyspaceID(startKey))
+				heldIDs = append(heldIDs, keys.GetKeyspaceID(startKey))
 			}
 		}
 		if err := errors.Join(err, iterator.Close()); err != nil {
-			return 0, err
+			return nil, nil, err
 		}
 	}
-	return lastID, nil
+	slices.Sort(heldIDs)
+	return slices.Clone(slices.Compact(heldIDs)), droppedIDs, nil
 }

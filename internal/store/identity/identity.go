@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,8 +59,8 @@ type Identity struct {
 	clusterID  string
 	syncRecord *SyncRecord
 	takeovers  *pb.Takeovers
-	// lastKeyspaceID is the greatest one on the disk at the start.
-	lastKeyspaceID uint32
+	// keyspaceIDs and droppedKeyspaceIDs describe the disk at the start.
+	keyspaceIDs, droppedKeyspaceIDs []uint32
 	// ownsSyncRecord is false while syncRecord describes an earlier process.
 	ownsSyncRecord  atomic.Bool
 	durableSequence atomic.Uint64
@@ -80,7 +81,7 @@ func makeReplacedTablesKey() []byte { return append(raftlog.MakeIdentityKey(), 1
 func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	identity, stored, replacedTables := &Identity{config: config, takeovers: &pb.Takeovers{}}, &pb.StoreIdentity{}, &pb.ReplacedTables{}
 	db := config.WAL.DB
-	identity.lastKeyspaceID, err = readLastKeyspaceID(db)
+	identity.keyspaceIDs, identity.droppedKeyspaceIDs, err = readKeyspaceIDs(db)
 	if err := errors.Join(err, raftlog.ReadMessage(db, raftlog.MakeIdentityKey(), stored), raftlog.ReadMessage(db, makeReplacedTablesKey(), replacedTables),
 		raftlog.ReadMessage(db, makeTakeoversKey(), identity.takeovers)); err != nil {
 		return nil, fmt.Errorf("read the store identity: %w", err)
@@ -108,7 +109,8 @@ func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIden
 	response, err := identity.config.Register(ctx, &pb.RegisterStoreRequest{
 		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition,
 		DiskProcessId: stored.ProcessId, PreviousStartSequence: previousStartSequence, ReplacedTables: identity.replacedTables.Load(),
-		LastKeyspaceId: identity.lastKeyspaceID, Takeovers: identity.takeovers,
+		LastKeyspaceId: slices.Max(slices.Concat([]uint32{0}, identity.keyspaceIDs, identity.droppedKeyspaceIDs)), Takeovers: identity.takeovers,
+		KeyspaceIds: identity.keyspaceIDs, DroppedKeyspaceIds: identity.droppedKeyspaceIDs,
 	})
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
