@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
 )
 
 func TestClientFollowsReplacementOfAllMembers(t *testing.T) {
@@ -28,4 +31,28 @@ func TestClientFollowsReplacementOfAllMembers(t *testing.T) {
 	cluster.stopNode(0)
 	_, err := cluster.client.GetTimestamp(ctx)
 	require.NoError(t, err)
+}
+
+func TestClientLearnsMetaAddressFromStore(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	oldAddress, newAddress := cluster.addresses[0], reserveAddress(t)
+	storeClient, err := metaclient.Connect([]string{oldAddress, newAddress}, cluster.credentials)
+	require.NoError(t, err)
+	defer storeClient.Close()
+	listener, server, discovery := listenOnLoopback(t), rpc.NewServer(cluster.credentials), metaclient.DiscoveryServer{Client: storeClient}
+	pb.RegisterMetaDiscoveryServer(server, discovery)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	_, err = storeClient.RegisterStore(cluster.ctx, &pb.RegisterStoreRequest{Name: "store", Address: listener.Addr().String()})
+	require.NoError(t, err)
+	cluster.waitUntil("the client knows the store", func() bool { return cluster.client.FindStore(1) != nil })
+
+	cluster.stopNode(0)
+	require.NoError(t, meta.RecoverFromSurvivor(cluster.directories[0]))
+	cluster.addresses[0] = newAddress
+	cluster.startNode(0)
+	cluster.getTimestamp()
+	_, err = discovery.ListMetaAddresses(cluster.ctx, &pb.ListMetaAddressesRequest{ClusterId: "other"})
+	require.Error(t, err)
 }

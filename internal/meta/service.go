@@ -140,7 +140,7 @@ func (service service) PollStores(_ context.Context, request *pb.PollStoresReque
 	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, metaclient.PollDuration)
 	defer cancel()
 	leader.registry.WaitForChange(ctx, request.StoreListVersion)
-	response := &pb.PollStoresResponse{}
+	response := &pb.PollStoresResponse{ClusterId: leader.registry.GetClusterID()}
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
 	return response, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -47,6 +48,8 @@ type Failover struct {
 	mutex        sync.Mutex
 	addresses    []string
 	currentIndex int
+	// failureCount is the number of members that were left since the last answered call.
+	failureCount atomic.Int64
 }
 
 // NewFailover returns a Failover that starts at the first of addresses, which must not be empty.
@@ -109,6 +112,12 @@ func (failover *Failover) ReportFailure(address string, err error) {
 		return
 	}
 	failover.currentIndex = (failover.currentIndex + 1) % len(failover.addresses)
+	failover.failureCount.Add(1)
+}
+
+// HasEveryMemberFailed reports whether each member was tried since the last answered call.
+func (failover *Failover) HasEveryMemberFailed() bool {
+	return failover.failureCount.Load() >= int64(len(failover.ListAddresses()))
 }
 
 // IsTransient reports whether a call that failed with err may succeed on another member or later.
@@ -144,6 +153,7 @@ func (failover *Failover) Call(ctx context.Context, attemptTimeout time.Duration
 		}
 		cancel()
 		if !IsTransient(err) {
+			failover.failureCount.Store(0)
 			return err
 		}
 		if ctx.Err() == nil || lastError == nil {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/platform/poller"
@@ -124,6 +125,7 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 	server := rpc.NewServer(host.Credentials, frames.MakeServerOption(host.Credentials), grpc.WaitForHandlers(true))
 	pb.RegisterRaftServer(server, transport)
 	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: services.Manager})
+	pb.RegisterMetaDiscoveryServer(server, metaclient.DiscoveryServer{Client: host.Meta})
 	services.Data.Register(server)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
 )
 
 const discoveryInterval = 30 * time.Second
@@ -59,12 +61,14 @@ func (client *Client) ListMemberAddresses() []string {
 	return client.members.ListAddresses()
 }
 
-// probeOtherVoters counts the voters that are not excluded, and those of them that answer and have a leader.
+// probeOtherVoters counts the voters that are not excluded, and the most votes that one of them can get from those that answer
+// and have a leader.
 func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Member) bool) (voterCount, liveCount int, err error) {
 	members, err := client.ListMembers(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
+	reachablePeers := map[string][]string{}
 	for _, member := range members {
 		if isExcluded(member) || member.IsLearner {
 			continue
@@ -77,12 +81,31 @@ func (client *Client) probeOtherVoters(ctx context.Context, isExcluded func(Memb
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		// Without WaitForReady, a connection that is backing off from an earlier failure counts as a dead member.
 		memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(attemptContext, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true))
-		if err == nil && memberStatus.Leader != 0 {
-			liveCount++
+		cancel()
+		if err != nil || memberStatus.Leader == 0 {
+			continue
+		}
+		attemptContext, cancel = context.WithTimeout(ctx, 2*attemptTimeout)
+		if peers, err := pb.NewMetaLinksClient(connection).ListReachablePeers(attemptContext, &pb.Empty{}); err == nil {
+			reachablePeers[member.Address] = peers.Addresses
 		}
 		cancel()
 	}
-	return voterCount, liveCount, nil
+	return voterCount, countMaxVotes(reachablePeers), nil
+}
+
+// countMaxVotes counts only the links that work in both directions.
+func countMaxVotes(reachablePeers map[string][]string) (maxVoteCount int) {
+	for candidate, peers := range reachablePeers {
+		voteCount := 1
+		for _, peer := range peers {
+			if slices.Contains(reachablePeers[peer], candidate) {
+				voteCount++
+			}
+		}
+		maxVoteCount = max(maxVoteCount, voteCount)
+	}
+	return maxVoteCount
 }
 
 // CheckMemberStop returns an error unless a majority of the voters serves without the meta node with the name, or that is the only one.
@@ -92,7 +115,7 @@ func (client *Client) CheckMemberStop(ctx context.Context, name string) error {
 		return errors.New("one other meta node is no majority; add a third")
 	}
 	if err == nil && liveCount < min((voterCount+1)/2+1, voterCount) {
-		return fmt.Errorf("only %d of the other %d meta nodes answer and have a leader", liveCount, voterCount)
+		return fmt.Errorf("only %d of the other %d meta nodes answer and have a leader and a link to each other", liveCount, voterCount)
 	}
 	return err
 }
@@ -101,7 +124,7 @@ func (client *Client) CheckMemberStop(ctx context.Context, name string) error {
 func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint64) error {
 	voterCount, liveCount, err := client.probeOtherVoters(ctx, func(member Member) bool { return member.ID == memberID })
 	if err == nil && liveCount <= voterCount/2 {
-		return fmt.Errorf("only %d of the other %d meta nodes answer, which is no majority; restart or remove the dead ones first", liveCount, voterCount)
+		return fmt.Errorf("only %d of the other %d meta nodes answer, which is no majority; restart or remove the dead ones first, or repair the links between them", liveCount, voterCount)
 	}
 	return err
 }
@@ -123,6 +146,7 @@ func (client *Client) RemoveMember(ctx context.Context, memberID uint64) error {
 
 // discoverMembers learns a new member at once, since an operator may replace all of them within discoveryInterval.
 func (client *Client) discoverMembers() {
+	go client.rediscoverMembers()
 	go metakv.NewMirror(client.Runtime, client.KV, metakv.NewestMemberKey, func(changes []metakv.Entry) {
 		for _, change := range changes {
 			if change.Exists() {

@@ -29,6 +29,8 @@ type storeCache struct {
 	condition *concurrency.Condition
 	// list is ordered by store id, and nil until loaded.
 	list atomic.Pointer[[]*pb.StoreAddress]
+	// clusterID is set before list.
+	clusterID atomic.Pointer[string]
 }
 
 func (client *Client) pollStores() {
@@ -41,6 +43,7 @@ func (client *Client) pollStores() {
 		} else if response.StoreListVersion != version {
 			version = response.StoreListVersion
 			client.stores.condition.Lock()
+			client.stores.clusterID.Store(&response.ClusterId)
 			client.stores.list.Store(&response.Stores)
 			client.stores.condition.Broadcast()
 			client.stores.condition.Unlock()

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"rangefill/internal/rpc/pb"
 )
 
 // errNotProposed is an error after which a client may send its transaction to another member.
@@ -16,7 +18,7 @@ var errNotProposed = rpctypes.ErrGRPCNoLeader
 
 // checkCall lets only the calls that describe the membership pass before the database is verified.
 func (member *Member) checkCall(ctx context.Context, method string) error {
-	if strings.HasPrefix(method, "/etcdserverpb.Cluster/") || strings.HasPrefix(method, "/etcdserverpb.Maintenance/") {
+	if strings.HasPrefix(method, "/etcdserverpb.Cluster/") || strings.HasPrefix(method, "/etcdserverpb.Maintenance/") || method == pb.MetaLinks_ListReachablePeers_FullMethodName {
 		return nil
 	}
 	if !member.isVerified.Load() {

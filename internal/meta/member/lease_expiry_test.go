@@ -44,6 +44,7 @@ func startLeaseCluster(t *testing.T) (cluster leaseCluster) {
 			Credentials: credentials, Logger: slog.Default(), DatabaseMaxBytes: 1 << 30, ReportProblem: func(string) {},
 		})
 		require.NoError(t, err)
+		member.peerClient.Transport = &filteredTransport{RoundTripper: member.peerClient.Transport}
 		cluster.members = append(cluster.members, member)
 		ready.Add(1)
 		markReady := sync.OnceFunc(ready.Done)

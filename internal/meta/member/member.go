@@ -32,6 +32,7 @@ import (
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
 )
 
 const (
@@ -139,8 +140,9 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), interceptors, grpc.ChainUnaryInterceptor(member.checkUnaryCall))...)
 	defer grpcServer.Stop()
 	registerServices(grpcServer)
-	go func() { _ = grpcServer.Serve(grpcListener) }()
+	pb.RegisterMetaLinksServer(grpcServer, linkServer{member: member})
 	member.running.Store(&runningEtcd{server: server, peerHandler: etcdhttp.NewPeerHandler(server.Logger(), server)})
+	go func() { _ = grpcServer.Serve(grpcListener) }()
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

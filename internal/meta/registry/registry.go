@@ -405,6 +405,9 @@ func (registry *Registry) WaitForCurrentLiveness(ctx context.Context) error {
 	}
 }
 
+// GetClusterID returns the random id of the cluster.
+func (registry *Registry) GetClusterID() string { return registry.clusterID }
+
 // GetAddresses returns the version of the store list, and the list unless it is knownVersion.
 func (registry *Registry) GetAddresses(knownVersion uint64) (version uint64, addresses []*pb.StoreAddress) {
 	registry.condition.Lock()

@@ -74,6 +74,94 @@ func (DiskRecency) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{0}
 }
 
+type ListMetaAddressesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMetaAddressesRequest) Reset() {
+	*x = ListMetaAddressesRequest{}
+	mi := &file_meta_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMetaAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMetaAddressesRequest) ProtoMessage() {}
+
+func (x *ListMetaAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMetaAddressesRequest.ProtoReflect.Descriptor instead.
+func (*ListMetaAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ListMetaAddressesRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+type MetaAddresses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaAddresses) Reset() {
+	*x = MetaAddresses{}
+	mi := &file_meta_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaAddresses) ProtoMessage() {}
+
+func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
+func (*MetaAddresses) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MetaAddresses) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // LatencyReport counts statements by latency bucket.
 type LatencyReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -85,7 +173,7 @@ type LatencyReport struct {
 
 func (x *LatencyReport) Reset() {
 	*x = LatencyReport{}
-	mi := &file_meta_proto_msgTypes[0]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +185,7 @@ func (x *LatencyReport) String() string {
 func (*LatencyReport) ProtoMessage() {}
 
 func (x *LatencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[0]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +198,7 @@ func (x *LatencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
 func (*LatencyReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{0}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LatencyReport) GetReadCounts() []uint32 {
@@ -138,7 +226,7 @@ type PacingBudget struct {
 
 func (x *PacingBudget) Reset() {
 	*x = PacingBudget{}
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +238,7 @@ func (x *PacingBudget) String() string {
 func (*PacingBudget) ProtoMessage() {}
 
 func (x *PacingBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +251,7 @@ func (x *PacingBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacingBudget.ProtoReflect.Descriptor instead.
 func (*PacingBudget) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PacingBudget) GetBudget() float64 {
@@ -195,7 +283,7 @@ type PacingState struct {
 
 func (x *PacingState) Reset() {
 	*x = PacingState{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +295,7 @@ func (x *PacingState) String() string {
 func (*PacingState) ProtoMessage() {}
 
 func (x *PacingState) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +308,7 @@ func (x *PacingState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacingState.ProtoReflect.Descriptor instead.
 func (*PacingState) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PacingState) GetBudget() float64 {
@@ -271,7 +359,7 @@ type TimestampRequest struct {
 
 func (x *TimestampRequest) Reset() {
 	*x = TimestampRequest{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +371,7 @@ func (x *TimestampRequest) String() string {
 func (*TimestampRequest) ProtoMessage() {}
 
 func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +384,7 @@ func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
 func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TimestampRequest) GetCount() uint32 {
@@ -338,7 +426,7 @@ type TimestampResponse struct {
 
 func (x *TimestampResponse) Reset() {
 	*x = TimestampResponse{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +438,7 @@ func (x *TimestampResponse) String() string {
 func (*TimestampResponse) ProtoMessage() {}
 
 func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +451,7 @@ func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
 func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimestampResponse) GetFirstTimestamp() uint64 {
@@ -422,7 +510,7 @@ type LeaderProbeResponse struct {
 
 func (x *LeaderProbeResponse) Reset() {
 	*x = LeaderProbeResponse{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +522,7 @@ func (x *LeaderProbeResponse) String() string {
 func (*LeaderProbeResponse) ProtoMessage() {}
 
 func (x *LeaderProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +535,7 @@ func (x *LeaderProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderProbeResponse.ProtoReflect.Descriptor instead.
 func (*LeaderProbeResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderProbeResponse) GetMemberId() uint64 {
@@ -512,7 +600,7 @@ type RegisterStoreRequest struct {
 
 func (x *RegisterStoreRequest) Reset() {
 	*x = RegisterStoreRequest{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +612,7 @@ func (x *RegisterStoreRequest) String() string {
 func (*RegisterStoreRequest) ProtoMessage() {}
 
 func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +625,7 @@ func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterStoreRequest) GetStoreId() uint64 {
@@ -665,7 +753,7 @@ type Takeovers struct {
 
 func (x *Takeovers) Reset() {
 	*x = Takeovers{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +765,7 @@ func (x *Takeovers) String() string {
 func (*Takeovers) ProtoMessage() {}
 
 func (x *Takeovers) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +778,7 @@ func (x *Takeovers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeovers.ProtoReflect.Descriptor instead.
 func (*Takeovers) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Takeovers) GetProcessIds() []uint64 {
@@ -728,7 +816,7 @@ type PersistPositionRequest struct {
 
 func (x *PersistPositionRequest) Reset() {
 	*x = PersistPositionRequest{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +828,7 @@ func (x *PersistPositionRequest) String() string {
 func (*PersistPositionRequest) ProtoMessage() {}
 
 func (x *PersistPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +841,7 @@ func (x *PersistPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistPositionRequest.ProtoReflect.Descriptor instead.
 func (*PersistPositionRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PersistPositionRequest) GetRevision() int64 {
@@ -787,7 +875,7 @@ type PersistPositionResponse struct {
 
 func (x *PersistPositionResponse) Reset() {
 	*x = PersistPositionResponse{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +887,7 @@ func (x *PersistPositionResponse) String() string {
 func (*PersistPositionResponse) ProtoMessage() {}
 
 func (x *PersistPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +900,7 @@ func (x *PersistPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistPositionResponse.ProtoReflect.Descriptor instead.
 func (*PersistPositionResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PersistPositionResponse) GetRevision() int64 {
@@ -832,7 +920,7 @@ type AcceptOldMetaRequest struct {
 
 func (x *AcceptOldMetaRequest) Reset() {
 	*x = AcceptOldMetaRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +932,7 @@ func (x *AcceptOldMetaRequest) String() string {
 func (*AcceptOldMetaRequest) ProtoMessage() {}
 
 func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +945,7 @@ func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaRequest.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptOldMetaRequest) GetIsCheckOnly() bool {
@@ -881,7 +969,7 @@ type AcceptOldMetaResponse struct {
 
 func (x *AcceptOldMetaResponse) Reset() {
 	*x = AcceptOldMetaResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +981,7 @@ func (x *AcceptOldMetaResponse) String() string {
 func (*AcceptOldMetaResponse) ProtoMessage() {}
 
 func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +994,7 @@ func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaResponse.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcceptOldMetaResponse) GetUnlistedKeyspaceIds() []uint32 {
@@ -943,7 +1031,7 @@ type ReplacedTables struct {
 
 func (x *ReplacedTables) Reset() {
 	*x = ReplacedTables{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1043,7 @@ func (x *ReplacedTables) String() string {
 func (*ReplacedTables) ProtoMessage() {}
 
 func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1056,7 @@ func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTables.ProtoReflect.Descriptor instead.
 func (*ReplacedTables) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplacedTables) GetTimestamp() uint64 {
@@ -998,7 +1086,7 @@ type ReplacedTable struct {
 
 func (x *ReplacedTable) Reset() {
 	*x = ReplacedTable{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1098,7 @@ func (x *ReplacedTable) String() string {
 func (*ReplacedTable) ProtoMessage() {}
 
 func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1111,7 @@ func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
 func (*ReplacedTable) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplacedTable) GetTableId() uint64 {
@@ -1066,7 +1154,7 @@ type ReplacedIndex struct {
 
 func (x *ReplacedIndex) Reset() {
 	*x = ReplacedIndex{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1166,7 @@ func (x *ReplacedIndex) String() string {
 func (*ReplacedIndex) ProtoMessage() {}
 
 func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1179,7 @@ func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedIndex.ProtoReflect.Descriptor instead.
 func (*ReplacedIndex) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplacedIndex) GetDefinitionHash() uint64 {
@@ -1125,7 +1213,7 @@ type DeleteOrphanedKeyspacesRequest struct {
 
 func (x *DeleteOrphanedKeyspacesRequest) Reset() {
 	*x = DeleteOrphanedKeyspacesRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1225,7 @@ func (x *DeleteOrphanedKeyspacesRequest) String() string {
 func (*DeleteOrphanedKeyspacesRequest) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1238,7 @@ func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteOrphanedKeyspacesRequest) GetIsDataLossAccepted() bool {
@@ -1169,7 +1257,7 @@ type DeleteOrphanedKeyspacesResponse struct {
 
 func (x *DeleteOrphanedKeyspacesResponse) Reset() {
 	*x = DeleteOrphanedKeyspacesResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1269,7 @@ func (x *DeleteOrphanedKeyspacesResponse) String() string {
 func (*DeleteOrphanedKeyspacesResponse) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1282,7 @@ func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteOrphanedKeyspacesResponse) GetKeyspaceIds() []uint32 {
@@ -1231,7 +1319,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1331,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1344,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -1349,7 +1437,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1449,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1462,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -1439,7 +1527,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1539,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1552,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -1596,7 +1684,7 @@ type LaggingVoter struct {
 
 func (x *LaggingVoter) Reset() {
 	*x = LaggingVoter{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1696,7 @@ func (x *LaggingVoter) String() string {
 func (*LaggingVoter) ProtoMessage() {}
 
 func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1709,7 @@ func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
 func (*LaggingVoter) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LaggingVoter) GetRangeId() uint64 {
@@ -1650,7 +1738,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1750,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1763,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1726,7 +1814,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1826,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1839,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -1864,7 +1952,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1964,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1977,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -1981,7 +2069,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2081,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2094,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -2045,7 +2133,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2145,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2158,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -2122,7 +2210,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2222,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2235,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -2184,7 +2272,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2284,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2297,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -2257,7 +2345,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2357,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2370,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -2337,7 +2425,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2437,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2450,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -2394,7 +2482,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2494,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2507,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2469,7 +2557,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2569,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2582,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2532,7 +2620,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2632,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2645,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2590,7 +2678,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2690,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2703,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -2630,13 +2718,14 @@ type PollStoresResponse struct {
 	StoreListVersion uint64                 `protobuf:"varint,1,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set only if store_list_version differs from the request's.
 	Stores        []*StoreAddress `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	ClusterId     string          `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2737,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2750,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -2678,6 +2767,13 @@ func (x *PollStoresResponse) GetStores() []*StoreAddress {
 	return nil
 }
 
+func (x *PollStoresResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // StoreName is a node's name, or NAME@ID for one of the disks that the node has had.
 type StoreName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2688,7 +2784,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2796,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2809,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoreName) GetName() string {
@@ -2739,7 +2835,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2847,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2860,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -2806,7 +2902,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2914,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2927,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -2853,7 +2949,12 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"S\n" +
+	"meta.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"9\n" +
+	"\x18ListMetaAddressesRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"-\n" +
+	"\rMetaAddresses\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"S\n" +
 	"\rLatencyReport\x12\x1f\n" +
 	"\vread_counts\x18\x01 \x03(\rR\n" +
 	"readCounts\x12!\n" +
@@ -3078,10 +3179,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x0esplit_suffixes\x18\x02 \x03(\fR\rsplitSuffixes\x12\x1b\n" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"A\n" +
 	"\x11PollStoresRequest\x12,\n" +
-	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\"s\n" +
+	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\"\x92\x01\n" +
 	"\x12PollStoresResponse\x12,\n" +
 	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\x12/\n" +
-	"\x06stores\x18\x02 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\"\x1f\n" +
+	"\x06stores\x18\x02 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x1f\n" +
 	"\tStoreName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xa4\x01\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
@@ -3115,7 +3218,11 @@ const file_meta_proto_rawDesc = "" +
 	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x12R\n" +
 	"\rAcceptOldMeta\x12\x1f.rangefill.AcceptOldMetaRequest\x1a .rangefill.AcceptOldMetaResponse\x12p\n" +
 	"\x17DeleteOrphanedKeyspaces\x12).rangefill.DeleteOrphanedKeyspacesRequest\x1a*.rangefill.DeleteOrphanedKeyspacesResponse\x128\n" +
-	"\x0eCheckStoreStop\x12\x14.rangefill.StoreName\x1a\x10.rangefill.EmptyB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x0eCheckStoreStop\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty2M\n" +
+	"\tMetaLinks\x12@\n" +
+	"\x12ListReachablePeers\x12\x10.rangefill.Empty\x1a\x18.rangefill.MetaAddresses2c\n" +
+	"\rMetaDiscovery\x12R\n" +
+	"\x11ListMetaAddresses\x12#.rangefill.ListMetaAddressesRequest\x1a\x18.rangefill.MetaAddressesB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -3130,124 +3237,130 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
-	(*LatencyReport)(nil),                   // 1: rangefill.LatencyReport
-	(*PacingBudget)(nil),                    // 2: rangefill.PacingBudget
-	(*PacingState)(nil),                     // 3: rangefill.PacingState
-	(*TimestampRequest)(nil),                // 4: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),               // 5: rangefill.TimestampResponse
-	(*LeaderProbeResponse)(nil),             // 6: rangefill.LeaderProbeResponse
-	(*RegisterStoreRequest)(nil),            // 7: rangefill.RegisterStoreRequest
-	(*Takeovers)(nil),                       // 8: rangefill.Takeovers
-	(*PersistPositionRequest)(nil),          // 9: rangefill.PersistPositionRequest
-	(*PersistPositionResponse)(nil),         // 10: rangefill.PersistPositionResponse
-	(*AcceptOldMetaRequest)(nil),            // 11: rangefill.AcceptOldMetaRequest
-	(*AcceptOldMetaResponse)(nil),           // 12: rangefill.AcceptOldMetaResponse
-	(*ReplacedTables)(nil),                  // 13: rangefill.ReplacedTables
-	(*ReplacedTable)(nil),                   // 14: rangefill.ReplacedTable
-	(*ReplacedIndex)(nil),                   // 15: rangefill.ReplacedIndex
-	(*DeleteOrphanedKeyspacesRequest)(nil),  // 16: rangefill.DeleteOrphanedKeyspacesRequest
-	(*DeleteOrphanedKeyspacesResponse)(nil), // 17: rangefill.DeleteOrphanedKeyspacesResponse
-	(*RegisterStoreResponse)(nil),           // 18: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),                     // 19: rangefill.RangeReport
-	(*StoreStatistics)(nil),                 // 20: rangefill.StoreStatistics
-	(*LaggingVoter)(nil),                    // 21: rangefill.LaggingVoter
-	(*RangeLoad)(nil),                       // 22: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),                // 23: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),               // 24: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),                     // 25: rangefill.StoreStatus
-	(*RangeProblem)(nil),                    // 26: rangefill.RangeProblem
-	(*RangeHealth)(nil),                     // 27: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),              // 28: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 29: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 30: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 31: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 32: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 33: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),               // 34: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 35: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 36: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 37: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 38: rangefill.RemoveStoreResponse
-	nil,                                     // 39: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 40: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 41: rangefill.KeyEncoding
-	(*FenceVersion)(nil),                    // 42: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 43: rangefill.RangeRoute
-	(*Span)(nil),                            // 44: rangefill.Span
-	(*StoreAddress)(nil),                    // 45: rangefill.StoreAddress
-	(*Empty)(nil),                           // 46: rangefill.Empty
+	(*ListMetaAddressesRequest)(nil),        // 1: rangefill.ListMetaAddressesRequest
+	(*MetaAddresses)(nil),                   // 2: rangefill.MetaAddresses
+	(*LatencyReport)(nil),                   // 3: rangefill.LatencyReport
+	(*PacingBudget)(nil),                    // 4: rangefill.PacingBudget
+	(*PacingState)(nil),                     // 5: rangefill.PacingState
+	(*TimestampRequest)(nil),                // 6: rangefill.TimestampRequest
+	(*TimestampResponse)(nil),               // 7: rangefill.TimestampResponse
+	(*LeaderProbeResponse)(nil),             // 8: rangefill.LeaderProbeResponse
+	(*RegisterStoreRequest)(nil),            // 9: rangefill.RegisterStoreRequest
+	(*Takeovers)(nil),                       // 10: rangefill.Takeovers
+	(*PersistPositionRequest)(nil),          // 11: rangefill.PersistPositionRequest
+	(*PersistPositionResponse)(nil),         // 12: rangefill.PersistPositionResponse
+	(*AcceptOldMetaRequest)(nil),            // 13: rangefill.AcceptOldMetaRequest
+	(*AcceptOldMetaResponse)(nil),           // 14: rangefill.AcceptOldMetaResponse
+	(*ReplacedTables)(nil),                  // 15: rangefill.ReplacedTables
+	(*ReplacedTable)(nil),                   // 16: rangefill.ReplacedTable
+	(*ReplacedIndex)(nil),                   // 17: rangefill.ReplacedIndex
+	(*DeleteOrphanedKeyspacesRequest)(nil),  // 18: rangefill.DeleteOrphanedKeyspacesRequest
+	(*DeleteOrphanedKeyspacesResponse)(nil), // 19: rangefill.DeleteOrphanedKeyspacesResponse
+	(*RegisterStoreResponse)(nil),           // 20: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),                     // 21: rangefill.RangeReport
+	(*StoreStatistics)(nil),                 // 22: rangefill.StoreStatistics
+	(*LaggingVoter)(nil),                    // 23: rangefill.LaggingVoter
+	(*RangeLoad)(nil),                       // 24: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 25: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 26: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 27: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 28: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 29: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),              // 30: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 31: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 32: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 33: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 34: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 35: rangefill.CreateKeyspaceRequest
+	(*PollStoresRequest)(nil),               // 36: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 37: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 38: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 39: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 40: rangefill.RemoveStoreResponse
+	nil,                                     // 41: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 42: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 43: rangefill.KeyEncoding
+	(*FenceVersion)(nil),                    // 44: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 45: rangefill.RangeRoute
+	(*Span)(nil),                            // 46: rangefill.Span
+	(*StoreAddress)(nil),                    // 47: rangefill.StoreAddress
+	(*Empty)(nil),                           // 48: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	3,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	40, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	13, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
-	8,  // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
-	14, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	41, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	15, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	41, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	40, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	5,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
+	42, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	15, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
+	10, // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
+	16, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
+	43, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	17, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
+	43, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	42, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 9: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	42, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	39, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	43, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	22, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	21, // 14: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	44, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	20, // 16: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	19, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	40, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	40, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	45, // 20: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	40, // 21: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	13, // 22: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	45, // 23: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	20, // 24: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	26, // 25: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	25, // 26: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	27, // 27: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	44, // 28: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	30, // 29: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	19, // 30: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	19, // 31: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	45, // 32: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	7,  // 33: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	23, // 34: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	46, // 35: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	29, // 36: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	30, // 37: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	33, // 38: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	34, // 39: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	40, // 40: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	9,  // 41: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	1,  // 42: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	2,  // 43: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	37, // 44: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	36, // 45: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	11, // 46: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	16, // 47: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	36, // 48: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	18, // 49: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	24, // 50: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	28, // 51: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	32, // 52: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	31, // 53: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	46, // 54: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	35, // 55: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	40, // 56: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	10, // 57: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	46, // 58: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	2,  // 59: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	38, // 60: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	46, // 61: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	12, // 62: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	17, // 63: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	46, // 64: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	49, // [49:65] is the sub-list for method output_type
-	33, // [33:49] is the sub-list for method input_type
+	44, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	41, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	45, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	24, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	23, // 14: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
+	46, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	22, // 16: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	21, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	42, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	42, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	47, // 20: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	42, // 21: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	15, // 22: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	47, // 23: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	22, // 24: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	28, // 25: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	27, // 26: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	29, // 27: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	46, // 28: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	32, // 29: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	21, // 30: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	21, // 31: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	47, // 32: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	9,  // 33: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	25, // 34: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	48, // 35: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	31, // 36: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	32, // 37: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	35, // 38: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	36, // 39: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	42, // 40: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	11, // 41: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	3,  // 42: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	4,  // 43: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	39, // 44: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	38, // 45: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	13, // 46: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	18, // 47: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	38, // 48: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	48, // 49: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	1,  // 50: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
+	20, // 51: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	26, // 52: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	30, // 53: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	34, // 54: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	33, // 55: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	48, // 56: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	37, // 57: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	42, // 58: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	12, // 59: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	48, // 60: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	4,  // 61: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	40, // 62: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	48, // 63: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	14, // 64: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	19, // 65: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	48, // 66: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	2,  // 67: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
+	2,  // 68: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
+	51, // [51:69] is the sub-list for method output_type
+	33, // [33:51] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -3266,9 +3379,9 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   3,
 		},
 		GoTypes:           file_meta_proto_goTypes,
 		DependencyIndexes: file_meta_proto_depIdxs,

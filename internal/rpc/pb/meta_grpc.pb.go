@@ -723,3 +723,219 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "meta.proto",
 }
+
+const (
+	MetaLinks_ListReachablePeers_FullMethodName = "/rangefill.MetaLinks/ListReachablePeers"
+)
+
+// MetaLinksClient is the client API for MetaLinks service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// MetaLinks is served by every meta node.
+type MetaLinksClient interface {
+	// ListReachablePeers returns the other members that answer this one.
+	ListReachablePeers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MetaAddresses, error)
+}
+
+type metaLinksClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewMetaLinksClient(cc grpc.ClientConnInterface) MetaLinksClient {
+	return &metaLinksClient{cc}
+}
+
+func (c *metaLinksClient) ListReachablePeers(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MetaAddresses, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MetaAddresses)
+	err := c.cc.Invoke(ctx, MetaLinks_ListReachablePeers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MetaLinksServer is the server API for MetaLinks service.
+// All implementations must embed UnimplementedMetaLinksServer
+// for forward compatibility.
+//
+// MetaLinks is served by every meta node.
+type MetaLinksServer interface {
+	// ListReachablePeers returns the other members that answer this one.
+	ListReachablePeers(context.Context, *Empty) (*MetaAddresses, error)
+	mustEmbedUnimplementedMetaLinksServer()
+}
+
+// UnimplementedMetaLinksServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedMetaLinksServer struct{}
+
+func (UnimplementedMetaLinksServer) ListReachablePeers(context.Context, *Empty) (*MetaAddresses, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListReachablePeers not implemented")
+}
+func (UnimplementedMetaLinksServer) mustEmbedUnimplementedMetaLinksServer() {}
+func (UnimplementedMetaLinksServer) testEmbeddedByValue()                   {}
+
+// UnsafeMetaLinksServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to MetaLinksServer will
+// result in compilation errors.
+type UnsafeMetaLinksServer interface {
+	mustEmbedUnimplementedMetaLinksServer()
+}
+
+func RegisterMetaLinksServer(s grpc.ServiceRegistrar, srv MetaLinksServer) {
+	// If the following call panics, it indicates UnimplementedMetaLinksServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&MetaLinks_ServiceDesc, srv)
+}
+
+func _MetaLinks_ListReachablePeers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaLinksServer).ListReachablePeers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MetaLinks_ListReachablePeers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaLinksServer).ListReachablePeers(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// MetaLinks_ServiceDesc is the grpc.ServiceDesc for MetaLinks service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var MetaLinks_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "rangefill.MetaLinks",
+	HandlerType: (*MetaLinksServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListReachablePeers",
+			Handler:    _MetaLinks_ListReachablePeers_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "meta.proto",
+}
+
+const (
+	MetaDiscovery_ListMetaAddresses_FullMethodName = "/rangefill.MetaDiscovery/ListMetaAddresses"
+)
+
+// MetaDiscoveryClient is the client API for MetaDiscovery service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// MetaDiscovery is served by every store.
+type MetaDiscoveryClient interface {
+	// ListMetaAddresses returns the meta nodes that the store has known, removed ones included.
+	ListMetaAddresses(ctx context.Context, in *ListMetaAddressesRequest, opts ...grpc.CallOption) (*MetaAddresses, error)
+}
+
+type metaDiscoveryClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewMetaDiscoveryClient(cc grpc.ClientConnInterface) MetaDiscoveryClient {
+	return &metaDiscoveryClient{cc}
+}
+
+func (c *metaDiscoveryClient) ListMetaAddresses(ctx context.Context, in *ListMetaAddressesRequest, opts ...grpc.CallOption) (*MetaAddresses, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MetaAddresses)
+	err := c.cc.Invoke(ctx, MetaDiscovery_ListMetaAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MetaDiscoveryServer is the server API for MetaDiscovery service.
+// All implementations must embed UnimplementedMetaDiscoveryServer
+// for forward compatibility.
+//
+// MetaDiscovery is served by every store.
+type MetaDiscoveryServer interface {
+	// ListMetaAddresses returns the meta nodes that the store has known, removed ones included.
+	ListMetaAddresses(context.Context, *ListMetaAddressesRequest) (*MetaAddresses, error)
+	mustEmbedUnimplementedMetaDiscoveryServer()
+}
+
+// UnimplementedMetaDiscoveryServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedMetaDiscoveryServer struct{}
+
+func (UnimplementedMetaDiscoveryServer) ListMetaAddresses(context.Context, *ListMetaAddressesRequest) (*MetaAddresses, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListMetaAddresses not implemented")
+}
+func (UnimplementedMetaDiscoveryServer) mustEmbedUnimplementedMetaDiscoveryServer() {}
+func (UnimplementedMetaDiscoveryServer) testEmbeddedByValue()                       {}
+
+// UnsafeMetaDiscoveryServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to MetaDiscoveryServer will
+// result in compilation errors.
+type UnsafeMetaDiscoveryServer interface {
+	mustEmbedUnimplementedMetaDiscoveryServer()
+}
+
+func RegisterMetaDiscoveryServer(s grpc.ServiceRegistrar, srv MetaDiscoveryServer) {
+	// If the following call panics, it indicates UnimplementedMetaDiscoveryServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&MetaDiscovery_ServiceDesc, srv)
+}
+
+func _MetaDiscovery_ListMetaAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListMetaAddressesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaDiscoveryServer).ListMetaAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MetaDiscovery_ListMetaAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaDiscoveryServer).ListMetaAddresses(ctx, req.(*ListMetaAddressesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// MetaDiscovery_ServiceDesc is the grpc.ServiceDesc for MetaDiscovery service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var MetaDiscovery_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "rangefill.MetaDiscovery",
+	HandlerType: (*MetaDiscoveryServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListMetaAddresses",
+			Handler:    _MetaDiscovery_ListMetaAddresses_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "meta.proto",
+}
