@@ -160,6 +160,9 @@ func TestEmptiedRangesMergeAndSplitRangesStay(t *testing.T) {
 	_, err = database.ExecContext(cluster.ctx, "DELETE FROM shop.items WHERE id >= 370")
 	require.NoError(t, err)
 	cluster.waitUntil("the four empty ranges are one", func() bool { return len(cluster.listRanges(1)) == 5 })
-	require.Never(t, func() bool { return len(cluster.listRanges(1)) != 5 }, 2*time.Second, 100*time.Millisecond)
+	for range 20 {
+		time.Sleep(100 * time.Millisecond)
+		require.Len(t, cluster.listRanges(1), 5)
+	}
 	cluster.requireRowCount(database, 370)
 }
