@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster/clustertest"
 )
 
 // copyRunningMeta copies the directories of the paused meta nodes. restore kills them and puts the copies back.
@@ -70,4 +72,72 @@ func TestRunningGatewayCarriesNothingIntoAcceptedCopy(t *testing.T) {
 	waitForCreateIndex(1)
 	require.NoError(t, cluster.WaitUntilReady(t.Context(), "gateway-1"))
 	require.NotContains(t, cluster.run("sql", "-e", "SELECT user FROM mysql.user"), "later")
+}
+
+func TestOnlyDropsAreAcknowledgedWithoutMajorityOfStores(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("sql", "-e", "CREATE USER former; CREATE DATABASE lost; CREATE TABLE lost.items (value INT)")
+	absentNames := []string{"store-2", "store-3"}
+	for _, name := range absentNames {
+		require.NoError(t, cluster.KillNode(name))
+	}
+	database, statements := clustertest.OpenDatabase(t, cluster.Cluster), []string{"DROP USER former", "CREATE DATABASE later", "RENAME TABLE d.items TO d.renamed"}
+	results := make(chan error, len(statements))
+	for _, statement := range statements {
+		go func() {
+			_, err := database.ExecContext(t.Context(), statement)
+			results <- err
+		}()
+	}
+	cluster.run("sql", "-e", "ALTER TABLE lost.items DROP INDEX IF EXISTS absent; DROP TABLE lost.items; DROP DATABASE lost")
+	require.Never(t, func() bool { return len(results) > 0 }, time.Second, 100*time.Millisecond)
+	waitUntil(t, "the reason in the status", func() bool { return strings.Contains(cluster.run("cluster", "status"), "no majority of the stores") })
+	require.NoError(t, cluster.LaunchNode(t.Context(), absentNames[0]))
+	for range statements {
+		require.NoError(t, <-results)
+	}
+}
+
+func TestAcceptedCopyLosesIndexThatWasDroppedSince(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("sql", "-e", "CREATE TABLE d.indexed (value INT, KEY dropped (value), KEY kept (value))")
+	restore := cluster.copyRunningMeta()
+	cluster.run("sql", "-e", "DROP INDEX dropped ON d.indexed; CREATE TABLE d.newer (value INT); CREATE DATABASE later")
+	require.NoError(t, cluster.Stop(t.Context()))
+	restore()
+	cluster.startUntilRefused("accept-old-meta")
+	output, err := cluster.makeCommand("cluster", "accept-old-meta").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "dropped since: d.indexed.dropped.")
+	require.Contains(t, string(output), "the stores keep: [5].")
+	require.NoError(t, cluster.WaitUntilReady(t.Context(), "gateway-1"))
+	require.Contains(t, cluster.run("sql", "-e", "INSERT INTO d.indexed VALUES (1); SHOW INDEX FROM d.indexed"), "kept")
+}
+
+func TestSurvivorRejoinsClusterThatResumedWithoutIt(t *testing.T) {
+	t.Parallel()
+	for name, hasSurvivorRun := range map[string]bool{"before its first start": false, "after a start without stores": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startRecoveryCluster(t)
+			survivor := cluster.GetNodes(node.RoleMeta)[0]
+			require.NoError(t, cluster.KillAll())
+			cluster.run("cluster", "recover-meta", "--data-dir", survivor.DataDirectory, "--accept-data-loss")
+			if hasSurvivorRun {
+				require.NoError(t, cluster.StartNode(t.Context(), survivor.Name))
+				require.NoError(t, cluster.KillAll())
+			}
+			for _, member := range cluster.GetNodes() {
+				if member.Name != survivor.Name {
+					require.NoError(t, cluster.LaunchNode(t.Context(), member.Name))
+				}
+			}
+			require.NoError(t, cluster.WaitUntilReady(t.Context(), "gateway-1"))
+			cluster.run("sql", "-e", "CREATE TABLE d.newer (value INT); INSERT INTO d.newer VALUES (2)")
+			require.NoError(t, cluster.StartNode(t.Context(), survivor.Name))
+			retiredPaths, err := filepath.Glob(filepath.Join(survivor.DataDirectory, "meta", "retired-*", "member", "wal"))
+			require.NoError(t, err)
+			require.Len(t, retiredPaths, 1, "the survivor leads a cluster of its own")
+			cluster.requireValues("d.newer", "2")
+		})
+	}
 }
