@@ -80,6 +80,9 @@ func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResp
 	if names := differences.DroppedIndexes; len(names) > 0 {
 		fmt.Fprintf(output, "Dropping the indexes that were dropped since: %s.\n", escapeText(strings.Join(names, ", ")))
 	}
+	if names := differences.RequiredIndexes; len(names) > 0 {
+		fmt.Fprintf(output, "These indexes were dropped since and block writes, so index their AUTO_INCREMENT column and drop them again: %s.\n", escapeText(strings.Join(names, ", ")))
+	}
 	if names := differences.DroppedTables; len(names) > 0 {
 		fmt.Fprintf(output, "These tables were dropped since and have no data, so drop them again: %s.\n", escapeText(strings.Join(names, ", ")))
 	}

@@ -12,8 +12,9 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+// hashDefinition omits the name, which RENAME INDEX changes.
 func hashDefinition(index *pb.Index) uint64 {
-	encoded, _ := (&pb.Index{Name: index.Name, Parts: index.Parts, IsUnique: index.IsUnique}).MarshalVT() // An Index always encodes.
+	encoded, _ := (&pb.Index{Parts: index.Parts, IsUnique: index.IsUnique}).MarshalVT() // An Index always encodes.
 	hash := fnv.New64a()
 	hash.Write(encoded)
 	return hash.Sum64()
@@ -68,10 +69,12 @@ func (AcceptingCluster) PersistPosition(context.Context, *pb.PersistPositionRequ
 func applyReplacement(current *pb.Table, replaced *pb.ReplacedTable) *pb.Table {
 	next := current.CloneVT()
 	next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
+	unmatched := slices.Clone(replaced.Indexes)
 	next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {
-		position := slices.IndexFunc(replaced.Indexes, func(other *pb.ReplacedIndex) bool { return other.DefinitionHash == hashDefinition(index) })
+		position := slices.IndexFunc(unmatched, func(other *pb.ReplacedIndex) bool { return other.DefinitionHash == hashDefinition(index) })
 		if position >= 0 {
-			index.KeyspaceId, index.Encoding, index.State = replaced.Indexes[position].KeyspaceId, replaced.Indexes[position].Encoding, pb.IndexState_INDEX_STATE_PUBLIC
+			index.KeyspaceId, index.Encoding, index.State = unmatched[position].KeyspaceId, unmatched[position].Encoding, pb.IndexState_INDEX_STATE_PUBLIC
+			unmatched = slices.Delete(unmatched, position, position+1)
 		}
 		return position < 0
 	})

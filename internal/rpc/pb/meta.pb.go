@@ -963,8 +963,10 @@ type AcceptOldMetaResponse struct {
 	// The qualified names of the copy's tables and indexes that were dropped since.
 	DroppedTables  []string `protobuf:"bytes,2,rep,name=dropped_tables,json=droppedTables,proto3" json:"dropped_tables,omitempty"`
 	DroppedIndexes []string `protobuf:"bytes,3,rep,name=dropped_indexes,json=droppedIndexes,proto3" json:"dropped_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These were dropped too, but an AUTO_INCREMENT column has no other index in the copy.
+	RequiredIndexes []string `protobuf:"bytes,4,rep,name=required_indexes,json=requiredIndexes,proto3" json:"required_indexes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcceptOldMetaResponse) Reset() {
@@ -1014,6 +1016,13 @@ func (x *AcceptOldMetaResponse) GetDroppedTables() []string {
 func (x *AcceptOldMetaResponse) GetDroppedIndexes() []string {
 	if x != nil {
 		return x.DroppedIndexes
+	}
+	return nil
+}
+
+func (x *AcceptOldMetaResponse) GetRequiredIndexes() []string {
+	if x != nil {
+		return x.RequiredIndexes
 	}
 	return nil
 }
@@ -1144,7 +1153,7 @@ func (x *ReplacedTable) GetIndexes() []*ReplacedIndex {
 
 type ReplacedIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Covers the index's name, parts and uniqueness.
+	// Covers the index's parts and uniqueness.
 	DefinitionHash uint64      `protobuf:"fixed64,1,opt,name=definition_hash,json=definitionHash,proto3" json:"definition_hash,omitempty"`
 	KeyspaceId     uint32      `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
 	Encoding       KeyEncoding `protobuf:"varint,3,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
@@ -3019,11 +3028,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x17PersistPositionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\":\n" +
 	"\x14AcceptOldMetaRequest\x12\"\n" +
-	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\"\x9b\x01\n" +
+	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\"\xc6\x01\n" +
 	"\x15AcceptOldMetaResponse\x122\n" +
 	"\x15unlisted_keyspace_ids\x18\x01 \x03(\rR\x13unlistedKeyspaceIds\x12%\n" +
 	"\x0edropped_tables\x18\x02 \x03(\tR\rdroppedTables\x12'\n" +
-	"\x0fdropped_indexes\x18\x03 \x03(\tR\x0edroppedIndexes\"`\n" +
+	"\x0fdropped_indexes\x18\x03 \x03(\tR\x0edroppedIndexes\x12)\n" +
+	"\x10required_indexes\x18\x04 \x03(\tR\x0frequiredIndexes\"`\n" +
 	"\x0eReplacedTables\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xc9\x01\n" +

@@ -333,6 +333,11 @@ func (m *AcceptOldMetaResponse) CloneVT() *AcceptOldMetaResponse {
 		copy(tmpContainer, rhs)
 		r.DroppedIndexes = tmpContainer
 	}
+	if rhs := m.RequiredIndexes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RequiredIndexes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1459,6 +1464,15 @@ func (this *AcceptOldMetaResponse) EqualVT(that *AcceptOldMetaResponse) bool {
 	}
 	for i, vx := range this.DroppedIndexes {
 		vy := that.DroppedIndexes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RequiredIndexes) != len(that.RequiredIndexes) {
+		return false
+	}
+	for i, vx := range this.RequiredIndexes {
+		vy := that.RequiredIndexes[i]
 		if vx != vy {
 			return false
 		}
@@ -3361,6 +3375,15 @@ func (m *AcceptOldMetaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RequiredIndexes) > 0 {
+		for iNdEx := len(m.RequiredIndexes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RequiredIndexes[iNdEx])
+			copy(dAtA[i:], m.RequiredIndexes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequiredIndexes[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.DroppedIndexes) > 0 {
 		for iNdEx := len(m.DroppedIndexes) - 1; iNdEx >= 0; iNdEx-- {
@@ -5633,6 +5656,12 @@ func (m *AcceptOldMetaResponse) SizeVT() (n int) {
 	}
 	if len(m.DroppedIndexes) > 0 {
 		for _, s := range m.DroppedIndexes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RequiredIndexes) > 0 {
+		for _, s := range m.RequiredIndexes {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8602,6 +8631,38 @@ func (m *AcceptOldMetaResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DroppedIndexes = append(m.DroppedIndexes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredIndexes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequiredIndexes = append(m.RequiredIndexes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
