@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/rpc/pb"
@@ -45,6 +46,8 @@ type Reader struct {
 	columnTable *Reader
 	// copiedFields lists the fields of a column table, ascending.
 	copiedFields []int
+	// maxBlockBytes is 0 until HasBlockAbove has computed it.
+	maxBlockBytes atomic.Int64
 }
 
 // SelectFields returns the table from which a scan of the keys and the given fields reads the least.
@@ -100,6 +103,22 @@ func (reader *Reader) MeasureBlocks(first, end int) (rowCount, sizeBytes int64) 
 		sizeBytes += reader.regions[index].measureBlocks(first, end)
 	}
 	return int64(reader.rowCounts[end] - reader.rowCounts[first]), sizeBytes
+}
+
+// HasBlockAbove reports, without I/O, whether a block that overlaps span exceeds sizeBytes.
+func (reader *Reader) HasBlockAbove(sizeBytes int64, span *pb.Span) bool {
+	if reader.maxBlockBytes.Load() == 0 {
+		reader.maxBlockBytes.Store(reader.measureLargestBlock(0, reader.GetBlockCount()))
+	}
+	return reader.maxBlockBytes.Load() > sizeBytes && reader.measureLargestBlock(reader.FindBlocks(span)) > sizeBytes
+}
+
+func (reader *Reader) measureLargestBlock(first, end int) (maxBytes int64) {
+	for index := first; index < end; index++ {
+		_, sizeBytes := reader.MeasureBlocks(index, index+1)
+		maxBytes = max(maxBytes, sizeBytes)
+	}
+	return maxBytes
 }
 
 // MeasureProjection is MeasureBlocks, but in a column table it counts only the keys and the given fields.

@@ -1453,8 +1453,10 @@ type LogRecord struct {
 	RecoveredIndex uint64 `protobuf:"varint,13,opt,name=recovered_index,json=recoveredIndex,proto3" json:"recovered_index,omitempty"`
 	// The statuses that the replica relays for the recovery of other members.
 	RelayedStatuses []*FencedStatus `protobuf:"bytes,14,rep,name=relayed_statuses,json=relayedStatuses,proto3" json:"relayed_statuses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With is_recovery_unfinished: the stores to which the replica has sent nothing that it may have forgotten.
+	FencedStoreIds []uint64 `protobuf:"varint,15,rep,packed,name=fenced_store_ids,json=fencedStoreIds,proto3" json:"fenced_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -1581,6 +1583,13 @@ func (x *LogRecord) GetRecoveredIndex() uint64 {
 func (x *LogRecord) GetRelayedStatuses() []*FencedStatus {
 	if x != nil {
 		return x.RelayedStatuses
+	}
+	return nil
+}
+
+func (x *LogRecord) GetFencedStoreIds() []uint64 {
+	if x != nil {
+		return x.FencedStoreIds
 	}
 	return nil
 }
@@ -2288,7 +2297,7 @@ const file_replication_proto_rawDesc = "" +
 	"\rAppliedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
-	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\x91\x04\n" +
+	"\x10delta_statistics\x18\x03 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xbb\x04\n" +
 	"\tLogRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -2307,7 +2316,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x16is_recovery_unfinished\x18\v \x01(\bR\x14isRecoveryUnfinished\x12\"\n" +
 	"\rmin_vote_term\x18\f \x01(\x04R\vminVoteTerm\x12'\n" +
 	"\x0frecovered_index\x18\r \x01(\x04R\x0erecoveredIndex\x12B\n" +
-	"\x10relayed_statuses\x18\x0e \x03(\v2\x17.rangefill.FencedStatusR\x0frelayedStatuses\"\xc0\x01\n" +
+	"\x10relayed_statuses\x18\x0e \x03(\v2\x17.rangefill.FencedStatusR\x0frelayedStatuses\x12(\n" +
+	"\x10fenced_store_ids\x18\x0f \x03(\x04R\x0efencedStoreIds\"\xc0\x01\n" +
 	"\tWALRecord\x12.\n" +
 	"\x13first_file_sequence\x18\x01 \x01(\x04R\x11firstFileSequence\x12\x1f\n" +
 	"\vframe_count\x18\x02 \x01(\x04R\n" +

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxLargeResponseCount Gets of many keys may exceed 1 MiB at a time. Each takes up to mvcc.MaxGetBytes.
+	// maxLargeResponseCount scans and Gets of many keys may exceed 1 MiB at a time. Each takes up to mvcc.MaxGetBytes.
 	maxLargeResponseCount = 3
 	// largeResponseTimeout is shorter than a client's attempt, so no response is built for a client that has left.
 	largeResponseTimeout = 250 * time.Millisecond

@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,28 @@ func TestLargeGetsNeedResponseSlot(t *testing.T) {
 	for range 2 {
 		waitUntil(t, func() bool { return readRows(0) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED })
 	}
+}
+
+func TestScansOfLargeRowsNeedResponseSlot(t *testing.T) {
+	store, field := startStores(t)[0], make([]byte, 2<<20)
+	_, _ = rand.Read(field)
+	store.sendBatch(makePrewrite(10, &pb.Mutation{Key: makeRowKey(0), Value: keys.AppendField(nil, field)}))
+	store.sendBatch(makeCommit(10, 11, makeRowKey(0)))
+	store.sealRange()
+	store.SetSafePoint(100)
+	scanRows := func(firstID int) pb.ErrorCode {
+		scan := &pb.ScanRequest{Timestamp: 200, Span: &pb.Span{StartKey: makeRowKey(firstID), EndKey: testSpan.EndKey}}
+		return store.sendBatch(&pb.KVRequest{Header: testHeader, Request: &pb.KVRequest_Scan{Scan: scan}})[0].Error.GetCode()
+	}
+	for range maxLargeResponseCount {
+		require.NoError(t, store.largeResponseSlots.Acquire(t.Context()))
+	}
+	// The second collection moves the row from delta to base.
+	for range 3 {
+		require.Zero(t, scanRows(1))
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, scanRows(0))
+		require.NoError(t, store.collectGarbage(t.Context()))
+	}
+	store.largeResponseSlots.Release()
+	require.Zero(t, scanRows(0))
 }

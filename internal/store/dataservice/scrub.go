@@ -8,10 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/raftlog"
 )
 
 const (
@@ -24,14 +27,35 @@ const (
 	damageRetryInterval = 90 * time.Second
 )
 
-// damagedFileSet holds the segment files that are known to be damaged.
+// damagedFileSet holds the segment files that are known to be damaged. It outlasts a restart, since meta
+// would otherwise count their replicas as intact until the next scrub.
 type damagedFileSet struct {
+	db    *pebble.DB
 	mutex sync.Mutex
 	// retryUptimes holds, by file name, the time of the next attempt at a repair.
 	retryUptimes map[string]time.Duration
 }
 
+func makeDamagedFileKey(name string) []byte {
+	return append(raftlog.GetDamagedFileKeyRange().Start, name...)
+}
+
+func readDamagedFiles(db *pebble.DB) (retryUptimes map[string]time.Duration, _ error) {
+	bounds := raftlog.GetDamagedFileKeyRange()
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End})
+	if err != nil {
+		return nil, err
+	}
+	retryUptimes = map[string]time.Duration{}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		retryUptimes[string(iterator.Key()[len(bounds.Start):])] = 0
+	}
+	return retryUptimes, iterator.Close()
+}
+
+// addFile is durable with the store's next sync. Pebble ends the process if a write fails.
 func (set *damagedFileSet) addFile(name string, retryUptime time.Duration) {
+	_ = set.db.Set(makeDamagedFileKey(name), nil, pebble.NoSync)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	set.retryUptimes[name] = max(retryUptime, set.retryUptimes[name])
@@ -39,8 +63,12 @@ func (set *damagedFileSet) addFile(name string, retryUptime time.Duration) {
 
 func (set *damagedFileSet) removeFile(name string) {
 	set.mutex.Lock()
-	defer set.mutex.Unlock()
+	_, wasDamaged := set.retryUptimes[name]
 	delete(set.retryUptimes, name)
+	set.mutex.Unlock()
+	if wasDamaged {
+		_ = set.db.Delete(makeDamagedFileKey(name), pebble.NoSync)
+	}
 }
 
 func (set *damagedFileSet) copyRetryUptimes() map[string]time.Duration {

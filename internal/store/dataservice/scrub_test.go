@@ -99,3 +99,21 @@ func (fileSystem renameTargetFS) Rename(oldName, newName string) error {
 	}
 	return fileSystem.FS.Rename(oldName, newName)
 }
+
+func TestDamageIsReportedAfterRestartUntilItIsRepaired(t *testing.T) {
+	stores := startStores(t)
+	listAfterRestart := func() []uint64 {
+		restarted, err := New(stores[0].config)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, restarted.Close()) }()
+		restarted.SetRanges(stores[0].ranges)
+		return restarted.listDamagedRangeIDs()
+	}
+	stores[0].loadTable(10_000)
+	stores[0].corruptOnlyFile()
+	stores[0].scrubFiles(t.Context())
+	require.Equal(t, []uint64{1}, listAfterRestart())
+	stores[1].loadTable(10_000)
+	stores[0].scrubFiles(t.Context())
+	require.Empty(t, listAfterRestart())
+}

@@ -90,6 +90,10 @@ type Service struct {
 
 // New opens the store's files. Call SetRanges before Register and Run.
 func New(config Config) (*Service, error) {
+	retryUptimes, err := readDamagedFiles(config.DB)
+	if err != nil {
+		return nil, err
+	}
 	fileStore, err := files.Open(config.Runtime, config.DB, config.FS, config.Directory)
 	if err != nil {
 		return nil, err
@@ -106,7 +110,7 @@ func New(config Config) (*Service, error) {
 		rows:               newRowQueues(config.Runtime),
 		currentReads:       &currentReads{firstSequence: config.Runtime.Uint64()},
 		repairs:            concurrency.NewQueue[repairRequest](config.Runtime, 1),
-		damagedFiles:       damagedFileSet{retryUptimes: map[string]time.Duration{}},
+		damagedFiles:       damagedFileSet{db: config.DB, retryUptimes: retryUptimes},
 		largeResponseSlots: concurrency.NewSemaphore(config.Runtime, maxLargeResponseCount),
 		warningLimit:       rate.Sometimes{Interval: 5 * time.Second},
 	}, nil

@@ -107,7 +107,9 @@ func (changes *rangeChanges) applySplit(next AppliedState, split *pb.SplitReques
 	// An earlier process may have had the children.
 	if isForgotten := next.Index <= replica.log.Record.RecoveredIndex; isForgotten || replica.recovery.isRecovering {
 		for _, child := range children {
-			child.recovery.canSkipFencedStores = replica.recovery.canSkipFencedStores && !isForgotten
+			if !isForgotten {
+				child.recovery.fencedStoreIDs = replica.recovery.fencedStoreIDs
+			}
 			child.recovery.startRecovery()
 		}
 	}

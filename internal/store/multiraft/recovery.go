@@ -51,9 +51,9 @@ type recovery struct {
 	// isRecovering makes the replica ignore Raft's messages. Even an append from a leader is
 	// unsafe, since the replica may have voted for that leader's successor.
 	isRecovering bool
-	// canSkipFencedStores means that only the last restart can have made the replica forget something.
-	canSkipFencedStores bool
-	startTick           uint64
+	// fencedStoreIDs were fenced at every restart that can have made the replica forget something.
+	fencedStoreIDs []uint64
+	startTick      uint64
 	// newestDescriptor names the voters whose status the recovering replica needs.
 	newestDescriptor *pb.RangeDescriptor
 	// voterStatuses is kept until the replica's own log is as recent as all of them.
@@ -69,14 +69,22 @@ func (core *Core) mayHaveForgotten() bool {
 	return !core.config.Proof.IsHistoryComplete && !faults.IsDisabled(faults.OldDiskCheck)
 }
 
-// recoverAfterRestart applies the store's proofs. They cover only the previous process, and so say
-// nothing about a recovery that it left unfinished.
+// recoverAfterRestart applies the store's proofs. They cover only the previous process, so a recovery
+// that it left unfinished keeps at most the fences that it had.
 func (recovery *recovery) recoverAfterRestart(isLogIntact bool) {
-	isProofValid := (isLogIntact || faults.IsDisabled(faults.LogDamageCheck)) && !recovery.replica.log.Record.IsRecoveryUnfinished
-	if !isProofValid || !recovery.replica.core.config.Proof.IsStateComplete {
-		recovery.canSkipFencedStores = isProofValid
-		recovery.startRecovery()
+	record, proof := recovery.replica.log.Record, recovery.replica.core.config.Proof
+	switch {
+	case !isLogIntact && !faults.IsDisabled(faults.LogDamageCheck):
+	case record.IsRecoveryUnfinished:
+		recovery.fencedStoreIDs = slices.DeleteFunc(slices.Clone(record.FencedStoreIds), func(storeID uint64) bool {
+			return !proof.IsStateComplete && !slices.Contains(proof.FencedStoreIDs, storeID)
+		})
+	case proof.IsStateComplete:
+		return
+	default:
+		recovery.fencedStoreIDs = proof.FencedStoreIDs
 	}
+	recovery.startRecovery()
 }
 
 func (recovery *recovery) startRecovery() {
@@ -118,7 +126,7 @@ func (recovery *recovery) saveRecoveryState() {
 	} else {
 		delete(replica.core.recoveringReplicas, replica)
 	}
-	replica.log.SetRecoveryState(isUnfinished, record.MinVoteTerm, record.RecoveredIndex)
+	replica.log.SetRecoveryState(isUnfinished, record.MinVoteTerm, record.RecoveredIndex, recovery.fencedStoreIDs)
 	requireSuccess(replica.log.Save(replica.core.storage))
 }
 
@@ -157,7 +165,7 @@ func (recovery *recovery) isOtherSurvivor(member *pb.Replica) bool {
 
 // isFenced reports whether either store's fence shows that member has received nothing that the replica must ask it about.
 func (recovery *recovery) isFenced(member *pb.Replica) bool {
-	return recovery.canSkipFencedStores && slices.Contains(recovery.replica.core.config.Proof.FencedStoreIDs, member.StoreId) ||
+	return slices.Contains(recovery.fencedStoreIDs, member.StoreId) ||
 		slices.ContainsFunc(recovery.voterStatuses, func(status voterStatus) bool { return status.replicaID == member.ReplicaId && status.isRelayed })
 }
 
@@ -243,7 +251,7 @@ func (recovery *recovery) finishRecoveryIfComplete() {
 		return !membership.IsVoter(descriptor, status.replicaID)
 	})
 	recovery.recoveredEpoch = descriptor.Epoch
-	replica.log.SetRecoveryState(true, replica.log.Record.Term+1, recoveredIndex)
+	replica.log.SetRecoveryState(true, replica.log.Record.Term+1, recoveredIndex, recovery.fencedStoreIDs)
 	if recovery.dropSatisfiedStatuses(); len(recovery.voterStatuses) > 0 {
 		replica.unquiesceLater() // Only a leader can complete the log.
 	}

@@ -165,3 +165,28 @@ func TestCandidateThatLosesItsUnsyncedTermDoesNotLeadItTwice(t *testing.T) {
 	cluster.runTicks(2 * leaderTimeoutTicks)
 	require.Equal(t, first.appliedData, second.appliedData)
 }
+
+// Store 3 is dead, and store 2 restarts twice before store 1 answers.
+func TestUnfinishedRecoveryKeepsFenceThatCoversEveryRestart(t *testing.T) {
+	fenced, complete := RestartProof{FencedStoreIDs: []uint64{3}}, RestartProof{IsStateComplete: true, FencedStoreIDs: []uint64{3}}
+	for name, test := range map[string]struct {
+		first, second RestartProof
+		isWritable    bool
+	}{
+		"power loss, then a kill":        {fenced, complete, true},
+		"two power losses":               {fenced, fenced, true},
+		"no fence at the first restart":  {RestartProof{}, complete, false},
+		"no fence at the second restart": {fenced, RestartProof{}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startNewRange(t)
+			store := cluster.getStore(2)
+			cluster.getStore(3).core = nil
+			store.startStore(test.first)
+			store.record = &pb.LogRecord{}
+			require.NoError(t, raftlog.ReadMessage(store.db, raftlog.MakeRecordKey(1, raftlog.LogRecordKind), store.record))
+			store.startStore(test.second)
+			require.Equal(t, test.isWritable, cluster.tryWrite())
+		})
+	}
+}

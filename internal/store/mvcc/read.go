@@ -100,6 +100,9 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 		return nil, err
 	}
 	options := rowCursorOptions{span: request.Span, timestamp: request.Timestamp, fields: projection{isPartial: request.IsKeysOnly}, laterTransactions: request.LaterTransactions}
+	if !request.IsKeysOnly {
+		options.admitLargeRow = view.AdmitLargeResponse
+	}
 	if request.IsReverse {
 		options.pattern = segment.ReverseScan
 	}

@@ -172,6 +172,8 @@ type recordMerger struct {
 	iterators      [packedrow.GroupCount]*pebble.Iterator
 	key, groupKey  []byte
 	startTimestamp uint64
+	// admitLargeRow is as in rowCursorOptions.
+	admitLargeRow func() error
 }
 
 // mergeRecord merges a version of key that changes its value.
@@ -181,6 +183,11 @@ func (merger *recordMerger) mergeRecord(row *packedrow.Row, key []byte, version 
 		row.Kind = packedrow.Deletion
 		return nil
 	case version.isPacked:
+		if merger.admitLargeRow != nil && version.getGroupBytes() > maxScanBytes {
+			if err := merger.admitLargeRow(); err != nil {
+				return err
+			}
+		}
 		merger.key, merger.startTimestamp = key, version.startTimestamp
 		return row.MergePacked(version.value, merger)
 	default:

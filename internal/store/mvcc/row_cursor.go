@@ -64,6 +64,8 @@ type rowCursorOptions struct {
 	// areChangesOnly leaves out the segments' main files.
 	areChangesOnly    bool
 	laterTransactions []uint64
+	// admitLargeRow, if set, is called before a row of more than maxScanBytes may be loaded.
+	admitLargeRow func() error
 }
 
 // rowCursor stops at every key of a span that is in delta, a patch file or a main file.
@@ -87,6 +89,7 @@ func (engine *Engine) openRowCursor(view View, options rowCursorOptions) (*rowCu
 	if err != nil {
 		return nil, err
 	}
+	delta.merger.admitLargeRow = options.admitLargeRow
 	segments := listVisibleSegments(view.State, options.span, options.timestamp)
 	if delta.isReverse {
 		slices.Reverse(segments)
@@ -142,11 +145,30 @@ func (cursor *rowCursor) advanceSources() (err error) {
 		part := cursor.pendingSegments[0]
 		cursor.pendingSegments, cursor.segmentTimestamp = cursor.pendingSegments[1:], part.Timestamp
 		cursor.setSegment(part)
+		if err := cursor.admitLargeBlocks(part.Span); err != nil {
+			return err
+		}
 		if err = cursor.patches.startSpan(part.Span, cursor.pattern); err == nil && !cursor.areChangesOnly {
 			err = cursor.rows.startSpan(part.Span, cursor.pattern)
 		}
 	}
 	return err
+}
+
+// admitLargeBlocks calls admitLargeRow if the files of the current segment have such a row in span.
+func (cursor *rowCursor) admitLargeBlocks(span *pb.Span) error {
+	for _, source := range []*fileCursor{&cursor.patches, &cursor.rows} {
+		if cursor.admitLargeRow == nil || source.file == nil {
+			continue
+		}
+		if _, err := source.openFile(); err != nil {
+			return err
+		}
+		if source.handle.GetSegmentReader().HasBlockAbove(maxScanBytes, span) {
+			return cursor.admitLargeRow()
+		}
+	}
+	return nil
 }
 
 func (cursor *rowCursor) isLocked() bool {

@@ -38,6 +38,11 @@ func MakeIdentityKey() []byte {
 	return []byte{identityPrefix}
 }
 
+// GetDamagedFileKeyRange returns the bounds of one key per damaged segment file. The file's name follows Start.
+func GetDamagedFileKeyRange() pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{identityPrefix, 0x10}, End: []byte{identityPrefix, 0x11}}
+}
+
 // MakeRecordKey returns the key of one record of a replica.
 func MakeRecordKey(rangeID uint64, kind RecordKind) []byte {
 	return append(makeRangeKey(RecordPrefix, rangeID), byte(kind))

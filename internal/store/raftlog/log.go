@@ -191,7 +191,10 @@ func (log *Log) SetHardState(term, vote, commitIndex uint64) (isSaveRequired boo
 }
 
 // SetRecoveryState changes in memory what the replica may have forgotten. Save makes it persistent.
-func (log *Log) SetRecoveryState(isUnfinished bool, minVoteTerm, recoveredIndex uint64) {
+func (log *Log) SetRecoveryState(isUnfinished bool, minVoteTerm, recoveredIndex uint64, fencedStoreIDs []uint64) {
+	if log.Record.FencedStoreIds = nil; isUnfinished {
+		log.Record.FencedStoreIds = fencedStoreIDs
+	}
 	log.Record.IsRecoveryUnfinished, log.Record.MinVoteTerm, log.Record.RecoveredIndex = isUnfinished, minVoteTerm, recoveredIndex
 }
 
