@@ -241,6 +241,9 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Damaged replicas could not repair each other](bug-damaged-replicas-cannot-repair-each-other.md)
 - [A damaged follower dropped a split that it had acknowledged](bug-blocked-follower-drops-split.md)
 - [A restart of the third replica made a range wait for an operator](bug-restart-loses-relayed-status.md)
+- [A restart hid known damage from a removal](bug-restart-hides-damage.md)
+- [A second restart voided the proof of the first](bug-second-restart-voids-proof.md)
+- [Concurrent scans of large rows exhausted a store's memory](bug-scans-of-large-rows-exhaust-store.md)
 - [Run files kept an accepted build paused, or went missing unnoticed](bug-run-copies-fill-one-store.md)
 - [A running meta node served damage to its file](bug-running-meta-serves-damage.md)
 - [An unverified unique index admitted a duplicate](bug-unverified-unique-index-admits-duplicate.md)
