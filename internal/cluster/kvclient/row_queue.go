@@ -3,17 +3,18 @@ package kvclient
 import (
 	"context"
 	"math"
-	"time"
 
 	"rangefill/internal/rpc/pb"
 )
 
-// ReadLatest returns a row, or its lock, from a leader that has not confirmed its leadership. Unless ownerID is 0,
+// ReadLatest returns a row, or its lock, from a leader that has not confirmed its leadership. Unless owner.ID is 0,
 // it first waits for the row lock or reports IsQueued, and ReleaseRows must follow whatever it returns.
-func (client *Client) ReadLatest(ctx context.Context, key []byte, ownerID uint64, holdDuration time.Duration) (*pb.KVResponse, error) {
+func (client *Client) ReadLatest(ctx context.Context, key []byte, owner RowOwner) (*pb.KVResponse, error) {
 	body := &pb.KVRequest_Get{Get: &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{key}, IsUnconfirmed: true}}
 	return client.sendRequest(ctx, routingKey{key: key}, func(route) *pb.KVRequest {
-		return &pb.KVRequest{Request: body, RowLockOwner: ownerID, RowHoldMilliseconds: uint32(holdDuration.Milliseconds())}
+		request := owner.makeRequest()
+		request.Request = body
+		return request
 	})
 }
 

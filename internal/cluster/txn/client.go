@@ -73,14 +73,21 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 
 // Begin starts a transaction at a new snapshot, which garbage collection keeps until Commit or Rollback.
 func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
-	return client.beginAfterLocks(ctx, nil)
+	return client.beginAfterLocks(ctx, RetryPlan{})
 }
 
-func (client *Client) beginAfterLocks(ctx context.Context, sortedKeys [][]byte) (*Transaction, error) {
+func (client *Client) beginAfterLocks(ctx context.Context, plan RetryPlan) (*Transaction, error) {
 	transaction := client.newTransaction()
+	transaction.retry.priorityTimestamp = plan.priorityTimestamp
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	for _, key := range sortedKeys {
+	if plan.reservation != nil {
+		if err := transaction.reserveRows(ctx, plan.reservation); err != nil {
+			transaction.Rollback()
+			return nil, err
+		}
+	}
+	for _, key := range plan.RowKeys {
 		if _, err := transaction.lockRow(ctx, key); err != nil {
 			transaction.Rollback()
 			return nil, convertError(err)

@@ -96,6 +96,8 @@ type committer struct {
 	unlockedKeyCount int
 	// decidingSendCount counts the one-phase requests, and the staged ones of the primary key, that may have succeeded.
 	decidingSendCount int
+	// priorityTimestamp is 0 if the transaction has queued for all its existing rows, so that no reservation rejects it.
+	priorityTimestamp uint64
 	// staging is set during the prewrites of a parallel commit.
 	staging *staging
 }
@@ -118,6 +120,13 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 	})
 	if commit.primaryIndex < 0 {
 		return nil, fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
+	}
+	lacksRowLock := func(key []byte) bool {
+		_, isLocked := transaction.locks.findRow(key)
+		return !isLocked
+	}
+	if slices.ContainsFunc(transaction.existingRowKeys, lacksRowLock) {
+		commit.priorityTimestamp = transaction.getPriorityTimestamp()
 	}
 	commit.shortenPrimaryKey()
 	return commit, nil
@@ -225,7 +234,7 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 			request := &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
 				StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[commit.primaryIndex],
 				ExpiryTimestamp: expiryTimestamp, Mutations: mutations[first:end],
-			}}}
+			}}, PriorityTimestamp: commit.priorityTimestamp}
 			if commit.staging != nil {
 				commit.stageRequest(request, first, end)
 			}

@@ -69,7 +69,7 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
 	}
 	if group == nil {
-		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+		return transaction.escalateRetry(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
 	}
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
@@ -82,12 +82,12 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	}
 	if transaction.group == nil {
 		// No other transaction has joined.
-		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
+		return transaction.escalateRetry(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan)
 	}
 	// One member's cancellation must not fail the others.
 	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
 	group.finished.Set()
-	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan)
+	return transaction.escalateRetry(group.getMemberError(plan.RowKeys[0]), plan)
 }
 
 // getMemberError turns a failure into a conflict, even for the member that caused it: what that
@@ -147,7 +147,7 @@ func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan
 
 // planRetryAfter returns err. If that is a conflict on a key, GetRetryPlan then returns plan.
 func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan) error {
-	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Key != nil {
+	if conflict := findWriteConflict(err); conflict != nil {
 		if len(plan.RowKeys) > maxRetryKeyCount {
 			plan.RowKeys = [][]byte{conflict.Key}
 		}

@@ -141,7 +141,10 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 			// The range has split.
 			request.CommitTimestamp = 0
 		}
-		return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}, RowLockOwner: commit.transaction.locks.ownerID, ReadSequence: readSequence}
+		return &pb.KVRequest{
+			Request: &pb.KVRequest_Prewrite{Prewrite: request}, ReadSequence: readSequence,
+			RowLockOwner: commit.transaction.locks.ownerID, PriorityTimestamp: commit.priorityTimestamp,
+		}
 	})
 	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_COMMITTED {
 		commit.transaction.locks.forgetRows(commit.keys[:keyCount])

@@ -42,7 +42,9 @@ func (client *Client) BeginSerializable(ctx context.Context, retry *RetryPlan) (
 		transaction, err = client.Begin(ctx)
 	} else {
 		// Speculative reads and those of a commit group are not recorded.
-		transaction, err = client.BeginRetry(ctx, RetryPlan{RowKeys: retry.RowKeys, sequence: retry.sequence}, nil)
+		plan := *retry
+		plan.IsGroupable = false
+		transaction, err = client.BeginRetry(ctx, plan, nil)
 	}
 	if err == nil {
 		transaction.reads = &readSet{digests: map[readSpan][sha256.Size]byte{}}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"rangefill/internal/rpc/pb"
@@ -15,12 +16,18 @@ type RetryPlan struct {
 	IsGroupable bool
 	// sequence orders the queues. It is 0 until the first retry, and later retries keep it.
 	sequence uint64
+	// priorityTimestamp orders reservations. Later retries keep it.
+	priorityTimestamp uint64
+	// reservation, if set, replaces RowKeys.
+	reservation *reservation
+	// lossCount counts the attempts that another writer's commit has failed. The first reservation resets it.
+	lossCount int
 }
 
 // GetRetryPlan returns the argument of BeginRetry after the transaction has failed.
 func (transaction *Transaction) GetRetryPlan() *RetryPlan {
 	plan := transaction.nextRetry
-	plan.sequence = transaction.retry.sequence
+	plan.sequence, plan.priorityTimestamp = transaction.retry.sequence, transaction.getPriorityTimestamp()
 	return &plan
 }
 
@@ -41,6 +48,7 @@ func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnaps
 	if plan.sequence == 0 {
 		plan.sequence = client.queues.lastSequence.Add(1)
 	}
+	plan.priorityTimestamp = cmp.Or(plan.priorityTimestamp, client.newestTimestamp.Load())
 	granted, err := client.queues.acquireKeys(ctx, plan)
 	if err != nil {
 		return nil, err
@@ -52,7 +60,7 @@ func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnaps
 	case plan.IsGroupable:
 		transaction, err = client.BeginSpeculative(ctx, checkSnapshot)
 	default:
-		transaction, err = client.beginAfterLocks(ctx, plan.RowKeys)
+		transaction, err = client.beginAfterLocks(ctx, plan)
 	}
 	if err != nil {
 		client.queues.releaseKeys(plan.RowKeys, nil)
@@ -82,6 +90,9 @@ func (transaction *Transaction) releaseKeys() {
 		row = &knownRow{pairs: state.pairs, conflictTimestamp: state.conflictTimestamp}
 	}
 	transaction.unlockRows()
+	if transaction.endReservation != nil {
+		transaction.endReservation()
+	}
 	transaction.client.queues.releaseKeys(rowKeys, row)
 	transaction.retry.RowKeys = nil
 }

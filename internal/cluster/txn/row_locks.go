@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -91,8 +92,15 @@ func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KV
 	if transaction.isRetryable || transaction.identity.timestamp == 0 {
 		holdDuration = statementHoldDuration
 	}
+	owner := kvclient.RowOwner{ID: locks.ownerID, PriorityTimestamp: transaction.getPriorityTimestamp(), HoldDuration: holdDuration}
 	for {
-		response, err := client.kv.ReadLatest(ctx, key, locks.ownerID, holdDuration)
+		var response *pb.KVResponse
+		err := client.pollReservations(ctx, func() (mustWait bool, err error) {
+			if response, err = client.kv.ReadLatest(ctx, key, owner); pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_ROW_RESERVED {
+				return true, nil
+			}
+			return false, err
+		})
 		if !response.GetIsQueued() {
 			return response, err
 		}

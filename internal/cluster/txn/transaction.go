@@ -62,6 +62,8 @@ type Transaction struct {
 	retry RetryPlan
 	// nextRetry is set by a failure that another attempt can avoid by queueing.
 	nextRetry RetryPlan
+	// endReservation is set by reserveRows.
+	endReservation func()
 	// group is set if the transaction has inherited the writes of earlier members.
 	group       *commitGroup
 	isRetryable bool
@@ -359,6 +361,8 @@ func convertError(err error) error {
 		return &ConflictError{Reason: "a table or index was dropped during the transaction"}
 	case pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
 		return &ConflictError{Reason: "the transaction's snapshot is older than the garbage-collection safe point"}
+	case pb.ErrorCode_ERROR_CODE_ROW_RESERVED:
+		return &ConflictError{Reason: "an older statement is writing one of the transaction's rows", isReserved: true}
 	default:
 		return err
 	}

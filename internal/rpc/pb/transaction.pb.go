@@ -142,12 +142,15 @@ type KVRequest struct {
 	//	*KVRequest_ReleaseRows
 	//	*KVRequest_GetCurrent
 	//	*KVRequest_ConfirmLeader
+	//	*KVRequest_ReserveRows
 	Request isKVRequest_Request `protobuf_oneof:"request"`
 	// If not 0, a get of one key first waits in the row's queue at the leader, and then holds the row for
 	// this owner. A prewrite that commits or stages releases its rows. The queue only avoids conflicts.
 	RowLockOwner uint64 `protobuf:"fixed64,11,opt,name=row_lock_owner,json=rowLockOwner,proto3" json:"row_lock_owner,omitempty"`
 	// The owner's turn expires after this time.
 	RowHoldMilliseconds uint32 `protobuf:"varint,14,opt,name=row_hold_milliseconds,json=rowHoldMilliseconds,proto3" json:"row_hold_milliseconds,omitempty"`
+	// The age of the statement. A get or a prewrite is rejected if one of its existing rows is reserved with a lower value.
+	PriorityTimestamp uint64 `protobuf:"varint,18,opt,name=priority_timestamp,json=priorityTimestamp,proto3" json:"priority_timestamp,omitempty"`
 	// A one-phase or staged prewrite: a KVResponse.read_sequence that arrived before its commit timestamp was requested.
 	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// The request is sent with the next one or after a short delay, has no response, and may be lost.
@@ -297,6 +300,15 @@ func (x *KVRequest) GetConfirmLeader() *Empty {
 	return nil
 }
 
+func (x *KVRequest) GetReserveRows() *ReserveRowsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_ReserveRows); ok {
+			return x.ReserveRows
+		}
+	}
+	return nil
+}
+
 func (x *KVRequest) GetRowLockOwner() uint64 {
 	if x != nil {
 		return x.RowLockOwner
@@ -307,6 +319,13 @@ func (x *KVRequest) GetRowLockOwner() uint64 {
 func (x *KVRequest) GetRowHoldMilliseconds() uint32 {
 	if x != nil {
 		return x.RowHoldMilliseconds
+	}
+	return 0
+}
+
+func (x *KVRequest) GetPriorityTimestamp() uint64 {
+	if x != nil {
+		return x.PriorityTimestamp
 	}
 	return 0
 }
@@ -372,6 +391,10 @@ type KVRequest_ConfirmLeader struct {
 	ConfirmLeader *Empty `protobuf:"bytes,16,opt,name=confirm_leader,json=confirmLeader,proto3,oneof"`
 }
 
+type KVRequest_ReserveRows struct {
+	ReserveRows *ReserveRowsRequest `protobuf:"bytes,17,opt,name=reserve_rows,json=reserveRows,proto3,oneof"`
+}
+
 func (*KVRequest_Get) isKVRequest_Request() {}
 
 func (*KVRequest_Scan) isKVRequest_Request() {}
@@ -391,6 +414,8 @@ func (*KVRequest_ReleaseRows) isKVRequest_Request() {}
 func (*KVRequest_GetCurrent) isKVRequest_Request() {}
 
 func (*KVRequest_ConfirmLeader) isKVRequest_Request() {}
+
+func (*KVRequest_ReserveRows) isKVRequest_Request() {}
 
 // KVResponse holds the fields that apply to its request.
 type KVResponse struct {
@@ -414,6 +439,7 @@ type KVResponse struct {
 	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
 	// get with row_lock_owner: nothing was read, because the row's queue is long. The owner keeps its
 	// position, and repeats the request or releases the row. A staged prewrite: another owner now waits for its locks.
+	// reserve_rows: a row has a row lock or an older reservation.
 	IsQueued bool `protobuf:"varint,11,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
 	// get_current: nothing was read, because the key is being written.
 	NeedsTimestamp bool `protobuf:"varint,12,opt,name=needs_timestamp,json=needsTimestamp,proto3" json:"needs_timestamp,omitempty"`
@@ -616,7 +642,61 @@ func (x *Leadership) GetFollowerStartSequence() uint64 {
 	return 0
 }
 
-// ReleaseRowsRequest removes KVRequest.row_lock_owner from the queues of keys.
+// ReserveRowsRequest reserves ascending keys for KVRequest.row_lock_owner, for row_hold_milliseconds.
+type ReserveRowsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The reservation also covers the range's other rows.
+	IsWholeRange  bool `protobuf:"varint,2,opt,name=is_whole_range,json=isWholeRange,proto3" json:"is_whole_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRowsRequest) Reset() {
+	*x = ReserveRowsRequest{}
+	mi := &file_transaction_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRowsRequest) ProtoMessage() {}
+
+func (x *ReserveRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRowsRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRowsRequest) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReserveRowsRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ReserveRowsRequest) GetIsWholeRange() bool {
+	if x != nil {
+		return x.IsWholeRange
+	}
+	return false
+}
+
+// ReleaseRowsRequest removes KVRequest.row_lock_owner from the queues of keys, and ends its reservations on the store.
 type ReleaseRowsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -626,7 +706,7 @@ type ReleaseRowsRequest struct {
 
 func (x *ReleaseRowsRequest) Reset() {
 	*x = ReleaseRowsRequest{}
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +718,7 @@ func (x *ReleaseRowsRequest) String() string {
 func (*ReleaseRowsRequest) ProtoMessage() {}
 
 func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +731,7 @@ func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRowsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRowsRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{3}
+	return file_transaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReleaseRowsRequest) GetKeys() [][]byte {
@@ -671,7 +751,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +763,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +776,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{4}
+	return file_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -731,7 +811,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +823,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +836,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{5}
+	return file_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRequest) GetTimestamp() uint64 {
@@ -817,7 +897,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +909,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +922,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanRequest) GetTimestamp() uint64 {
@@ -904,7 +984,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +996,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1009,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -987,7 +1067,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1079,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1092,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -1064,7 +1144,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1156,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1169,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -1155,7 +1235,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1247,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1260,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1226,7 +1306,7 @@ type CheckTransactionRequest struct {
 
 func (x *CheckTransactionRequest) Reset() {
 	*x = CheckTransactionRequest{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1318,7 @@ func (x *CheckTransactionRequest) String() string {
 func (*CheckTransactionRequest) ProtoMessage() {}
 
 func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1331,7 @@ func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckTransactionRequest) GetPrimaryKey() []byte {
@@ -1294,7 +1374,7 @@ type ExtendLockRequest struct {
 
 func (x *ExtendLockRequest) Reset() {
 	*x = ExtendLockRequest{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1386,7 @@ func (x *ExtendLockRequest) String() string {
 func (*ExtendLockRequest) ProtoMessage() {}
 
 func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1399,7 @@ func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLockRequest.ProtoReflect.Descriptor instead.
 func (*ExtendLockRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtendLockRequest) GetPrimaryKey() []byte {
@@ -1354,7 +1434,7 @@ type ScanLocksRequest struct {
 
 func (x *ScanLocksRequest) Reset() {
 	*x = ScanLocksRequest{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1446,7 @@ func (x *ScanLocksRequest) String() string {
 func (*ScanLocksRequest) ProtoMessage() {}
 
 func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1459,7 @@ func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanLocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanLocksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanLocksRequest) GetSpan() *Span {
@@ -1415,7 +1495,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1507,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1520,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -1489,7 +1569,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xbb\x06\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xae\a\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1507,9 +1587,11 @@ const file_transaction_proto_rawDesc = "" +
 	" \x01(\v2\x1d.rangefill.ReleaseRowsRequestH\x00R\vreleaseRows\x12!\n" +
 	"\vget_current\x18\f \x01(\fH\x00R\n" +
 	"getCurrent\x129\n" +
-	"\x0econfirm_leader\x18\x10 \x01(\v2\x10.rangefill.EmptyH\x00R\rconfirmLeader\x12$\n" +
+	"\x0econfirm_leader\x18\x10 \x01(\v2\x10.rangefill.EmptyH\x00R\rconfirmLeader\x12B\n" +
+	"\freserve_rows\x18\x11 \x01(\v2\x1d.rangefill.ReserveRowsRequestH\x00R\vreserveRows\x12$\n" +
 	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x122\n" +
-	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x12#\n" +
+	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x12-\n" +
+	"\x12priority_timestamp\x18\x12 \x01(\x04R\x11priorityTimestamp\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
 	"\arequest\"\xeb\x04\n" +
@@ -1536,7 +1618,10 @@ const file_transaction_proto_rawDesc = "" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
 	"\x15leader_start_sequence\x18\x02 \x01(\x04R\x13leaderStartSequence\x126\n" +
-	"\x17follower_start_sequence\x18\x03 \x01(\x04R\x15followerStartSequence\"(\n" +
+	"\x17follower_start_sequence\x18\x03 \x01(\x04R\x15followerStartSequence\"N\n" +
+	"\x12ReserveRowsRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12$\n" +
+	"\x0eis_whole_range\x18\x02 \x01(\bR\fisWholeRange\"(\n" +
 	"\x12ReleaseRowsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
 	"\bKeyValue\x12\x10\n" +
@@ -1633,57 +1718,59 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_transaction_proto_goTypes = []any{
 	(Operation)(0),                  // 0: rangefill.Operation
 	(TransactionState)(0),           // 1: rangefill.TransactionState
 	(*KVRequest)(nil),               // 2: rangefill.KVRequest
 	(*KVResponse)(nil),              // 3: rangefill.KVResponse
 	(*Leadership)(nil),              // 4: rangefill.Leadership
-	(*ReleaseRowsRequest)(nil),      // 5: rangefill.ReleaseRowsRequest
-	(*KeyValue)(nil),                // 6: rangefill.KeyValue
-	(*GetRequest)(nil),              // 7: rangefill.GetRequest
-	(*ScanRequest)(nil),             // 8: rangefill.ScanRequest
-	(*Mutation)(nil),                // 9: rangefill.Mutation
-	(*Lock)(nil),                    // 10: rangefill.Lock
-	(*PrewriteRequest)(nil),         // 11: rangefill.PrewriteRequest
-	(*ResolveRequest)(nil),          // 12: rangefill.ResolveRequest
-	(*CheckTransactionRequest)(nil), // 13: rangefill.CheckTransactionRequest
-	(*ExtendLockRequest)(nil),       // 14: rangefill.ExtendLockRequest
-	(*ScanLocksRequest)(nil),        // 15: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 16: rangefill.TransactionStatus
-	(*RangeHeader)(nil),             // 17: rangefill.RangeHeader
-	(*Empty)(nil),                   // 18: rangefill.Empty
-	(*Error)(nil),                   // 19: rangefill.Error
-	(*Span)(nil),                    // 20: rangefill.Span
+	(*ReserveRowsRequest)(nil),      // 5: rangefill.ReserveRowsRequest
+	(*ReleaseRowsRequest)(nil),      // 6: rangefill.ReleaseRowsRequest
+	(*KeyValue)(nil),                // 7: rangefill.KeyValue
+	(*GetRequest)(nil),              // 8: rangefill.GetRequest
+	(*ScanRequest)(nil),             // 9: rangefill.ScanRequest
+	(*Mutation)(nil),                // 10: rangefill.Mutation
+	(*Lock)(nil),                    // 11: rangefill.Lock
+	(*PrewriteRequest)(nil),         // 12: rangefill.PrewriteRequest
+	(*ResolveRequest)(nil),          // 13: rangefill.ResolveRequest
+	(*CheckTransactionRequest)(nil), // 14: rangefill.CheckTransactionRequest
+	(*ExtendLockRequest)(nil),       // 15: rangefill.ExtendLockRequest
+	(*ScanLocksRequest)(nil),        // 16: rangefill.ScanLocksRequest
+	(*TransactionStatus)(nil),       // 17: rangefill.TransactionStatus
+	(*RangeHeader)(nil),             // 18: rangefill.RangeHeader
+	(*Empty)(nil),                   // 19: rangefill.Empty
+	(*Error)(nil),                   // 20: rangefill.Error
+	(*Span)(nil),                    // 21: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	17, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
-	7,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
-	8,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
-	11, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
-	12, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
-	13, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	15, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
-	14, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
-	5,  // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
-	18, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
-	19, // 10: rangefill.KVResponse.error:type_name -> rangefill.Error
-	10, // 11: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	6,  // 12: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	20, // 13: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	16, // 14: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	4,  // 15: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
-	20, // 16: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	0,  // 17: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	9,  // 18: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	20, // 19: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	1,  // 20: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	8,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
+	9,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
+	12, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
+	13, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
+	14, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	16, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
+	15, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
+	6,  // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
+	19, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
+	5,  // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.ReserveRowsRequest
+	20, // 11: rangefill.KVResponse.error:type_name -> rangefill.Error
+	11, // 12: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	7,  // 13: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	21, // 14: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	17, // 15: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	4,  // 16: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
+	21, // 17: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	0,  // 18: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	10, // 19: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	21, // 20: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	1,  // 21: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1703,6 +1790,7 @@ func file_transaction_proto_init() {
 		(*KVRequest_ReleaseRows)(nil),
 		(*KVRequest_GetCurrent)(nil),
 		(*KVRequest_ConfirmLeader)(nil),
+		(*KVRequest_ReserveRows)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1710,7 +1798,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ func (m *KVRequest) CloneVT() *KVRequest {
 	r.Header = m.Header.CloneVT()
 	r.RowLockOwner = m.RowLockOwner
 	r.RowHoldMilliseconds = m.RowHoldMilliseconds
+	r.PriorityTimestamp = m.PriorityTimestamp
 	r.ReadSequence = m.ReadSequence
 	r.IsLazy = m.IsLazy
 	if m.Request != nil {
@@ -139,6 +140,15 @@ func (m *KVRequest_ConfirmLeader) CloneVT() isKVRequest_Request {
 	return r
 }
 
+func (m *KVRequest_ReserveRows) CloneVT() isKVRequest_Request {
+	if m == nil {
+		return (*KVRequest_ReserveRows)(nil)
+	}
+	r := new(KVRequest_ReserveRows)
+	r.ReserveRows = m.ReserveRows.CloneVT()
+	return r
+}
+
 func (m *KVResponse) CloneVT() *KVResponse {
 	if m == nil {
 		return (*KVResponse)(nil)
@@ -205,6 +215,32 @@ func (m *Leadership) CloneVT() *Leadership {
 }
 
 func (m *Leadership) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReserveRowsRequest) CloneVT() *ReserveRowsRequest {
+	if m == nil {
+		return (*ReserveRowsRequest)(nil)
+	}
+	r := new(ReserveRowsRequest)
+	r.IsWholeRange = m.IsWholeRange
+	if rhs := m.Keys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Keys = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReserveRowsRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -581,6 +617,9 @@ func (this *KVRequest) EqualVT(that *KVRequest) bool {
 	if this.IsLazy != that.IsLazy {
 		return false
 	}
+	if this.PriorityTimestamp != that.PriorityTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -833,6 +872,31 @@ func (this *KVRequest_ConfirmLeader) EqualVT(thatIface isKVRequest_Request) bool
 	return true
 }
 
+func (this *KVRequest_ReserveRows) EqualVT(thatIface isKVRequest_Request) bool {
+	that, ok := thatIface.(*KVRequest_ReserveRows)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReserveRows, that.ReserveRows; p != q {
+		if p == nil {
+			p = &ReserveRowsRequest{}
+		}
+		if q == nil {
+			q = &ReserveRowsRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *KVResponse) EqualVT(that *KVResponse) bool {
 	if this == that {
 		return true
@@ -939,6 +1003,34 @@ func (this *Leadership) EqualVT(that *Leadership) bool {
 
 func (this *Leadership) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Leadership)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ReserveRowsRequest) EqualVT(that *ReserveRowsRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Keys) != len(that.Keys) {
+		return false
+	}
+	for i, vx := range this.Keys {
+		vy := that.Keys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.IsWholeRange != that.IsWholeRange {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ReserveRowsRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReserveRowsRequest)
 	if !ok {
 		return false
 	}
@@ -1384,6 +1476,13 @@ func (m *KVRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.PriorityTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PriorityTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsLazy {
 		i--
 		if m.IsLazy {
@@ -1616,6 +1715,27 @@ func (m *KVRequest_ConfirmLeader) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *KVRequest_ReserveRows) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *KVRequest_ReserveRows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReserveRows != nil {
+		size, err := m.ReserveRows.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *KVResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1819,6 +1939,58 @@ func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ReserveRowsRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReserveRowsRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReserveRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWholeRange {
+		i--
+		if m.IsWholeRange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Keys) > 0 {
+		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Keys[iNdEx])
+			copy(dAtA[i:], m.Keys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keys[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -2639,6 +2811,9 @@ func (m *KVRequest) SizeVT() (n int) {
 	if m.IsLazy {
 		n += 2
 	}
+	if m.PriorityTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PriorityTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2761,6 +2936,18 @@ func (m *KVRequest_ConfirmLeader) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *KVRequest_ReserveRows) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReserveRows != nil {
+		l = m.ReserveRows.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *KVResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2839,6 +3026,25 @@ func (m *Leadership) SizeVT() (n int) {
 	}
 	if m.FollowerStartSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowerStartSequence))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ReserveRowsRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Keys) > 0 {
+		for _, b := range m.Keys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsWholeRange {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3700,6 +3906,66 @@ func (m *KVRequest) UnmarshalVT(dAtA []byte) error {
 				m.Request = &KVRequest_ConfirmLeader{ConfirmLeader: v}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReserveRows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Request.(*KVRequest_ReserveRows); ok {
+				if err := oneof.ReserveRows.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReserveRowsRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Request = &KVRequest_ReserveRows{ReserveRows: v}
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PriorityTimestamp", wireType)
+			}
+			m.PriorityTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PriorityTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4247,6 +4513,109 @@ func (m *Leadership) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ReserveRowsRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReserveRowsRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReserveRowsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
+			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWholeRange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWholeRange = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,9 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	service := session.service
 	if request.IsLazy {
 		service.deferResolve(request.Header, request.GetResolve())
+		if request.GetReleaseRows() != nil {
+			service.reservations.removeReservations(func(reserved *pb.KVRequest) bool { return reserved.RowLockOwner == request.RowLockOwner })
+		}
 		for _, key := range request.GetReleaseRows().GetKeys() {
 			service.rows.releaseRow(key, request.RowLockOwner)
 		}
@@ -37,6 +40,8 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	var err error
 	if call.kvOperation, err = service.makeOperation(request); err != nil {
 		session.queueResponse(request, nil, err)
+	} else if err := call.applyReservations(); err != nil {
+		call.finishCall(nil, err)
 	} else if readKeys := request.GetGet().GetKeys(); request.RowLockOwner != 0 && len(readKeys) == 1 {
 		service.rows.acquireRow(readKeys[0], request.RowLockOwner, call)
 	} else if key := request.GetGetCurrent(); key != nil && (service.rows.isHeld(key) || !service.currentReads.admitRead(key)) {
@@ -99,6 +104,8 @@ func (call *kvCall) finishCall(response *pb.KVResponse, err error) {
 	service, ownerID, hasStarted := call.session.service, call.request.RowLockOwner, false
 	switch {
 	case ownerID == 0:
+	case err != nil && call.request.GetReserveRows() != nil:
+		service.reservations.removeReservations(func(reserved *pb.KVRequest) bool { return reserved == call.request })
 	case err != nil:
 		for _, key := range call.request.GetGet().GetKeys() {
 			hasStarted = service.rows.releaseRow(key, ownerID) || hasStarted

@@ -75,6 +75,7 @@ type Service struct {
 	loads        loadTracker
 	currentReads *currentReads
 	rows         *rowQueues
+	reservations *rowReservations
 	resolves     *resolveQueue
 	staged       stagedSegments
 	// admittedBytes is the size of the uploads in createFile.
@@ -108,6 +109,7 @@ func New(config Config) (*Service, error) {
 		admission:          admission.NewController(config.Runtime),
 		resolves:           newResolveQueue(config.Runtime),
 		rows:               newRowQueues(config.Runtime),
+		reservations:       &rowReservations{runtime: config.Runtime},
 		currentReads:       &currentReads{firstSequence: config.Runtime.Uint64()},
 		repairs:            concurrency.NewQueue[repairRequest](config.Runtime, 1),
 		damagedFiles:       damagedFileSet{db: config.DB, retryUptimes: retryUptimes},

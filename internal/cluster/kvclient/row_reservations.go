@@ -1,0 +1,37 @@
+package kvclient
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// RowOwner describes the holder of row locks or of a reservation, as in pb.KVRequest.
+type RowOwner struct {
+	ID, PriorityTimestamp uint64
+	HoldDuration          time.Duration
+}
+
+func (owner RowOwner) makeRequest() *pb.KVRequest {
+	return &pb.KVRequest{RowLockOwner: owner.ID, PriorityTimestamp: owner.PriorityTimestamp, RowHoldMilliseconds: uint32(owner.HoldDuration.Milliseconds())}
+}
+
+// ReserveRows creates or renews a reservation, which ReleaseRows ends. isQueued means that a row has an older one, or a row lock.
+func (client *Client) ReserveRows(ctx context.Context, owner RowOwner, reserved *pb.ReserveRowsRequest) (isQueued bool, err error) {
+	var hasPredecessor atomic.Bool
+	err = client.SendForKeys(ctx, KeyOperation{
+		Keys: reserved.Keys,
+		BuildRequest: func(first, end int) *pb.KVRequest {
+			request := owner.makeRequest()
+			request.Request = &pb.KVRequest_ReserveRows{ReserveRows: &pb.ReserveRowsRequest{Keys: reserved.Keys[first:end], IsWholeRange: reserved.IsWholeRange}}
+			return request
+		},
+		HandleResponse: func(_ context.Context, _, _ int, response *pb.KVResponse) (bool, error) {
+			hasPredecessor.CompareAndSwap(false, response.IsQueued)
+			return true, nil
+		},
+	})
+	return hasPredecessor.Load(), err
+}

@@ -1,0 +1,112 @@
+package txn
+
+// A retry for which row locks do not suffice reserves its rows instead. Their leaders then reject younger writers, so
+// it can lose only to the older ones, whose number is finite. It waits only for older reservations and for
+// row locks, which expire, so no wait cycle lasts. No guarantee depends on a reservation.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// A statement escalates from row locks to a reservation, and from that to whole ranges, after maxLossCount lost attempts each.
+	maxLossCount               = 3
+	maxReservationPollInterval = 25 * time.Millisecond
+)
+
+// reservation is immutable.
+type reservation struct {
+	owner kvclient.RowOwner
+	rows  *pb.ReserveRowsRequest
+}
+
+// getPriorityTimestamp returns a timestamp of the statement's first attempt.
+func (transaction *Transaction) getPriorityTimestamp() uint64 {
+	return cmp.Or(transaction.retry.priorityTimestamp, transaction.identity.timestamp, uint64(transaction.lowerBound))
+}
+
+// planReservation returns nil if row locks may still suffice for the retry that follows conflict.
+func (transaction *Transaction) planReservation(plan RetryPlan, conflict *ConflictError) *reservation {
+	previous, runtime := transaction.retry.reservation, transaction.client.runtime
+	hasOutlivedRowLocks := runtime.Now().Sub(transaction.beginTime) > statementHoldDuration && !conflict.isReserved
+	isNeeded := previous != nil || len(plan.RowKeys) > maxRetryKeyCount || hasOutlivedRowLocks || plan.lossCount >= maxLossCount
+	rowKeys := transaction.existingRowKeys
+	if transaction.group != nil {
+		// The member has inherited the first write of its row.
+		rowKeys = plan.RowKeys
+	}
+	if !isNeeded || len(rowKeys) == 0 {
+		return nil
+	}
+	planned := &reservation{
+		owner: kvclient.RowOwner{ID: runtime.Uint64() | 1, PriorityTimestamp: transaction.getPriorityTimestamp(), HoldDuration: lockTTL},
+		rows:  &pb.ReserveRowsRequest{Keys: slices.SortedFunc(slices.Values(rowKeys), bytes.Compare)},
+	}
+	if previous != nil {
+		// Each attempt may match rows that the previous one did not.
+		planned.owner, planned.rows.IsWholeRange = previous.owner, plan.lossCount >= maxLossCount
+	}
+	return planned
+}
+
+// escalateRetry is planRetryAfter for the result of a commit. It may replace the row locks of plan with a reservation.
+func (transaction *Transaction) escalateRetry(err error, plan RetryPlan) error {
+	if conflict := findWriteConflict(err); conflict != nil {
+		if plan.lossCount = transaction.retry.lossCount; !conflict.isReserved {
+			plan.lossCount++
+		}
+		if planned := transaction.planReservation(plan, conflict); planned != nil {
+			if plan = (RetryPlan{reservation: planned, lossCount: plan.lossCount}); transaction.retry.reservation == nil {
+				plan.lossCount = 0
+			}
+		}
+	}
+	return transaction.planRetryAfter(err, plan)
+}
+
+// reserveRows returns once the reservation has no predecessor, and renews it until endReservation.
+func (transaction *Transaction) reserveRows(ctx context.Context, planned *reservation) error {
+	client := transaction.client
+	renewalContext, stopRenewal := context.WithCancel(context.Background())
+	renewals, _ := concurrency.NewGroup(renewalContext, client.runtime, 0)
+	transaction.endReservation = func() {
+		stopRenewal()
+		// The next attempt takes the reservation over, so that no younger writer passes in between.
+		if _ = renewals.Wait(); transaction.nextRetry.reservation == nil {
+			client.kv.ReleaseRows(context.Background(), planned.rows.Keys, planned.owner.ID)
+		}
+	}
+	err := client.pollReservations(ctx, func() (bool, error) { return client.kv.ReserveRows(ctx, planned.owner, planned.rows) })
+	renewals.Go(func() error {
+		for concurrency.Sleep(renewalContext, client.runtime, maintenanceInterval) == nil {
+			// After a failure the reservation expires, which at most costs another attempt.
+			_, _ = client.kv.ReserveRows(renewalContext, planned.owner, planned.rows)
+		}
+		return nil
+	})
+	return convertError(err)
+}
+
+// pollReservations repeats sendRequest until it fails or no longer has to wait.
+func (client *Client) pollReservations(ctx context.Context, sendRequest func() (mustWait bool, err error)) error {
+	mustWait, err := sendRequest()
+	if !mustWait || err != nil {
+		return err
+	}
+	defer concurrency.BeginWait(ctx)()
+	for backoff := (concurrency.Backoff{Limit: maxReservationPollInterval}); mustWait && err == nil; mustWait, err = sendRequest() {
+		if err := backoff.Wait(ctx, client.runtime); err != nil {
+			return fmt.Errorf("wait for an older statement on the same rows: %w", err)
+		}
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package txn_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+// reservationFixture has a statement on the rows of suffixes, whose reservations do not expire during a test.
+type reservationFixture struct {
+	*onePhaseFixture
+	suffixes []string
+}
+
+func newReservationFixture(base *fixture, rowCount int) *reservationFixture {
+	fixture := &reservationFixture{onePhaseFixture: newOnePhaseFixture(base)}
+	for index := range rowCount {
+		fixture.suffixes = append(fixture.suffixes, fmt.Sprint("af"[index%2:][:1], index))
+	}
+	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+		if request.GetReserveRows() != nil {
+			request.RowHoldMilliseconds = uint32(time.Hour.Milliseconds())
+		}
+		return send()
+	})))
+	return fixture
+}
+
+func (fixture *reservationFixture) beginAttempt(plan *txn.RetryPlan) *txn.Transaction {
+	attempt, err := fixture.writer.client.BeginRetry(fixture.ctx, *plan, acceptTimestamp)
+	require.NoError(fixture.t, err)
+	fixture.t.Cleanup(attempt.Rollback)
+	for _, suffix := range fixture.suffixes {
+		require.NoError(fixture.t, attempt.Put(fixture.makeKey(suffix), encodeValue(1)))
+	}
+	return attempt
+}
+
+// loseAttempt has another client commit the row of suffix first, and returns the next plan.
+func (fixture *reservationFixture) loseAttempt(plan *txn.RetryPlan, suffix string) *txn.RetryPlan {
+	attempt := fixture.beginAttempt(plan)
+	require.NoError(fixture.t, attempt.Put(fixture.makeKey(suffix), encodeValue(1)))
+	require.NoError(fixture.t, fixture.writeRow(suffix))
+	require.True(fixture.t, txn.IsRetryable(attempt.Commit(fixture.ctx, nil)))
+	return attempt.GetRetryPlan()
+}
+
+func (fixture *reservationFixture) writeRow(suffix string) error {
+	return fixture.beginWriting(2, suffix).Commit(fixture.ctx, nil)
+}
+
+// makeWaitContext returns a context that ends when its user begins to wait.
+func (fixture *reservationFixture) makeWaitContext() context.Context {
+	ctx, cancel := context.WithCancel(fixture.ctx)
+	return concurrency.WithWaitHandler(ctx, func() func() {
+		cancel()
+		return func() {}
+	})
+}
+
+func (fixture *reservationFixture) requireRelease() {
+	require.Eventually(fixture.t, func() bool { return fixture.writeRow("f1") == nil }, waitTimeout, pollInterval)
+}
+
+func TestReservations(t *testing.T) {
+	cluster := startCluster(t)
+	t.Run("large_retry", func(t *testing.T) {
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		retry := fixture.beginAttempt(fixture.loseAttempt(new(txn.RetryPlan), "a50"))
+		require.ErrorContains(t, fixture.writeRow("f1"), "an older statement")
+		require.NoError(t, fixture.writeRow("f2"))
+		waiter := fixture.beginTransaction()
+		defer waiter.Rollback()
+		require.ErrorIs(t, waiter.LockRows(fixture.makeWaitContext(), [][]byte{fixture.makeKey("a2")}, acceptTimestamp), context.Canceled)
+		require.NoError(t, retry.Commit(fixture.ctx, nil))
+		fixture.requireRelease()
+	})
+	t.Run("oldest_first", func(t *testing.T) {
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		older, younger := fixture.beginWriting(1, fixture.suffixes...), fixture.beginWriting(1, fixture.suffixes...)
+		require.NoError(t, fixture.writeRow("f1"))
+		require.Error(t, older.Commit(fixture.ctx, nil))
+		require.Error(t, younger.Commit(fixture.ctx, nil))
+		younger = fixture.beginAttempt(younger.GetRetryPlan())
+		older = fixture.beginAttempt(older.GetRetryPlan())
+		require.ErrorContains(t, younger.Commit(fixture.ctx, nil), "an older statement")
+		_, err := fixture.writer.client.BeginRetry(fixture.makeWaitContext(), *younger.GetRetryPlan(), acceptTimestamp)
+		require.ErrorIs(t, err, context.Canceled)
+		require.NoError(t, older.Commit(fixture.ctx, nil))
+		fixture.requireRelease()
+	})
+	t.Run("escalation", func(t *testing.T) {
+		fixture, plan := newReservationFixture(newFixture(t, cluster), 2), new(txn.RetryPlan)
+		for _, suffix := range []string{"f1", "f1", "f1", "f2", "f3", "f4"} {
+			plan = fixture.loseAttempt(plan, suffix)
+		}
+		retry := fixture.beginAttempt(plan)
+		require.ErrorContains(t, fixture.writeRow("f5"), "an older statement")
+		inserter := fixture.beginTransaction()
+		require.NoError(t, inserter.Insert(fixture.makeKey("f6"), encodeValue(1)))
+		require.NoError(t, inserter.Commit(fixture.ctx, nil))
+		retry.Rollback()
+		fixture.requireRelease()
+	})
+	t.Run("renewal_and_expiry", func(t *testing.T) {
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		fixture.beginAttempt(fixture.loseAttempt(new(txn.RetryPlan), "a50"))
+		// Only a renewal can shorten the reservation.
+		fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+			request.RowHoldMilliseconds = 1
+			return send()
+		})))
+		fixture.requireRelease()
+	})
+}
