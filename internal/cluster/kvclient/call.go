@@ -82,6 +82,7 @@ func (client *Client) startAttempt(ctx context.Context, call *rangeCall, isSentN
 	}
 	call.storeID, call.request = client.health.selectLeader(call.route, &call.state), call.buildRequest(call.route)
 	call.request.Header = call.route.descriptor.MakeHeader()
+	client.reportOutage(ctx, call)
 	if call.ctx, call.cancel = client.runtime.WithTimeout(ctx, call.state.getTimeout(kvAttemptTimeout)); isSentNow {
 		call.started = client.startRequest(call.ctx, call.storeID, call.request)
 	}
@@ -120,12 +121,16 @@ func (client *Client) finishCall(ctx context.Context, call *rangeCall) (*pb.KVRe
 		client.recordAttempt(ctx, call.storeID, err)
 		if err == nil {
 			if response.Error == nil {
+				client.health.recordRangeResult(call.route.descriptor.RangeId, nil)
 				client.recordLeader(call.route, call.storeID)
 				client.recordStoreReport(call.storeID, response)
 				*state = retryState{}
 				return response, nil
 			}
 			err = response.Error
+		}
+		if ctx.Err() == nil {
+			client.health.recordRangeResult(call.route.descriptor.RangeId, err)
 		}
 		needsBackoff, err := client.prepareRetry(ctx, state, failedAttempt{target: call.target, route: call.route, storeID: call.storeID, err: err})
 		if err != nil {

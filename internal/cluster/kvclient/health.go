@@ -17,6 +17,7 @@ const (
 
 type suspectStore struct {
 	failureTime, probeTime time.Time
+	firstFailureUptime     time.Duration
 }
 
 // storeHealth selects replicas. It avoids unreachable stores, and balances reads by the number of
@@ -26,17 +27,22 @@ type storeHealth struct {
 	mutex       sync.Mutex
 	suspects    map[uint64]suspectStore
 	batchCounts map[uint64]int
+	// rangeFailureUptimes has, by range id, the first failed attempt since the last successful one.
+	rangeFailureUptimes map[uint64]time.Duration
 }
 
 func newStoreHealth(runtime concurrency.Runtime) *storeHealth {
-	return &storeHealth{runtime: runtime, suspects: map[uint64]suspectStore{}, batchCounts: map[uint64]int{}}
+	return &storeHealth{runtime: runtime, suspects: map[uint64]suspectStore{}, batchCounts: map[uint64]int{}, rangeFailureUptimes: map[uint64]time.Duration{}}
 }
 
 func (health *storeHealth) recordFailure(storeID uint64) {
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
-	now := health.runtime.Now()
-	health.suspects[storeID] = suspectStore{failureTime: now, probeTime: health.suspects[storeID].probeTime}
+	suspect, isPresent := health.suspects[storeID]
+	if suspect.failureTime = health.runtime.Now(); !isPresent {
+		suspect.firstFailureUptime = health.runtime.GetUptime()
+	}
+	health.suspects[storeID] = suspect
 }
 
 func (health *storeHealth) recordResponse(storeID uint64) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rangefill/internal/platform/concurrency"
 )
@@ -30,6 +31,8 @@ type keyWaiter struct {
 type keyQueue struct {
 	// waiters ascend by sequence.
 	waiters []*keyWaiter
+	// grantUptime is when the holder, or the first member of its group, received the key.
+	grantUptime time.Duration
 }
 
 // keyQueues are mutexes by key that serve the oldest statement first, so that one which loses to
@@ -63,7 +66,7 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan
 	set.mutex.Lock()
 	queue := set.queues[string(key)]
 	if queue == nil {
-		set.queues[string(key)] = &keyQueue{}
+		set.queues[string(key)] = &keyQueue{grantUptime: set.runtime.GetUptime()}
 		set.mutex.Unlock()
 		return grant{}, nil
 	}
@@ -75,7 +78,11 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan
 	if len(queue.waiters) >= minHotWaiterCount {
 		set.hotRows.SetHot(key, true)
 	}
+	isStalled := set.runtime.GetUptime()-queue.grantUptime >= statementHoldDuration
 	set.mutex.Unlock()
+	if isStalled {
+		defer concurrency.BeginWait(ctx)()
+	}
 	err := waiter.granted.Wait(ctx)
 	set.mutex.Lock()
 	if waiter.grant.group != nil {
@@ -110,7 +117,7 @@ func (set *keyQueues) releaseKeys(heldKeys [][]byte, row *knownRow) {
 		}
 		next := queue.waiters[0]
 		queue.waiters = queue.waiters[1:]
-		next.grant.row = row
+		next.grant.row, queue.grantUptime = row, set.runtime.GetUptime()
 		next.granted.Set()
 	}
 }

@@ -9,7 +9,7 @@ func WithWaitHandler(ctx context.Context, beginWait func() (endWait func())) con
 	return context.WithValue(ctx, waitHandlerKey{}, beginWait)
 }
 
-// BeginWait announces a wait whose duration a client controls, such as one for a lock.
+// BeginWait announces a wait that does not result from load, such as one for a lock or for the end of an outage.
 func BeginWait(ctx context.Context) (endWait func()) {
 	if beginWait, isSet := ctx.Value(waitHandlerKey{}).(func() func()); isSet {
 		return beginWait()
