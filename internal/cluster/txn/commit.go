@@ -192,7 +192,7 @@ func (commit *committer) receiveCommitTimestamp(ctx context.Context, waitForTime
 	if err := faults.Reach(ctx, "txn.after_prewrite"); err != nil {
 		return identity{}, err
 	}
-	issued, err := commit.transaction.client.receiveIdentity(ctx, waitForTimestamp)
+	issued, err := commit.transaction.waitForIdentity(ctx, waitForTimestamp)
 	if err != nil {
 		return identity{}, fmt.Errorf("get a commit timestamp: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/platform/faults"
@@ -39,8 +40,25 @@ func (transaction *Transaction) GetMinTimestamp() uint64 {
 	return cmp.Or(transaction.getReadTimestamp(), uint64(transaction.lowerBound))
 }
 
+// hotRowOracleTimeout limits each wait for the oracle in the retry of a hot row. Its commit cannot be
+// interrupted, and the gateway that has forwarded the statement may be able to reach the oracle.
+const hotRowOracleTimeout = 3 * time.Second
+
+func (transaction *Transaction) waitForIdentity(ctx context.Context, waitForTimestamp kvclient.TimestampWaiter) (identity, error) {
+	if !transaction.retry.IsGroupable {
+		return transaction.client.receiveIdentity(ctx, waitForTimestamp)
+	}
+	waitContext, cancel := transaction.client.runtime.WithTimeout(ctx, hotRowOracleTimeout)
+	defer cancel()
+	issued, err := transaction.client.receiveIdentity(waitContext, waitForTimestamp)
+	if err != nil && waitContext.Err() != nil && ctx.Err() == nil {
+		err = &ConflictError{Reason: fmt.Sprintf("the oracle has issued no timestamp within timeout=%s", hotRowOracleTimeout)}
+	}
+	return issued, err
+}
+
 func (transaction *Transaction) takeSnapshot(ctx context.Context) error {
-	issued, err := transaction.client.issueIdentity(ctx)
+	issued, err := transaction.waitForIdentity(ctx, transaction.client.kv.GetTimestamp)
 	if err != nil {
 		return fmt.Errorf("get a start timestamp: %w", err)
 	}

@@ -1,0 +1,42 @@
+package txn
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+// unreachableOracle panics on any request to a store.
+type unreachableOracle struct{ kvclient.Transport }
+
+func (unreachableOracle) GetTimestamp(ctx context.Context) (uint64, error) {
+	<-ctx.Done()
+	return 0, ctx.Err()
+}
+
+func TestHotRowCommitFailsWithoutOracle(t *testing.T) {
+	for _, hasWrite := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			kv, key := kvclient.New(concurrency.System, unreachableOracle{}), append(keys.AppendPrefix(nil, 1), 'a')
+			kv.UpdateRoutes([]*pb.RangeRoute{{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1), Replicas: []*pb.Replica{{StoreId: 1}}}}})
+			client := NewClient(kv, nil)
+			client.newestTimestamp.Store(1)
+			transaction, err := client.BeginRetry(t.Context(), RetryPlan{RowKeys: [][]byte{key}, IsGroupable: true}, nil)
+			require.NoError(t, err)
+			if hasWrite {
+				require.NoError(t, transaction.Delete(key))
+			}
+			startTime := time.Now()
+			require.True(t, IsRetryable(transaction.Commit(t.Context(), nil)))
+			require.Less(t, time.Since(startTime), 5*time.Second)
+		})
+	}
+}
