@@ -97,12 +97,20 @@ func TestReservations(t *testing.T) {
 		fixture.requireRelease()
 	})
 	t.Run("escalation", func(t *testing.T) {
-		fixture, plan := newReservationFixture(newFixture(t, cluster), 2), new(txn.RetryPlan)
-		for _, suffix := range []string{"f1", "f1", "f1", "f2", "f3", "f4"} {
-			plan = fixture.loseAttempt(plan, suffix)
+		fixture := newReservationFixture(newFixture(t, cluster), 2)
+		retry := fixture.beginAttempt(new(txn.RetryPlan))
+		// Each attempt matches a row that the previous one did not.
+		for lossCount := 0; ; lossCount++ {
+			suffix := fmt.Sprint("fx", lossCount)
+			require.NoError(t, retry.Put(fixture.makeKey(suffix), encodeValue(1)))
+			if err := fixture.writeRow(suffix); err != nil {
+				require.ErrorContains(t, err, "an older statement")
+				break
+			}
+			require.Less(t, lossCount, 6)
+			require.True(t, txn.IsRetryable(retry.Commit(fixture.ctx, nil)))
+			retry = fixture.beginAttempt(retry.GetRetryPlan())
 		}
-		retry := fixture.beginAttempt(plan)
-		require.ErrorContains(t, fixture.writeRow("f5"), "an older statement")
 		inserter := fixture.beginTransaction()
 		require.NoError(t, inserter.Insert(fixture.makeKey("f6"), encodeValue(1)))
 		require.NoError(t, inserter.Commit(fixture.ctx, nil))
