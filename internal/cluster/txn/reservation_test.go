@@ -3,38 +3,74 @@ package txn_test
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
-// reservationFixture has a statement on the rows of suffixes, whose reservations do not expire during a test.
+// renewingTransport repeats the unreleased reservations before each request that they may reject, so that
+// neither a slow host nor a leader transfer ends one.
+type renewingTransport struct {
+	kvclient.Transport
+	mutex        sync.Mutex
+	reservations []*pb.KVRequest
+	// isPaused drops renewals, which droppedCount counts.
+	isPaused     atomic.Bool
+	droppedCount atomic.Int64
+}
+
+func (transport *renewingTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
+	switch {
+	case !transport.isPaused.Load():
+		transport.updateReservations(ctx, storeID, request)
+	case request.GetReserveRows() != nil:
+		transport.droppedCount.Add(1)
+		return &pb.KVResponse{}, nil
+	}
+	return transport.Transport.SendKV(ctx, storeID, request)
+}
+
+func (transport *renewingTransport) updateReservations(ctx context.Context, storeID uint64, request *pb.KVRequest) {
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
+	switch {
+	case request.GetReserveRows() != nil:
+		transport.reservations = append(transport.reservations, request.CloneVT())
+	case request.GetReleaseRows() != nil:
+		transport.reservations = slices.DeleteFunc(transport.reservations, func(reserved *pb.KVRequest) bool { return reserved.RowLockOwner == request.RowLockOwner })
+	case request.PriorityTimestamp != 0:
+		for _, reserved := range transport.reservations {
+			_, _ = transport.Transport.SendKV(ctx, storeID, reserved.CloneVT())
+		}
+	}
+}
+
+// reservationFixture has a statement on the rows of suffixes, which lie in two ranges.
 type reservationFixture struct {
-	*onePhaseFixture
-	suffixes []string
+	*fixture
+	transport *renewingTransport
+	suffixes  []string
 }
 
 func newReservationFixture(base *fixture, rowCount int) *reservationFixture {
-	fixture := &reservationFixture{onePhaseFixture: newOnePhaseFixture(base)}
+	fixture := &reservationFixture{fixture: base, transport: &renewingTransport{Transport: kvclient.NewNetworkTransport(base.meta)}}
+	fixture.client = startClient(base.t, base.meta, kvclient.New(concurrency.System, fixture.transport))
 	for index := range rowCount {
-		fixture.suffixes = append(fixture.suffixes, fmt.Sprint("af"[index%2:][:1], index))
+		fixture.suffixes = append(fixture.suffixes, fmt.Sprintf("%c%d", "af"[index%2], index))
 	}
-	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
-		if request.GetReserveRows() != nil {
-			request.RowHoldMilliseconds = uint32(time.Hour.Milliseconds())
-		}
-		return send()
-	})))
 	return fixture
 }
 
 func (fixture *reservationFixture) beginAttempt(plan *txn.RetryPlan) *txn.Transaction {
-	attempt, err := fixture.writer.client.BeginRetry(fixture.ctx, *plan, acceptTimestamp)
+	attempt, err := fixture.client.BeginRetry(fixture.ctx, *plan, acceptTimestamp)
 	require.NoError(fixture.t, err)
 	fixture.t.Cleanup(attempt.Rollback)
 	for _, suffix := range fixture.suffixes {
@@ -43,7 +79,7 @@ func (fixture *reservationFixture) beginAttempt(plan *txn.RetryPlan) *txn.Transa
 	return attempt
 }
 
-// loseAttempt has another client commit the row of suffix first, and returns the next plan.
+// loseAttempt has another transaction commit the row of suffix first, and returns the next plan.
 func (fixture *reservationFixture) loseAttempt(plan *txn.RetryPlan, suffix string) *txn.RetryPlan {
 	attempt := fixture.beginAttempt(plan)
 	require.NoError(fixture.t, attempt.Put(fixture.makeKey(suffix), encodeValue(1)))
@@ -91,7 +127,7 @@ func TestReservations(t *testing.T) {
 		younger = fixture.beginAttempt(younger.GetRetryPlan())
 		older = fixture.beginAttempt(older.GetRetryPlan())
 		require.ErrorContains(t, younger.Commit(fixture.ctx, nil), "an older statement")
-		_, err := fixture.writer.client.BeginRetry(fixture.makeWaitContext(), *younger.GetRetryPlan(), acceptTimestamp)
+		_, err := fixture.client.BeginRetry(fixture.makeWaitContext(), *younger.GetRetryPlan(), acceptTimestamp)
 		require.ErrorIs(t, err, context.Canceled)
 		require.NoError(t, older.Commit(fixture.ctx, nil))
 		fixture.requireRelease()
@@ -120,11 +156,8 @@ func TestReservations(t *testing.T) {
 	t.Run("renewal_and_expiry", func(t *testing.T) {
 		fixture := newReservationFixture(newFixture(t, cluster), 100)
 		fixture.beginAttempt(fixture.loseAttempt(new(txn.RetryPlan), "a50"))
-		// Only a renewal can shorten the reservation.
-		fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
-			request.RowHoldMilliseconds = 1
-			return send()
-		})))
+		fixture.transport.isPaused.Store(true)
+		require.Eventually(t, func() bool { return fixture.transport.droppedCount.Load() > 0 }, waitTimeout, pollInterval)
 		fixture.requireRelease()
 	})
 }
