@@ -162,6 +162,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A query used a key that held other values](bug-index-matched-by-text.md)
 - [An interrupted import reported a failure after it had filled the table](bug-interrupted-import-fills-table.md)
 - [Bytes that are not UTF-8 equalled U+FFFD](bug-invalid-utf8-matches-replacement-character.md)
+- [A gateway that was cut from meta held forwarded writes for a minute](bug-isolated-home-holds-forwarded-writes.md)
 - [JSON results ignored `character_set_results`](bug-json-ignores-result-character-set.md)
 - [One absent etcd key deleted a table from all stores](bug-keyspace-deleted-on-absence.md)
 - [A migration ran twice](bug-knex-migration-lock.md)
@@ -223,6 +224,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [An index on a TIME column lost rows](bug-time-index-rounds-bound.md)
 - [Transactions took memory that nothing counted](bug-transaction-memory.md)
 - [Wrong transaction state](bug-transaction-state.md)
+- [Statements for an unavailable range stalled their gateway](bug-unavailable-range-stalls-gateway.md)
 - [Work that outlived KILL](bug-uninterruptible-expressions.md)
 - [A unique build admits a duplicate, and then rolls back](bug-unique-build-admits-duplicate.md)
 - [Ingest checkpoints that no digest covered](bug-unverified-ingest-checkpoints.md)

@@ -9,7 +9,7 @@
 - **Fix.** A wait for a named lock or a table lock, and a `SLEEP` of 0.25 s or more, call `concurrency.BeginWait`,
   which frees the slot without a credit. Only a client's departure extends the shedding.
 - **Not changed.** A statement that waits for an unavailable range still needs a credit: [overload](overload.md)
-  records the collapse that followed from freeing those slots unconditionally.
+  records the collapse that followed from freeing those slots unconditionally. [A later fix](bug-unavailable-range-stalls-gateway.md) distinguishes an outage.
 - **Tests.** `TestSessionsDoNotHarmEachOther/lock_waiters`, `TestRejectionsDoNotProlongShedding`.
 - **Cost.** A waiter is not admitted again, so the waiters for one table lock start together. Under lasting overload,
   shedding stops every 10 s until clients time out again; the goodput of that was not measured.

@@ -30,7 +30,6 @@ type reproduction struct {
 var reproductions = map[string]reproduction{
 	"absent_stores_accept_old_meta":            {isSlow: true},
 	"accepted_loss_leaves_partial_transaction": {isSlow: true},
-	"bulk_update_starves":                      {isSlow: true, isRacy: true},
 	"database_damage_is_not_found":             {isSlow: true, isRacy: true},
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
@@ -39,7 +38,6 @@ var reproductions = map[string]reproduction{
 	"paused_node_misses_replaced_meta":         {isSlow: true, isRacy: true},
 	"status_trusts_former_member":              {isSlow: true, isRacy: true},
 	"stoppable_ignores_meta_link":              {isSlow: true, needsRoot: true, programs: []string{"unshare", "ip", "nft"}},
-	"unavailable_range_stalls_gateway":         {isSlow: true},
 	"unique_build_admits_plain_duplicate":      {},
 	"values_differ_from_mysql":                 {},
 }
