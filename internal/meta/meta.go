@@ -64,6 +64,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("invalid meta options %+v: expected no negative value", options)
 	}
 	config := environment.Config
+	environment.Meta.SetMemberAddress(config.AdvertiseAddress)
 	var server *Server
 	etcdMember, err := member.New(member.Config{
 		Name: config.Name, Directory: filepath.Join(config.DataDirectory, memberDirectoryName),

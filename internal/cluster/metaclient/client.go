@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,8 @@ type Client struct {
 	rangeIDs   rangeIDCache
 	// persistedRevision is from a response to PersistPosition.
 	persistedRevision atomic.Int64
+	// memberAddress is set if the client belongs to a meta node.
+	memberAddress atomic.Pointer[string]
 	// startDiscovery learns the members that the join list lacks.
 	startDiscovery func()
 }
@@ -88,7 +91,8 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 // listPeers returns the other meta nodes for a meta node's address, and the other live stores for a live store's.
 func (client *Client) listPeers(address string) []string {
 	addresses := client.members.ListAddresses()
-	if !slices.Contains(addresses, address) {
+	isMember := slices.Contains(addresses, address)
+	if !isMember {
 		addresses = nil
 		for _, store := range *cmp.Or(client.getStoreList(), new([]*pb.StoreAddress)) {
 			if store.IsAlive {
@@ -99,8 +103,17 @@ func (client *Client) listPeers(address string) []string {
 	if !slices.Contains(addresses, address) {
 		return nil
 	}
-	return slices.DeleteFunc(addresses, func(other string) bool { return other == address })
+	addresses = slices.DeleteFunc(addresses, func(other string) bool { return other == address })
+	if memberAddress := client.memberAddress.Load(); memberAddress != nil && !isMember && len(addresses) > 0 {
+		otherMembers := slices.DeleteFunc(client.members.ListAddresses(), func(other string) bool { return other == *memberAddress })
+		return append(otherMembers, addresses[rand.IntN(len(addresses))])
+	}
+	return addresses
 }
+
+// SetMemberAddress makes the client of the meta node at address reach a store through the other meta nodes and one
+// store. A leader that is cut from all stores keeps its leadership.
+func (client *Client) SetMemberAddress(address string) { client.memberAddress.Store(&address) }
 
 // Close stops the background work and closes all connections.
 func (client *Client) Close() {
