@@ -109,6 +109,7 @@ it was written; [docs/](../docs/) describes the current product.
 
 Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with its cost, and its test.
 
+- [Stores that had been down confirmed an old copy of meta](bug-absent-stores-accept-old-meta.md)
 - [`accept-old-meta` undid the last removal of a store](bug-accepted-old-meta-undoes-last-removal.md)
 - [Every account change rewrote all accounts](bug-account-changes-rewrite-all-accounts.md)
 - [Account statements were accepted without their effect](bug-account-clauses-without-effect.md)
@@ -242,10 +243,15 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A removal waited for the snapshot of a split's child](bug-removal-waits-for-split-child.md)
 - [Damaged replicas could not repair each other](bug-damaged-replicas-cannot-repair-each-other.md)
 - [A damaged follower dropped a split that it had acknowledged](bug-blocked-follower-drops-split.md)
+- [A meta leader that could not reach the stores created no ranges](bug-meta-leader-cut-from-stores.md)
+- [`accept-old-meta` revived dropped indexes, and removed renamed ones](bug-old-meta-index-blocks-writes.md)
+- [A late survivor stopped the cluster that had resumed without it](bug-old-meta-members-miss-recovery.md)
+- [A paused node never found the meta nodes that had replaced its own](bug-paused-node-misses-replaced-meta.md)
 - [A restart of the third replica made a range wait for an operator](bug-restart-loses-relayed-status.md)
 - [A restart hid known damage from a removal](bug-restart-hides-damage.md)
 - [A second restart voided the proof of the first](bug-second-restart-voids-proof.md)
 - [Concurrent scans of large rows exhausted a store's memory](bug-scans-of-large-rows-exhaust-store.md)
 - [Run files kept an accepted build paused, or went missing unnoticed](bug-run-copies-fill-one-store.md)
 - [A running meta node served damage to its file](bug-running-meta-serves-damage.md)
+- [`wait-until-stoppable` counted meta followers that could not reach each other](bug-stoppable-ignores-meta-link.md)
 - [An unverified unique index admitted a duplicate](bug-unverified-unique-index-admits-duplicate.md)

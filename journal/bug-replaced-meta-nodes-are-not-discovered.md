@@ -7,6 +7,6 @@ An empty meta node also joined only if `--join` named the leader.
 
 **Fix.** A meta node writes its address to a key that every client watches, before it reports that it is ready. A starting member also asks the voters that its peers name.
 
-A node that is paused or cut off while all members are replaced has no address left to ask, and needs a restart with a current `--join`.
+A node that is paused or cut off while all members are replaced [asks the stores](bug-paused-node-misses-replaced-meta.md).
 
 **Test.** `TestClientFollowsReplacementOfAllMembers`.

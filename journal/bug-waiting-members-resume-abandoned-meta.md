@@ -14,9 +14,7 @@ only by a rejoin of that or a later cluster, or by `recover-meta` on its own dis
 
 **Cost.** If the survivor dies before the stores have confirmed it, meta is unavailable until it returns or `recover-meta` is repeated.
 
-**What remains.** Two members that have never reached the survivor during their start can still run the old cluster
-(`old_meta_members_miss_recovery`): nothing that they can reach records the recovery. `checkHistory`
-still counts a store's report regardless of its age.
+**Later fixes.** [Members that have never reached the survivor](bug-old-meta-members-miss-recovery.md), and [the age of a store's report](bug-absent-stores-accept-old-meta.md).
 
 **Tests.** `TestObservedRecoveryPreventsRestart`, `TestStoppedEtcdIsNotLeader`. Both scripts required SQL without the survivor as a
 precondition. Their replacements make the same changes after its return if none is served, and keep the final checks.

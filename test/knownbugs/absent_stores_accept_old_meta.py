@@ -1,6 +1,6 @@
-"""An account is dropped while two of three stores are stopped. Those stores then confirm an older copy of meta, and the account logs in.
+"""A database is dropped while two of three stores are stopped. Those stores then confirm an older copy of meta, which lists the database.
 
-With --control, all stores run during DROP USER, so they refuse the copy.
+With --control, all stores run during DROP DATABASE, so they refuse the copy.
 """
 
 import time
@@ -11,16 +11,15 @@ from reproduction import META_NAMES, run_reproduction
 
 def reproduce_bug(cluster, is_control):
     root = cluster.start_with_database()
-    root.run_sql("CREATE USER former IDENTIFIED BY 'test'")
     if not is_control:
         cluster.kill_nodes("store-2", "store-3")
     time.sleep(5)
     cluster.copy_meta_directories()
-    root.run_sql("DROP USER former")
+    root.run_sql("DROP DATABASE d")
     cluster.restore_meta_directories()
     cluster.try_restart_nodes(*META_NAMES, "store-2", "store-3", "gateway-1")
-    is_admitted = wait_until(lambda: cluster.try_sql("SELECT 1", 5, user="former", password="test").error_code is None)
-    yield "a refused login", f"is_admitted={is_admitted}", is_admitted
+    is_listed = wait_until(lambda: cluster.try_sql("USE d", 5).error_code is None)
+    yield "no database", f"is_listed={is_listed}", is_listed
 
 
 run_reproduction(reproduce_bug)

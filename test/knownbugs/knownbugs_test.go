@@ -34,10 +34,7 @@ var reproductions = map[string]reproduction{
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
 	"old_meta_index_blocks_writes":             {isSlow: true},
-	"old_meta_members_miss_recovery":           {isSlow: true},
-	"paused_node_misses_replaced_meta":         {isSlow: true, isRacy: true},
 	"status_trusts_former_member":              {isSlow: true, isRacy: true},
-	"stoppable_ignores_meta_link":              {isSlow: true, needsRoot: true, programs: []string{"unshare", "ip", "nft"}},
 	"unique_build_admits_plain_duplicate":      {},
 	"values_differ_from_mysql":                 {},
 }

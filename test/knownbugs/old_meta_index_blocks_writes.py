@@ -1,4 +1,4 @@
-"""After `accept-old-meta`, an index that was dropped since the copy is listed without ranges, and writes to its table wait.
+"""After `accept-old-meta`, the dropped index of an AUTO_INCREMENT column is listed without ranges, and writes to its table wait.
 
 With --control, the index is not dropped.
 """
@@ -11,9 +11,9 @@ from reproduction import run_reproduction
 
 def reproduce_bug(cluster, is_control):
     root = cluster.start_with_database()
-    root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, amount INT, KEY by_amount (amount))")
+    root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, amount INT AUTO_INCREMENT, KEY by_amount (amount))")
     cluster.copy_meta_directories()
-    root.run_sql("CREATE DATABASE other" if is_control else "DROP INDEX by_amount ON t")
+    root.run_sql("CREATE INDEX newer ON t (amount, id)", "CREATE DATABASE other" if is_control else "DROP INDEX by_amount ON t")
     time.sleep(5)
     cluster.restore_meta_directories()
     cluster.try_start_nodes()
