@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,8 @@ type heartbeatSender struct {
 	// pendingShardCount shards of a full report are not queued yet. The next is due at nextShardUptime.
 	pendingShardCount uint64
 	nextShardUptime   time.Duration
+	// nextDamageReportUptime is the earliest time of a heartbeat with is_database_damaged.
+	nextDamageReportUptime time.Duration
 }
 
 type reportPage struct {
@@ -131,11 +134,22 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load()}
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
+	if store.damage.isFound.Load() {
+		// No peer may be removed or retired in reliance on these replicas.
+		statistics.DamagedRangeIds = nil
+		store.manager.VisitStates(func(state *pb.RangeState, _ bool) {
+			statistics.DamagedRangeIds = append(statistics.DamagedRangeIds, state.Range.RangeId)
+		})
+		slices.Sort(statistics.DamagedRangeIds)
+	}
 	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.IsWriteStalled()
 	ctx, cancel := sender.store.runtime.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	request := store.identity.MakeHeartbeat()
 	request.Statistics, request.Reports, request.KeyspaceIds, request.StoreListVersion = statistics, reports, store.manager.ListKeyspaceIDs(), sender.storeListVersion
+	if uptime := store.runtime.GetUptime(); store.damage.isFound.Load() && uptime >= sender.nextDamageReportUptime {
+		request.IsDatabaseDamaged, sender.nextDamageReportUptime = true, uptime+damageReportInterval
+	}
 	response, err := store.Meta.Heartbeat(ctx, request)
 	if err == nil && !response.IsRetired && response.Refusal == "" {
 		if response.MetaPosition.GetAcceptanceId() != request.MetaPosition.GetAcceptanceId() {

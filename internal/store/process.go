@@ -134,6 +134,10 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 		}
 		return nil
 	})
+	group.Go(func() error {
+		services.scrub.runPasses(ctx)
+		return nil
+	})
 	releaseIdleMemory(ctx, services)
 	frames.Stop()
 	server.Stop()

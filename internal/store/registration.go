@@ -42,6 +42,7 @@ func (store *storeNode) registerDisk(ctx context.Context) (err error) {
 func (store *storeNode) registerUntilAdmitted(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
 	request.Name, request.Address, request.Zone = store.Node.Name, store.Node.AdvertiseAddress, store.Node.Zone
 	for {
+		request.IsDatabaseDamaged = store.damage.isFound.Load()
 		response, err := store.Meta.RegisterStore(ctx, request)
 		if response.GetIsNodeRemoved() && !store.Node.IsRejoinRequested() {
 			return nil, node.ErrRemoved

@@ -104,6 +104,7 @@ type Services struct {
 	BlockCache *pebble.Cache
 	// growMemTables does nothing on a full disk.
 	growMemTables func() error
+	scrub         databaseScrub
 }
 
 // storeNode is one life of a store, under one store id.
@@ -112,6 +113,7 @@ type storeNode struct {
 	runtime   concurrency.Runtime
 	directory string
 	diskSpace *diskSpaceGuard
+	damage    *databaseDamage
 	db        *pebble.DB
 	identity  *identity.Identity
 	service   *dataservice.Service
@@ -155,7 +157,7 @@ func (store *storeNode) retireDirectory() error {
 	for number := 2; slices.Contains(names, store.FS.PathBase(retiredDirectory)); number++ {
 		retiredDirectory = store.FS.PathJoin(parent, fmt.Sprintf("%s-%d", retiredDirectoryName, number))
 	}
-	store.Logger.Warn("the store was removed or its disk is out of date; it joins again as a new, empty store",
+	store.Logger.Warn("the store was removed or its disk is damaged or out of date; it joins again as a new, empty store",
 		slog.String("old_data_directory", retiredDirectory))
 	if err := store.FS.Rename(store.directory, retiredDirectory); err != nil {
 		return err
@@ -180,6 +182,8 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	blockCache := pebble.NewCache(cmp.Or(store.CacheBytes, defaultCacheBytes))
 	defer blockCache.Unref()
 	pebbleOptions := makePebbleOptions(store.diskSpace, blockCache, store.Logger)
+	store.damage = loadDatabaseDamage(fileSystem, store.directory, store.Logger)
+	pebbleOptions.EventListener.DataCorruption = store.damage.handleCorruption
 	// A new database would delete the tables and the segments of one that has lost its manifest.
 	walNames, _ := fileSystem.List(fileSystem.PathJoin(store.directory, walDirectoryName))
 	pebbleOptions.ErrorIfNotExists = len(walNames) > 0
@@ -203,6 +207,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
+	store.damage.isFatal.Store(true)
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget,
@@ -232,7 +237,8 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.identity.EnableProofs()
 	transport.SetManager(store.manager)
 	store.service.SetRanges(store.manager)
-	return store.serveRequests(ctx, Services{Transport: transport, Manager: store.manager, Data: store.service, BlockCache: blockCache, growMemTables: func() error {
+	scrub := databaseScrub{store.db, pebbleOptions, databaseDirectory, store.damage}
+	return store.serveRequests(ctx, Services{Transport: transport, Manager: store.manager, Data: store.service, BlockCache: blockCache, scrub: scrub, growMemTables: func() error {
 		if usage, err := fileSystem.GetDiskUsage(store.directory); err == nil && usage.AvailBytes < 2*minAvailableBytes {
 			return nil
 		}

@@ -68,7 +68,8 @@ func (registry *Registry) Register(ctx context.Context, request *pb.RegisterStor
 	registry.condition.Lock()
 	isOldDisk := registry.isOldDisk(request)
 	registry.condition.Unlock()
-	isRedundant := isOldDisk && registry.config.CheckRedundancy(request.StoreId) == nil
+	isRedundant := isOldDisk && registry.config.CheckRedundancy(request.StoreId) == nil ||
+		!isOldDisk && request.IsDatabaseDamaged && registry.admitDamageRetirement(request.StoreId)
 
 	// When hundreds of stores start together, the requests that they have given up must leave the queue.
 	if err := registry.writeMutex.LockUnlessCanceled(ctx); err != nil {
@@ -125,7 +126,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 		return nil, nil
 	case state == nil || state.record.Name != request.Name && state.record.Name != forgottenStoreName:
 		return nil, status.Errorf(codes.FailedPrecondition, "store_id=%d is not registered as %q in cluster %q", request.StoreId, request.Name, request.ClusterId)
-	case state.record.IsLossAccepted || isOldDisk && isRedundant:
+	case state.record.IsLossAccepted || isRedundant:
 		response.IsRetired, response.IsNodeRemoved = true, state.record.IsNodeRemoved || state.record.IsDraining
 		registry.logger.Warn("store is retired", "store", request.Name, "store_id", request.StoreId, "is_loss_accepted", state.record.IsLossAccepted,
 			"disk_sequence", request.DiskSequence, "recorded_sequence", registry.sequences[request.StoreId])
@@ -249,6 +250,9 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		response.IsSyncDue = registry.recordDurablePosition(state, request.DurableMetaPosition)
 	}
 	registry.condition.Unlock()
+	if request.IsDatabaseDamaged && response.Refusal == "" && !response.IsRetired {
+		response.IsRetired = registry.admitDamageRetirement(request.StoreId)
+	}
 	if request.ShouldPersistSequence && response.Refusal == "" {
 		if err := registry.persistHeartbeat(request.StoreId, request.DiskSequence); err != nil {
 			return nil, err

@@ -160,7 +160,8 @@ type Registry struct {
 	// pendingWithdrawals holds, by store id, the arguments of persistHeartbeat that no write has taken.
 	pendingWithdrawals map[uint64]uint64
 	// refusals holds the latest refused request by store name.
-	refusals map[string]refusedRequest
+	refusals         map[string]refusedRequest
+	damageRetirement damageRetirement
 	// refusedHeartbeat is the latest heartbeat with an unknown position. Its store is about to register.
 	refusedHeartbeat refusedRequest
 	// requestedPosition is the latest one that the stores must sync at once. isPositionRequested is set for the next.

@@ -591,6 +591,8 @@ type RegisterStoreRequest struct {
 	// The greatest keyspace id on the disk.
 	LastKeyspaceId uint32     `protobuf:"varint,13,opt,name=last_keyspace_id,json=lastKeyspaceId,proto3" json:"last_keyspace_id,omitempty"`
 	Takeovers      *Takeovers `protobuf:"bytes,14,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// Meta retires the disk if every range has a quorum without it.
+	IsDatabaseDamaged bool `protobuf:"varint,30,opt,name=is_database_damaged,json=isDatabaseDamaged,proto3" json:"is_database_damaged,omitempty"`
 	// The keyspaces of which the disk has a replica, and those that it has dropped.
 	KeyspaceIds        []uint32 `protobuf:"varint,15,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
 	DroppedKeyspaceIds []uint32 `protobuf:"varint,16,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
@@ -724,6 +726,13 @@ func (x *RegisterStoreRequest) GetTakeovers() *Takeovers {
 		return x.Takeovers
 	}
 	return nil
+}
+
+func (x *RegisterStoreRequest) GetIsDatabaseDamaged() bool {
+	if x != nil {
+		return x.IsDatabaseDamaged
+	}
+	return false
 }
 
 func (x *RegisterStoreRequest) GetKeyspaceIds() []uint32 {
@@ -1817,8 +1826,10 @@ type HeartbeatRequest struct {
 	// The timestamp of the ReplacedTables that the store has.
 	ReplacedTablesTimestamp uint64        `protobuf:"varint,11,opt,name=replaced_tables_timestamp,json=replacedTablesTimestamp,proto3" json:"replaced_tables_timestamp,omitempty"`
 	DurableMetaPosition     *MetaPosition `protobuf:"bytes,12,opt,name=durable_meta_position,json=durableMetaPosition,proto3" json:"durable_meta_position,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// As in RegisterStoreRequest. The check is expensive, so few heartbeats of a damaged store set it.
+	IsDatabaseDamaged bool `protobuf:"varint,30,opt,name=is_database_damaged,json=isDatabaseDamaged,proto3" json:"is_database_damaged,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1933,6 +1944,13 @@ func (x *HeartbeatRequest) GetDurableMetaPosition() *MetaPosition {
 		return x.DurableMetaPosition
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetIsDatabaseDamaged() bool {
+	if x != nil {
+		return x.IsDatabaseDamaged
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -2995,7 +3013,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"\x94\x05\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"\xc4\x05\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3013,7 +3031,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x17previous_start_sequence\x18\v \x01(\x04R\x15previousStartSequence\x12B\n" +
 	"\x0freplaced_tables\x18\f \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTables\x12(\n" +
 	"\x10last_keyspace_id\x18\r \x01(\rR\x0elastKeyspaceId\x122\n" +
-	"\ttakeovers\x18\x0e \x01(\v2\x14.rangefill.TakeoversR\ttakeovers\x12!\n" +
+	"\ttakeovers\x18\x0e \x01(\v2\x14.rangefill.TakeoversR\ttakeovers\x12.\n" +
+	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\x12!\n" +
 	"\fkeyspace_ids\x18\x0f \x03(\rR\vkeyspaceIds\x120\n" +
 	"\x14dropped_keyspace_ids\x18\x10 \x03(\rR\x12droppedKeyspaceIds\"\x8b\x01\n" +
 	"\tTakeovers\x12\x1f\n" +
@@ -3104,7 +3123,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xce\x04\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xfe\x04\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -3122,7 +3141,8 @@ const file_meta_proto_rawDesc = "" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12:\n" +
 	"\x19replaced_tables_timestamp\x18\v \x01(\x04R\x17replacedTablesTimestamp\x12K\n" +
-	"\x15durable_meta_position\x18\f \x01(\v2\x17.rangefill.MetaPositionR\x13durableMetaPosition\"\xfd\x03\n" +
+	"\x15durable_meta_position\x18\f \x01(\v2\x17.rangefill.MetaPositionR\x13durableMetaPosition\x12.\n" +
+	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\"\xfd\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +

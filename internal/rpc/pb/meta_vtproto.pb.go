@@ -212,6 +212,7 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 	r.ReplacedTables = m.ReplacedTables.CloneVT()
 	r.LastKeyspaceId = m.LastKeyspaceId
 	r.Takeovers = m.Takeovers.CloneVT()
+	r.IsDatabaseDamaged = m.IsDatabaseDamaged
 	if rhs := m.KeyspaceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -638,6 +639,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ProcessId = m.ProcessId
 	r.ReplacedTablesTimestamp = m.ReplacedTablesTimestamp
 	r.DurableMetaPosition = m.DurableMetaPosition.CloneVT()
+	r.IsDatabaseDamaged = m.IsDatabaseDamaged
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*RangeReport, len(rhs))
 		for k, v := range rhs {
@@ -1325,6 +1327,9 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 			return false
 		}
 	}
+	if this.IsDatabaseDamaged != that.IsDatabaseDamaged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1974,6 +1979,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if !this.DurableMetaPosition.EqualVT(that.DurableMetaPosition) {
+		return false
+	}
+	if this.IsDatabaseDamaged != that.IsDatabaseDamaged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3000,6 +3008,18 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDatabaseDamaged {
+		i--
+		if m.IsDatabaseDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.DroppedKeyspaceIds) > 0 {
 		var pksize2 int
@@ -4221,6 +4241,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDatabaseDamaged {
+		i--
+		if m.IsDatabaseDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.DurableMetaPosition != nil {
 		size, err := m.DurableMetaPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -5563,6 +5595,9 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IsDatabaseDamaged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6015,6 +6050,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.DurableMetaPosition != nil {
 		l = m.DurableMetaPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDatabaseDamaged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7992,6 +8030,26 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DroppedKeyspaceIds", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDatabaseDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDatabaseDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11026,6 +11084,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDatabaseDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDatabaseDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/store/files"
+)
+
+const (
+	// A pass reads scrubStepBytes per scrubStepDuration. The pause after it is scrubPauseFactor times as long, and at least minScrubPause.
+	scrubStepBytes    = 256 << 10
+	scrubStepDuration = time.Second / 64
+	scrubPauseFactor  = 10
+	minScrubPause     = 30 * time.Second
+	// damageMarkerName is an empty file in the directory of a store whose database is damaged.
+	damageMarkerName = "damaged"
+	// damageReportInterval separates the requests of such a store to retire.
+	damageReportInterval = 10 * time.Second
+)
+
+// databaseDamage records that a table of Pebble is damaged.
+type databaseDamage struct {
+	fileSystem vfs.FS
+	directory  string
+	logger     *slog.Logger
+	isFound    atomic.Bool
+	// isFatal is false until the store has registered, so that a damaged one can retire.
+	isFatal atomic.Bool
+}
+
+func loadDatabaseDamage(fileSystem vfs.FS, directory string, logger *slog.Logger) *databaseDamage {
+	damage := &databaseDamage{fileSystem: fileSystem, directory: directory, logger: logger}
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, damageMarkerName))
+	damage.isFound.Store(err == nil)
+	return damage
+}
+
+func (damage *databaseDamage) recordDamage(cause error) {
+	if damage.isFound.Load() {
+		return
+	}
+	file, err := damage.fileSystem.Create(damage.fileSystem.PathJoin(damage.directory, damageMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Close(), files.SyncDirectory(damage.fileSystem, damage.directory))
+	}
+	damage.logger.Error("the database is damaged; the store joins as a new one once every range has a quorum without it", slog.Any("error", errors.Join(cause, err)))
+	damage.isFound.Store(true)
+}
+
+// handleCorruption ends a serving process, which would otherwise keep leading ranges that it cannot read.
+func (damage *databaseDamage) handleCorruption(info pebble.DataCorruptionInfo) {
+	if damage.recordDamage(info.Details); damage.isFatal.Load() {
+		pebbleLogger{damage.logger}.Fatalf("%s", info)
+	}
+}
+
+// databaseScrub verifies Pebble's tables, since no request reads those of a follower.
+type databaseScrub struct {
+	db        *pebble.DB
+	options   *pebble.Options
+	directory string
+	damage    *databaseDamage
+}
+
+func (scrub databaseScrub) runPasses(ctx context.Context) {
+	for pause := minScrubPause; !scrub.damage.isFound.Load() && concurrency.Sleep(ctx, concurrency.System, pause) == nil; {
+		startTime := time.Now()
+		if err := scrub.verifyTables(ctx); err != nil && ctx.Err() == nil {
+			scrub.damage.logger.Warn("scrub of the database failed", slog.Any("error", err))
+		}
+		pause = max(minScrubPause, scrubPauseFactor*time.Since(startTime))
+	}
+}
+
+func (scrub databaseScrub) listTablePaths() (paths []string, _ error) {
+	levels, err := scrub.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		paths = append(paths, scrub.options.FS.PathJoin(scrub.directory, table.BackingSSTNum.String()+".sst"))
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), err
+}
+
+// verifyTables uses a random order, so that a store that restarts often omits no table for ever.
+func (scrub databaseScrub) verifyTables(ctx context.Context) error {
+	paths, lastError := scrub.listTablePaths()
+	for _, index := range rand.New(concurrency.System).Perm(len(paths)) {
+		err := scrub.verifyTable(ctx, paths[index])
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err == nil {
+			continue
+		}
+		// A compaction may have replaced the table meanwhile.
+		if current, _ := scrub.listTablePaths(); !slices.Contains(current, paths[index]) {
+			continue
+		}
+		if lastError = err; pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+			scrub.damage.recordDamage(err)
+			return nil
+		}
+	}
+	return lastError
+}
+
+func (scrub databaseScrub) verifyTable(ctx context.Context, path string) error {
+	file, err := scrub.options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(&pacedFile{File: file, pause: func() error { return concurrency.Sleep(ctx, concurrency.System, scrubStepDuration) }})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, scrub.options.MakeReaderOptions())
+	if err != nil {
+		_ = readable.Close()
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	return reader.ValidateBlockChecksums()
+}
+
+// pacedFile calls pause once per scrubStepBytes.
+type pacedFile struct {
+	vfs.File
+	pause        func() error
+	pendingBytes int
+}
+
+// ReadAt implements io.ReaderAt.
+func (file *pacedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	for file.pendingBytes += len(buffer); file.pendingBytes >= scrubStepBytes; file.pendingBytes -= scrubStepBytes {
+		if err := file.pause(); err != nil {
+			return 0, err
+		}
+	}
+	return file.File.ReadAt(buffer, offset)
+}
