@@ -249,6 +249,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A paused node never found the meta nodes that had replaced its own](bug-paused-node-misses-replaced-meta.md)
 - [A restart of the third replica made a range wait for an operator](bug-restart-loses-relayed-status.md)
 - [A restart hid known damage from a removal](bug-restart-hides-damage.md)
+- [Damage to Pebble's tables was not found, and needed an operator](bug-database-damage-is-not-found.md)
 - [A second restart voided the proof of the first](bug-second-restart-voids-proof.md)
 - [Concurrent scans of large rows exhausted a store's memory](bug-scans-of-large-rows-exhaust-store.md)
 - [Run files kept an accepted build paused, or went missing unnoticed](bug-run-copies-fill-one-store.md)

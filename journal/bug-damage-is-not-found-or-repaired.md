@@ -18,6 +18,4 @@ into at most 24 intervals, searches for the choice that has the file's CRC, and 
 **Cost.** The scrub reads at most 1.5 MiB/s on average, past the page cache for large files.
 
 **Not covered.** Replicas with different files need [a rebuild](bug-damaged-replicas-cannot-repair-each-other.md).
-Pebble's tables are verified only by reads, collections and compactions. A store with a damaged database still stops
-and does not wipe itself: its ranges are repaired on other stores after `--store-lost-timeout`, and the rest of its disk may be
-the last copy of a range, which only an operator may give up.
+Pebble's tables need [a scrub of their own](bug-database-damage-is-not-found.md).

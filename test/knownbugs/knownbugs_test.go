@@ -30,7 +30,6 @@ type reproduction struct {
 var reproductions = map[string]reproduction{
 	"absent_stores_accept_old_meta":            {isSlow: true},
 	"accepted_loss_leaves_partial_transaction": {isSlow: true},
-	"database_damage_is_not_found":             {isSlow: true, isRacy: true},
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
 	"old_meta_index_blocks_writes":             {isSlow: true},
