@@ -16,13 +16,21 @@ func setReadTimestamps(current, next *pb.Table) {
 		next.ReadableTimestamp = cmp.Or(current.GetReadableTimestamp(), current.GetActivationTimestamp())
 	}
 	for _, index := range next.Indexes {
-		wasPublic := slices.ContainsFunc(current.GetIndexes(), func(earlier *pb.Index) bool {
-			return earlier.KeyspaceId == index.KeyspaceId && earlier.State == pb.IndexState_INDEX_STATE_PUBLIC
-		})
-		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !wasPublic {
+		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(current, index.KeyspaceId) {
 			index.PublicTimestamp = next.ActivationTimestamp
 		}
 	}
+	for _, index := range current.GetIndexes() {
+		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(next, index.KeyspaceId) {
+			next.IndexDropTimestamp = next.ActivationTimestamp
+		}
+	}
+}
+
+func hasPublicIndex(table *pb.Table, keyspaceID uint32) bool {
+	return slices.ContainsFunc(table.GetIndexes(), func(index *pb.Index) bool {
+		return index.KeyspaceId == keyspaceID && index.State == pb.IndexState_INDEX_STATE_PUBLIC
+	})
 }
 
 // AcquireForReading is Acquire, and also accepts a version that is newer than the snapshot if it has

@@ -13,6 +13,7 @@ import (
 
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // maxExactFloat is the magnitude up to which a float64 represents every integer.
@@ -29,7 +30,8 @@ func convertBound(ctx *sql.Context, part *rowcodec.KeyPart, value any) (field []
 	column := part.Column
 	if isEnumerated(column) {
 		field, err := column.AppendField(ctx, nil, value)
-		return field, true, err == nil
+		text, _ := value.(string)
+		return field, true, err == nil && scalar.CountEqualMembers(column.Type, text) < 2
 	}
 	switch column.Descriptor.Kind {
 	case pb.ColumnKind_COLUMN_KIND_INTEGER, pb.ColumnKind_COLUMN_KIND_UNSIGNED:

@@ -118,6 +118,9 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
 	switch keyword, isDefault := syntax.(*ast.Default); {
 	case !isDefault || keyword.ColName != "" && !strings.EqualFold(keyword.ColName, assigned.Name):
+		if infinity := scalar.BindRestoredInfinity(planner.ctx, syntax, assigned.Type); infinity != nil {
+			return infinity
+		}
 		if _, isConstant := syntax.(*ast.SQLVal); isConstant && types.IsJSON(assigned.Type) && planner.ctx.GetCollation() == sql.Collation_binary {
 			// A dump with --default-character-set=binary holds documents in UTF-8.
 			syntax = &ast.UnaryExpr{Operator: ast.Utf8mb4Str, Expr: syntax}

@@ -210,6 +210,9 @@ func describeTable(ctx *sql.Context, create *plan.CreateTable) (*pb.Table, error
 			if err := scalar.CheckCollation(collated.Collation()); err != nil {
 				return nil, err
 			}
+			if err := scalar.CheckMembers(ctx, column); err != nil {
+				return nil, err
+			}
 		}
 		described.OnUpdateExpression, described.Comment = column.OnUpdate.String(), column.Comment
 		definition.Columns = append(definition.Columns, described)

@@ -33,9 +33,19 @@ func (table *Table) FormatCreateTable(ctx *sql.Context, usesSnapshot bool) (stri
 	// The transaction cannot read the rows of a table that is itself newer.
 	readableTimestamp := cmp.Or(table.schema.Descriptor.ReadableTimestamp, table.schema.Descriptor.ActivationTimestamp)
 	usesSnapshot = usesSnapshot && started != nil && started.GetMinTimestamp() >= readableTimestamp
-	indexes := slices.DeleteFunc(slices.Clone(table.schema.Descriptor.Indexes), func(index *pb.Index) bool {
-		return index.State != pb.IndexState_INDEX_STATE_PUBLIC || usesSnapshot && index.PublicTimestamp > started.GetMinTimestamp()
-	})
+	var indexes []*pb.Index
+	for _, index := range table.schema.Descriptor.Indexes {
+		isNewer := usesSnapshot && index.PublicTimestamp > started.GetMinTimestamp()
+		// A newer index may replace a dropped one, and then must not be omitted.
+		if index.State != pb.IndexState_INDEX_STATE_PUBLIC || isNewer && table.schema.Descriptor.IndexDropTimestamp <= started.GetMinTimestamp() {
+			continue
+		}
+		// The rows of the snapshot may violate such an index.
+		if isNewer && (index.IsUnique || slices.ContainsFunc(index.Parts, func(part *pb.KeyPart) bool { return part.Expression != "" })) {
+			return "", sqlerror.DefinitionChanged.New("Table definition has changed, please retry transaction: table %s has lost an index and gained %s since the snapshot", table.Name(), index.Name)
+		}
+		indexes = append(indexes, index)
+	}
 	printer := definitionPrinter{ctx: scalar.WithDefaultSettings(ctx), schema: table.schema}
 	text := printer.formatTable(indexes, nextValue)
 	for _, cause := range printer.clauseErrors {

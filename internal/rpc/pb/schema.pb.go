@@ -743,8 +743,10 @@ type Table struct {
 	PrimaryKeyEncoding KeyEncoding  `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
 	// The name and the keyspace have not changed since this timestamp, so a snapshot at or after it may
 	// read the rows. 0 = activation_timestamp.
-	ReadableTimestamp uint64             `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
-	UnverifiedIndexes []*UnverifiedIndex `protobuf:"bytes,30,rep,name=unverified_indexes,json=unverifiedIndexes,proto3" json:"unverified_indexes,omitempty"`
+	ReadableTimestamp uint64 `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
+	// The activation of the last version in which an index ceased to be public.
+	IndexDropTimestamp uint64             `protobuf:"varint,41,opt,name=index_drop_timestamp,json=indexDropTimestamp,proto3" json:"index_drop_timestamp,omitempty"`
+	UnverifiedIndexes  []*UnverifiedIndex `protobuf:"bytes,30,rep,name=unverified_indexes,json=unverifiedIndexes,proto3" json:"unverified_indexes,omitempty"`
 	// Unset in a descriptor from before format 4, all of whose indexes are unverified.
 	IsVerificationTracked bool `protobuf:"varint,31,opt,name=is_verification_tracked,json=isVerificationTracked,proto3" json:"is_verification_tracked,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -893,6 +895,13 @@ func (x *Table) GetReadableTimestamp() uint64 {
 	return 0
 }
 
+func (x *Table) GetIndexDropTimestamp() uint64 {
+	if x != nil {
+		return x.IndexDropTimestamp
+	}
+	return 0
+}
+
 func (x *Table) GetUnverifiedIndexes() []*UnverifiedIndex {
 	if x != nil {
 		return x.UnverifiedIndexes
@@ -1014,7 +1023,7 @@ const file_schema_proto_rawDesc = "" +
 	"\bis_write\x18\x02 \x01(\bR\aisWrite\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12,\n" +
-	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xfd\x05\n" +
+	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xaf\x06\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -1035,7 +1044,8 @@ const file_schema_proto_rawDesc = "" +
 	"\x05locks\x18  \x03(\v2\x14.rangefill.TableLockR\x05locks\x12(\n" +
 	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\x12H\n" +
 	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x12-\n" +
-	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\x12I\n" +
+	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\x120\n" +
+	"\x14index_drop_timestamp\x18) \x01(\x04R\x12indexDropTimestamp\x12I\n" +
 	"\x12unverified_indexes\x18\x1e \x03(\v2\x1a.rangefill.UnverifiedIndexR\x11unverifiedIndexes\x126\n" +
 	"\x17is_verification_tracked\x18\x1f \x01(\bR\x15isVerificationTrackedJ\x04\b\r\x10\x0e\"<\n" +
 	"\bDatabase\x12\x12\n" +

@@ -176,6 +176,7 @@ func (m *Table) CloneVT() *Table {
 	r.IsOffline = m.IsOffline
 	r.PrimaryKeyEncoding = m.PrimaryKeyEncoding
 	r.ReadableTimestamp = m.ReadableTimestamp
+	r.IndexDropTimestamp = m.IndexDropTimestamp
 	r.IsVerificationTracked = m.IsVerificationTracked
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
@@ -612,6 +613,9 @@ func (this *Table) EqualVT(that *Table) bool {
 				return false
 			}
 		}
+	}
+	if this.IndexDropTimestamp != that.IndexDropTimestamp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1151,6 +1155,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexDropTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexDropTimestamp))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Locks) > 0 {
 		for iNdEx := len(m.Locks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Locks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1623,6 +1634,9 @@ func (m *Table) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IndexDropTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexDropTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3358,6 +3372,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexDropTimestamp", wireType)
+			}
+			m.IndexDropTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexDropTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

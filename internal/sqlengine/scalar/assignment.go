@@ -72,6 +72,11 @@ func (bound *assignment) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if state.value = state.evaluateUnrounded(&bound.from, row); state.value == nil {
 		return nil, state.err
 	}
+	if text, isText := state.value.(string); isText && bound.from.isConstant {
+		if restored := readRestoredValue(ctx, text, &bound.to); restored != nil {
+			return restored, nil
+		}
+	}
 	var stored any
 	switch bound.to.kind {
 	case kindSigned, kindUnsigned:
@@ -273,6 +278,10 @@ func (state *assigner) assignBytes() any {
 
 // findMember returns the index of a member of an ENUM or a SET, or -1.
 func (state *assigner) findMember(members []string, text string) int {
+	// Outside of strict mode, a type may have equal members.
+	if index := slices.Index(members, text); index >= 0 {
+		return index
+	}
 	return slices.IndexFunc(members, func(member string) bool { return equalsWithoutPadding(state.to.collation, member, text) })
 }
 

@@ -36,7 +36,7 @@ func convertMemberForDump(ctx *sql.Context, value any, column operand) any {
 		return value
 	}
 	// Leading zeros distinguish the number from a member with the same digits.
-	number, members := fmt.Sprint(value), column.valueType.(interface{ Values() []string }).Values()
+	number, members := fmt.Sprint(value), listMembers(column.valueType)
 	for state.findMember(members, number) >= 0 {
 		number = "0" + number
 	}

@@ -17,6 +17,7 @@ const (
 	codeColumnOutOfRange   sqlerror.Code = 1264
 	codeDataTruncated      sqlerror.Code = 1265
 	codeCollationMix       sqlerror.Code = 1267
+	codeDuplicateMember    sqlerror.Code = 1291
 	codeWrongValue         sqlerror.Code = 1292
 	codeInvalidString      sqlerror.Code = 1300
 	codePacketOverflow     sqlerror.Code = 1301

@@ -25,7 +25,7 @@ import (
 // A JSON element is nil, a bool, an int64, a uint64, a float64, an *apd.Decimal, a string, a jsonTemporal, an []any or a map[string]any.
 
 const (
-	maxJSONDepth = 100
+	maxJSONDepth, unlimitedJSONDepth = 100, -1
 	// storedDecimalSuffix distinguishes a DECIMAL from a DOUBLE in a stored document.
 	storedDecimalSuffix = "E0"
 	// These mark a stored integer whose digits alone would be parsed as the other type.
@@ -33,10 +33,12 @@ const (
 )
 
 // ParseJSON returns the document of a JSON text.
-func ParseJSON(text []byte) (types.JSONDocument, error) { return parseJSON(text, false) }
+func ParseJSON(text []byte) (types.JSONDocument, error) { return parseJSON(text, false, maxJSONDepth) }
 
 // DecodeJSON is the inverse of EncodeJSON.
-func DecodeJSON(field []byte) (types.JSONDocument, error) { return parseJSON(field, true) }
+func DecodeJSON(field []byte) (types.JSONDocument, error) {
+	return parseJSON(field, true, unlimitedJSONDepth)
+}
 
 // EncodeJSON appends the stored form of a document, which is a JSON text that keeps the types of numbers, dates and times.
 func EncodeJSON(ctx context.Context, destination []byte, document sql.JSONWrapper) ([]byte, error) {
@@ -44,7 +46,7 @@ func EncodeJSON(ctx context.Context, destination []byte, document sql.JSONWrappe
 	return appendJSON(destination, element, true), err
 }
 
-func parseJSON(text []byte, isStored bool) (document types.JSONDocument, err error) {
+func parseJSON(text []byte, isStored bool, maxDepth int) (document types.JSONDocument, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	if err := decoder.Decode(&document.Val); err != nil {
@@ -53,8 +55,8 @@ func parseJSON(text []byte, isStored bool) (document types.JSONDocument, err err
 	if offset := decoder.InputOffset(); len(bytes.Trim(text[offset:], " \t\r\n")) > 0 || !isStored && !utf8.Valid(text) {
 		return document, fmt.Errorf("invalid UTF-8, or text after the value that ends at offset %d", offset)
 	}
-	if !isStored && measureJSON(document.Val, 0).depth > maxJSONDepth+1 {
-		return document, fmt.Errorf("the depth exceeds %d", maxJSONDepth)
+	if maxDepth != unlimitedJSONDepth && measureJSON(document.Val, 0).depth > maxDepth+1 {
+		return document, fmt.Errorf("the depth exceeds %d", maxDepth)
 	}
 	if document.Val, err = applyAnnotation(document.Val, text[decoder.InputOffset():]); err == nil {
 		document.Val, err = convertJSONNumbers(document.Val, isStored)
@@ -272,6 +274,9 @@ func (state *evaluation) convertToDocument(value any, from *operand) any {
 		}
 	}
 	document, err := ParseJSON([]byte(text))
+	if err != nil && from.isAssigned && isRestoringDump(state.ctx) {
+		document, err = parseJSON([]byte(text), false, unlimitedJSONDepth)
+	}
 	if err != nil {
 		return state.setError(codeInvalidJSONText.New("Invalid JSON text %.64q: %v", text, err))
 	}

@@ -84,6 +84,7 @@ const (
 	TooManyParameters      Code = 1390
 	EmptyKeyPart           Code = 1391
 	AccountOperationFailed Code = 1396
+	DefinitionChanged      Code = 1412
 	NoOpenCursor           Code = 1421
 	StatementTooDeep       Code = 1436
 	TooManyStatements      Code = 1461

@@ -1,0 +1,11 @@
+CREATE TABLE t (id INT PRIMARY KEY, email INT, KEY old_plain (email), UNIQUE KEY old_unique (email))
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> CREATE INDEX new_plain ON t (email)
+b> DROP INDEX old_plain ON t
+SHOW CREATE TABLE t ~> new_plain
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> CREATE UNIQUE INDEX new_unique ON t (email)
+b> DROP INDEX old_unique ON t
+SHOW CREATE TABLE t => error 1412
+COMMIT
+SHOW CREATE TABLE t ~> new_unique
