@@ -60,5 +60,7 @@ func testMismatchedParameterTypes(fixture *fixture) {
 	}
 	assert.Equal(fixture, "0", fixture.query("SELECT CASE n WHEN ? THEN 1 ELSE 0 END FROM t", "none"))
 	assert.Zero(fixture, runStatement("INSERT INTO t (document) SELECT * FROM (SELECT ?) q", encodeBlob("[1]")))
+	assert.Zero(fixture, client.runCommand(protocol.ComQuery, "SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci"))
+	assert.Zero(fixture, runStatement("UPDATE results SET value = CONCAT('%', NULLIF(?, ''))", encodeBlob("é")))
 	assert.Equal(fixture, 1235, runStatement("SELECT COALESCE(?, opens) FROM t", fractionalInstant))
 }

@@ -1,16 +1,30 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
 
 	protocol "github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 )
 
-func init() { protocolTests["zero_year_text"] = testZeroYearText }
+func init() {
+	protocolTests["zero_year_text"] = testZeroYearText
+	protocolTests["system_column_alias"] = testSystemColumnAlias
+}
+
+func testSystemColumnAlias(fixture *fixture) {
+	rows, err := fixture.getSession("a").QueryContext(fixture.Context(), "SELECT column_name AS `column_name`, table_name FROM information_schema.columns LIMIT 0")
+	require.NoError(fixture, err)
+	defer rows.Close()
+	names, err := rows.Columns()
+	require.NoError(fixture, errors.Join(err, rows.Err()))
+	assert.Equal(fixture, []string{"column_name", "TABLE_NAME"}, names)
+}
 
 func testZeroYearText(fixture *fixture) {
 	fixture.execute("CREATE TABLE t (model_year YEAR)", "INSERT INTO t VALUES (0)")

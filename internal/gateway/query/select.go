@@ -73,7 +73,8 @@ const (
 
 // item is an element of the select list.
 type item struct {
-	name string
+	name     string
+	hasAlias bool
 	// syntax is nil for a column of *.
 	syntax ast.Expr
 	// value is nil for a column of the block's tables, whose slot is also that of output.
@@ -208,7 +209,7 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 			}
 		case *ast.AliasedExpr:
 			planner.chargeNodes(1)
-			block.items = append(block.items, &item{name: getItemName(element), syntax: element.Expr, stage: afterLimit})
+			block.items = append(block.items, &item{name: getItemName(element), hasAlias: !element.As.IsEmpty(), syntax: element.Expr, stage: afterLimit})
 		default:
 			checkError(sqlerror.NewNotSupported("%s in a select list", ast.String(element)))
 		}
@@ -223,7 +224,7 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 				original := names.findCandidates(name)[0]
 				description := *original.Column
 				// The columns of information_schema keep their letter case, as those of a view do.
-				if selected.name != name.Name.String() || description.DatabaseSource != sql.InformationSchemaDatabaseName {
+				if selected.hasAlias || description.DatabaseSource != sql.InformationSchemaDatabaseName {
 					description.Name = selected.name
 				}
 				selected.output = &column{&description, original.slot, original.fieldName}

@@ -128,14 +128,17 @@ func (session *Session) makePlanKey(statement *sqlparse.Statement, bindings Bind
 	if !statement.IsCacheable || bindings == nil || len(bindings) > maxCachedParameterCount || len(statement.Text) > maxCachedTextBytes {
 		return planKey{}, false
 	}
-	signature := make([]byte, 0, 32)
+	signature, valueBytes := make([]byte, 0, 32), 0
 	for _, name := range parameterNames[:len(bindings)] {
 		literal, ok := bindings[name].(*expression.Literal)
 		if !ok {
 			return planKey{}, false
 		}
 		code := slices.Index(cacheableTypes, literal.Type(nil).Type())
-		if code < 0 {
+		text, _ := literal.Value().(string)
+		data, _ := literal.Value().([]byte)
+		// A plan keeps the values of its last execution.
+		if valueBytes += len(text) + len(data); code < 0 || valueBytes > maxCachedTextBytes {
 			return planKey{}, false
 		}
 		if signature = append(signature, byte(code)); slices.Contains(statement.LimitParameters, name) {

@@ -9,6 +9,7 @@ INSERT INTO t VALUES (1, 'Łódź', +Inf, '0000-01-01', CONCAT(REPEAT('[', 150),
 SET SQL_MODE = @OLD_SQL_MODE
 SELECT name FROM sizes FORCE INDEX (name) WHERE name = 'Masse' ORDER BY id => Maße | Masse
 SELECT city, ratio > 1.79e308, ratio < -1.79e308, born, JSON_DEPTH(document) FROM t ORDER BY id => Łódź,1,0,0000-01-01,150 | é,0,1,0000-00-00,NULL
+SELECT JSON_ARRAY(ratio) FROM t => error 1690
 
 INSERT INTO t (id, city) VALUES (3, 'Łódź') => error 1366
 INSERT INTO t (id, ratio) VALUES (3, +Inf) => error 1054

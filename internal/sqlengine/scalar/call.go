@@ -345,8 +345,11 @@ func (in *invocation) evaluateArgument(index int) any {
 	if in.convertsDecimalToJSON(index) {
 		in.ctx = withUnpaddedDifferences(ctx)
 	}
-	value := in.convertValue(in.evaluateUnrounded(described, in.row), described, class, in.shared.collation)
-	in.ctx = ctx
+	value := in.evaluateUnrounded(described, in.row)
+	if number, _ := value.(float64); math.IsInf(number, 0) && !described.isInDefinition {
+		value = in.setError(codeOutOfRange.New("DOUBLE value is out of range in '%s'", described.source))
+	}
+	value, in.ctx = in.convertValue(value, described, class, in.shared.collation), ctx
 	// Some drivers send binary values as strings, which a concatenation passes on unchanged.
 	if text, isText := value.(string); isText && class == classText && !described.isColumn && in.name != "concat" && in.name != "concat_ws" {
 		in.checkText(text, described)

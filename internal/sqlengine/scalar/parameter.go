@@ -43,7 +43,7 @@ func (parameter *Parameter) WithChildren(*sql.Context, ...sql.Expression) (sql.E
 // ReplaceValue takes a value of the same type. It returns false if the plan must be bound again.
 func (parameter *Parameter) ReplaceValue(value *expression.Literal) bool {
 	if parameter.readsBytesAsText {
-		value = convertBytesToText(value)
+		value = convertBytesToText(value, parameter.Type(nil))
 	}
 	isValid := !parameter.decidesType || isIntegerText(value) == isIntegerText(parameter.Literal)
 	isValid = isValid && (!parameter.dependsOnEncoding || isValidText(value) == isValidText(parameter.Literal))

@@ -153,7 +153,9 @@ func (binder binder) convertTextParameters(operands []operand) bool {
 }
 
 func (binder binder) readBytesAsText(parameter *Parameter) operand {
-	parameter.Literal, parameter.readsBytesAsText = convertBytesToText(parameter.Literal), true
+	collation := binder.ctx.GetCollation()
+	textType := makeStringType(selectValue(collation.CharacterSet() == sql.CharacterSet_utf8mb4, collation, defaultCollation))
+	parameter.Literal, parameter.readsBytesAsText = convertBytesToText(parameter.Literal, textType), true
 	return describeOperand(binder.ctx, parameter)
 }
 
@@ -163,10 +165,10 @@ func isValidText(literal *expression.Literal) bool {
 	return utf8.Valid(data) && utf8.ValidString(text)
 }
 
-func convertBytesToText(literal *expression.Literal) *expression.Literal {
+func convertBytesToText(literal *expression.Literal, textType sql.Type) *expression.Literal {
 	value := literal.Value()
 	if data, isBytes := value.([]byte); isBytes {
 		value = string(data)
 	}
-	return expression.NewLiteral(value, makeStringType(defaultCollation))
+	return expression.NewLiteral(value, textType)
 }
