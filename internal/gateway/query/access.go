@@ -135,20 +135,18 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 		}
 		access.spentCost += access.lastCost
 	}()
-	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{
-		ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated, IsWriteTarget: access.member.storedRow != 0,
-	})
 	var memory sqlmemory.Reservation
 	defer memory.ReleaseAll(ctx)
+	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{
+		ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated, IsWriteTarget: access.member.storedRow != 0,
+		ChargeMemory: func(byteCount int64) error { return memory.SetBytes(ctx, byteCount) },
+	})
 	for err == nil {
 		stored, readError := reader.ReadRow(ctx, row[access.member.columns[0].slot:])
 		if errors.Is(readError, io.EOF) {
 			return nil
 		} else if readError != nil {
 			return readError
-		}
-		if err := memory.SetBytes(ctx, int64(reader.GetBatchBytes())); err != nil {
-			return err
 		}
 		if rowCount++; access.member.storedRow != 0 {
 			row[access.member.storedRow] = new(stored)

@@ -104,7 +104,9 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 		}
 		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
 		call.function, call.output = function, planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: !strings.HasPrefix(call.name, "bit_")})
-		call.newAccumulator = func(ctx *sql.Context, _ *sqlmemory.Reservation) (accumulator, error) { return function.NewBuffer(ctx) }
+		call.newAccumulator = func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
+			return function.NewChargedBuffer(ctx, memory), nil
+		}
 	}
 	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {
 		planner.unorderedSlots.Add(call.output.slot)

@@ -28,6 +28,8 @@ type batchConsumer struct {
 // produceBatches leaves the slots of input as input wrote them, since its current row is the last of a batch.
 func produceBatches(ctx *sql.Context, input operator, row sql.Row, consumer batchConsumer) error {
 	var batch []sql.Row
+	var memory sqlmemory.Reservation
+	defer memory.ReleaseAll(ctx)
 	batchSize, batchBytes := consumer.firstSize, int64(0)
 	consumeBatch := func() error {
 		err := consumer.prepareBatch(batch)
@@ -35,13 +37,16 @@ func produceBatches(ctx *sql.Context, input operator, row sql.Row, consumer batc
 			consumer.live.restoreRow(row, batch[index])
 			err = consumer.consumeRow(index)
 		}
+		clear(batch)
+		memory.ReleaseAll(ctx)
 		batch, batchSize, batchBytes = batch[:0], min(8*batchSize, maxBatchSize), 0
 		return err
 	}
 	err := input.produceRows(ctx, row, func() error {
 		batch = append(batch, consumer.live.saveRow(row))
-		if batchBytes += sqlmemory.EstimateRowBytes(batch[len(batch)-1]); len(batch) < batchSize && batchBytes < maxBatchBytes {
-			return nil
+		batchBytes += sqlmemory.EstimateRowBytes(batch[len(batch)-1])
+		if err := memory.SetBytes(ctx, batchBytes); err != nil || len(batch) < batchSize && batchBytes < maxBatchBytes {
+			return err
 		}
 		return consumeBatch()
 	})

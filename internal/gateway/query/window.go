@@ -66,9 +66,12 @@ type partition struct {
 	accumulator                      accumulator
 	accumulatedStart, accumulatedEnd int
 	result                           any
+	// memory is that of accumulator.
+	memory sqlmemory.Reservation
 }
 
 func (partition *partition) emitRows(emit func() error) error {
+	defer partition.memory.ReleaseAll(partition.ctx)
 	for index, entry := range partition.entries {
 		if partition.current = index; index == partition.peerEnd {
 			partition.peerStart, partition.peerGroupCount = index, partition.peerGroupCount+1
@@ -188,7 +191,8 @@ func (partition *partition) findBound(bound frameBound, rowIndex, peerIndex int)
 func (partition *partition) aggregateFrame(start, end int) (_ any, err error) {
 	if partition.accumulator == nil || start != partition.accumulatedStart || end < partition.accumulatedEnd {
 		partition.accumulatedStart, partition.accumulatedEnd = start, start
-		if partition.accumulator, err = partition.call.aggregate.newAccumulator(partition.ctx, nil); err == nil {
+		partition.memory.ReleaseAll(partition.ctx)
+		if partition.accumulator, err = partition.call.aggregate.newAccumulator(partition.ctx, &partition.memory); err == nil {
 			err = partition.ctx.Err()
 		}
 	} else if end == partition.accumulatedEnd {

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // A batch of row lookups starts small, because a LIMIT may need few rows, and then doubles.
@@ -58,6 +59,8 @@ type Reader struct {
 
 	// scanBytes and tupleBytes are the sizes of the current batches.
 	scanBytes, tupleBytes int
+	// pageBytes is the size of the largest page of a scan so far.
+	pageBytes int
 }
 
 // ReadOptions describes how a statement uses a Reader.
@@ -67,6 +70,8 @@ type ReadOptions struct {
 	MayStopEarly bool
 	// IsWriteTarget is set if the statement updates or deletes the rows that match.
 	IsWriteTarget bool
+	// ChargeMemory, unless nil, receives the bytes of the batches and of the next row before ReadRow decodes that.
+	ChargeMemory func(byteCount int64) error
 }
 
 // StoredRow is a row as the transaction holds it. A write takes old keys, old entries and unassigned
@@ -117,6 +122,17 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 	if reader.options.IsWriteTarget {
 		stored = StoredRow{slices.Clone(stored.key), slices.Clone(stored.tuple)}
 	}
+	decodedBytes := int64(0)
+	for _, index := range reader.options.ColumnIndexes {
+		if reader.table.schema.Codec.Columns[index].Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON {
+			decodedBytes += scalar.EstimateDecodedBytes(reader.fields[index])
+		}
+	}
+	if reader.options.ChargeMemory != nil {
+		if err := reader.options.ChargeMemory(int64(reader.GetBatchBytes()) + decodedBytes); err != nil {
+			return stored, err
+		}
+	}
 	for _, index := range reader.options.ColumnIndexes {
 		if values[index], err = reader.table.schema.Codec.Columns[index].DecodeField(reader.fields[index]); err != nil {
 			break
@@ -125,8 +141,10 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 	return stored, err
 }
 
-// GetBatchBytes returns the memory that the reader holds, apart from one page of a scan.
-func (reader *Reader) GetBatchBytes() int { return reader.scanBytes + reader.tupleBytes }
+// GetBatchBytes returns the memory that the reader holds.
+func (reader *Reader) GetBatchBytes() int {
+	return max(reader.scanBytes, reader.pageBytes) + reader.tupleBytes
+}
 
 // readFields loads the next row into fields. For an entry, it returns the row key only if the reader is locking.
 func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err error) {
@@ -253,6 +271,9 @@ func (reader *Reader) scanNextKey(ctx context.Context) (key, value []byte, err e
 		default:
 			if reader.path.Key.Encoder != nil {
 				readEntryCount.Inc()
+			}
+			if scan := reader.scans[0]; scan.iterator != nil {
+				reader.pageBytes = max(reader.pageBytes, len(scan.value)+scan.iterator.GetUnreadBytes())
 			}
 			reader.scans[0].isReturned = true
 			return reader.scans[0].key, reader.scans[0].value, nil

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // aggregateDefinition describes an aggregate function by its effect on an accumulator.
@@ -78,15 +80,23 @@ func (bound *Aggregate) Eval(*sql.Context, sql.Row) (any, error) {
 
 // NewBuffer returns the state of one group.
 func (bound *Aggregate) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, error) {
-	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, aggregate: bound}, nil
+	return bound.NewChargedBuffer(ctx, new(sqlmemory.Reservation)), nil
+}
+
+// NewChargedBuffer is NewBuffer with a reservation for the strings and documents that the state keeps.
+func (bound *Aggregate) NewChargedBuffer(ctx *sql.Context, memory *sqlmemory.Reservation) sql.AggregationBuffer {
+	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, aggregate: bound, memory: memory}
 }
 
 // accumulator is the state of an aggregate in one group. Eval may be called between updates.
 type accumulator struct {
 	invocation
-	aggregate  *Aggregate
-	valueCount int64
-	value      any
+	aggregate *Aggregate
+	memory    *sqlmemory.Reservation
+	// extremumBytes is what memory holds for the value of MIN or MAX.
+	extremumBytes int64
+	valueCount    int64
+	value         any
 	// An exact sum is total + partial. Integers are added to partial until it would overflow.
 	total   apd.Decimal
 	partial integer
@@ -172,6 +182,10 @@ func addToExtremum(state *accumulator, value any) {
 	order, isKnown := comparator{domain: chooseDomain(result, result), collation: result.collation}.compareOperands(&state.evaluation, value, state.value, result, result)
 	if !isKnown || order == selectValue(state.name == "min", -1, 1) {
 		state.value = value
+		if byteCount := sqlmemory.EstimateRowBytes(sql.Row{value}); byteCount > state.extremumBytes && (result.kind.isString() || result.kind == kindJSON) {
+			state.setError(state.memory.AddBytes(state.ctx, byteCount-state.extremumBytes))
+			state.extremumBytes = byteCount
+		}
 	}
 }
 
@@ -196,6 +210,7 @@ func defineBitAggregate(identity uint64, combine func(left, right uint64) uint64
 }
 
 func addToArray(state *accumulator, value any) {
+	state.setError(state.memory.AddBytes(state.ctx, sqlmemory.EstimateRowBytes(value.(types.JSONDocument).Val.([]any))))
 	array, _ := state.value.([]any)
 	state.value = append(array, value.(types.JSONDocument).Val.([]any)...)
 }
@@ -204,7 +219,11 @@ func addToObject(state *accumulator, value any) {
 	if state.value == nil {
 		state.value = map[string]any{}
 	}
-	maps.Copy(state.value.(map[string]any), value.(types.JSONDocument).Val.(map[string]any))
+	object := state.value.(map[string]any)
+	memberCount := len(object)
+	if maps.Copy(object, value.(types.JSONDocument).Val.(map[string]any)); len(object) > memberCount {
+		state.setError(state.memory.AddBytes(state.ctx, sqlmemory.EstimateRowBytes(sql.Row{value})))
+	}
 }
 
 func getAccumulatedDocument(state *accumulator) any {

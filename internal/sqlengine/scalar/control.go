@@ -81,6 +81,9 @@ func findCommonType(ctx *sql.Context, operands []operand) (sql.Type, derivation,
 		return shared.makeType(), shared, err
 	case merged == kindDecimal, merged == kindSigned && digitCount > 19:
 		widest = makeDecimalType(digitCount, scale)
+	case merged == kindUnsigned && digitCount < 20 && !isDefinition(ctx) && areAllKinds(operands, func(group kind) bool { return group == kindUnsigned }):
+		// Unlike a BIGINT UNSIGNED, this type remains an integer beside a signed one.
+		widest = slices.MaxFunc(operands, func(left, right operand) int { return left.digitCount - right.digitCount }).valueType
 	case merged == kindSigned, merged == kindUnsigned:
 		widest = makeIntegerType(merged == kindUnsigned)
 	case merged == kindFloat, merged == kindDouble:

@@ -111,7 +111,7 @@ func measureJSON(element any, indentBytes int) jsonSize {
 }
 
 // estimateParsedBytes returns the memory of the elements of a JSON text. The parser cannot be interrupted.
-func estimateParsedBytes(text string) int64 {
+func estimateParsedBytes[Text string | []byte](text Text) int64 {
 	elementCount, isInString := int64(0), false
 	for index := 0; index < len(text); index++ {
 		switch text[index] {
@@ -119,7 +119,10 @@ func estimateParsedBytes(text string) int64 {
 			index++
 		case '"':
 			isInString = !isInString
-		case ',', ':', '[', '{':
+		case '{':
+			// A map has room for at least 8 members.
+			elementCount += selectValue[int64](isInString, 0, 4)
+		case ',', ':', '[':
 			elementCount += selectValue[int64](isInString, 0, 1)
 		}
 	}
@@ -224,4 +227,12 @@ func (search regexpSearch) appendLaterMatches(in *invocation, matches [][]int, m
 		previous = match
 	}
 	return matches
+}
+
+// EstimateDecodedBytes returns the memory of the result of DecodeJSON, or 0 for a small field.
+func EstimateDecodedBytes(field []byte) int64 {
+	if len(field) < minCheckedValueBytes {
+		return 0
+	}
+	return estimateParsedBytes(field)
 }

@@ -1,0 +1,14 @@
+# Slow readers and JSON columns exceeded a gateway's memory
+
+**Found by** the independent model tester of clients: `slow_readers_hold_uncharged_memory`, `json_columns_exhaust_gateway`.
+
+**Symptom.** With `--max-heap-bytes 256MiB`, 100 unread joins took 625 MiB, and 40 reads of one 1.6 MB document took up to 978 MiB. The watchdog then failed other sessions' statements.
+
+**Cause.** A join's batch, the page of a scan, the state of `MIN`, `MAX` and the JSON aggregates, and a parsed JSON column were not charged to their statement.
+
+**Fix.** Each is charged, a document before it is parsed. The estimate of a document includes the spare capacity of its objects.
+
+**Test.** `TestOperatorsChargeTheirMemory`. **Cost.** A document of 16 KiB or more is scanned once more.
+
+**Not fixed.** A worker also parses whole documents for an index expression, outside of its limit (`json_index_exceeds_worker_memory`). One document of a million objects takes more than 256 MiB by itself,
+so parsing one at a time would not suffice. It needs an extraction from the text, which was not tried.
