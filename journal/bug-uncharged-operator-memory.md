@@ -4,7 +4,7 @@
 
 **Symptom.** With `--max-heap-bytes 256MiB`, 100 unread joins took 625 MiB, and 40 reads of one 1.6 MB document took up to 978 MiB. The watchdog then failed other sessions' statements.
 
-**Cause.** A join's batch, the page of a scan, the state of `MIN`, `MAX` and the JSON aggregates, and a parsed JSON column were not charged to their statement.
+**Cause.** A join's batch, the page of a scan, the output buffer, the state of `MIN`, `MAX` and the JSON aggregates, and a parsed JSON column were not charged to their statement.
 
 **Fix.** Each is charged, a document before it is parsed. The estimate of a document includes the spare capacity of its objects.
 

@@ -91,6 +91,10 @@ func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
 	if protocol.WritePacket(encoder.Payload); protocol.GetPosition().Offset < flushBytes {
 		return nil
 	}
+	// The output has up to twice its length as capacity, and waits for the client.
+	if err := memory.AddBytes(ctx, 2*flushBytes); err != nil {
+		return err
+	}
 	writer.isFlushed = true
 	return writer.connection.flushOutput()
 }

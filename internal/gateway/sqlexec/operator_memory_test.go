@@ -25,6 +25,7 @@ func TestOperatorsChargeTheirMemory(t *testing.T) {
 	}
 	for _, statement := range []string{
 		"CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, body TEXT)", insert,
+		"CREATE TABLE ids (id INT PRIMARY KEY)", "INSERT INTO ids SELECT id FROM t",
 		"CREATE TABLE documents (document JSON)", "INSERT INTO documents VALUES (CONCAT('[', REPEAT('{},', 10000), '1]'))",
 	} {
 		require.NoError(t, runStatement(statement))
@@ -35,7 +36,7 @@ func TestOperatorsChargeTheirMemory(t *testing.T) {
 		"SELECT JSON_LENGTH(JSON_ARRAYAGG(SPACE(8000))) FROM t",
 		"SELECT JSON_LENGTH(JSON_OBJECTAGG(id, SPACE(8000))) FROM t",
 		"SELECT LENGTH(MAX(SPACE(8000))) FROM t GROUP BY id",
-		"SELECT SUM(LENGTH(padding)) FROM (SELECT id, SPACE(8000) padding FROM t) q LEFT JOIN t USING (id)",
+		"SELECT SUM(LENGTH(padding)) FROM (SELECT id, SPACE(8000) padding FROM t) q LEFT JOIN ids USING (id)",
 	} {
 		harness.executor.Memory.LimitBytes = 8 << 20
 		require.NoError(t, runStatement(statement), statement)
