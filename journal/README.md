@@ -114,6 +114,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Every account change rewrote all accounts](bug-account-changes-rewrite-all-accounts.md)
 - [Account statements were accepted without their effect](bug-account-clauses-without-effect.md)
 - [Accounts from format 3 could not be changed or revoked](bug-account-migration.md)
+- [An ignored alias, and two faults of parameters](bug-aliases-and-retained-parameters.md)
 - [An apply batch exceeded Pebble's limit](bug-apply-batch-overflow.md)
 - [Generated ids were not consecutive, ran out, repeated or descended](bug-auto-increment.md)
 - [The backlog test replaced its own leader](bug-backlog-test-replaces-leader.md)
@@ -137,7 +138,9 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A waiting `DROP INDEX` acted on a renamed table](bug-drop-index-on-renamed-table.md)
 - [One unavailable dropped table stopped all garbage collection](bug-dropped-table-stops-collection.md)
 - [A dump changed the types inside JSON, and empty members](bug-dump-changes-typed-json.md)
+- [A restore changed values of 22dcf4d, and equal members](bug-dump-changes-upgraded-values.md)
 - [Dumps did not restore, or ran injected SQL](bug-dump-does-not-restore.md)
+- [A dump omitted an index that was rebuilt meanwhile](bug-dump-omits-rebuilt-index.md)
 - [A dump omitted a default that INSERT applies](bug-dump-omits-working-default.md)
 - [A dump rounded FLOAT values](bug-dump-rounds-float.md)
 - [Index jobs that were retried without end, or outlived their cancellation](bug-endless-index-jobs.md)
@@ -226,6 +229,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Transactions took memory that nothing counted](bug-transaction-memory.md)
 - [Wrong transaction state](bug-transaction-state.md)
 - [Statements for an unavailable range stalled their gateway](bug-unavailable-range-stalls-gateway.md)
+- [Slow readers and JSON columns exceeded a gateway's memory](bug-uncharged-operator-memory.md)
 - [Work that outlived KILL](bug-uninterruptible-expressions.md)
 - [A unique build admits a duplicate, and then rolls back](bug-unique-build-admits-duplicate.md)
 - [Ingest checkpoints that no digest covered](bug-unverified-ingest-checkpoints.md)

@@ -35,6 +35,7 @@ var reproductions = map[string]reproduction{
 	"old_meta_index_blocks_writes":             {isSlow: true},
 	"status_trusts_former_member":              {isSlow: true, isRacy: true},
 	"unique_build_admits_plain_duplicate":      {},
+	"json_index_exceeds_worker_memory":         {isSlow: true},
 	"values_differ_from_mysql":                 {},
 }
 
