@@ -55,5 +55,7 @@ func TestRunningVerificationEndsDuringLongOutage(t *testing.T) {
 		_, err := checkIndexWhileAvailable(ctx, meta, catalog.Table{Table: &pb.Table{KeyspaceId: 1, Indexes: []*pb.Index{index}}}, index, nil)
 
 		require.ErrorContains(t, err, "in no range with a quorum")
+		_, err = CheckAndMarkIndex(ctx, meta, catalog.Table{Table: &pb.Table{KeyspaceId: 1, Indexes: []*pb.Index{index}}}, index.Name)
+		require.ErrorContains(t, err, "in no range with a quorum")
 	})
 }

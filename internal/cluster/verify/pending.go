@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -29,9 +30,13 @@ const (
 	maxFailedQuorumCheckCount = 5
 )
 
-// CheckAndMarkIndex is CheckIndex, and records in the catalog whether queries may read the index.
-func CheckAndMarkIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string) (*IndexReport, error) {
-	return checkAndMarkIndexInSlot(ctx, meta, table, indexName, nil)
+// CheckAndMarkIndex is CheckIndex, and records in the catalog whether queries may read the index. It fails during a long outage.
+func CheckAndMarkIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string) (report *IndexReport, err error) {
+	err = runWhileAvailable(ctx, meta, []uint32{table.KeyspaceId, table.FindIndex(indexName).GetKeyspaceId()}, func(ctx context.Context) (err error) {
+		report, err = checkAndMarkIndexInSlot(ctx, meta, table, indexName, nil)
+		return err
+	})
+	return report, err
 }
 
 func checkAndMarkIndexInSlot(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string, slot *verificationSlot) (*IndexReport, error) {
@@ -122,26 +127,37 @@ func checkQuorums(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...u
 }
 
 // checkIndexWhileAvailable is CheckAndMarkIndex, but fails during a long outage, so that its snapshot does not block garbage collection.
-func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, table catalog.Table, index *pb.Index, slot *verificationSlot) (*IndexReport, error) {
+func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, table catalog.Table, index *pb.Index, slot *verificationSlot) (report *IndexReport, err error) {
 	if err := checkQuorums(ctx, meta, table.KeyspaceId, index.KeyspaceId); err != nil {
 		return nil, err
 	}
+	err = runWhileAvailable(ctx, meta, []uint32{table.KeyspaceId, index.KeyspaceId}, func(ctx context.Context) (err error) {
+		report, err = checkAndMarkIndexInSlot(ctx, meta, table, index.Name, slot)
+		return err
+	})
+	return report, err
+}
+
+var errLongOutage = errors.New("a range stays unavailable")
+
+// runWhileAvailable cancels run with errLongOutage if a range of the keyspaces keeps lacking a quorum.
+func runWhileAvailable(ctx context.Context, meta *metaclient.Client, keyspaceIDs []uint32, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		for failureCount := 0; concurrency.Sleep(ctx, concurrency.System, quorumCheckInterval) == nil; {
-			if err := checkQuorums(ctx, meta, table.KeyspaceId, index.KeyspaceId); err == nil {
+			if err := checkQuorums(ctx, meta, keyspaceIDs...); err == nil {
 				failureCount = 0
 			} else if failureCount++; failureCount == maxFailedQuorumCheckCount {
-				cancel(err)
+				cancel(fmt.Errorf("%w: %w", errLongOutage, err))
 			}
 		}
 	}()
-	report, err := checkAndMarkIndexInSlot(ctx, meta, table, index.Name, slot)
+	err := run(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	return report, err
+	return err
 }
 
 // checkPendingIndex does nothing if the index no longer waits for a verification.

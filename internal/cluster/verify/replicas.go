@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -77,7 +78,17 @@ func CheckReplicas(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...
 		report.Timestamp = snapshot.GetStartTimestamp()
 		group, ctx := concurrency.NewGroup(ctx, concurrency.System, checksumParallelism)
 		for _, keyspaceID := range keyspaceIDs {
-			group.Go(func() error { return check.compareKeyspace(ctx, keyspaceID) })
+			group.Go(func() error {
+				err := runWhileAvailable(ctx, meta, []uint32{keyspaceID}, func(ctx context.Context) error { return check.compareKeyspace(ctx, keyspaceID) })
+				if !errors.Is(err, errLongOutage) {
+					return err
+				}
+				check.mutex.Lock()
+				defer check.mutex.Unlock()
+				report.IncompleteRanges = append(report.IncompleteRanges,
+					RangeChecksums{Span: keys.MakeKeyspaceSpan(keyspaceID).FormatHex(), Replicas: []ReplicaChecksum{{Error: err.Error()}}})
+				return nil
+			})
 		}
 		return group.Wait()
 	})

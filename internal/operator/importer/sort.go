@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -182,6 +183,7 @@ func (worker *sortWorker) addChunk(next chunk) error {
 	}
 	firstOrdinal := next.takeFirstOrdinal()
 	var rowCount int64
+	var writeErr error
 	inputErr := next.visitRecords(func(record []string, isQuoted []bool, line int) *InputError {
 		worker.converter.position = makePosition(next.layout.fileIndex, line)
 		if inputErr := worker.converter.convertRecord(record, isQuoted); inputErr != nil {
@@ -190,7 +192,8 @@ func (worker *sortWorker) addChunk(next chunk) error {
 		if err := worker.addRow(firstOrdinal+rowCount, worker.converter.position); err != nil {
 			return &InputError{Err: err}
 		}
-		rowCount++
+		// The entries of one chunk can be many times its size.
+		rowCount, writeErr = rowCount+1, cmp.Or(writeErr, worker.writeRunsIfFull())
 		return nil
 	})
 	input.mutex.Lock()
@@ -206,11 +209,15 @@ func (worker *sortWorker) addChunk(next chunk) error {
 	if inputErr != nil {
 		return inputErr
 	}
+	return writeErr
+}
+
+func (worker *sortWorker) writeRunsIfFull() error {
 	memoryBytes := 0
 	for index := range worker.sorters {
 		memoryBytes += worker.sorters[index].GetMemoryBytes()
 	}
-	if memoryBytes < input.getWorkerBytes() {
+	if memoryBytes < worker.input.getWorkerBytes() {
 		return nil
 	}
 	return worker.writeRuns()

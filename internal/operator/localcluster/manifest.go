@@ -108,12 +108,28 @@ func (cluster *Cluster) appendNodes(manifest *manifest, role node.Role, zone str
 			Address: formatAddress(firstPort), HTTPAddress: formatAddress(firstPort + 1),
 		}
 		if zone == "" && manifest.ZoneCount > 0 {
-			member.Zone = fmt.Sprintf("zone-%d", (number-1)%manifest.ZoneCount+1)
+			member.Zone = manifest.findEmptiestZone(role)
 		}
 		cluster.setPaths(&member)
 		manifest.Nodes = append(manifest.Nodes, member)
 	}
 	return manifest.Nodes[len(manifest.Nodes)-count:], nil
+}
+
+// findEmptiestZone returns the first zone with the fewest nodes of role.
+func (manifest *manifest) findEmptiestZone(role node.Role) (zone string) {
+	nodeCounts := map[string]int{}
+	for _, member := range manifest.Nodes {
+		if member.Role == role {
+			nodeCounts[member.Zone]++
+		}
+	}
+	for index := range manifest.ZoneCount {
+		if candidate := fmt.Sprintf("zone-%d", index+1); zone == "" || nodeCounts[candidate] < nodeCounts[zone] {
+			zone = candidate
+		}
+	}
+	return zone
 }
 
 func waitForLock(ctx context.Context, path string) (*os.File, error) {

@@ -124,6 +124,7 @@ func (cluster *Cluster) StartAll(ctx context.Context) error {
 }
 
 func (cluster *Cluster) waitForSQL(ctx context.Context) error {
+	const sqlProbeTimeout = 5 * time.Second
 	if len(cluster.GetNodes(node.RoleGateway)) == 0 {
 		return nil
 	}
@@ -136,9 +137,19 @@ func (cluster *Cluster) waitForSQL(ctx context.Context) error {
 	defer cancel()
 	var backoff concurrency.Backoff
 	for {
-		err := database.PingContext(ctx)
-		if err == nil {
+		// Unlike a ping, this needs meta nodes whose history the stores have confirmed.
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, sqlProbeTimeout)
+		_, err := database.ExecContext(attemptContext, "SHOW DATABASES")
+		if cancelAttempt(); err == nil {
 			return nil
+		}
+		for _, member := range cluster.GetNodes(node.RoleStore) {
+			if cluster.GetHealth(ctx, member).Problem == "" {
+				continue
+			}
+			if err := cluster.WaitUntilReady(ctx, member.Name); errors.Is(err, ErrNeedsOperator) {
+				return err
+			}
 		}
 		if backoff.Wait(ctx, concurrency.System) != nil {
 			return fmt.Errorf("no gateway serves SQL: %w", err)
