@@ -189,6 +189,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Parameters lost their declared or derived types](bug-parameters-lose-their-types.md)
 - [The parser dropped or misread parts of statements](bug-parser-drops-syntax.md)
 - [A worker that was cut from the stores stalled builds and verifications](bug-partitioned-workers-stall-builds.md)
+- [Attempts to reproduce recorded hangs](unexplained-hangs.md)
 - [Character sets and metadata of the protocol differed from MySQL's](bug-protocol-metadata-and-character-sets.md)
 - [A proved restart waited for a dead store](bug-proved-restart-waits-for-dead-store.md)
 - [Ordinary statements that took quadratic time](bug-quadratic-queries.md)
@@ -254,6 +255,8 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A restart of the third replica made a range wait for an operator](bug-restart-loses-relayed-status.md)
 - [A restart hid known damage from a removal](bug-restart-hides-damage.md)
 - [Damage to Pebble's tables was not found, and needed an operator](bug-database-damage-is-not-found.md)
+- [Commands that hung, gave poor advice or used too much memory](bug-operator-commands-hang-or-mislead.md)
+- [`remove-node` acted on outdated evidence](bug-removal-trusts-outdated-evidence.md)
 - [A second restart voided the proof of the first](bug-second-restart-voids-proof.md)
 - [Concurrent scans of large rows exhausted a store's memory](bug-scans-of-large-rows-exhaust-store.md)
 - [Run files kept an accepted build paused, or went missing unnoticed](bug-run-copies-fill-one-store.md)

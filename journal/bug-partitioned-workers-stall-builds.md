@@ -1,7 +1,8 @@
 # A worker that was cut from the stores stalled builds and verifications
 
 **Found by** reading; the first row is a lead of the independent model tester of checkpoints. Each was reproduced in virtual time, with a worker
-that reaches meta but no store. Both builds were unfinished after an hour.
+that reaches meta but no store. Both builds were unfinished after an hour. The independent model tester of histories showed the second row
+on real processes (`owner_cut_from_stores_blocks_builds`); that build now takes 72 s.
 
 | Cause | Fix | Test |
 |---|---|---|

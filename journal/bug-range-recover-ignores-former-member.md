@@ -21,4 +21,4 @@ group beside the real child. The children then get the members of the recovered 
 
 **Cost.** One more request per live store and round. A store that does not answer delays a round by 10 s.
 
-**Not fixed.** Until the recovery, `cluster status` counts the range as under-replicated and not as unavailable (`status_trusts_former_member`).
+`cluster status` and `remove-node` [trusted the same descriptor](bug-removal-trusts-outdated-evidence.md).

@@ -44,7 +44,7 @@ func newAddNodeCommand() *cobra.Command {
 		return reportStartedNode(command, cluster, member)
 	})
 	command.Flags().StringVar(&role, "role", "", "meta, store, worker or gateway")
-	command.Flags().StringVar(&zone, "zone", "", "zone of the node (default: the cluster's next zone)")
+	command.Flags().StringVar(&zone, "zone", "", "zone of the node (default: the one with the fewest nodes of the role)")
 	return addJSONFlag(command)
 }
 
@@ -66,6 +66,8 @@ is created in its data directory. That directory is kept.`,
 		name := arguments[0]
 		err := client.RemoveNode(command.Context(), name, func(replicaCount uint64) {
 			command.PrintErrf("Draining %s: %s replicas left.\n", name, formatCount(replicaCount))
+		}, func() {
+			command.PrintErrf("Giving up any write that only %s holds. %s %s\n", name, partialTransactionWarning, verificationAdvice)
 		})
 		if err != nil {
 			return err

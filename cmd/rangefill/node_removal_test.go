@@ -16,7 +16,7 @@ func TestRemovedNodeJoinsAgainOnlyOnRequest(t *testing.T) {
 	defer client.Close()
 	client.Local = nil // The nodes then count as those of other machines, which the command does not stop.
 	for _, name := range []string{"store-1", "meta-1"} {
-		require.NoError(t, client.RemoveNode(t.Context(), name, func(uint64) {}))
+		require.NoError(t, client.RemoveNode(t.Context(), name, func(uint64) {}, func() {}))
 		waitUntil(t, "the exit of "+name, func() bool { return cluster.GetPID(name) == 0 })
 		require.ErrorContains(t, cluster.StartNode(t.Context(), name), "was removed from the cluster", "a start by a service manager")
 

@@ -16,6 +16,8 @@ import (
 
 const (
 	minAssessmentInterval = 500 * time.Millisecond
+	// maxAssessmentInterval keeps a pause during one assessment from delaying the next by 20 times as much.
+	maxAssessmentInterval = 5 * time.Second
 	// assessmentDutyDivisor limits the assessment to a twentieth of one core.
 	assessmentDutyDivisor = 20
 	heartbeatWaitTimeout  = time.Second
@@ -102,6 +104,6 @@ func (leader *leader) monitorHealth(ctx context.Context) {
 		leader.health.Store(current)
 		unavailableRangeCount.Set(float64(current.UnavailableRangeCount))
 		underReplicatedRangeCount.Set(float64(current.UnderReplicatedRangeCount))
-		interval = max(minAssessmentInterval, assessmentDutyDivisor*concurrency.GetElapsedTime(leader.runtime, startTime))
+		interval = min(max(minAssessmentInterval, assessmentDutyDivisor*concurrency.GetElapsedTime(leader.runtime, startTime)), maxAssessmentInterval)
 	}
 }

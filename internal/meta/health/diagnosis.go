@@ -105,6 +105,10 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 		}
 		result.addFinding(cause, remedy)
 	}
+	if len(slices.DeleteFunc(slices.Clone(downStores), func(store *storeView) bool { return !store.IsReplaced || store.IsLossAccepted })) > 1 {
+		// The replacements may already be the quorum of newer ranges.
+		result.addFinding("", "return one disk at a time, and wait for the repair")
+	}
 	switch {
 	case needsTarget:
 		result.addFinding("replicas are missing", "wait for the repair, which needs a live store with free space that has no replica of the range")

@@ -118,12 +118,24 @@ func (view View) CheckServingQuorums(storeID uint64) error {
 	})
 }
 
-// CheckLiveQuorums returns an error if a range has no quorum of live stores without the store.
+// CheckLiveQuorums returns an error if a range has no quorum of live stores without the store. A store that has not
+// reported to this leader may hold any range without a quorum, whose descriptor may be from a former member.
 func (view View) CheckLiveQuorums(storeID uint64) error {
-	return view.checkQuorums(storeID, func(_ *pb.RangeDescriptor, member *pb.Replica) bool {
+	isLive := func(member *pb.Replica) bool {
 		store := view.getStore(member.StoreId)
 		return store.IsAlive && store.Refusal.Cause == ""
-	})
+	}
+	err := view.checkQuorums(storeID, func(_ *pb.RangeDescriptor, member *pb.Replica) bool { return isLive(member) })
+	if err != nil || view.getStore(storeID).Statistics != nil {
+		return err
+	}
+	for entry := range view.snapshot.IterateEntries() {
+		if descriptor := entry.GetRange(); !descriptor.HasQuorum(isLive) &&
+			slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool { return !view.getStore(member.StoreId).IsLossAccepted }) {
+			return fmt.Errorf("range %d has no quorum, and may have moved to it", descriptor.RangeId)
+		}
+	}
+	return nil
 }
 
 // CheckSnapshots returns an error if a range's quorum without the store needs a voter that waits for a snapshot.

@@ -47,3 +47,23 @@ func TestRemovalIgnoresSnapshotWhoseParentRangeWaitsForIt(t *testing.T) {
 	stores[3].Statistics.AwaitedStoreIds, stores[3].Statistics.RecoveringRangeIds = []uint64{2}, []uint64{8}
 	require.NoError(t, NewView(ranges.TakeSnapshot(), stores).CheckSnapshots(2))
 }
+
+func TestUnreportedStoreMayHoldAnyRangeWithoutQuorum(t *testing.T) {
+	checkRemoval := func(statistics *pb.StoreStatistics, hasQuorum bool) error {
+		return makeView(func(stores []registry.Store) {
+			stores[1].IsAlive, stores[2].IsAlive, stores[3].IsAlive, stores[3].Statistics = hasQuorum, false, false, statistics
+		}).CheckLiveQuorums(4)
+	}
+	require.Error(t, checkRemoval(nil, false))
+	require.NoError(t, checkRemoval(nil, true))
+	require.NoError(t, checkRemoval(&pb.StoreStatistics{}, false))
+}
+
+func TestReplacedDisksReturnOneAtATime(t *testing.T) {
+	view := makeView(func(stores []registry.Store) {
+		for _, store := range stores[:2] {
+			store.IsAlive, store.IsLost, store.IsReplaced = false, true, true
+		}
+	})
+	require.Contains(t, view.AssessRanges(3, 0).Problems[0].Remedy, "one disk at a time")
+}

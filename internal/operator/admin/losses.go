@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/meta/registry"
@@ -12,6 +15,9 @@ import (
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
+
+// removalConfirmationTimeout is far above the time in which a store fences a dead peer.
+const removalConfirmationTimeout = 15 * time.Second
 
 func (client *Client) listStores(ctx context.Context) (stores []registry.Store, err error) {
 	response, err := client.Meta.ListStores(ctx)
@@ -40,19 +46,58 @@ func isAwaited(stores []registry.Store, store registry.Store) bool {
 	})
 }
 
-// prepareStoreLoss marks the indexes if the removal of the store with the name is allowed, and can lose a write.
-func (client *Client) prepareStoreLoss(ctx context.Context, name string) (isMarked bool, err error) {
-	if _, err := client.Meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: name, IsCheckOnly: true}); err != nil {
+// canRemovalLoseWrites returns false once all live stores have confirmed that they need nothing from the store with
+// the name. Unlike the absence of a waiting replica, that stays true if one of them loses power before the removal.
+func (client *Client) canRemovalLoseWrites(ctx context.Context, name string, replicaCount uint64) (bool, error) {
+	if err := client.checkDirectoryIsCurrent(ctx); err != nil {
 		return false, err
 	}
-	stores, err := client.listStores(ctx)
-	if err != nil {
-		return false, err
+	confirmationContext, cancel := context.WithTimeout(ctx, removalConfirmationTimeout)
+	defer cancel()
+	for {
+		stores, err := client.listStores(ctx)
+		if err != nil {
+			return false, err
+		}
+		removed, err := registry.FindByName(stores, name)
+		if err != nil || removed.IsLossAccepted || removed.IsAlive && replicaCount == 0 {
+			return false, err
+		}
+		if removed.IsAlive {
+			return false, fmt.Errorf("the store has returned with %d replicas; repeat the command to drain it", replicaCount)
+		}
+		if isAwaited(stores, removed) || confirmationContext.Err() != nil {
+			return true, nil
+		}
+		if client.isRemovalConfirmed(confirmationContext, stores, removed.StoreId) {
+			return false, nil
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, drainPollInterval); err != nil {
+			return false, err
+		}
 	}
-	if store, err := registry.FindByName(stores, name); err != nil || !isAwaited(stores, store) {
-		return false, err
+}
+
+func (client *Client) isRemovalConfirmed(ctx context.Context, stores []registry.Store, deadStoreID uint64) bool {
+	var isUnconfirmed atomic.Bool
+	var group sync.WaitGroup
+	for _, store := range stores {
+		if !store.IsAlive {
+			continue
+		}
+		group.Go(func() {
+			var response *pb.CheckPeerRemovalResponse
+			storeClient, err := client.Meta.GetRangeAdminClient(ctx, store.StoreId)
+			if err == nil {
+				response, err = storeClient.CheckPeerRemoval(ctx, &pb.CheckPeerRemovalRequest{DeadStoreId: deadStoreID})
+			}
+			if err != nil || !response.IsLossless {
+				isUnconfirmed.Store(true)
+			}
+		})
 	}
-	return true, client.MarkAllIndexesUnverified(ctx)
+	group.Wait()
+	return !isUnconfirmed.Load()
 }
 
 // AcceptOldDisks checks all names, calls onChecked, and lets the stores serve the old disks for which they

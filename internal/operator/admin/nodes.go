@@ -26,9 +26,9 @@ const (
 )
 
 // RemoveNode removes a node. It drains a live store, calling onProgress whenever the
-// number of its replicas changes, and accepts the loss of a dead one. A local node is then stopped.
+// number of its replicas changes, and accepts the loss of a dead one, after onLoss if that can lose writes. A local node is then stopped.
 // NAME@ID removes only one of the disks that a store has had. It can be repeated after an interruption.
-func (client *Client) RemoveNode(ctx context.Context, name string, onProgress func(replicaCount uint64)) error {
+func (client *Client) RemoveNode(ctx context.Context, name string, onProgress func(replicaCount uint64), onLoss func()) error {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 	}
 	member := status.FindNode(name)
 	if member == nil && strings.Contains(name, "@") {
-		return client.removeStore(ctx, &pb.RemoveStoreRequest{Name: name}, onProgress)
+		return client.removeStore(ctx, &pb.RemoveStoreRequest{Name: name}, onProgress, onLoss)
 	}
 	if member == nil {
 		return makeUnknownNodeError(name)
@@ -46,7 +46,7 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 	isLocal := member.LogPath != ""
 	switch {
 	case member.Role == node.RoleStore:
-		if err = client.removeStore(ctx, &pb.RemoveStoreRequest{Name: name}, onProgress); grpcstatus.Code(err) == codes.NotFound {
+		if err = client.removeStore(ctx, &pb.RemoveStoreRequest{Name: name}, onProgress, onLoss); grpcstatus.Code(err) == codes.NotFound {
 			err = nil // It has never registered.
 		}
 	case member.Role == node.RoleMeta:
@@ -72,19 +72,22 @@ func (client *Client) RemoveNode(ctx context.Context, name string, onProgress fu
 	return nil
 }
 
-func (client *Client) removeStore(ctx context.Context, request *pb.RemoveStoreRequest, onProgress func(replicaCount uint64)) error {
+func (client *Client) removeStore(ctx context.Context, request *pb.RemoveStoreRequest, onProgress func(replicaCount uint64), onLoss func()) error {
 	var previousCount uint64
 	var isMarked bool
 	for {
-		// The store may die, and another one restart, during the drain.
-		if !isMarked {
-			var err error
-			if isMarked, err = client.prepareStoreLoss(ctx, request.Name); err != nil {
-				return fmt.Errorf("remove %s: %w", request.Name, err)
+		// Only this request drains, since the store may die during any of them.
+		response, err := client.Meta.RemoveStore(ctx, &pb.RemoveStoreRequest{Name: request.Name, IsCheckOnly: true})
+		if err == nil && response.IsLost && !isMarked {
+			if isMarked, err = client.canRemovalLoseWrites(ctx, request.Name, response.ReplicaCount); isMarked {
+				onLoss()
+				err = client.MarkAllIndexesUnverified(ctx)
 			}
 		}
-		response, err := client.Meta.RemoveStore(ctx, request)
-		if response.GetIsLost() {
+		if err == nil && response.IsLost {
+			response, err = client.Meta.RemoveStore(ctx, request)
+		}
+		if err == nil && response.IsLost {
 			return nil
 		}
 		if err != nil {

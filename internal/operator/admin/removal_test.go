@@ -19,8 +19,10 @@ import (
 type drainingMeta struct {
 	metaclient.Transport
 	grpc.ClientConnInterface
-	isDead       bool
-	onAcceptance func()
+	isDead bool
+	// diesDuringRemoval sets isDead within the first request that is no check.
+	diesDuringRemoval bool
+	onAcceptance      func()
 }
 
 func (*drainingMeta) GetTimestamp(context.Context) (uint64, error) { return 1, nil }
@@ -32,6 +34,7 @@ func (meta *drainingMeta) CallLeader(ctx context.Context, _ time.Duration, attem
 func (meta *drainingMeta) Invoke(_ context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
 	switch response := response.(type) {
 	case *pb.RemoveStoreResponse:
+		meta.isDead = meta.isDead || meta.diesDuringRemoval && !request.(*pb.RemoveStoreRequest).IsCheckOnly
 		response.IsLost, response.ReplicaCount = meta.isDead, 1
 		if meta.isDead && !request.(*pb.RemoveStoreRequest).IsCheckOnly {
 			meta.onAcceptance()
@@ -46,7 +49,15 @@ func (meta *drainingMeta) Invoke(_ context.Context, _ string, request, response 
 }
 
 func TestRemovalPreparesLossOfStoreThatDiesDuringDrain(t *testing.T) {
-	ctx, leader := t.Context(), new(drainingMeta)
+	requirePreparedRemoval(t, new(drainingMeta))
+}
+
+func TestRemovalPreparesLossOfStoreThatDiesAfterCheck(t *testing.T) {
+	requirePreparedRemoval(t, &drainingMeta{diesDuringRemoval: true})
+}
+
+func requirePreparedRemoval(t *testing.T, leader *drainingMeta) {
+	ctx := t.Context()
 	client := &Client{Meta: metaclient.New(ctx, concurrency.System, metakvtest.NewMemory(concurrency.System), leader)}
 	load, err := bulkload.Begin(ctx, client.Meta, nil)
 	require.NoError(t, err)
@@ -54,7 +65,7 @@ func TestRemovalPreparesLossOfStoreThatDiesDuringDrain(t *testing.T) {
 	var errorAtAcceptance error
 	leader.onAcceptance = func() { errorAtAcceptance = load.AnnotateError(ctx, context.Canceled) }
 
-	require.NoError(t, client.removeStore(ctx, &pb.RemoveStoreRequest{Name: "store-1"}, func(uint64) { leader.isDead = true }))
+	require.NoError(t, client.removeStore(ctx, &pb.RemoveStoreRequest{Name: "store-1"}, func(uint64) { leader.isDead = true }, func() {}))
 
 	require.ErrorIs(t, errorAtAcceptance, bulkload.ErrLeaseEnded)
 }

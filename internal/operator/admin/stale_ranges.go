@@ -2,12 +2,19 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"rangefill/internal/meta/registry"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
+
+// directoryLagTimeout exceeds the delay after which the directory shows a move or a merge.
+const directoryLagTimeout = 10 * time.Second
 
 // findStaleRanges sets staleEpochs. If all stores of a range are lost, the directory may know it only from a
 // former member, whose descriptor seems to have a quorum. The tombstones of its other members disprove that.
@@ -56,6 +63,38 @@ func (survey *rangeSurvey) replaceFormerMembers(descriptor *pb.RangeDescriptor) 
 		if inventory := survey.inventories[member.StoreId]; lostIndex >= 0 && inventory != nil &&
 			len(listOverlapping(inventory.Replicas, descriptor.Span))+len(listOverlapping(inventory.RetainedSpans, descriptor.Span)) == 0 {
 			member.StoreId = survey.stores[lostIndex].StoreId
+		}
+	}
+}
+
+// checkDirectoryIsCurrent returns an error if a range stays stale, since any dead store may then hold it.
+func (client *Client) checkDirectoryIsCurrent(ctx context.Context) error {
+	var staleEpochs map[uint64]uint64
+	for deadline := time.Now().Add(directoryLagTimeout); ; {
+		reports, err := client.Meta.ListAllRanges(ctx)
+		if err != nil {
+			return err
+		}
+		survey := &rangeSurvey{isLost: map[uint64]bool{}}
+		if survey.stores, err = client.listStores(ctx); err != nil {
+			return err
+		}
+		for _, store := range survey.stores {
+			survey.isLost[store.StoreId] = !store.IsAlive
+		}
+		isRepeated := staleEpochs != nil
+		client.findStaleRanges(ctx, survey, slices.DeleteFunc(reports, func(report *pb.RangeReport) bool {
+			return isRepeated && staleEpochs[report.Route.Range.RangeId] != report.Route.Range.Epoch
+		}))
+		if staleEpochs = survey.staleEpochs; len(staleEpochs) == 0 {
+			return nil
+		}
+		if isRepeated && time.Now().After(deadline) {
+			return fmt.Errorf("it may hold range %d, which only a former member has reported; start the dead stores, or accept the loss with `rangefill range recover`",
+				slices.Min(slices.Collect(maps.Keys(staleEpochs))))
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, recoveryRoundInterval); err != nil {
+			return err
 		}
 	}
 }

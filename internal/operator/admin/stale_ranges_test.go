@@ -1,11 +1,19 @@
 package admin
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/meta/registry"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -35,4 +43,46 @@ func TestSurvivorIsRecoveredIfItsQuorumHasLeft(t *testing.T) {
 		}
 		require.Equal(t, testCase.expectedSurvivorIDs, survivorIDs, name)
 	}
+}
+
+// staleMeta has a range on the live stores 1 to 3, which have all removed it, and the dead store-4.
+type staleMeta struct {
+	metaclient.Transport
+	grpc.ClientConnInterface
+}
+
+func (meta staleMeta) CallLeader(ctx context.Context, _ time.Duration, attempt func(context.Context, grpc.ClientConnInterface) error) error {
+	return attempt(ctx, meta)
+}
+
+func (meta staleMeta) GetConnection(string, rpc.TrafficClass) (grpc.ClientConnInterface, error) {
+	return meta, nil
+}
+
+func (staleMeta) Invoke(ctx context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
+	switch response := response.(type) {
+	case *pb.RemoveStoreResponse:
+		response.IsLost = true
+	case *pb.CheckPeerRemovalResponse:
+		response.IsLossless = true
+	case *pb.ListReplicasResponse:
+		response.RemovedRangeIds = []uint64{7}
+	case *pb.LookupRangesResponse:
+		response.Ranges = []*pb.RangeReport{{Route: &pb.RangeRoute{Range: makeRange(7, 1, request.(*pb.LookupRangesRequest).Span.CloneVT(), 1, 2, 3)}}}
+	case *pb.PollStoresResponse:
+		response.StoreListVersion, response.Stores = 1, []*pb.StoreAddress{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}}
+		return concurrency.Sleep(ctx, concurrency.System, 100*time.Millisecond)
+	case *pb.ListStoresResponse:
+		for index, name := range []string{"store-1", "store-2", "store-3", "store-4"} {
+			response.Stores = append(response.Stores, &pb.StoreStatus{Store: &pb.StoreAddress{StoreId: uint64(index + 1), Name: name, Address: name, IsAlive: index < 3}})
+		}
+	}
+	return nil
+}
+
+func TestDeadStoreIsNotRemovedWhileDirectoryIsStale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{Meta: metaclient.New(t.Context(), concurrency.System, metakvtest.NewMemory(concurrency.System), staleMeta{})}
+		require.ErrorContains(t, client.removeStore(t.Context(), &pb.RemoveStoreRequest{Name: "store-4"}, func(uint64) {}, func() {}), "may hold range 7")
+	})
 }

@@ -620,6 +620,95 @@ func (x *ListReplicasResponse) GetRemovedRangeIds() []uint64 {
 	return nil
 }
 
+type CheckPeerRemovalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeadStoreId   uint64                 `protobuf:"varint,1,opt,name=dead_store_id,json=deadStoreId,proto3" json:"dead_store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPeerRemovalRequest) Reset() {
+	*x = CheckPeerRemovalRequest{}
+	mi := &file_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPeerRemovalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPeerRemovalRequest) ProtoMessage() {}
+
+func (x *CheckPeerRemovalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPeerRemovalRequest.ProtoReflect.Descriptor instead.
+func (*CheckPeerRemovalRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckPeerRemovalRequest) GetDeadStoreId() uint64 {
+	if x != nil {
+		return x.DeadStoreId
+	}
+	return 0
+}
+
+type CheckPeerRemovalResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No replica waits for the dead store, and none would after a power loss.
+	IsLossless    bool `protobuf:"varint,1,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPeerRemovalResponse) Reset() {
+	*x = CheckPeerRemovalResponse{}
+	mi := &file_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPeerRemovalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPeerRemovalResponse) ProtoMessage() {}
+
+func (x *CheckPeerRemovalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPeerRemovalResponse.ProtoReflect.Descriptor instead.
+func (*CheckPeerRemovalResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckPeerRemovalResponse) GetIsLossless() bool {
+	if x != nil {
+		return x.IsLossless
+	}
+	return false
+}
+
 type RecoverRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest descriptor that meta knows. The surviving replica may have an earlier one.
@@ -634,7 +723,7 @@ type RecoverRangeRequest struct {
 
 func (x *RecoverRangeRequest) Reset() {
 	*x = RecoverRangeRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +735,7 @@ func (x *RecoverRangeRequest) String() string {
 func (*RecoverRangeRequest) ProtoMessage() {}
 
 func (x *RecoverRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +748,7 @@ func (x *RecoverRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRangeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRangeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverRangeRequest) GetRange() *RangeDescriptor {
@@ -727,11 +816,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x14ListReplicasResponse\x126\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1a.rangefill.RangeDescriptorR\breplicas\x12A\n" +
 	"\x0eretained_spans\x18\x02 \x03(\v2\x1a.rangefill.RangeDescriptorR\rretainedSpans\x12*\n" +
-	"\x11removed_range_ids\x18\x03 \x03(\x04R\x0fremovedRangeIds\"\xa9\x01\n" +
+	"\x11removed_range_ids\x18\x03 \x03(\x04R\x0fremovedRangeIds\"=\n" +
+	"\x17CheckPeerRemovalRequest\x12\"\n" +
+	"\rdead_store_id\x18\x01 \x01(\x04R\vdeadStoreId\";\n" +
+	"\x18CheckPeerRemovalResponse\x12\x1f\n" +
+	"\vis_lossless\x18\x01 \x01(\bR\n" +
+	"isLossless\"\xa9\x01\n" +
 	"\x13RecoverRangeRequest\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12E\n" +
-	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\x9c\x05\n" +
+	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\xf9\x05\n" +
 	"\n" +
 	"RangeAdmin\x12H\n" +
 	"\fCreateRanges\x12\x1e.rangefill.CreateRangesRequest\x1a\x18.rangefill.AdminResponse\x12J\n" +
@@ -741,7 +835,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eChangeReplicas\x12 .rangefill.ChangeReplicasRequest\x1a\x18.rangefill.AdminResponse\x12L\n" +
 	"\x0eTransferLeader\x12 .rangefill.TransferLeaderRequest\x1a\x18.rangefill.AdminResponse\x12H\n" +
 	"\fRecoverRange\x12\x1e.rangefill.RecoverRangeRequest\x1a\x18.rangefill.AdminResponse\x12O\n" +
-	"\fListReplicas\x12\x1e.rangefill.ListReplicasRequest\x1a\x1f.rangefill.ListReplicasResponse\x12I\n" +
+	"\fListReplicas\x12\x1e.rangefill.ListReplicasRequest\x1a\x1f.rangefill.ListReplicasResponse\x12[\n" +
+	"\x10CheckPeerRemoval\x12\".rangefill.CheckPeerRemovalRequest\x1a#.rangefill.CheckPeerRemovalResponse\x12I\n" +
 	"\n" +
 	"ProbePeers\x12\x1c.rangefill.ProbePeersRequest\x1a\x1d.rangefill.ProbePeersResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
@@ -757,62 +852,66 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_admin_proto_goTypes = []any{
-	(*AdminResponse)(nil),         // 0: rangefill.AdminResponse
-	(*CreateRangesRequest)(nil),   // 1: rangefill.CreateRangesRequest
-	(*DropKeyspacesRequest)(nil),  // 2: rangefill.DropKeyspacesRequest
-	(*SplitRequest)(nil),          // 3: rangefill.SplitRequest
-	(*MergeRequest)(nil),          // 4: rangefill.MergeRequest
-	(*ChangeReplicasRequest)(nil), // 5: rangefill.ChangeReplicasRequest
-	(*TransferLeaderRequest)(nil), // 6: rangefill.TransferLeaderRequest
-	(*ProbePeersRequest)(nil),     // 7: rangefill.ProbePeersRequest
-	(*ProbePeersResponse)(nil),    // 8: rangefill.ProbePeersResponse
-	(*ListReplicasRequest)(nil),   // 9: rangefill.ListReplicasRequest
-	(*ListReplicasResponse)(nil),  // 10: rangefill.ListReplicasResponse
-	(*RecoverRangeRequest)(nil),   // 11: rangefill.RecoverRangeRequest
-	nil,                           // 12: rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntry
-	(*Error)(nil),                 // 13: rangefill.Error
-	(*RangeRoute)(nil),            // 14: rangefill.RangeRoute
-	(*RangeHeader)(nil),           // 15: rangefill.RangeHeader
-	(*Span)(nil),                  // 16: rangefill.Span
-	(*RangeDescriptor)(nil),       // 17: rangefill.RangeDescriptor
+	(*AdminResponse)(nil),            // 0: rangefill.AdminResponse
+	(*CreateRangesRequest)(nil),      // 1: rangefill.CreateRangesRequest
+	(*DropKeyspacesRequest)(nil),     // 2: rangefill.DropKeyspacesRequest
+	(*SplitRequest)(nil),             // 3: rangefill.SplitRequest
+	(*MergeRequest)(nil),             // 4: rangefill.MergeRequest
+	(*ChangeReplicasRequest)(nil),    // 5: rangefill.ChangeReplicasRequest
+	(*TransferLeaderRequest)(nil),    // 6: rangefill.TransferLeaderRequest
+	(*ProbePeersRequest)(nil),        // 7: rangefill.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 8: rangefill.ProbePeersResponse
+	(*ListReplicasRequest)(nil),      // 9: rangefill.ListReplicasRequest
+	(*ListReplicasResponse)(nil),     // 10: rangefill.ListReplicasResponse
+	(*CheckPeerRemovalRequest)(nil),  // 11: rangefill.CheckPeerRemovalRequest
+	(*CheckPeerRemovalResponse)(nil), // 12: rangefill.CheckPeerRemovalResponse
+	(*RecoverRangeRequest)(nil),      // 13: rangefill.RecoverRangeRequest
+	nil,                              // 14: rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntry
+	(*Error)(nil),                    // 15: rangefill.Error
+	(*RangeRoute)(nil),               // 16: rangefill.RangeRoute
+	(*RangeHeader)(nil),              // 17: rangefill.RangeHeader
+	(*Span)(nil),                     // 18: rangefill.Span
+	(*RangeDescriptor)(nil),          // 19: rangefill.RangeDescriptor
 }
 var file_admin_proto_depIdxs = []int32{
-	13, // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
-	14, // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
-	14, // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
-	15, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
-	15, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
-	15, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
-	15, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
-	15, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
-	16, // 8: rangefill.ListReplicasRequest.spans:type_name -> rangefill.Span
-	12, // 9: rangefill.ListReplicasRequest.replica_ids_by_range_id:type_name -> rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntry
-	17, // 10: rangefill.ListReplicasResponse.replicas:type_name -> rangefill.RangeDescriptor
-	17, // 11: rangefill.ListReplicasResponse.retained_spans:type_name -> rangefill.RangeDescriptor
-	17, // 12: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
-	17, // 13: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
+	15, // 0: rangefill.AdminResponse.error:type_name -> rangefill.Error
+	16, // 1: rangefill.AdminResponse.routes:type_name -> rangefill.RangeRoute
+	16, // 2: rangefill.CreateRangesRequest.routes:type_name -> rangefill.RangeRoute
+	17, // 3: rangefill.SplitRequest.header:type_name -> rangefill.RangeHeader
+	17, // 4: rangefill.MergeRequest.left:type_name -> rangefill.RangeHeader
+	17, // 5: rangefill.MergeRequest.right:type_name -> rangefill.RangeHeader
+	17, // 6: rangefill.ChangeReplicasRequest.header:type_name -> rangefill.RangeHeader
+	17, // 7: rangefill.TransferLeaderRequest.header:type_name -> rangefill.RangeHeader
+	18, // 8: rangefill.ListReplicasRequest.spans:type_name -> rangefill.Span
+	14, // 9: rangefill.ListReplicasRequest.replica_ids_by_range_id:type_name -> rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntry
+	19, // 10: rangefill.ListReplicasResponse.replicas:type_name -> rangefill.RangeDescriptor
+	19, // 11: rangefill.ListReplicasResponse.retained_spans:type_name -> rangefill.RangeDescriptor
+	19, // 12: rangefill.RecoverRangeRequest.range:type_name -> rangefill.RangeDescriptor
+	19, // 13: rangefill.RecoverRangeRequest.following_ranges:type_name -> rangefill.RangeDescriptor
 	1,  // 14: rangefill.RangeAdmin.CreateRanges:input_type -> rangefill.CreateRangesRequest
 	2,  // 15: rangefill.RangeAdmin.DropKeyspaces:input_type -> rangefill.DropKeyspacesRequest
 	3,  // 16: rangefill.RangeAdmin.Split:input_type -> rangefill.SplitRequest
 	4,  // 17: rangefill.RangeAdmin.Merge:input_type -> rangefill.MergeRequest
 	5,  // 18: rangefill.RangeAdmin.ChangeReplicas:input_type -> rangefill.ChangeReplicasRequest
 	6,  // 19: rangefill.RangeAdmin.TransferLeader:input_type -> rangefill.TransferLeaderRequest
-	11, // 20: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
+	13, // 20: rangefill.RangeAdmin.RecoverRange:input_type -> rangefill.RecoverRangeRequest
 	9,  // 21: rangefill.RangeAdmin.ListReplicas:input_type -> rangefill.ListReplicasRequest
-	7,  // 22: rangefill.RangeAdmin.ProbePeers:input_type -> rangefill.ProbePeersRequest
-	0,  // 23: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
-	0,  // 24: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
-	0,  // 25: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
-	0,  // 26: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
-	0,  // 27: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
-	0,  // 28: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
-	0,  // 29: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
-	10, // 30: rangefill.RangeAdmin.ListReplicas:output_type -> rangefill.ListReplicasResponse
-	8,  // 31: rangefill.RangeAdmin.ProbePeers:output_type -> rangefill.ProbePeersResponse
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
+	11, // 22: rangefill.RangeAdmin.CheckPeerRemoval:input_type -> rangefill.CheckPeerRemovalRequest
+	7,  // 23: rangefill.RangeAdmin.ProbePeers:input_type -> rangefill.ProbePeersRequest
+	0,  // 24: rangefill.RangeAdmin.CreateRanges:output_type -> rangefill.AdminResponse
+	0,  // 25: rangefill.RangeAdmin.DropKeyspaces:output_type -> rangefill.AdminResponse
+	0,  // 26: rangefill.RangeAdmin.Split:output_type -> rangefill.AdminResponse
+	0,  // 27: rangefill.RangeAdmin.Merge:output_type -> rangefill.AdminResponse
+	0,  // 28: rangefill.RangeAdmin.ChangeReplicas:output_type -> rangefill.AdminResponse
+	0,  // 29: rangefill.RangeAdmin.TransferLeader:output_type -> rangefill.AdminResponse
+	0,  // 30: rangefill.RangeAdmin.RecoverRange:output_type -> rangefill.AdminResponse
+	10, // 31: rangefill.RangeAdmin.ListReplicas:output_type -> rangefill.ListReplicasResponse
+	12, // 32: rangefill.RangeAdmin.CheckPeerRemoval:output_type -> rangefill.CheckPeerRemovalResponse
+	8,  // 33: rangefill.RangeAdmin.ProbePeers:output_type -> rangefill.ProbePeersResponse
+	24, // [24:34] is the sub-list for method output_type
+	14, // [14:24] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -830,7 +929,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

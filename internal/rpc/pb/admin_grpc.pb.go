@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RangeAdmin_CreateRanges_FullMethodName   = "/rangefill.RangeAdmin/CreateRanges"
-	RangeAdmin_DropKeyspaces_FullMethodName  = "/rangefill.RangeAdmin/DropKeyspaces"
-	RangeAdmin_Split_FullMethodName          = "/rangefill.RangeAdmin/Split"
-	RangeAdmin_Merge_FullMethodName          = "/rangefill.RangeAdmin/Merge"
-	RangeAdmin_ChangeReplicas_FullMethodName = "/rangefill.RangeAdmin/ChangeReplicas"
-	RangeAdmin_TransferLeader_FullMethodName = "/rangefill.RangeAdmin/TransferLeader"
-	RangeAdmin_RecoverRange_FullMethodName   = "/rangefill.RangeAdmin/RecoverRange"
-	RangeAdmin_ListReplicas_FullMethodName   = "/rangefill.RangeAdmin/ListReplicas"
-	RangeAdmin_ProbePeers_FullMethodName     = "/rangefill.RangeAdmin/ProbePeers"
+	RangeAdmin_CreateRanges_FullMethodName     = "/rangefill.RangeAdmin/CreateRanges"
+	RangeAdmin_DropKeyspaces_FullMethodName    = "/rangefill.RangeAdmin/DropKeyspaces"
+	RangeAdmin_Split_FullMethodName            = "/rangefill.RangeAdmin/Split"
+	RangeAdmin_Merge_FullMethodName            = "/rangefill.RangeAdmin/Merge"
+	RangeAdmin_ChangeReplicas_FullMethodName   = "/rangefill.RangeAdmin/ChangeReplicas"
+	RangeAdmin_TransferLeader_FullMethodName   = "/rangefill.RangeAdmin/TransferLeader"
+	RangeAdmin_RecoverRange_FullMethodName     = "/rangefill.RangeAdmin/RecoverRange"
+	RangeAdmin_ListReplicas_FullMethodName     = "/rangefill.RangeAdmin/ListReplicas"
+	RangeAdmin_CheckPeerRemoval_FullMethodName = "/rangefill.RangeAdmin/CheckPeerRemoval"
+	RangeAdmin_ProbePeers_FullMethodName       = "/rangefill.RangeAdmin/ProbePeers"
 )
 
 // RangeAdminClient is the client API for RangeAdmin service.
@@ -53,6 +54,8 @@ type RangeAdminClient interface {
 	RecoverRange(ctx context.Context, in *RecoverRangeRequest, opts ...grpc.CallOption) (*AdminResponse, error)
 	// ListReplicas describes the data that this store has in some spans, however outdated it is.
 	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
+	// CheckPeerRemoval reports whether giving up a dead store can lose a write of this store's ranges.
+	CheckPeerRemoval(ctx context.Context, in *CheckPeerRemovalRequest, opts ...grpc.CallOption) (*CheckPeerRemovalResponse, error)
 	// ProbePeers calls the other voters of the ranges that this store shares with a store that is about to stop.
 	ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error)
 }
@@ -145,6 +148,16 @@ func (c *rangeAdminClient) ListReplicas(ctx context.Context, in *ListReplicasReq
 	return out, nil
 }
 
+func (c *rangeAdminClient) CheckPeerRemoval(ctx context.Context, in *CheckPeerRemovalRequest, opts ...grpc.CallOption) (*CheckPeerRemovalResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckPeerRemovalResponse)
+	err := c.cc.Invoke(ctx, RangeAdmin_CheckPeerRemoval_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *rangeAdminClient) ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbePeersResponse)
@@ -178,6 +191,8 @@ type RangeAdminServer interface {
 	RecoverRange(context.Context, *RecoverRangeRequest) (*AdminResponse, error)
 	// ListReplicas describes the data that this store has in some spans, however outdated it is.
 	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
+	// CheckPeerRemoval reports whether giving up a dead store can lose a write of this store's ranges.
+	CheckPeerRemoval(context.Context, *CheckPeerRemovalRequest) (*CheckPeerRemovalResponse, error)
 	// ProbePeers calls the other voters of the ranges that this store shares with a store that is about to stop.
 	ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error)
 	mustEmbedUnimplementedRangeAdminServer()
@@ -213,6 +228,9 @@ func (UnimplementedRangeAdminServer) RecoverRange(context.Context, *RecoverRange
 }
 func (UnimplementedRangeAdminServer) ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
+}
+func (UnimplementedRangeAdminServer) CheckPeerRemoval(context.Context, *CheckPeerRemovalRequest) (*CheckPeerRemovalResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckPeerRemoval not implemented")
 }
 func (UnimplementedRangeAdminServer) ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbePeers not implemented")
@@ -382,6 +400,24 @@ func _RangeAdmin_ListReplicas_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RangeAdmin_CheckPeerRemoval_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckPeerRemovalRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RangeAdminServer).CheckPeerRemoval(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RangeAdmin_CheckPeerRemoval_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RangeAdminServer).CheckPeerRemoval(ctx, req.(*CheckPeerRemovalRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _RangeAdmin_ProbePeers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ProbePeersRequest)
 	if err := dec(in); err != nil {
@@ -438,6 +474,10 @@ var RangeAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListReplicas",
 			Handler:    _RangeAdmin_ListReplicas_Handler,
+		},
+		{
+			MethodName: "CheckPeerRemoval",
+			Handler:    _RangeAdmin_CheckPeerRemoval_Handler,
 		},
 		{
 			MethodName: "ProbePeers",

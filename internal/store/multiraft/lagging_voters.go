@@ -14,6 +14,8 @@ const snapshotRetryTicks = 20
 type snapshotTarget struct {
 	sender             *Replica
 	replicaID, storeID uint64
+	// removalEpoch is sender's epoch when the voter reported its own removal, or 0.
+	removalEpoch uint64
 }
 
 func (target snapshotTarget) canFollowLog() bool {
@@ -24,7 +26,16 @@ func (target snapshotTarget) canFollowLog() bool {
 // recordLaggingVoter notes that target needs a snapshot or disk space, unless it is a learner.
 func (replica *Replica) recordLaggingVoter(target *pb.Replica) {
 	if target.Role != pb.ReplicaRole_REPLICA_ROLE_LEARNER {
-		replica.core.snapshotTicks[snapshotTarget{replica, target.ReplicaId, target.StoreId}] = replica.core.tick
+		replica.core.snapshotTicks[snapshotTarget{replica, target.ReplicaId, target.StoreId, 0}] = replica.core.tick
+	}
+}
+
+// recordRemovedVoter notes that a member of the replica's outdated descriptor no longer exists. That counts as
+// a lag while the replica knows no leader and no later descriptor, because meta may know none either.
+func (replica *Replica) recordRemovedVoter(storeID uint64) {
+	descriptor := replica.getDescriptor()
+	if member := descriptor.FindReplica(storeID); member != nil {
+		replica.core.snapshotTicks[snapshotTarget{replica, member.ReplicaId, storeID, descriptor.Epoch}] = replica.core.tick
 	}
 }
 
@@ -32,7 +43,12 @@ func (replica *Replica) recordLaggingVoter(target *pb.Replica) {
 func (core *Core) collectLaggingVoters() (voters []*pb.LaggingVoter) {
 	for target, lastTick := range core.snapshotTicks {
 		sender := target.sender
-		if sender.isActive() && sender.snapshots.findOutgoing(target.replicaID) != nil {
+		if target.removalEpoch != 0 {
+			if !sender.isActive() || sender.getDescriptor().Epoch != target.removalEpoch || sender.election.leaderID != 0 {
+				delete(core.snapshotTicks, target)
+				continue
+			}
+		} else if sender.isActive() && sender.snapshots.findOutgoing(target.replicaID) != nil {
 			core.snapshotTicks[target] = core.tick
 		} else if !sender.isActive() || core.tick > lastTick+snapshotRetryTicks || target.canFollowLog() {
 			delete(core.snapshotTicks, target)

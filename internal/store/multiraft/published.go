@@ -55,7 +55,9 @@ type publication struct {
 	reportedTerm    atomic.Uint64
 	// LastReportedSizeBytes belongs to the goroutine that reports to meta.
 	LastReportedSizeBytes uint64
-	isLeader              atomic.Bool
+	// IsReported has the same owner.
+	IsReported bool
+	isLeader   atomic.Bool
 
 	// viewMutex makes a commit to Pebble and the change of published atomic for views.
 	viewMutex sync.Mutex

@@ -30,6 +30,12 @@ func (core *Core) ListSurvivors(descriptor *pb.RangeDescriptor) (storeIDs []uint
 	return storeIDs, nil
 }
 
+// FindSuccessor returns the descriptor that has made this store destroy its replica of a range, or nil.
+func (registry *Registry) FindSuccessor(rangeID uint64) *pb.RangeDescriptor {
+	tombstone, _ := registry.tombstones.ReadTombstone(rangeID)
+	return tombstone.GetSuccessor()
+}
+
 // IsReplicaRemoved reports whether the store has destroyed that replica because of a later descriptor.
 func (registry *Registry) IsReplicaRemoved(rangeID, replicaID uint64) (bool, error) {
 	tombstone, err := registry.tombstones.ReadTombstone(rangeID)

@@ -79,7 +79,7 @@ func (replica *Replica) FinishSnapshot(target *pb.Replica, index uint64, err err
 		}
 		return
 	}
-	delete(replica.core.snapshotTicks, snapshotTarget{replica, target.ReplicaId, target.StoreId})
+	delete(replica.core.snapshotTicks, snapshotTarget{replica, target.ReplicaId, target.StoreId, 0})
 	if replica.processRaftOutput(); replica.IsLeader() {
 		replica.replication.isProbingFollower, replica.replication.quiescedIndex = true, 0
 		replica.replication.snapshotTargets = append(slices.DeleteFunc(replica.replication.snapshotTargets, func(replicaID uint64) bool {

@@ -132,6 +132,9 @@ func (replica *Replica) handleStatusResponse(message receivedMessage) {
 		}
 		return
 	}
+	if status.GetIsDestroyed() {
+		replica.recordRemovedVoter(message.sender.storeID)
+	}
 	if replica.recovery.isRecovering && status.GetRange().GetRangeId() == replica.RangeID && status.Range.Epoch > replica.recovery.newestDescriptor.Epoch {
 		replica.recovery.newestDescriptor = status.Range
 		replica.requestAllStatuses()
@@ -184,5 +187,6 @@ func (replica *Replica) collectAsGarbage(evidence *pb.RangeDescriptor, splits []
 			return
 		}
 		replica.destroy(evidence, splits...)
+		replica.core.driver.ReportReplica(replica, false)
 	})
 }

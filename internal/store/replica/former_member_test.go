@@ -42,3 +42,47 @@ func TestRepeatedSplitGivesFormerMembersNoQuorum(t *testing.T) {
 	cluster.requireCounter(key, count)
 	cluster.incrementCounter(childKey)
 }
+
+func TestFormerMemberReportsRemovedVoter(t *testing.T) {
+	cluster, key := startWithRanges(t, 5), makeKey(0)
+	cluster.requireConsistency()
+	cluster.crashStore(3)
+	cluster.changeRange(key, cluster.makeMove(1, 3, 4))
+	cluster.waitUntil("store 2 deletes its replica", func() error {
+		if replicaCount := cluster.getProcess(2).manager.registry.GetReplicaCount(); replicaCount > 0 {
+			return fmt.Errorf("replica_count=%d", replicaCount)
+		}
+		return nil
+	})
+	cluster.crashStore(1)
+	cluster.crashStore(4)
+	cluster.configure = restartProofs["complete state"]
+	cluster.startStore(3)
+	cluster.requireNoQuorum(key)
+	cluster.waitUntil("store 3 reports store 2", func() error {
+		statistics := &pb.StoreStatistics{}
+		if cluster.getProcess(3).manager.FillStatistics(statistics); len(statistics.LaggingVoters) != 1 || statistics.LaggingVoters[0].StoreId != 2 {
+			return fmt.Errorf("statistics={%v}", statistics)
+		}
+		return nil
+	})
+}
+
+func TestDestroyedFormerMemberCorrectsItsReport(t *testing.T) {
+	cluster, key := startWithRanges(t, 4), makeKey(0)
+	cluster.incrementCounter(key)
+	cluster.requireConsistency()
+	cluster.isolateStore(3)
+	manager := cluster.getProcess(3).manager
+	manager.QueueReports(0, 1)
+	earlier, _ := manager.CollectReports(1)
+	require.Len(t, earlier, 1)
+	cluster.changeRange(key, cluster.makeMove(1, 2, 4))
+	cluster.network.blockedLinks.Clear()
+	cluster.waitUntil("store 3 reports the move", func() error {
+		if reports, _ := manager.CollectReports(1); len(reports) == 0 || reports[0].Route.Range.FindReplica(3) != nil {
+			return fmt.Errorf("reports=%v", reports)
+		}
+		return nil
+	})
+}

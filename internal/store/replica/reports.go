@@ -73,12 +73,16 @@ func (manager *Manager) CollectReports(limit int) (reports []*pb.RangeReport, re
 	for _, queued := range manager.reports.takeReports(limit) {
 		replica := queued.replica
 		if manager.registry.FindReplica(replica.RangeID) != replica {
+			// The directory may know the range only from this replica's earlier report.
+			if successor := manager.registry.FindSuccessor(replica.RangeID); successor != nil && replica.IsReported {
+				reports, reported = append(reports, &pb.RangeReport{Route: &pb.RangeRoute{Range: successor}}), append(reported, replica)
+			}
 			continue
 		}
 		route, state := replica.MakeRoute(), replica.GetPublishedState().State
 		sizeBytes, rowCount := manager.config.StateMachine.EstimateSize(state)
 		if changedBytes := max(sizeBytes, replica.LastReportedSizeBytes) - min(sizeBytes, replica.LastReportedSizeBytes); queued.isRouteChanged || changedBytes > sizeBytes/minChangeFraction {
-			replica.LastReportedSizeBytes, route.Range = sizeBytes, state.Range
+			replica.IsReported, replica.LastReportedSizeBytes, route.Range = true, sizeBytes, state.Range
 			reports = append(reports, &pb.RangeReport{Route: route, SizeBytes: sizeBytes, RowCount: rowCount, Term: replica.GetTerm()})
 			reported = append(reported, replica)
 		}
