@@ -10,6 +10,8 @@ Left open by [the fix for waiting members](bug-waiting-members-resume-abandoned-
 Each member records when the stores last admitted it. If that is later than a tentative recovery, the member ignores the survivor. The survivor abandons
 its recovery and rejoins, and keeps its data in `retired-*`. If it is already running, it exits first.
 
+The first version still stopped the old members if the survivor's etcd was running when they started: it answered that they were removed. It now gets none of their requests.
+
 Yielding to any confirmed leader of the old cluster lost. There is none while all nodes start together, and one behind a partition may have been confirmed long before the recovery.
 
 **What remains.** The two times come from different clocks. If the survivor's is ahead by more than their distance, it prevails and the stores refuse it, as before. If it is behind, the
@@ -17,4 +19,4 @@ survivor may abandon a recovery that was needed. Repeating `recover-meta` on the
 
 **Cost.** One more write of `member.json` per start, which has three new fields.
 
-**Test.** `TestSurvivorRejoinsClusterThatResumedWithoutIt`.
+**Tests.** `TestSurvivorRejoinsClusterThatResumedWithoutIt`, `TestResumedPeerDoesNotReachEtcdOfSurvivor`.

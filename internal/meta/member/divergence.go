@@ -35,6 +35,9 @@ func (member *Member) checkSender(request *http.Request) error {
 	peers, failures := member.probePeers(request.Context(), []string{address}, "")
 	local := member.makeStatus(request.Context(), false)
 	for _, peer := range peers {
+		if peer.Identity.hasResumedAfter(local.Identity) || local.Identity.ResumptionTime != 0 {
+			return errRecoveryAbandoned // etcd would answer that the sender was removed, which stops it.
+		}
 		if problem := recorded.describeDivergence(peers) + peer.Identity.describeDivergence([]peerStatus{local}); problem != "" {
 			return errors.New(problem)
 		}

@@ -1,0 +1,22 @@
+package member
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestResumedPeerDoesNotReachEtcdOfSurvivor(t *testing.T) {
+	member, _ := startSingleMember(t)
+	require.NoError(t, member.identity.updateIdentity(func(next *identity) { next.PreviousRecoveryCount, next.RecoveryCount = new(uint64), 100 }))
+	peer := peerStatus{Name: "peer", Address: "peer:1", Identity: identity{IsInitialized: true, FoundationID: member.identity.getIdentity().FoundationID, AdmissionTime: 101}}
+	member.peerClient = &http.Client{Transport: statusTransport(func() peerStatus { return peer })}
+	request := httptest.NewRequestWithContext(makeConnectionContext(t.Context(), nil), http.MethodPost, "/raft", nil)
+	request.Header.Set(peerURLsHeader, "https://"+peer.Address)
+	require.ErrorIs(t, member.checkSender(request), errRecoveryAbandoned)
+	require.NoError(t, member.abandonRecovery([]peerStatus{peer}))
+	require.ErrorIs(t, member.checkSender(request), errRecoveryAbandoned)
+	require.ErrorIs(t, member.finalizeRecovery(), errRecoveryAbandoned)
+}
