@@ -136,5 +136,13 @@ func (disk *diskMonitor) endStreamOnStall(service any, stream grpc.ServerStream,
 	defer cancel()
 	disk.streams.Store(&cancel, nil)
 	defer disk.streams.Delete(&cancel)
-	return handle(service, cancellableStream{stream, ctx})
+	// etcd's handler needs a lock to end a watch, which a stalled write may hold.
+	result := make(chan error, 1)
+	go func() { result <- handle(service, cancellableStream{stream, ctx}) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
 }
