@@ -35,9 +35,11 @@ func (member *Member) checkUnaryCall(ctx context.Context, request any, info *grp
 		return nil, err
 	}
 	if transaction, isTransaction := request.(*etcdserverpb.TxnRequest); isTransaction {
-		if err := member.checksums.checkConditions(ctx, member.running.Load().server.KV(), transaction); err != nil {
+		server := member.running.Load().server
+		if err := member.checksums.checkConditions(ctx, server.KV(), transaction); err != nil {
 			return nil, err
 		}
+		padLog(ctx, server, transaction)
 	}
 	response, err := handle(ctx, request)
 	if err := member.recordAdmission(); err != nil {
