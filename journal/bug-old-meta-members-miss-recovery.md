@@ -11,6 +11,8 @@ Each member records when the stores last admitted it. If that is later than a te
 its recovery and rejoins, and keeps its data in `retired-*`. If it is already running, it exits first.
 
 The first version still stopped the old members if the survivor's etcd was running when they started: it answered that they were removed. It now gets none of their requests.
+One of 11 such runs then found no leader, and left no logs. By reading, a follower that had not yet recorded an admission waited for the survivor even after the abandonment. The survivor now names
+the abandoned recovery, which ends that wait.
 
 Yielding to any confirmed leader of the old cluster lost. There is none while all nodes start together, and one behind a partition may have been confirmed long before the recovery.
 
@@ -19,4 +21,4 @@ survivor may abandon a recovery that was needed. Repeating `recover-meta` on the
 
 **Cost.** One more write of `member.json` per start, which has three new fields.
 
-**Tests.** `TestSurvivorRejoinsClusterThatResumedWithoutIt`, `TestResumedPeerDoesNotReachEtcdOfSurvivor`.
+**Tests.** `TestSurvivorRejoinsClusterThatResumedWithoutIt`, `TestResumedPeerDoesNotReachEtcdOfSurvivor`, `TestMemberStopsWaitingForAbandonedRecovery`.

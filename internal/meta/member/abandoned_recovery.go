@@ -32,6 +32,7 @@ func (member *Member) abandonRecovery(peers []peerStatus) error {
 	return member.identity.updateIdentity(func(next *identity) {
 		if index := findResumedPeer(*next); index >= 0 {
 			resumed := peers[index].Identity
+			next.AbandonedRecoveryCount = next.RecoveryCount
 			next.RecoveryCount, next.ResumptionTime, next.VoterAddresses = resumed.RecoveryCount, resumed.AdmissionTime, resumed.VoterAddresses
 			next.PreviousRecoveryCount, next.IsSoleSurvivor = nil, false
 		}

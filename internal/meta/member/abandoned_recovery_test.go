@@ -20,3 +20,16 @@ func TestResumedPeerDoesNotReachEtcdOfSurvivor(t *testing.T) {
 	require.ErrorIs(t, member.checkSender(request), errRecoveryAbandoned)
 	require.ErrorIs(t, member.finalizeRecovery(), errRecoveryAbandoned)
 }
+
+func TestMemberStopsWaitingForAbandonedRecovery(t *testing.T) {
+	makeMember := func(initial identity) *Member {
+		return &Member{identity: &identityFile{directory: t.TempDir(), current: initial}}
+	}
+	survivor := makeMember(identity{IsInitialized: true, PreviousRecoveryCount: new(uint64), RecoveryCount: 100})
+	follower := makeMember(identity{IsInitialized: true})
+	require.NoError(t, follower.recordRecoveries([]peerStatus{{Identity: survivor.identity.getIdentity()}}))
+	require.True(t, follower.identity.getIdentity().hasObservedLaterRecovery())
+	require.NoError(t, survivor.abandonRecovery([]peerStatus{{Identity: identity{IsInitialized: true, AdmissionTime: 101}}}))
+	require.NoError(t, follower.recordRecoveries([]peerStatus{{Identity: survivor.identity.getIdentity()}}))
+	require.False(t, follower.identity.getIdentity().hasObservedLaterRecovery())
+}

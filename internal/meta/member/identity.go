@@ -55,6 +55,8 @@ type identity struct {
 	AdmissionTime uint64 `json:"admission_time,omitempty"`
 	// ResumptionTime is the AdmissionTime of a peer for which a recovery was abandoned. Unless 0, it makes the next start rejoin.
 	ResumptionTime uint64 `json:"resumption_time,omitempty"`
+	// AbandonedRecoveryCount identifies the last abandoned recovery from this disk, for which no peer need wait.
+	AbandonedRecoveryCount uint64 `json:"abandoned_recovery_count,omitempty"`
 	// IsSoleSurvivor makes the next start remove all other members.
 	IsSoleSurvivor bool `json:"is_sole_survivor,omitempty"`
 	// IsDamaged makes the next start rejoin with a copy of the other members' data.

@@ -47,8 +47,9 @@ func (identity identity) checkRecoveries(peers []peerStatus) error {
 func (member *Member) recordRecoveries(peers []peerStatus) error {
 	for _, peer := range peers {
 		current := member.identity.getIdentity()
+		isAbandoned := current.hasObservedLaterRecovery() && current.ObservedRecoveryCount == peer.Identity.AbandonedRecoveryCount
 		if !current.IsInitialized || peer.Identity.FoundationID != current.FoundationID ||
-			peer.Identity.RecoveryCount <= max(current.RecoveryCount, current.ObservedRecoveryCount) {
+			!isAbandoned && peer.Identity.RecoveryCount <= max(current.RecoveryCount, current.ObservedRecoveryCount) {
 			continue
 		}
 		if err := member.identity.updateIdentity(func(next *identity) { next.ObservedRecoveryCount = peer.Identity.RecoveryCount }); err != nil {
