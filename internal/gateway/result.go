@@ -140,7 +140,13 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 		case types.IsBinaryType(column.Type) || !isCollated && !sqltypes.IsText(field.Type):
 			field.Charset = uint32(sql.Collation_binary)
 		case resultCharacterSet != sql.CharacterSet_Unspecified:
-			field.Charset = uint32(resultCharacterSet)
+			// A driver divides the length by the bytes per character, which it knows for the collation that it has chosen.
+			if field.Charset = uint32(resultCharacterSet); ctx.GetCollation().CharacterSet() == resultCharacterSet {
+				field.Charset = uint32(ctx.GetCollation())
+			}
+			if text, isText := column.Type.(sql.StringType); isText && field.Type != sqltypes.Text && resultCharacterSet != sql.CharacterSet_binary {
+				field.ColumnLength = uint32(text.MaxCharacterLength() * resultCharacterSet.MaxLength())
+			}
 		case isCollated:
 			field.Charset = uint32(collated.Collation().CharacterSet())
 		default:

@@ -301,6 +301,12 @@ func (in *invocation) finishValue(value any) any {
 		} else if !in.allowsLength(len(typed)) {
 			return nil
 		}
+		// A substring would keep its whole argument in memory.
+		for _, argument := range in.values {
+			if text, _ := argument.(string); len(text) > 2*len(typed) {
+				return strings.Clone(typed)
+			}
+		}
 	case time.Time:
 		if in.result.kind == kindDate {
 			return truncateToDate(typed)

@@ -152,7 +152,7 @@ func defineStringCast(collation sql.CollationID, length int) *definition {
 		}
 		if length >= 0 && utf8.RuneCountInString(text) > length {
 			in.warnOfTruncation(fmt.Sprintf("CHAR(%d)", length), text)
-			return sliceCharacters(text, 0, length)
+			return strings.Clone(sliceCharacters(text, 0, length))
 		}
 		return text
 	}).markLazy()

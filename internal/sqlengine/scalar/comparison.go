@@ -110,7 +110,11 @@ func checkListKinds(operands []operand) error {
 	if operands[0].kind == kindTime && len(operands) > 2 && hasKind(kindNull) && hasOtherTimeFormat(operands) {
 		return newTimeListError(operands[0])
 	}
-	if operands[0].isBigintColumn() && len(operands) > 2 &&
+	// checkMixedConstants examines the values of such a list.
+	hasPlainConstants := !slices.ContainsFunc(operands[1:], func(described operand) bool {
+		return !described.isConstant || described.kind > kindUnsigned && described.kind != kindText
+	})
+	if operands[0].isBigintColumn() && len(operands) > 2 && !hasPlainConstants &&
 		hasKind(kindText) && slices.ContainsFunc(operands[1:], func(described operand) bool { return described.kind.isInteger() }) && hasKind(kindNull) {
 		return sqlerror.NewNotSupported("comparing the BIGINT %s with numbers, strings and NULL; write only numbers", operands[0].source)
 	}

@@ -195,6 +195,12 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 		if err := binder.checkPair("simple case", operands[0].kind, operands[1].kind); err != nil {
 			return nil, err
 		}
+		// MySQL compares the text of a document, or its value as a DOUBLE.
+		if operands[0].kind == kindJSON && operands[1].kind == kindText {
+			operands[0] = describeOperand(binder.ctx, NewText(binder.ctx, subject))
+		} else if operands[0].kind == kindJSON && operands[1].kind == kindSigned {
+			operands[0] = describeOperand(binder.ctx, NewConversion(binder.ctx, subject, types.Float64))
+		}
 		rule, err := chooseComparator(binder.ctx, &operands[0], &operands[1])
 		if err != nil {
 			return nil, err

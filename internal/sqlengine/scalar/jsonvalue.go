@@ -292,6 +292,11 @@ func (state *evaluation) convertToJSONValue(value any, from *operand) any {
 	switch typed := value.(type) {
 	case sql.JSONWrapper:
 		return state.unwrapDocument(typed)
+	case string:
+		if from.isChoiceOfDocuments() {
+			document, _ := state.convertToDocument(value, from).(types.JSONDocument)
+			return document.Val
+		}
 	case bool:
 		// A condition is an integer once it is a column of a derived table or a window.
 		if !from.isColumn && !from.isCallOf("conversion") {
@@ -322,6 +327,14 @@ func (state *evaluation) convertToJSONValue(value any, from *operand) any {
 		return number.makeValue(from.kind != kindSigned)
 	}
 	return state.convertToText(value, from)
+}
+
+// isChoiceOfDocuments reports whether COALESCE, IF or the like has only documents and string parameters, which MySQL then parses.
+func (described operand) isChoiceOfDocuments() bool {
+	choice, isCall := described.source.(*call)
+	return isCall && described.choiceKinds&(1<<kindJSON) != 0 && !slices.ContainsFunc(choice.listOperands(classAny), func(branch operand) bool {
+		return branch.kind != kindJSON && branch.kind != kindNull && (branch.kind != kindText || !branch.isParameter())
+	})
 }
 
 var sortedDocument = defineFunction("x", returnJSON, func(in *invocation) any {

@@ -62,11 +62,12 @@ func listMixedConstants(operands []operand) []operand {
 // for an unsigned operand, and a large number that MySQL may compare as a DOUBLE.
 func checkMixedConstants(ctx *sql.Context, operands []operand, isRange bool) error {
 	state, hasLargeNumber, hasNonInteger := evaluation{ctx: ctx, isQuiet: true}, false, isRange
+	hasNull := containsKind(operands, func(group kind) bool { return group == kindNull }) && containsKind(operands[1:], kind.isInteger)
 	for index := 1; index < len(operands); index++ {
 		value := state.evaluateOperand(&operands[index], nil)
 		if text, isText := value.(string); isText {
 			digits, hasRest := splitNumber(text, true)
-			hasNonInteger = hasNonInteger || hasRest || digits == ""
+			hasNonInteger = hasNonInteger || hasRest || digits == "" || hasNull
 		}
 		number, _ := state.convertValue(value, &operands[index], classDouble, defaultCollation).(float64)
 		if hasLargeNumber = hasLargeNumber || math.Abs(number) >= 1<<53; !isRange && number < 0 && operands[0].kind == kindUnsigned {

@@ -171,7 +171,7 @@ func (binder binder) typeParameters(bound *call) error {
 			return sqlerror.NewNotSupported("%s of the parameter %s; CAST it to CHAR", strings.ToUpper(bound.name), described.source)
 		case bound.name == "field" && described.isParameter() && described.kind.isTemporal():
 			bound.operands[index] = describeOperand(binder.ctx, binder.printTemporalParameter(described.source, temporalParameterText))
-		case bound.classes[index] != classAny || !derivesParameterTypes(bound.name) && (bound.name != "field" || !context.isInteger()):
+		case bound.classes[index] != classAny || !derivesParameterTypes(bound.name) && (bound.name != "field" || !context.isInteger() && context != kindDate):
 		case controlFunctions[bound.name] != nil && context == kindTime && described.isParameter() && described.kind == kindDatetime:
 			target = types.Time
 		case (bound.name == "greatest" || bound.name == "least") && context.hasDate() && described.isParameter() && described.kind.isNumber():

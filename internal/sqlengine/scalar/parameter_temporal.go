@@ -30,6 +30,8 @@ func checkTemporalArguments(ctx *sql.Context, bound *call, context kind) (err er
 	for index := 0; index < len(bound.operands) && err == nil; index++ {
 		switch described, class := bound.operands[index], bound.classes[index]; {
 		case !described.isParameter() || described.kind == kindNull:
+		case bound.name == "field" && context.isTemporal() && !described.kind.isTemporal():
+			err = newTemporalParameterError(described, context)
 		case class == classAny && controlFunctions[bound.name] != nil:
 			if err = checkTemporalParameter(described, context); context == kindYear {
 				if year, _ := readInteger(evaluateConstant(ctx, &described, classAny)); year.isNegative || year.magnitude > math.MaxUint16 {
