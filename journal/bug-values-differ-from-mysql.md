@@ -11,6 +11,7 @@
 | `(s, n) IN (('A' COLLATE utf8mb4_bin, 1), ...)` | Uses the collation on the left | 1235 for a row on which that matters |
 | `CEIL(-(-1))`, `-NULLIF(-1, 1.5)` | Counts the digits of the literal; a condition of constants is a constant | The same types |
 | `COALESCE(MAX(int_unsigned), 0)`; a nested `GREATEST` of that type | The inner call stays an `INT`, so the result is no `DECIMAL` | The same types |
+| `0 DIV 1e-281` | The divisor becomes the `DECIMAL` 0, so NULL | 1235 |
 | -1 in a list of 8 numbers with 2^64-1 (seed 8100015) | Matches the bits | 1235, as for a short list; the binary search had skipped the check |
 | The time `'0.00000000005'` (seed 8100568) | Rounds by the last digit | The same for a constant or an assignment, else 1235 |
 | `SET('', 'a')` with both members | `a` | The same |
