@@ -148,6 +148,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A retried etcd transaction applied twice](bug-etcd-transaction-applies-twice.md)
 - [A follower with an exhausted disk could not rejoin a quorum](bug-exhausted-follower-blocks-reads.md)
 - [A transaction with an expired schema lease read a marked index](bug-expired-lease-reads-marked-index.md)
+- [Expressions and metadata that ORMs use](bug-expressions-of-orms.md)
 - [A failed `INSERT ... SELECT` used up the ids of all its rows](bug-failed-insert-exhausts-ids.md)
 - [A follower of a busy range never caught up](bug-follower-repeats-snapshots.md)
 - [A forwarded statement computed another value](bug-forwarded-literals.md)
