@@ -12,6 +12,7 @@
 | `CEIL(-(-1))`, `-NULLIF(-1, 1.5)` | Counts the digits of the literal; a condition of constants is a constant | The same types |
 | `COALESCE(MAX(int_unsigned), 0)`; a nested `GREATEST` of that type | The inner call stays an `INT`, so the result is no `DECIMAL` | The same types |
 | `0 DIV 1e-281` | The divisor becomes the `DECIMAL` 0, so NULL | 1235 |
+| `SELECT DISTINCT id, IF(c, n / 3, d / d)` (seed 8400631) | 1.6667 if `id` is unique, else 1.666667 | 1235 where those differ |
 | -1 in a list of 8 numbers with 2^64-1 (seed 8100015) | Matches the bits | 1235, as for a short list; the binary search had skipped the check |
 | The time `'0.00000000005'` (seed 8100568) | Rounds by the last digit | The same for a constant or an assignment, else 1235 |
 | `SET('', 'a')` with both members | `a` | The same |
@@ -51,6 +52,9 @@ The filter itself cannot be pushed, since it separates `'ß'` from the equal `'s
 
 MySQL's JSON parser changed 293 of 3,000 random `DOUBLE` values, and contradicts itself: `CAST('0.9999999999999999' AS JSON) = CAST(0.9999999999999999e0 AS JSON)` is false. Copying it would store another number than the client sent,
 and change stored numbers whenever a program writes a document back. Rejecting those numbers would refuse a tenth of what JavaScript prints. Both are worse than the difference.
+
+If one parameter does not fit its derived type, such as 0 for a string, MySQL apparently prepares the statement again with the declared types of all parameters. `time > ?` with `'2024-02-29 12:00:00'` then has another result
+than beside a fitting parameter (seed 8400224). Following that needs the derived type of every parameter before any is bound, and was not tried.
 
 **Tests.** `TestGateway/printed_values`, `mismatched_parameter_types`, `compared_temporal_parameters`, `zero_year_text` and `grouped_patterns`.
 

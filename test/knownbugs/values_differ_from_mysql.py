@@ -1,4 +1,5 @@
 """A long number in JSON text, and PI() as a string in a default, have other digits than in MySQL 8.4.
+There, a parameter of the wrong type also changes the type of the others.
 
 --control runs similar statements on which both agree.
 """
@@ -17,6 +18,10 @@ def reproduce_bug(cluster, is_control):
         result = root.try_statement(f"UPDATE t SET label = {expression}")
         actual = result if result.is_sql_error() else root.run_sql("SELECT label FROM t")
         yield f"{expected} or an error for `{expression}`", actual, not actual.is_sql_error() and str(actual) != expected
+    root.run_sql("CREATE TABLE shops (name CHAR(9), opens TIME)", "INSERT INTO shops VALUES ('1', '01:00:00')")
+    lower_bound, expected = ("a", "0") if is_control else (0, "1")
+    actual = root.try_statement("SELECT SUM(opens > ?) FROM shops WHERE name NOT BETWEEN ? AND ?", ["2024-02-29 12:00:00", lower_bound, "b"])
+    yield f"{expected} or an error for lower_bound={lower_bound!r}", actual, not actual.is_sql_error() and str(actual) != expected
 
 
 run_reproduction(reproduce_bug)

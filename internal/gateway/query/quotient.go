@@ -293,6 +293,9 @@ func (planner *planner) roundResultItems(block *block, hasVariables bool) {
 	storesAll, storesKeys := block.storesItems() || len(block.windows) > 0 || block.sortsInTemporaryTable(), block.aggregatesInTemporaryTable()
 	for _, selected := range block.items {
 		switch {
+		case block.isDistinct && !block.isGrouped() && len(block.from.sources) == 1 && planner.volatileCount == 0:
+			// MySQL needs no temporary table if the items include a unique key.
+			selected.value = scalar.NewPaddedAndChecked(selected.value)
 		case storesAll || storesKeys && !selected.hasAggregate:
 			selected.value = scalar.NewPadded(selected.value)
 		case hasVariables:

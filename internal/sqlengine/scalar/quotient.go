@@ -68,7 +68,7 @@ func (source branchChecked) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	sent, err := branchRounded(source).Eval(ctx, row)
 	if err == nil && sent.(*apd.Decimal).Cmp(stored.(*apd.Decimal)) != 0 {
-		err = sqlerror.NewNotSupported("%s in a derived table, where a quotient has fewer digits than another branch; ROUND the quotient", source)
+		err = sqlerror.NewNotSupported("%s in a derived table or under DISTINCT, where a quotient has fewer digits than another branch; ROUND the quotient", source)
 	}
 	return sent, err
 }
@@ -77,6 +77,14 @@ func (source branchChecked) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 func NewBranchChecked(source sql.Expression) sql.Expression {
 	if rounded, hasBranches := NewBranchRounded(source).(branchRounded); hasBranches {
 		return branchChecked(rounded)
+	}
+	return source
+}
+
+// NewPaddedAndChecked combines NewPadded and NewBranchChecked.
+func NewPaddedAndChecked(source sql.Expression) sql.Expression {
+	if _, hasBranches := NewBranchRounded(source).(branchRounded); hasBranches {
+		return branchChecked{NewPadded(source).(*call)}
 	}
 	return source
 }
