@@ -9,4 +9,6 @@ The access path took it for a constant, and evaluated it before any row was read
 
 **Fix.** The wrapper reports the bound as its child. The other wrappers of expressions already do, or wrap no column.
 
+Seed 8400265 showed a related fault. In `created BETWEEN 10 AND date`, the valid bound restricted the key to no rows, so the invalid one raised no error. Now neither restricts it.
+
 **Test.** `TestGateway/column_bounds`. **Cost.** None.

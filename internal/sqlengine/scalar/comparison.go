@@ -34,6 +34,8 @@ type comparison struct {
 	mixedConstants []operand
 	// upperBound is the other half of a BETWEEN of temporal constants, whose invalid value would change how MySQL compares both.
 	upperBound *comparison
+	// otherBound is the constant of the other half of such a BETWEEN. If it is invalid, neither half restricts a key.
+	otherBound sql.Expression
 
 	// The fields below describe such a list in the statement that statementID names.
 	statementID uint64
@@ -182,7 +184,10 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	isAtLeastLower.mixedConstants = listMixedConstants(operands)
 	isAtMostUpper := newComparison("<=", []operand{value, upper}, rule)
 	if rule.domain.isTemporal() && upper.isConstant {
-		isAtLeastLower.upperBound = isAtMostUpper
+		isAtLeastLower.upperBound, isAtLeastLower.otherBound = isAtMostUpper, rule.makeOperandExpression(upper)
+	}
+	if rule.domain.isTemporal() && lower.isConstant {
+		isAtMostUpper.otherBound = rule.makeOperandExpression(lower)
 	}
 	return expression.NewAnd(isAtLeastLower, isAtMostUpper), nil
 }
@@ -259,7 +264,7 @@ func (bound *comparison) Children() []sql.Expression   { return listSources(boun
 
 func (bound *comparison) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := newComparison(bound.operator, replaceSources(bound.operands, children), bound.rules...)
-	changed.mixedConstants, changed.upperBound = bound.mixedConstants, bound.upperBound
+	changed.mixedConstants, changed.upperBound, changed.otherBound = bound.mixedConstants, bound.upperBound, bound.otherBound
 	return changed, nil
 }
 
@@ -393,8 +398,8 @@ func ListBounds(predicate sql.Expression, isPart func(sql.Expression) bool) []Bo
 			Value: rule.makeOperandExpression(values[index]),
 		}
 	}
-	if bound.mixedConstants != nil {
-		bounds[0].Value = checkedBound{bounds[0].Value, bound.mixedConstants, bound.operator != "in"}
+	if bound.mixedConstants != nil || bound.otherBound != nil {
+		bounds[0].Value = checkedBound{bounds[0].Value, bound.mixedConstants, bound.operator != "in", bound.otherBound}
 	}
 	return bounds
 }

@@ -85,6 +85,8 @@ type checkedBound struct {
 	sql.Expression
 	constants []operand
 	isRange   bool
+	// otherBound, unless nil, must have a value too.
+	otherBound sql.Expression
 }
 
 // Children exposes a bound that is a column, which must not be taken for a constant.
@@ -93,6 +95,11 @@ func (bound checkedBound) Children() []sql.Expression { return []sql.Expression{
 func (bound checkedBound) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err := checkMixedConstants(ctx, bound.constants, bound.isRange); err != nil {
 		return nil, err
+	}
+	if bound.otherBound != nil {
+		if _, err := bound.otherBound.Eval(ctx, row); err != nil {
+			return nil, err
+		}
 	}
 	return bound.Expression.Eval(ctx, row)
 }
