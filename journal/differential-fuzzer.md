@@ -3,6 +3,17 @@
 `test/differential` runs each statement on MySQL, on tables with random indexes, and on the same tables without. It replaced the comparison with
 MariaDB. The goal, a million statements without a difference, is not met.
 
+## Runs without the excuse for error 1366
+
+| First seed | Executions | Differences | Rejected with matching types |
+|---|---|---|---|
+| 8100000 | 160,092 | 4, of which [2 were changed by an index](bug-column-bound-loses-rows.md) | 1.82% |
+| 7002 | 48,017 | 0 | 1.56% |
+| 8200000 | 202,096 | 0 | 1.71% |
+| 8400000 | 418,780 | 4, with 3 causes | 1.55% |
+
+None needed that excuse. All but that of seed 8400224 were [fixed](bug-values-differ-from-mysql.md) after their run, as were the type differences of `TestNestedExpressions` below.
+
 ## Result of the strict comparison
 
 Measured against MySQL 8.4.2 on 6 cores of a heavily loaded host, while the [fixes](bug-conversions-of-operands.md) were made. Each cell is matching types, then mixed types.
