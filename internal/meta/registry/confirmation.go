@@ -40,11 +40,12 @@ func (registry *Registry) checkHistory() string {
 	if len(registry.listUnknownPositions()) > 0 || registry.isCurrent(registry.refusedHeartbeat) {
 		return OldMetaRefusal.String()
 	}
-	count, totalCount := registry.countWitnesses(func(state *storeState) bool {
+	hasReported := func(state *storeState) bool {
 		// A store that has fallen silent may have continued under another history.
 		return (state.statistics != nil || state.isStarting) && concurrency.GetElapsedTime(registry.config.Runtime, state.lastContactTime) < LivenessTimeout
-	})
-	if totalCount > 0 && count <= totalCount/2 {
+	}
+	count, totalCount := registry.countWitnesses(hasReported)
+	if totalCount > 0 && registry.computeVoteMargin(func(stored record) bool { return !stored.isLost() }, hasReported) <= 0 {
 		return fmt.Sprintf("%d of %d stores have reported since the meta nodes started (expected a majority); start the others, "+
 			"or give them up with `rangefill cluster remove-node` or `rangefill range recover`", count, totalCount)
 	}
@@ -109,17 +110,6 @@ func (registry *Registry) recordDurablePosition(state *storeState, durable *pb.M
 	return state.durableRevision < requestedRevision
 }
 
-// hasMajority also counts the stores that a minority has presumed lost, since an old copy of meta counts them. It requires condition.
-func (registry *Registry) hasMajority(isCounted func(*storeState) bool) bool {
-	count, totalCount := registry.countWitnesses(isCounted)
-	for _, state := range registry.stores {
-		if stored := state.record; stored.IsPresumedLost && stored.WasLostWithMajority && !stored.IsLossAccepted && !stored.IsReplaced {
-			totalCount++
-		}
-	}
-	return totalCount == 0 || count > totalCount/2
-}
-
 // CheckMajority returns "" if a majority of the stores can sync a position, and otherwise the consequence and the remedy.
 func (registry *Registry) CheckMajority() string {
 	registry.condition.Lock()
@@ -143,12 +133,12 @@ func (registry *Registry) WaitForMajority(ctx context.Context, revision int64) e
 // isPersisted does not wait for a majority that cannot form, since dropping a table or an index is the
 // remedy for dead stores and full disks. It requires condition.
 func (registry *Registry) isPersisted(revision int64) bool {
-	durableCount, totalCount := registry.countWitnesses(func(state *storeState) bool { return state.durableRevision >= revision })
-	liveCount, _ := registry.countWitnesses(func(state *storeState) bool { return state.isAlive })
+	liveCount, totalCount := registry.countWitnesses(func(state *storeState) bool { return state.isAlive })
 	pendingCount, _ := registry.countWitnesses(func(state *storeState) bool {
 		return state.isAlive && state.durableRevision < revision && !state.statistics.GetIsDiskStalled()
 	})
-	return totalCount == 0 || durableCount > totalCount/2 || liveCount > 0 && pendingCount == 0
+	hasSynced := func(state *storeState) bool { return state.durableRevision >= revision }
+	return totalCount == 0 || registry.hasMajority(hasSynced) || liveCount > 0 && pendingCount == 0
 }
 
 // PersistPosition returns once the stores have synced a position at or after an etcd revision, with the

@@ -98,3 +98,56 @@ func TestPresumedLossDoesNotMakeMinorityAMajority(t *testing.T) {
 	require.NoError(t, errors.Join(registry.AcceptLoss(2), registry.AcceptLoss(3)))
 	require.Empty(t, registry.CheckMajority())
 }
+
+// registerStoresInZones registers one store per letter of zones, with ids from 1.
+func registerStoresInZones(t *testing.T, zones string) *Registry {
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
+	for index, zone := range zones {
+		request := makeEmptyRequest(uint64(index + 1))
+		request.Name, request.Zone = fmt.Sprint("store-", index+1), string(zone)
+		require.Empty(t, registerStore(t, registry, request).Refusal)
+	}
+	return registry
+}
+
+func TestLossOfOneZoneLeavesMajority(t *testing.T) {
+	for zones, hasMajority := range map[string]bool{"abc": true, "aabc": true, "aaabc": true, "aaaaaaabbc": true, "aabb": true, "aab": false} {
+		registry := registerStoresInZones(t, zones)
+		for _, state := range registry.stores {
+			state.isAlive = state.record.Zone != "a"
+		}
+		require.Equal(t, hasMajority, registry.CheckMajority() == "", zones)
+	}
+}
+
+func TestAbsentStoresCannotAdmitHistoryWithoutAcknowledgedChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, zones := range []string{"aaaa", "aabb", "aabc", "aaabc", "aaaaabbc"} {
+			registry := registerStoresInZones(t, zones)
+			for liveMask := range 1 << len(zones) {
+				for storeID, state := range registry.stores {
+					state.isAlive = liveMask>>(storeID-1)&1 == 1
+					state.isStarting = !state.isAlive
+				}
+				registry.config.Baseline = &Baseline{}
+				require.NotEqual(t, registry.CheckMajority() == "", registry.CheckHistory() == "", "zones=%s, liveMask=%b", zones, liveMask)
+			}
+		}
+	})
+}
+
+func TestReturnedStoresCountOnceTheOthersHaveSyncedTheirReturn(t *testing.T) {
+	registry := registerStoresInZones(t, "aaaaa")
+	require.NoError(t, errors.Join(registry.PresumeLost(4), registry.PresumeLost(5)))
+	for _, storeID := range []uint64{4, 5} {
+		require.NoError(t, registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost = false }))
+	}
+	registry = loadRegistry(t, registry.config.Store)
+	registry.stores[1].isAlive, registry.stores[2].isAlive = false, false
+	for _, storeID := range []uint64{5, 4, 3, 2} {
+		require.NotEmpty(t, registry.CheckMajority())
+		registry.stores[storeID].durableRevision = registry.GetRevision()
+		require.NoError(t, registry.flushSequences())
+	}
+	require.Empty(t, registry.CheckMajority())
+}

@@ -55,6 +55,8 @@ type record struct {
 	IsReplaced     bool `json:"is_replaced,omitempty"`
 	// WasLostWithMajority keeps a store that is presumed lost in the count of hasMajority.
 	WasLostWithMajority bool `json:"was_lost_with_majority,omitempty"`
+	// ReturnRevision is set from the return of a lost store until a majority has synced a position at that etcd revision.
+	ReturnRevision int64 `json:"return_revision,omitempty"`
 	// IsNodeRemoved means that the accepted loss is that of the node, not only of this disk.
 	IsNodeRemoved bool `json:"is_node_removed,omitempty"`
 	// RegistrationID identifies the request that created the record.
@@ -245,7 +247,7 @@ func (registry *Registry) Run() error {
 func (registry *Registry) flushSequences() error {
 	registry.writeMutex.Lock()
 	defer registry.writeMutex.Unlock()
-	return registry.persistRecords()
+	return registry.persistRecords(registry.listConfirmedReturns()...)
 }
 
 func (registry *Registry) detectDeadStores(now time.Time) {
@@ -291,6 +293,11 @@ func (registry *Registry) publishAddresses() {
 func (registry *Registry) persistRecords(records ...record) error {
 	var operations []metakv.Operation
 	registry.condition.Lock()
+	for index, next := range records {
+		if state := registry.stores[next.ID]; state != nil && state.record.IsPresumedLost && !next.isLost() {
+			records[index].ReturnRevision = registry.GetRevision() + 1
+		}
+	}
 	if registry.hasUnflushedSequences {
 		operations = append(operations, metakv.Put(sequencesKey, encodeJSON(registry.sequences)))
 		registry.hasUnflushedSequences = false

@@ -7,6 +7,7 @@
 package bulkload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,6 +134,10 @@ func (load *Load) PublishNewTable(ctx context.Context, definition *pb.Table) (ca
 func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table, autoIncrement uint64) (catalog.Table, error) {
 	if err := load.sealTable(ctx, next); err != nil {
 		return catalog.Table{}, err
+	}
+	// Without a majority of the stores, the load waits here, where the end of ctx leaves the table unchanged.
+	if err := load.catalog.PersistOnMajority(ctx); err != nil {
+		return catalog.Table{}, fmt.Errorf("wait for a majority of the stores before the publication: %w", cmp.Or(ctx.Err(), err))
 	}
 	publicationContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
