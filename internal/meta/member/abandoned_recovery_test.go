@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,4 +33,14 @@ func TestMemberStopsWaitingForAbandonedRecovery(t *testing.T) {
 	require.NoError(t, survivor.abandonRecovery([]peerStatus{{Identity: identity{IsInitialized: true, AdmissionTime: 101}}}))
 	require.NoError(t, follower.recordRecoveries([]peerStatus{{Identity: survivor.identity.getIdentity()}}))
 	require.False(t, follower.identity.getIdentity().hasObservedLaterRecovery())
+}
+
+func TestAbandonedSurvivorReportsNoRemoval(t *testing.T) {
+	member, _ := startSingleMember(t)
+	member.config.IsHistoryConfirmed = func() bool { return false }
+	require.NoError(t, member.identity.updateIdentity(func(next *identity) { next.PreviousRecoveryCount, next.RecoveryCount = new(uint64), 100 }))
+	require.Eventually(t, func() bool { return member.makeStatus(t.Context(), true).IsConfirmedLeader }, time.Minute, 10*time.Millisecond)
+	resumed := identity{Address: "peer:1", IsInitialized: true, FoundationID: member.identity.getIdentity().FoundationID, AdmissionTime: 101}
+	require.NoError(t, member.abandonRecovery([]peerStatus{{Identity: resumed}}))
+	require.False(t, resumed.isRemovedBy(member.makeStatus(t.Context(), true)))
 }

@@ -6,6 +6,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"maps"
 	"sync/atomic"
@@ -132,6 +133,28 @@ func (set *checksumSet) checkPairs(ctx context.Context, revision int64, pairs ..
 			default:
 			}
 			return status.Errorf(codes.Unavailable, "etcd key %q with mod_revision=%d does not match a checksum", pair.Key, pair.ModRevision)
+		}
+	}
+	return nil
+}
+
+var errUnknownPair = errors.New("a pair in etcd's file does not match a checksum")
+
+// checkScan returns errUnknownPair if the checksums cover scan.revision, and lack one of its pairs.
+func (set *checksumSet) checkScan(ctx context.Context, scan databaseScan) error {
+	// The events of a snapshot's revisions may never arrive.
+	waitContext, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	set.condition.Lock()
+	defer set.condition.Unlock()
+	if set.condition.WaitUntil(waitContext, func() bool { return set.eventRevision >= scan.revision || !set.hasAllPairs() }) != nil {
+		return ctx.Err()
+	}
+	if set.hasAllPairs() {
+		for _, checksum := range scan.checksums {
+			if _, isKnown := set.revisions[checksum]; !isKnown {
+				return errUnknownPair
+			}
 		}
 	}
 	return nil

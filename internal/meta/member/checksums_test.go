@@ -33,6 +33,18 @@ func replaceDatabaseBytes(t *testing.T, member *Member, oldText, newText string)
 	}
 }
 
+func (cluster leaseCluster) flushTableKey(ctx context.Context, t *testing.T, writer *metakv.ExclusiveWriter) {
+	// A write after the flush removes the pair from etcd's read buffer.
+	for range 2 {
+		require.NoError(t, writer.Commit(ctx))
+		for _, member := range cluster.members {
+			_, err := cluster.connectStore(member).Get(ctx, "table")
+			require.NoError(t, err)
+			member.running.Load().server.Backend().ForceCommit()
+		}
+	}
+}
+
 func TestRunningMemberServesNoDamagedPair(t *testing.T) {
 	t.Parallel()
 	cluster := startLeaseCluster(t)
@@ -49,15 +61,7 @@ func TestRunningMemberServesNoDamagedPair(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, writer.Commit(ctx, metakv.Put("table", []byte("default_0"))))
 	revision := writer.GetRevision()
-	// A write after the flush removes the pair from etcd's read buffer.
-	for range 2 {
-		require.NoError(t, writer.Commit(ctx))
-		for _, member := range cluster.members {
-			_, err := connectStore(member.config.AdvertiseAddress).Get(ctx, "table")
-			require.NoError(t, err)
-			member.running.Load().server.Backend().ForceCommit()
-		}
-	}
+	cluster.flushTableKey(ctx, t, writer)
 	// No two members agree, so the comparison of hashes stops none.
 	replaceDatabaseBytes(t, cluster.members[0], "default_0", "default_1")
 	replaceDatabaseBytes(t, cluster.members[1], "default_0", "default_2")

@@ -58,8 +58,8 @@ func hashKeys(ctx context.Context, server *etcdserver.EtcdServer, revision int64
 	}
 }
 
-// serveHash takes the revision from the request's query.
-func serveHash(request *http.Request, server *etcdserver.EtcdServer) (uint32, error) {
+// serveHash takes the revision from the request's query. A file that has changed confirms no peer, which may have a copy of it.
+func (member *Member) serveHash(request *http.Request, server *etcdserver.EtcdServer) (uint32, error) {
 	revision, err := strconv.ParseInt(request.URL.RawQuery, 10, 64)
 	for backoff := (concurrency.Backoff{Limit: promotionInterval}); err == nil && server.KV().Rev() < revision; {
 		err = backoff.Wait(request.Context(), concurrency.System)
@@ -68,10 +68,14 @@ func serveHash(request *http.Request, server *etcdserver.EtcdServer) (uint32, er
 		return 0, err
 	}
 	scan, err := hashKeys(request.Context(), server, revision)
-	return scan.hash, err
+	if err != nil {
+		return 0, err
+	}
+	return scan.hash, member.checksums.checkScan(request.Context(), scan)
 }
 
 // compareHashes returns nil once a peer has this member's hash, or if there is no other voter.
+// If the file does not match the checksums, a majority must have that hash.
 func (member *Member) compareHashes(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -95,18 +99,30 @@ func (member *Member) compareHashes(ctx context.Context, server *etcdserver.Etcd
 	if err != nil {
 		return err
 	}
+	err = member.checksums.checkScan(ctx, scan)
+	hasUnknownPair := errors.Is(err, errUnknownPair)
+	if err != nil && !hasUnknownPair {
+		return err
+	}
+	member.hasUnknownPair.Store(hasUnknownPair)
+	if err = nil; hasUnknownPair && peerCount > 0 {
+		err = errDisputed
+	}
 	defer func() {
 		// A sole voter trusts its file only for the pairs that it cannot know otherwise.
 		member.checksums.addScan(scan, err == nil && (peerCount > 0 || !member.checksums.hasAllPairs()), server.KV().FirstRev())
 	}()
-	countsByHash := map[uint32]int{}
+	countsByHash, answerCount := map[uint32]int{}, 0
 	for range peerCount {
 		result := <-answers
 		if result.err == nil {
-			if result.hash == scan.hash {
+			answerCount++
+			countsByHash[result.hash]++
+			isMajorityHash := countsByHash[result.hash] > len(voters)/2
+			if result.hash == scan.hash && (!hasUnknownPair || isMajorityHash || peerCount == 1) {
 				return nil
 			}
-			if countsByHash[result.hash]++; countsByHash[result.hash] > len(voters)/2 {
+			if isMajorityHash || hasUnknownPair && answerCount > len(voters)/2 {
 				return errDamaged
 			}
 			result.err = errDisputed
@@ -137,13 +153,18 @@ func (member *Member) verifyDatabase(ctx context.Context, server *etcdserver.Etc
 		case errors.Is(err, errDamaged):
 			return errors.Join(err, member.identity.updateIdentity(func(next *identity) { next.IsDamaged = true }))
 		default:
-			if member.isDisputed.Load() && !member.isVerified.Load() {
+			if member.isSuspectedOfDamage() {
 				member.transferLeadership(server)
 			}
 			_ = backoff.Wait(ctx, concurrency.System)
 		}
 	}
 	return nil
+}
+
+// isSuspectedOfDamage reports whether this member must not lead, since a leader sends its file to the others.
+func (member *Member) isSuspectedOfDamage() bool {
+	return member.isDisputed.Load() && (!member.isVerified.Load() || member.hasUnknownPair.Load())
 }
 
 func (member *Member) describeDispute() string {

@@ -77,6 +77,8 @@ type Member struct {
 	runID uint64
 	// isVerified is true once a peer has had the same keys, and isDisputed while the latest that answered had others.
 	isVerified, isDisputed atomic.Bool
+	// hasUnknownPair is true while the latest scan had a pair that does not match a checksum.
+	hasUnknownPair atomic.Bool
 	// admissionOnce writes identity.AdmissionTime.
 	admissionOnce sync.Once
 

@@ -151,6 +151,8 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 		_ = json.NewEncoder(writer).Encode(member.makeStatus(request.Context(), request.URL.Query().Has(confirmParameter)))
 	case running == nil:
 		http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
+	case request.URL.Path == rejoinPath && member.isSuspectedOfDamage():
+		writeResult(writer, nil, errDisputed)
 	case request.URL.Path == rejoinPath:
 		if err := member.finalizeRecovery(); err != nil {
 			writeResult(writer, nil, err)
@@ -159,7 +161,7 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 		members, err := addLearner(request, running.server)
 		writeResult(writer, members, err)
 	case request.URL.Path == hashPath:
-		hash, err := serveHash(request, running.server)
+		hash, err := member.serveHash(request, running.server)
 		writeResult(writer, hash, err)
 	default:
 		if err := member.checkSender(request); err != nil {
@@ -198,7 +200,8 @@ func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerSt
 		Identity: member.identity.getIdentity(), Start: member.start.Load(),
 		IsAdmitted: member.isAdmitted.Load(),
 	}
-	if shouldConfirm && member.IsLeader() {
+	// After an abandoned recovery, Identity is that of another cluster than the one that this member leads.
+	if shouldConfirm && member.IsLeader() && status.Identity.ResumptionTime == 0 {
 		server := member.running.Load().server
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout/2)
 		defer cancel()
