@@ -110,6 +110,10 @@ it was written; [docs/](../docs/) describes the current product.
 Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with its cost, and its test.
 
 - [Stores that had been down confirmed an old copy of meta](bug-absent-stores-accept-old-meta.md)
+- [The loss of one zone blocked schema changes](bug-zone-loss-blocks-ddl.md)
+- [Two of five stores confirmed an old copy of meta](bug-minority-confirms-old-meta.md)
+- [A damaged meta leader and its copy outvoted the intact node](bug-damaged-meta-leader-outvotes-intact-peer.md)
+- [A survivor that had abandoned its recovery removed healthy members](bug-abandoned-survivor-removes-members.md)
 - [`accept-old-meta` undid the last removal of a store](bug-accepted-old-meta-undoes-last-removal.md)
 - [Every account change rewrote all accounts](bug-account-changes-rewrite-all-accounts.md)
 - [Account statements were accepted without their effect](bug-account-clauses-without-effect.md)
