@@ -14,10 +14,21 @@ const (
 	minRangeOutageDuration = 5 * time.Second
 )
 
-// reportOutage lets a statement give up its admission slot before an attempt that is expected to fail.
+type outageHandlerKey struct{}
+
+// WithOutageHandler returns a context under which the client calls handleOutage, on any goroutine, before it sends
+// a request to a range that has been unavailable for seconds.
+func WithOutageHandler(ctx context.Context, handleOutage func()) context.Context {
+	return context.WithValue(ctx, outageHandlerKey{}, handleOutage)
+}
+
+// reportOutage lets a statement give up its admission slot and its reservation before an attempt that is expected to fail.
 func (client *Client) reportOutage(ctx context.Context, call *rangeCall) {
 	if client.health.isInOutage(call) {
 		concurrency.BeginWait(ctx)()
+		if handleOutage, isSet := ctx.Value(outageHandlerKey{}).(func()); isSet {
+			handleOutage()
+		}
 	}
 }
 

@@ -87,11 +87,9 @@ func (client *Client) beginAfterLocks(ctx context.Context, plan RetryPlan) (*Tra
 			return nil, err
 		}
 	}
-	for _, key := range plan.RowKeys {
-		if _, err := transaction.lockRow(ctx, key); err != nil {
-			transaction.Rollback()
-			return nil, convertError(err)
-		}
+	if _, err := transaction.lockSortedRows(ctx, plan.RowKeys); err != nil {
+		transaction.Rollback()
+		return nil, convertError(err)
 	}
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		transaction.Rollback()

@@ -163,7 +163,6 @@ func (commit *committer) commitInTwoPhases(ctx context.Context, checkTimestamp f
 
 // prepareCommit locks the remaining keys and returns a valid commit timestamp.
 func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
-	runtime := commit.transaction.client.runtime
 	intervals := [][2]int{{0, commit.unlockedKeyCount}}
 	if primary := commit.primaryIndex; commit.needsTwoPhases() {
 		// Readers pass the other locks for as long as the primary key has none, so an unavailable index blocks no row.
@@ -171,14 +170,14 @@ func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(
 	}
 	for _, interval := range intervals {
 		for first, end := interval[0], interval[1]; first < end; first += pageKeyCount {
-			pageContext, cancel := runtime.WithTimeout(ctx, operationTimeout)
+			pageContext, cancel := commit.transaction.makeOperationContext(ctx)
 			err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, end))
 			if cancel(); err != nil {
 				return 0, convertError(err)
 			}
 		}
 	}
-	ctx, cancel := runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := commit.transaction.makeOperationContext(ctx)
 	defer cancel()
 	issued, err := commit.receiveCommitTimestamp(ctx, commit.kv.GetTimestamp, checkTimestamp)
 	if err != nil {
@@ -291,7 +290,7 @@ func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) erro
 // following keys of the same range. It returns the actual commit timestamp, which is 0 after a rollback.
 func (commit *committer) resolvePrimary(ctx context.Context, commitTimestamp uint64) (uint64, error) {
 	// The client's cancellation must not turn a determinable outcome into an unknown one.
-	ctx, cancel := commit.transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+	ctx, cancel := commit.transaction.makeOperationContext(context.WithoutCancel(ctx))
 	defer cancel()
 	response, keyCount, err := commit.kv.SendForFirstKeys(ctx, commit.keys[commit.primaryIndex:], func(sentKeys [][]byte) *pb.KVRequest {
 		return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{

@@ -117,7 +117,7 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 		return err
 	}
 	client := iterator.transaction.client
-	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := iterator.transaction.makeOperationContext(ctx)
 	defer cancel()
 	request := &pb.ScanRequest{
 		Timestamp: iterator.transaction.getReadTimestamp(), Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),

@@ -33,7 +33,7 @@ func (commit *committer) needsTwoPhases() bool {
 func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(uint64) error) (uint64, error) {
 	transaction := commit.transaction
 	// The client's cancellation must not turn a determinable outcome into an unknown one.
-	ctx, cancel := transaction.client.runtime.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+	ctx, cancel := transaction.makeOperationContext(context.WithoutCancel(ctx))
 	defer cancel()
 	if commit.needsTwoPhases() {
 		return 0, transaction.confirmSnapshot(ctx)

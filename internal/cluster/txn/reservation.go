@@ -2,7 +2,8 @@ package txn
 
 // A retry for which row locks do not suffice reserves its rows instead. Their leaders then reject younger writers, so
 // it can lose only to the older ones, whose number is finite. It waits only for older reservations and for
-// row locks, which expire, so no wait cycle lasts. No guarantee depends on a reservation.
+// row locks, which a statement releases before it waits for a reservation.
+// No guarantee depends on a reservation.
 
 import (
 	"bytes"
@@ -10,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/cluster/kvclient"
@@ -39,6 +41,10 @@ func (transaction *Transaction) planReservation(plan RetryPlan, conflict *Confli
 	previous, runtime := transaction.retry.reservation, transaction.client.runtime
 	hasOutlivedRowLocks := runtime.Now().Sub(transaction.beginTime) > statementHoldDuration && !conflict.isReserved
 	isNeeded := previous != nil || len(plan.RowKeys) > maxRetryKeyCount || hasOutlivedRowLocks || plan.lossCount >= maxLossCount
+	if plan.failedReservationCount > 0 && previous == nil && !conflict.isReserved {
+		// Exponential backoff limits the time for which a statement that cannot commit blocks other writers.
+		isNeeded = plan.lossCount>>plan.failedReservationCount >= maxLossCount
+	}
 	rowKeys := transaction.existingRowKeys
 	if transaction.group != nil {
 		// The member has inherited the first write of its row.
@@ -64,8 +70,12 @@ func (transaction *Transaction) escalateRetry(err error, plan RetryPlan) error {
 		if plan.lossCount = transaction.retry.lossCount; !conflict.isReserved {
 			plan.lossCount++
 		}
-		if planned := transaction.planReservation(plan, conflict); planned != nil {
-			if plan = (RetryPlan{reservation: planned, lossCount: plan.lossCount}); transaction.retry.reservation == nil {
+		plan.failedReservationCount = transaction.retry.failedReservationCount
+		if previous := transaction.retry.reservation; previous != nil && plan.lossCount > maxLossCount {
+			// No reservation prevents an insert, or a write in a range that the statement only reads.
+			plan.lossCount, plan.failedReservationCount = 0, plan.failedReservationCount+1
+		} else if plan.reservation = transaction.planReservation(plan, conflict); plan.reservation != nil {
+			if plan.RowKeys, plan.IsGroupable = nil, false; previous == nil {
 				plan.lossCount = 0
 			}
 		}
@@ -73,27 +83,51 @@ func (transaction *Transaction) escalateRetry(err error, plan RetryPlan) error {
 	return transaction.planRetryAfter(err, plan)
 }
 
-// reserveRows returns once the reservation has no predecessor, and renews it until endReservation.
+// reserveRows returns once the reservation has no predecessor, and renews it until endReservation or cancelReservation.
 func (transaction *Transaction) reserveRows(ctx context.Context, planned *reservation) error {
 	client := transaction.client
-	renewalContext, stopRenewal := context.WithCancel(context.Background())
-	renewals, _ := concurrency.NewGroup(renewalContext, client.runtime, 0)
-	transaction.endReservation = func() {
-		stopRenewal()
-		// The next attempt takes the reservation over, so that no younger writer passes in between.
-		if _ = renewals.Wait(); transaction.nextRetry.reservation == nil {
-			client.kv.ReleaseRows(context.Background(), planned.rows.Keys, planned.owner.ID)
-		}
+	releaseRows := func() { client.kv.ReleaseRows(context.Background(), planned.rows.Keys, planned.owner.ID) }
+	if err := client.pollReservations(ctx, func() (bool, error) { return client.sendReservation(ctx, planned) }); err != nil {
+		releaseRows()
+		return convertError(err)
 	}
-	err := client.pollReservations(ctx, func() (bool, error) { return client.kv.ReserveRows(ctx, planned.owner, planned.rows) })
+	renewalContext, stopRenewal := context.WithCancel(context.Background())
+	renewals, _ := concurrency.NewGroup(context.Background(), client.runtime, 0)
+	var isInherited atomic.Bool
+	transaction.cancelReservation = stopRenewal
+	transaction.endReservation = func() {
+		// The next attempt takes the reservation over, so that no younger writer passes in between.
+		isInherited.Store(transaction.nextRetry.reservation != nil)
+		stopRenewal()
+		_ = renewals.Wait()
+	}
 	renewals.Go(func() error {
 		for concurrency.Sleep(renewalContext, client.runtime, maintenanceInterval) == nil {
 			// After a failure the reservation expires, which at most costs another attempt.
-			_, _ = client.kv.ReserveRows(renewalContext, planned.owner, planned.rows)
+			_, _ = client.sendReservation(renewalContext, planned)
+		}
+		if !isInherited.Load() {
+			releaseRows()
 		}
 		return nil
 	})
-	return convertError(err)
+	return nil
+}
+
+// sendReservation first waits for a timestamp, so that the reservations of a client that cannot commit expire.
+func (client *Client) sendReservation(ctx context.Context, planned *reservation) (isQueued bool, err error) {
+	if _, err := client.kv.GetTimestamp(ctx); err != nil {
+		return false, err
+	}
+	return client.kv.ReserveRows(ctx, planned.owner, planned.rows)
+}
+
+// makeOperationContext returns the context of a read or a commit phase. An outage of one of its ranges cancels the reservation.
+func (transaction *Transaction) makeOperationContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if transaction.cancelReservation != nil {
+		ctx = kvclient.WithOutageHandler(ctx, transaction.cancelReservation)
+	}
+	return transaction.client.runtime.WithTimeout(ctx, operationTimeout)
 }
 
 // pollReservations repeats sendRequest until it fails or no longer has to wait.

@@ -25,10 +25,15 @@ type renewingTransport struct {
 	// isPaused drops renewals, which droppedCount counts.
 	isPaused     atomic.Bool
 	droppedCount atomic.Int64
+	lastRelease  atomic.Pointer[pb.ReleaseRowsRequest]
+
+	isOracleUnreachable, rejectsReads atomic.Bool
 }
 
 func (transport *renewingTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	switch {
+	case transport.rejectsReads.Load() && request.GetGet() != nil:
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected outage")
 	case !transport.isPaused.Load():
 		transport.updateReservations(ctx, storeID, request)
 	case request.GetReserveRows() != nil:
@@ -38,6 +43,13 @@ func (transport *renewingTransport) SendKV(ctx context.Context, storeID uint64, 
 	return transport.Transport.SendKV(ctx, storeID, request)
 }
 
+func (transport *renewingTransport) GetTimestamp(ctx context.Context) (uint64, error) {
+	if transport.isOracleUnreachable.Load() {
+		return 0, context.DeadlineExceeded
+	}
+	return transport.Transport.GetTimestamp(ctx)
+}
+
 func (transport *renewingTransport) updateReservations(ctx context.Context, storeID uint64, request *pb.KVRequest) {
 	transport.mutex.Lock()
 	defer transport.mutex.Unlock()
@@ -45,6 +57,7 @@ func (transport *renewingTransport) updateReservations(ctx context.Context, stor
 	case request.GetReserveRows() != nil:
 		transport.reservations = append(transport.reservations, request.CloneVT())
 	case request.GetReleaseRows() != nil:
+		transport.lastRelease.Store(request.GetReleaseRows().CloneVT())
 		transport.reservations = slices.DeleteFunc(transport.reservations, func(reserved *pb.KVRequest) bool { return reserved.RowLockOwner == request.RowLockOwner })
 	case request.PriorityTimestamp != 0:
 		for _, reserved := range transport.reservations {
@@ -58,10 +71,12 @@ type reservationFixture struct {
 	*fixture
 	transport *renewingTransport
 	suffixes  []string
+	// healthyClient does not use transport.
+	healthyClient *txn.Client
 }
 
 func newReservationFixture(base *fixture, rowCount int) *reservationFixture {
-	fixture := &reservationFixture{fixture: base, transport: &renewingTransport{Transport: kvclient.NewNetworkTransport(base.meta)}}
+	fixture := &reservationFixture{fixture: base, healthyClient: base.client, transport: &renewingTransport{Transport: kvclient.NewNetworkTransport(base.meta)}}
 	fixture.client = startClient(base.t, base.meta, kvclient.New(concurrency.System, fixture.transport))
 	for index := range rowCount {
 		fixture.suffixes = append(fixture.suffixes, fmt.Sprintf("%c%d", "af"[index%2], index))
@@ -151,6 +166,51 @@ func TestReservations(t *testing.T) {
 		require.NoError(t, inserter.Insert(fixture.makeKey("f6"), encodeValue(1)))
 		require.NoError(t, inserter.Commit(fixture.ctx, nil))
 		retry.Rollback()
+		fixture.requireRelease()
+	})
+	t.Run("waiter_releases_row_locks", func(t *testing.T) {
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		fixture.beginAttempt(fixture.loseAttempt(new(txn.RetryPlan), "a50"))
+		waiter := fixture.beginTransaction()
+		defer waiter.Rollback()
+		unreservedKey := fixture.makeKey("a1")
+		require.ErrorIs(t, waiter.LockRows(fixture.makeWaitContext(), [][]byte{unreservedKey, fixture.makeKey("a2")}, acceptTimestamp), context.Canceled)
+		require.Equal(t, [][]byte{unreservedKey}, fixture.transport.lastRelease.Load().GetKeys())
+	})
+	t.Run("losses_to_inserts", func(t *testing.T) {
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		plan := fixture.loseAttempt(new(txn.RetryPlan), "a50")
+		for lossCount := range 6 {
+			retry, inserter, newKey := fixture.beginAttempt(plan), fixture.beginTransaction(), fixture.makeKey(fmt.Sprint("fx", lossCount))
+			require.NoError(t, retry.Put(newKey, encodeValue(1)))
+			require.NoError(t, inserter.Insert(newKey, encodeValue(2)))
+			require.NoError(t, inserter.Commit(fixture.ctx, nil))
+			require.True(t, txn.IsRetryable(retry.Commit(fixture.ctx, nil)))
+			plan = retry.GetRetryPlan()
+		}
+		fixture.beginAttempt(plan)
+		fixture.requireRelease()
+	})
+	t.Run("unreachable_oracle", func(t *testing.T) {
+		t.Parallel()
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		fixture.beginAttempt(fixture.loseAttempt(new(txn.RetryPlan), "a50"))
+		fixture.transport.isOracleUnreachable.Store(true)
+		fixture.client = fixture.healthyClient
+		fixture.requireRelease()
+	})
+	t.Run("unavailable_range", func(t *testing.T) {
+		t.Parallel()
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		fixture.suffixes = slices.DeleteFunc(fixture.suffixes, func(suffix string) bool { return suffix[0] == 'a' })
+		retry := fixture.beginAttempt(fixture.loseAttempt(new(txn.RetryPlan), "f3"))
+		fixture.transport.rejectsReads.Store(true)
+		ctx, cancel := context.WithCancel(fixture.ctx)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer cancel()
+		readers.Go(func() { _, _, _ = retry.Get(ctx, fixture.makeKey("a0")) })
+		fixture.client = fixture.healthyClient
 		fixture.requireRelease()
 	})
 	t.Run("renewal_and_expiry", func(t *testing.T) {

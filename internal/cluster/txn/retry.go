@@ -20,8 +20,10 @@ type RetryPlan struct {
 	priorityTimestamp uint64
 	// reservation, if set, replaces RowKeys.
 	reservation *reservation
-	// lossCount counts the attempts that another writer's commit has failed. The first reservation resets it.
+	// lossCount counts the attempts that another writer's commit has failed. The start and the end of a reservation reset it.
 	lossCount int
+	// failedReservationCount counts the attempts that have lost although they had reserved whole ranges.
+	failedReservationCount int
 }
 
 // GetRetryPlan returns the argument of BeginRetry after the transaction has failed.

@@ -50,7 +50,7 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 		// Locks for several rows would cost a round trip each, so only a retry takes them.
 		return nil
 	}
-	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
 	if state != nil {
 		if err := transaction.checkHotRow(rowKeys[0]); err != nil || state.key != nil {
@@ -59,24 +59,41 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 		if transaction.retry.sequence == 0 {
 			state.earlyTimestamp = transaction.client.requestCommitTimestamp(ctx, rowKeys[0])
 		}
-		response, err := transaction.lockRow(ctx, rowKeys[0])
-		return state.recordRead(rowKeys[0], response, err)
+		responses, err := transaction.lockSortedRows(ctx, rowKeys[:1])
+		return state.recordRead(rowKeys[0], responses[0], err)
 	}
-	isOutdated := false
-	for _, key := range slices.SortedFunc(slices.Values(rowKeys), bytes.Compare) {
-		if _, isLocked := transaction.locks.findRow(key); isLocked {
-			continue
-		}
-		response, err := transaction.lockRow(ctx, key)
-		if err != nil {
-			return convertError(err)
-		}
-		isOutdated = isOutdated || len(response.Locks) > 0 || response.ConflictTimestamp > transaction.identity.timestamp
+	newKeys := slices.CompactFunc(slices.SortedFunc(slices.Values(rowKeys), bytes.Compare), bytes.Equal)
+	responses, err := transaction.lockSortedRows(ctx, slices.DeleteFunc(newKeys, func(key []byte) bool {
+		_, isLocked := transaction.locks.findRow(key)
+		return isLocked
+	}))
+	if err != nil {
+		return convertError(err)
 	}
+	isOutdated := slices.ContainsFunc(responses, func(response *pb.KVResponse) bool {
+		return len(response.Locks) > 0 || response.ConflictTimestamp > transaction.identity.timestamp
+	})
 	if !isOutdated || transaction.isSnapshotPinned {
 		return nil
 	}
 	return transaction.advanceSnapshot(ctx, checkSnapshot)
+}
+
+// lockSortedRows returns one response per key, also with an error. It holds none of sortedKeys while it waits for
+// a reservation, whose owner may be waiting for them.
+func (transaction *Transaction) lockSortedRows(ctx context.Context, sortedKeys [][]byte) ([]*pb.KVResponse, error) {
+	responses := make([]*pb.KVResponse, len(sortedKeys))
+	return responses, transaction.client.pollReservations(ctx, func() (mustWait bool, err error) {
+		for index, key := range sortedKeys {
+			if responses[index], err = transaction.lockRow(ctx, key); pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_ROW_RESERVED {
+				transaction.client.kv.ReleaseRows(ctx, sortedKeys[:index], transaction.locks.ownerID)
+				return true, nil
+			} else if err != nil {
+				return false, err
+			}
+		}
+		return false, nil
+	})
 }
 
 func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KVResponse, error) {
@@ -94,13 +111,7 @@ func (transaction *Transaction) lockRow(ctx context.Context, key []byte) (*pb.KV
 	}
 	owner := kvclient.RowOwner{ID: locks.ownerID, PriorityTimestamp: transaction.getPriorityTimestamp(), HoldDuration: holdDuration}
 	for {
-		var response *pb.KVResponse
-		err := client.pollReservations(ctx, func() (mustWait bool, err error) {
-			if response, err = client.kv.ReadLatest(ctx, key, owner); pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_ROW_RESERVED {
-				return true, nil
-			}
-			return false, err
-		})
+		response, err := client.kv.ReadLatest(ctx, key, owner)
 		if !response.GetIsQueued() {
 			return response, err
 		}

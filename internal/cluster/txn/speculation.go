@@ -158,7 +158,7 @@ func (transaction *Transaction) confirmSnapshotLocked(ctx context.Context) error
 }
 
 func (transaction *Transaction) compareWithSnapshot(ctx context.Context, state *speculation) error {
-	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		return err

@@ -18,7 +18,7 @@ func (transaction *Transaction) getReadTimestamp() uint64 {
 // with every write since the start timestamp, which includes those since any later read. It is for a
 // transaction of Begin, and is not called concurrently with another method or while an Iterator is in use.
 func (transaction *Transaction) RefreshReads(ctx context.Context, checkSnapshot func(timestamp uint64) error) error {
-	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
 	issued, err := transaction.client.issueIdentity(ctx)
 	if err != nil {
@@ -70,7 +70,7 @@ func (transaction *Transaction) CheckLockedEntries(ctx context.Context, span *pb
 	if len(lockedKeys) == 0 {
 		return nil
 	}
-	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
 	isUnchanged, err := transaction.client.kv.HasNoCommitBetween(ctx, transaction.identity.timestamp, transaction.getReadTimestamp(), lockedKeys)
 	if err == nil && !isUnchanged {
@@ -103,7 +103,7 @@ func (transaction *Transaction) checkUnchanged(ctx context.Context, rows rowsAtT
 	if len(rowKeys) == 0 || rows.timestamp <= transaction.identity.timestamp {
 		return nil
 	}
-	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
 	expectedPairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, rowKeys)
 	if err != nil {

@@ -62,8 +62,8 @@ type Transaction struct {
 	retry RetryPlan
 	// nextRetry is set by a failure that another attempt can avoid by queueing.
 	nextRetry RetryPlan
-	// endReservation is set by reserveRows.
-	endReservation func()
+	// These are set by reserveRows. cancelReservation does not block, and is safe for concurrent use.
+	endReservation, cancelReservation func()
 	// group is set if the transaction has inherited the writes of earlier members.
 	group       *commitGroup
 	isRetryable bool
@@ -346,7 +346,7 @@ func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byt
 	if pairs, isRead := transaction.findSpeculativeRead(sortedKeys); isRead {
 		return pairs, nil
 	}
-	ctx, cancel := transaction.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
 	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
 		return pairs, err
