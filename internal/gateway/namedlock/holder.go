@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - A holder reports the expiry of its lease before etcd can give its locks to another.
-//   - A key is deleted only by FinishStatement, so a statement can be undone and retried.
+//   - A lock's key is deleted only by FinishStatement, so a statement can be undone and retried.
 //   - Every transaction rewrites the holder's key and is conditional on its revision. One with an
 //     unknown outcome therefore cannot apply after a later one.
 package namedlock
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,7 +24,8 @@ import (
 )
 
 const (
-	// keyPrefix holds locks/QUOTED_NAME with a connection id, and holders/LEASE with the keys of the awaited locks, one per line.
+	// keyPrefix holds locks/QUOTED_NAME with a connection id, locks/QUOTED_NAME/LEASE for each waiter, and
+	// holders/LEASE with the keys of the awaited locks, one per line.
 	keyPrefix     = "sql/named-locks/"
 	maxLockCount  = 1024
 	retryInterval = 50 * time.Millisecond
@@ -49,7 +51,7 @@ type Holder struct {
 	hasTableLockKey bool
 }
 
-// makeLockKey quotes name, so that no key is a prefix of another.
+// makeLockKey quotes name, so that no lock's key is a prefix of another's.
 func makeLockKey(name string) string { return fmt.Sprintf("%slocks/%+q", keyPrefix, name) }
 
 func makeHolderKey(lease metakv.LeaseID) string { return fmt.Sprint(keyPrefix, "holders/", lease) }
@@ -82,25 +84,39 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 	holder.counts[key] = 0
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	waiterKey, mayBeQueued := makeWaiterKey(key, holder.lease.id), false
+	defer func() {
+		if mayBeQueued && !isAcquired {
+			holder.removeWaiter(waiterKey)
+		}
+	}()
 	for ctx.Err() == nil && holder.CheckLease() == nil {
 		entries, revision, err := holder.Store.List(ctx, key)
-		switch {
+		switch position := findQueuePosition(entries, key, waiterKey); {
 		case err != nil:
 			return false, err
-		case len(entries) == 0:
+		// No call fails on a lock without an owner, whose waiters may belong to a dead gateway.
+		case !position.owner.Exists() && (!position.predecessor.Exists() || waitContext.Err() != nil):
 			value := strconv.AppendUint(nil, uint64(holder.ConnectionID), 10)
-			holder.tryCommit(ctx, "", []metakv.Condition{metakv.RequireAbsent(key)}, metakv.PutWithLease(key, value, holder.lease.id))
-		case entries[0].Lease == holder.lease.id:
+			holder.tryCommit(ctx, "", []metakv.Condition{metakv.RequireAbsent(key)}, metakv.PutWithLease(key, value, holder.lease.id), metakv.Delete(waiterKey))
+		case position.owner.Lease == holder.lease.id:
 			holder.counts[key] = 1
 			return true, nil
 		case waitContext.Err() != nil:
 			return false, ctx.Err()
+		case !position.waiter.Exists():
+			mayBeQueued = true
+			holder.tryCommit(ctx, "", nil, metakv.PutWithLease(waiterKey, nil, holder.lease.id))
 		default:
 			if err := holder.checkDeadlock(ctx, key); err != nil {
 				return false, err
 			}
 			endWait := concurrency.BeginWait(ctx)
-			if holder.Store.Watch(waitContext, key, revision, func([]metakv.Entry) bool { return false }) != nil {
+			watchedKey := cmp.Or(position.predecessor.Key, key)
+			isUnchanged := func(changes []metakv.Entry) bool {
+				return !slices.ContainsFunc(changes, func(change metakv.Entry) bool { return change.Key == watchedKey })
+			}
+			if holder.Store.Watch(waitContext, watchedKey, revision, isUnchanged) != nil {
 				_ = concurrency.Sleep(waitContext, concurrency.System, retryInterval)
 			}
 			endWait()

@@ -3,6 +3,7 @@ package namedlock
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -120,5 +121,37 @@ func TestCycleThroughLocksReleasedInTheStatementIsADeadlock(t *testing.T) {
 		isAcquired := <-outcome
 		require.ErrorContains(t, err, "3058")
 		require.True(t, isAcquired)
+	})
+}
+
+func TestWaitersAcquireInArrivalOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = 20
+		store := metakvtest.NewMemory(concurrency.System)
+		owner := newHolder(t, store, "shared", t.Fail)
+		acquisitions := make(chan int, waiterCount)
+		for index := range waiterCount {
+			// Its other lock keeps the lease of a waiter that times out.
+			waiter := newHolder(t, store, strconv.Itoa(index), t.Fail)
+			go func() {
+				if isAcquired, _ := waiter.AcquireLock(t.Context(), "shared", []time.Duration{time.Hour, time.Second}[index%2]); isAcquired {
+					acquisitions <- index
+					waiter.ReleaseLock("shared")
+				}
+				waiter.FinishStatement()
+			}()
+			synctest.Wait()
+		}
+		time.Sleep(2 * time.Second)
+		releaseTime := time.Now()
+		owner.ReleaseLock("shared")
+		owner.FinishStatement()
+		requireLock(t, owner, "shared")
+		synctest.Wait()
+		require.Less(t, time.Since(releaseTime), time.Second)
+		require.Len(t, acquisitions, waiterCount/2)
+		for index := 0; index < waiterCount; index += 2 {
+			require.Equal(t, index, <-acquisitions)
+		}
 	})
 }
