@@ -152,7 +152,7 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	}
 	storesGeneratedID := isGenerated && schema.getInsertID(after) == inserter.lastID
 	if id, taken := schema.getInsertID(after), inserter.values.taken; isGenerated && !storesGeneratedID && taken.first <= id && id < taken.end &&
-		slices.Contains(options.AssignedColumns, schema.generatedColumn) {
+		slices.Contains(options.AssignedColumns, schema.generatedColumn) && (id != previousID || inserter.hasGeneratedDuplicate()) {
 		return inserter.statement.recordError(sqlerror.AutoIncrementConflict.New("Auto-increment value in UPDATE conflicts with internally generated values"))
 	}
 	if err := inserter.replaceDuplicate(ctx, after, storesGeneratedID); err != nil {
@@ -170,6 +170,13 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 		inserter.affectedRowCount++
 	}
 	return nil
+}
+
+// hasGeneratedDuplicate reports whether this statement has generated the AUTO_INCREMENT value of duplicate.
+func (inserter *Inserter) hasGeneratedDuplicate() bool {
+	rowKey, err := inserter.schema.Codec.AppendRowKey(nil, inserter.duplicate)
+	change := inserter.byRowKey[string(rowKey)]
+	return err == nil && change != nil && change.isGenerated
 }
 
 func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte, isGenerated bool) error {

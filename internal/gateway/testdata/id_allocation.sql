@@ -85,3 +85,11 @@ INSERT INTO reserved (u) VALUES (1), (3) ON DUPLICATE KEY UPDATE id = 4 => error
 INSERT IGNORE INTO reserved (u) VALUES (3), (3) ON DUPLICATE KEY UPDATE id = id => error 1869
 INSERT INTO reserved (u) VALUES (1), (3) ON DUPLICATE KEY UPDATE id = 9
 SELECT id, u FROM reserved ORDER BY u LIMIT 2 => 9,1 | 2,2
+
+-- An existing row keeps an explicit id that another gateway has stored in this gateway's block.
+CREATE TABLE tags (id BIGINT AUTO_INCREMENT PRIMARY KEY, u INT UNIQUE)
+INSERT INTO tags (u) SELECT NULL FROM digits AS tens, digits
+INSERT INTO tags (u) VALUES (1)
+b> INSERT INTO tags VALUES (103, 2)
+INSERT INTO tags (u) VALUES (2), (3) ON DUPLICATE KEY UPDATE id = id
+SELECT id, u FROM tags WHERE u > 0 ORDER BY u => 101,1 | 103,2 | 102,3
