@@ -214,7 +214,7 @@ func (connection *connection) getStatus(extraFlags uint16) wire.Status {
 	if connection.session.IsAutocommit() {
 		status.Flags |= mysql.ServerStatusAutocommit
 	}
-	if connection.session.IsInTransaction() {
+	if connection.session.IsInTransaction() || connection.session.NeedsRollback() {
 		status.Flags |= mysql.ServerInTransaction
 	}
 	return status

@@ -53,8 +53,8 @@ type Session struct {
 	transaction *sqltable.Transaction
 	isReadOnly  bool
 	isolation   string
-	// needsRollback is set by requireRollback, and cleared by BEGIN, COMMIT and ROLLBACK.
-	needsRollback bool
+	// aborted is set by requireRollback, and cleared by BEGIN, COMMIT and ROLLBACK.
+	aborted abortedTransaction
 	// These are set by SET TRANSACTION, for one transaction.
 	nextTransactionIsReadOnly *bool
 	nextIsolation             string
@@ -260,10 +260,10 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 	case *ast.Begin:
 		return session.beginTransaction(ctx, tree, statement)
 	case *ast.Commit:
-		session.nextIsolation, session.nextTransactionIsReadOnly, session.needsRollback = "", nil, false
+		session.nextIsolation, session.nextTransactionIsReadOnly, session.aborted = "", nil, abortedTransaction{}
 		return session.commitTransaction(ctx)
 	case *ast.Rollback:
-		session.nextIsolation, session.nextTransactionIsReadOnly, session.needsRollback = "", nil, false
+		session.nextIsolation, session.nextTransactionIsReadOnly, session.aborted = "", nil, abortedTransaction{}
 		session.rollBackTransaction()
 		return nil
 	case *ast.Savepoint:
@@ -273,6 +273,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		session.getSavepointTarget().CreateSavepoint(tree.Identifier)
 		return nil
 	case *ast.RollbackSavepoint:
+		session.aborted.recordSavepointRollback(tree.Identifier)
 		return session.getSavepointTarget().RollbackToSavepoint(tree.Identifier)
 	case *ast.ReleaseSavepoint:
 		return session.getSavepointTarget().ReleaseSavepoint(tree.Identifier)

@@ -57,7 +57,7 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, sta
 func (session *Session) openTransaction() {
 	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
 	session.isolation, session.nextIsolation = cmp.Or(session.nextIsolation, session.settings.isolation), ""
-	session.transaction.IsSerializable, session.needsRollback = session.isolation == serializable, false
+	session.transaction.IsSerializable, session.aborted = session.isolation == serializable, abortedTransaction{}
 }
 
 // takeReadOnlyMode returns the access mode of a new transaction.
@@ -80,7 +80,7 @@ func (session *Session) commitBeforeChange(ctx *sql.Context) error {
 
 // commitImplicitly is commitTransaction for a statement that the client may regard as a part of its transaction.
 func (session *Session) commitImplicitly(ctx *sql.Context) error {
-	if session.needsRollback {
+	if session.NeedsRollback() {
 		return errNeedsRollback
 	}
 	err := session.commitTransaction(ctx)
@@ -89,12 +89,6 @@ func (session *Session) commitImplicitly(ctx *sql.Context) error {
 	}
 	return err
 }
-
-var errNeedsRollback = sqlerror.Conflict.New("An earlier error has rolled the transaction back; send ROLLBACK and try restarting transaction")
-
-// requireRollback follows a rollback that MySQL would not perform. The client's next writes are meant for that
-// transaction, so autocommit must not apply them.
-func (session *Session) requireRollback() { session.needsRollback = session.IsAutocommit() }
 
 // commitTransaction ends the open transaction, if any, whatever it returns.
 func (session *Session) commitTransaction(ctx *sql.Context) error {
@@ -276,7 +270,8 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 }
 
 func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) (types.OkResult, error) {
-	if kind.IsWrite && session.needsRollback {
+	if kind.IsWrite && session.NeedsRollback() {
+		session.aborted.rejectedWriteCount++
 		return types.OkResult{}, errNeedsRollback
 	}
 	if kind.IsWrite && session.takeReadOnlyMode() {

@@ -41,3 +41,27 @@ UPDATE currencies SET code = 4
 b> UPDATE currencies SET code = 5
 COMMIT => error 1213
 DELETE FROM currencies
+
+-- TypeORM repeats a failed ROLLBACK TO SAVEPOINT instead of sending ROLLBACK.
+INSERT INTO currencies VALUES (1, 1)
+BEGIN
+SAVEPOINT typeorm_1
+UPDATE currencies SET code = 6
+b> UPDATE currencies SET code = 7
+DROP TABLE rates => error 1213
+ROLLBACK TO SAVEPOINT typeorm_1 => error 1305
+DELETE FROM currencies => error 1213
+ROLLBACK TO SAVEPOINT typeorm_1 => error 1305
+DELETE FROM currencies
+
+-- A client that never ends the transaction loses three writes, each with an error.
+INSERT INTO currencies VALUES (1, 1)
+BEGIN
+UPDATE currencies SET code = 8
+b> UPDATE currencies SET code = 9
+DROP TABLE rates => error 1213
+DROP TABLE rates => error 1213
+DELETE FROM currencies => error 1213
+DELETE FROM currencies => error 1213
+DELETE FROM currencies => error 1213
+DELETE FROM currencies
