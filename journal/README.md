@@ -110,6 +110,10 @@ it was written; [docs/](../docs/) describes the current product.
 Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with its cost, and its test.
 
 - [Stores that had been down confirmed an old copy of meta](bug-absent-stores-accept-old-meta.md)
+- [A waiter for a named lock could starve](bug-named-lock-starves.md)
+- [A pooled connection rejected all writes](bug-pooled-connection-rejects-writes.md)
+- [Reservations blocked healthy writers](bug-reservations-block-writers.md)
+- [An upsert of an existing row failed with 1869](bug-upsert-of-existing-row-fails.md)
 - [The loss of one zone blocked schema changes](bug-zone-loss-blocks-ddl.md)
 - [Two of five stores confirmed an old copy of meta](bug-minority-confirms-old-meta.md)
 - [A damaged meta leader and its copy outvoted the intact node](bug-damaged-meta-leader-outvotes-intact-peer.md)

@@ -33,6 +33,6 @@ A time above 10 s means that the statement ended only after the load.
 | 1 that runs for 2.5 s on a hot row | 22.7 s; 1 | 7.6 s; 2 |
 
 **Cost.** Overlapping large statements commit up to a third less often. Small writers wait their turn: beside the first workload they made 287 statements instead of 938,
-and in the second 12 of 86 transactions got 1213 instead of none. A leader keeps the reserved keys in memory. A paused gateway holds its rows for 3 s, and a retry whose index is unavailable holds them until its commit times out.
+and in the second 12 of 86 transactions got 1213 instead of none. A leader keeps the reserved keys in memory. A paused gateway holds its rows for 3 s. The fix caused [four regressions](bug-reservations-block-writers.md).
 
 **Test.** `TestReservations`.

@@ -36,6 +36,8 @@ var reproductions = map[string]reproduction{
 	"import_of_large_rows_exceeds_memory":      {isSlow: true},
 	"unique_build_admits_plain_duplicate":      {},
 	"json_index_exceeds_worker_memory":         {isSlow: true},
+	"upsert_omits_id_conflict":                 {},
+	"large_value_delays_timeout":               {isSlow: true, isRacy: true},
 	"values_differ_from_mysql":                 {},
 }
 
