@@ -98,3 +98,24 @@ func (client *Client) checkDirectoryIsCurrent(ctx context.Context) error {
 		}
 	}
 }
+
+func (survey *rangeSurvey) hasOnlyLostMembers(descriptor *pb.RangeDescriptor) bool {
+	return !slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool { return !survey.isLost[member.StoreId] })
+}
+
+// omitLostRangesWithOlderCopies turns a range whose members are all lost into a hole if a former member has some of its keys.
+func (survey *rangeSurvey) omitLostRangesWithOlderCopies() {
+	survey.ranges = slices.DeleteFunc(survey.ranges, func(descriptor *pb.RangeDescriptor) (hasOlderCopy bool) {
+		if !survey.hasOnlyLostMembers(descriptor) {
+			return false
+		}
+		for _, inventory := range survey.inventories {
+			for _, older := range slices.Concat(listOverlapping(inventory.Replicas, descriptor.Span), listOverlapping(inventory.RetainedSpans, descriptor.Span)) {
+				if older.Epoch < descriptor.Epoch {
+					survey.staleEpochs[older.RangeId], hasOlderCopy = max(survey.staleEpochs[older.RangeId], older.Epoch), true
+				}
+			}
+		}
+		return hasOlderCopy
+	})
+}

@@ -86,3 +86,20 @@ func TestDeadStoreIsNotRemovedWhileDirectoryIsStale(t *testing.T) {
 		require.ErrorContains(t, client.removeStore(t.Context(), &pb.RemoveStoreRequest{Name: "store-4"}, func(uint64) {}, func() {}), "may hold range 7")
 	})
 }
+
+func TestLostChildIsRecoveredFromParentOnFormerMember(t *testing.T) {
+	parent := makeRange(1, 1, makeSpan(0, 600), 1, 2, 4)
+	survey := &rangeSurvey{
+		isLost: map[uint64]bool{1: true, 2: true, 5: true}, staleEpochs: map[uint64]uint64{},
+		ranges:      []*pb.RangeDescriptor{makeRange(2, 9, makeSpan(300, 600), 1, 2, 5), makeRange(3, 9, makeSpan(600, 1000), 1, 2, 5)},
+		inventories: map[uint64]*pb.ListReplicasResponse{4: {Replicas: []*pb.RangeDescriptor{parent}}},
+	}
+	survey.omitLostRangesWithOlderCopies()
+	survey.fillHoles(listHoles(survey.ranges, makeSpan(0, 1000)))
+	survey.planSteps()
+	require.Len(t, survey.steps, 2)
+	require.True(t, makeRange(1, 1+unknownEpochMargin, parent.Span, 1, 2, 4).EqualVT(survey.steps[0].descriptor))
+	require.EqualValues(t, 4, survey.steps[0].survivorID)
+	require.EqualValues(t, 3, survey.steps[1].descriptor.RangeId)
+	require.Zero(t, survey.steps[1].survivorID)
+}

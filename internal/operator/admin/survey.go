@@ -106,14 +106,23 @@ func (client *Client) trySurveyRanges(ctx context.Context, isLost func(registry.
 			}
 		}
 	}
-	var holes []*pb.Span
-	for _, keyspace := range keyspaces {
-		holes = append(holes, listHoles(survey.ranges, keys.MakeKeyspaceSpan(keyspace.ID))...)
+	listAllHoles := func() (holes []*pb.Span) {
+		for _, keyspace := range keyspaces {
+			holes = append(holes, listHoles(survey.ranges, keys.MakeKeyspaceSpan(keyspace.ID))...)
+		}
+		return holes
+	}
+	// Any store may hold the only data of these spans.
+	unownedSpans := listAllHoles()
+	for _, descriptor := range survey.ranges {
+		if survey.hasOnlyLostMembers(descriptor) {
+			unownedSpans = append(unownedSpans, descriptor.Span)
+		}
 	}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	for _, store := range survey.stores {
-		if spans := slices.Concat(spansByStore[store.StoreId], holes); store.IsAlive && !survey.isLost[store.StoreId] && len(spans) > 0 {
+		if spans := slices.Concat(spansByStore[store.StoreId], unownedSpans); store.IsAlive && !survey.isLost[store.StoreId] && len(spans) > 0 {
 			group.Go(func() error {
 				inventory, err := client.listReplicas(ctx, store, &pb.ListReplicasRequest{Spans: spans})
 				mutex.Lock()
@@ -126,7 +135,8 @@ func (client *Client) trySurveyRanges(ctx context.Context, isLost func(registry.
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	survey.fillHoles(holes)
+	survey.omitLostRangesWithOlderCopies()
+	survey.fillHoles(listAllHoles())
 	survey.planSteps()
 	return survey, nil
 }

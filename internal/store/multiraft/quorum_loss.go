@@ -15,6 +15,10 @@ import (
 	"rangefill/internal/store/rangestate"
 )
 
+// recoveryMargin exceeds the epochs and replica ids that the lost stores have used without the survivor's knowledge.
+// A tombstone on any store may hold such a descriptor, and would otherwise destroy the recovered replicas as obsolete.
+const recoveryMargin = 1 << 20
+
 // ListSurvivors returns the stores of descriptor whose loss is not accepted. It also rejects
 // if the survivors are a quorum.
 func (core *Core) ListSurvivors(descriptor *pb.RangeDescriptor) (storeIDs []uint64, rejection *pb.Error) {
@@ -97,8 +101,8 @@ func (replica *Replica) removeOtherMembers(newest *pb.RangeDescriptor, following
 	next := replica.applied
 	next.State, next.Merge, next.Freeze = rangestate.Copy(states[0]), nil, nil
 	next.State.Range = &pb.RangeDescriptor{
-		RangeId: own.RangeId, Span: states[0].Range.Span, Epoch: max(own.Epoch, newest.Epoch) + 1, NextReplicaId: max(own.NextReplicaId, newest.NextReplicaId),
-		Replicas: []*pb.Replica{{StoreId: core.config.StoreID, ReplicaId: replica.ReplicaID}},
+		RangeId: own.RangeId, Span: states[0].Range.Span, Replicas: []*pb.Replica{{StoreId: core.config.StoreID, ReplicaId: replica.ReplicaID}},
+		Epoch: max(own.Epoch, newest.Epoch) + recoveryMargin, NextReplicaId: max(own.NextReplicaId, newest.NextReplicaId) + recoveryMargin,
 	}
 	replica.unloadNode()
 	replica.recovery.cancelRecovery()

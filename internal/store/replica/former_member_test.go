@@ -86,3 +86,29 @@ func TestDestroyedFormerMemberCorrectsItsReport(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRecoveredRangeSupersedesUnknownTombstone(t *testing.T) {
+	cluster, key := startWithRanges(t, 6), makeKey(0)
+	count, original := cluster.incrementCounter(key), cluster.findRange(key)
+	cluster.requireConsistency()
+	cluster.crashStore(3)
+	cluster.changeRange(key, cluster.makeMove(1, 2, 4))
+	cluster.changeRange(key, cluster.makeMove(1, 2, 5))
+	var successor *pb.RangeDescriptor
+	cluster.waitUntil("store 4 has a tombstone", func() error {
+		if successor = cluster.getProcess(4).manager.registry.FindSuccessor(original.RangeId); successor == nil {
+			return fmt.Errorf("range_id=%d has no successor", original.RangeId)
+		}
+		return nil
+	})
+	cluster.acceptLoss(1, 2, 5)
+	cluster.startStore(3)
+	cluster.acceptLoss(1, 2, 5)
+
+	require.Nil(t, cluster.recoverRange(3, original).Error)
+
+	require.Greater(t, cluster.findRange(key).Epoch, successor.Epoch)
+	require.GreaterOrEqual(t, cluster.findRange(key).NextReplicaId, successor.NextReplicaId)
+	cluster.changeRange(key, cluster.makeMove(3, 4, 6))
+	cluster.requireCounter(key, count)
+}

@@ -111,7 +111,7 @@ func TestSurvivorKeepsWritesThatItDidNotKnowToBeCommitted(t *testing.T) {
 	for range 2 {
 		response := cluster.recoverRange(2, descriptor)
 		require.Nil(t, response.Error)
-		require.Equal(t, descriptor.Epoch+1, response.Routes[0].Range.Epoch)
+		require.Equal(t, descriptor.Epoch+1<<20, response.Routes[0].Range.Epoch)
 	}
 	cluster.crashStore(2)
 	cluster.startStore(2)
