@@ -77,6 +77,8 @@ type Core struct {
 	disk           diskSpeed
 	// backlogBytes estimates the space that admitted entries will take, and that GetDiskUsage does not show yet.
 	backlogBytes uint64
+	// reserveBacklogBytes is the size of the entries admitted without spare space since the disk became exhausted.
+	reserveBacklogBytes uint64
 	deferralState
 	checkpointState
 	keyReads timestampcache.KeyReads
@@ -189,6 +191,9 @@ func (core *Core) handleTick() {
 	core.peers.tickPeers()
 	core.detectSlowDisk()
 	core.backlogBytes = core.backlogBytes * (backlogDecayTicks - 1) / backlogDecayTicks
+	if !core.Status.IsDiskExhausted.Load() {
+		core.reserveBacklogBytes = 0
+	}
 	core.limitUnsavedEntries(core.replicasInWAL)
 	core.expireEarlyMessages()
 	core.unquiesceDeferredReplicas()

@@ -13,6 +13,9 @@ const (
 	MinAvailableBytes = 8 << 20
 	// An entry takes up to backlogAmplification times its size: in the WAL, and in Pebble's log and tables.
 	backlogAmplification = 4
+	// Appends of up to maxSmallBacklogBytes may use MinAvailableBytes, up to a total of maxReserveBacklogBytes.
+	maxSmallBacklogBytes   = 64 << 10
+	maxReserveBacklogBytes = 512 << 10
 	// backlogDecayTicks exceeds the usual time until an entry is applied.
 	backlogDecayTicks = 8
 	// A store retains logs for a full peer while 1/retentionSpaceDivisor of its own disk is free.
@@ -75,7 +78,10 @@ func (replica *Replica) admitBacklog(message *pb.RaftMessage) bool {
 		return true // Raft rejects the append, which makes the leader send one at a time.
 	}
 	if core.backlogBytes+sizeBytes > core.getSpareBytes() {
-		return false
+		if sizeBytes > maxSmallBacklogBytes || core.reserveBacklogBytes+sizeBytes > maxReserveBacklogBytes {
+			return false
+		}
+		core.reserveBacklogBytes += sizeBytes
 	}
 	core.backlogBytes += backlogAmplification * sizeBytes
 	return true

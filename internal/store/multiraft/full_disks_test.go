@@ -82,11 +82,20 @@ func TestBacklogForQuorumWaitsForSpace(t *testing.T) {
 	cluster := startNewRange(t)
 	lastIndex, follower := cluster.writeBacklog(), cluster.getStore(3)
 	follower.diskUsage, cluster.getStore(2).core = &vfs.DiskUsage{AvailBytes: MinAvailableBytes + 100}, nil
+	follower.core.reserveBacklogBytes = maxReserveBacklogBytes
 	cluster.runTicks(4 * peerTimeoutTicks)
 	require.Equal(t, lastIndex, follower.getReplica().log.Record.LastIndex)
 	require.Len(t, cluster.getStore(1).core.collectLaggingVoters(), 1)
 	follower.diskUsage.AvailBytes += 1 << 20
 	require.True(t, cluster.tryWrite())
+}
+
+func TestSmallBacklogForQuorumUsesReserve(t *testing.T) {
+	cluster := startNewRange(t)
+	cluster.writeBacklog()
+	cluster.getStore(3).diskUsage, cluster.getStore(1).core = &vfs.DiskUsage{AvailBytes: MinAvailableBytes / 2}, nil
+	require.True(t, cluster.tryWrite())
+	require.Positive(t, cluster.getStore(3).core.reserveBacklogBytes)
 }
 
 // The cluster completes no snapshot, so store 3 can rejoin the quorum only through the log of store 2.
