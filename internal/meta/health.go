@@ -36,14 +36,19 @@ var (
 
 // checkRedundancy returns an error unless every range has a serving quorum without the store.
 func (leader *leader) checkRedundancy(storeID uint64) error {
+	return leader.checkScrubbedRedundancy(storeID, time.Time{})
+}
+
+// checkScrubbedRedundancy counts only the stores that have verified all their files since minScrubTime, unless that is zero.
+func (leader *leader) checkScrubbedRedundancy(storeID uint64, minScrubTime time.Time) error {
 	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, heartbeatWaitTimeout)
 	defer cancel()
 	startTime := concurrency.GetMonotonicTime(leader.runtime)
 	_ = leader.registry.WaitForCurrentLiveness(ctx)
 	stores := leader.registry.ListStores()
 	for index, store := range stores {
-		if store.LastContactTime.Before(startTime) {
-			stores[index].Statistics = nil // It may have died a moment ago.
+		if store.LastContactTime.Before(startTime) || !minScrubTime.IsZero() && !store.IsScrubbedSince(minScrubTime) {
+			stores[index].Statistics = nil // It may have died a moment ago, or have unknown damage.
 		}
 	}
 	view := health.NewView(leader.directory.TakeSnapshot(), stores)
@@ -63,6 +68,9 @@ func summarizeStores(stores []registry.Store) string {
 	for _, store := range stores {
 		if damagedIDs, spans := store.Statistics.GetDamagedRangeIds(), store.Statistics.GetRetainedSpans(); len(damagedIDs)+len(spans) > 0 {
 			summary = fmt.Appendln(summary, store.StoreId, damagedIDs, spans)
+		}
+		if store.Statistics.GetIsDatabaseDamaged() {
+			summary = fmt.Appendln(summary, store.StoreId)
 		}
 		for _, voter := range store.Statistics.GetLaggingVoters() {
 			summary = fmt.Appendln(summary, voter.RangeId, voter.StoreId)

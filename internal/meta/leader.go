@@ -131,7 +131,8 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}
 	if leader.registry, err = registry.Load(ctx, registry.Config{
 		Store: server.meta.KV, Logger: server.logger, GetHighWaterMark: leader.oracle.GetHighWaterMark, CheckRedundancy: leader.checkRedundancy,
-		Runtime: server.runtime, Baseline: &server.baseline,
+		CheckScrubbedRedundancy: leader.checkScrubbedRedundancy,
+		Runtime:                 server.runtime, Baseline: &server.baseline,
 	}); err != nil {
 		return nil, err
 	}

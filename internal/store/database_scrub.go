@@ -38,6 +38,8 @@ type databaseDamage struct {
 	isFound    atomic.Bool
 	// isFatal is false until the store has registered, so that a damaged one can retire.
 	isFatal atomic.Bool
+	// scrubStartTime is the start of the last pass that found no damage, or nil.
+	scrubStartTime atomic.Pointer[time.Time]
 }
 
 func loadDatabaseDamage(fileSystem vfs.FS, directory string, logger *slog.Logger) *databaseDamage {
@@ -55,8 +57,28 @@ func (damage *databaseDamage) recordDamage(cause error) {
 	if err == nil {
 		err = errors.Join(file.Close(), files.SyncDirectory(damage.fileSystem, damage.directory))
 	}
-	damage.logger.Error("the database is damaged; the store joins as a new one once every range has a quorum without it", slog.Any("error", errors.Join(cause, err)))
+	damage.logger.Error("the database is damaged; the store joins as a new one once every range has a scrubbed quorum without it", slog.Any("error", errors.Join(cause, err)))
 	damage.isFound.Store(true)
+}
+
+// recordIntactPass clears the damage, whose table may have been deleted with a dropped or moved range.
+func (damage *databaseDamage) recordIntactPass(startTime time.Time) error {
+	if damage.scrubStartTime.Store(&startTime); !damage.isFound.Swap(false) {
+		return nil
+	}
+	damage.logger.Info("the database is no longer damaged")
+	return damage.fileSystem.Remove(damage.fileSystem.PathJoin(damage.directory, damageMarkerName))
+}
+
+// getScrubAgeMilliseconds returns the value of StoreStatistics.scrub_age_milliseconds.
+func (store *storeNode) getScrubAgeMilliseconds() (ageMilliseconds uint64) {
+	for _, startTime := range []*time.Time{store.damage.scrubStartTime.Load(), store.service.GetScrubStartTime()} {
+		if startTime == nil {
+			return 0
+		}
+		ageMilliseconds = max(ageMilliseconds, uint64(concurrency.GetElapsedTime(store.runtime, *startTime).Milliseconds())+1)
+	}
+	return ageMilliseconds
 }
 
 // handleCorruption ends a serving process, which would otherwise keep leading ranges that it cannot read.
@@ -75,7 +97,7 @@ type databaseScrub struct {
 }
 
 func (scrub databaseScrub) runPasses(ctx context.Context) {
-	for pause := minScrubPause; !scrub.damage.isFound.Load() && concurrency.Sleep(ctx, concurrency.System, pause) == nil; {
+	for pause := minScrubPause; concurrency.Sleep(ctx, concurrency.System, pause) == nil; {
 		startTime := time.Now()
 		if err := scrub.verifyTables(ctx); err != nil && ctx.Err() == nil {
 			scrub.damage.logger.Warn("scrub of the database failed", slog.Any("error", err))
@@ -95,6 +117,7 @@ func (scrub databaseScrub) listTablePaths() (paths []string, _ error) {
 
 // verifyTables uses a random order, so that a store that restarts often omits no table for ever.
 func (scrub databaseScrub) verifyTables(ctx context.Context) error {
+	startTime := concurrency.GetMonotonicTime(concurrency.System)
 	paths, lastError := scrub.listTablePaths()
 	for _, index := range rand.New(concurrency.System).Perm(len(paths)) {
 		err := scrub.verifyTable(ctx, paths[index])
@@ -112,7 +135,10 @@ func (scrub databaseScrub) verifyTables(ctx context.Context) error {
 			return nil
 		}
 	}
-	return lastError
+	if lastError != nil {
+		return lastError
+	}
+	return scrub.damage.recordIntactPass(startTime)
 }
 
 func (scrub databaseScrub) verifyTable(ctx context.Context, path string) error {

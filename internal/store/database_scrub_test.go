@@ -35,6 +35,11 @@ func TestScrubRecordsDamagedTableThatNoRequestReads(t *testing.T) {
 			_, err = file.WriteAt([]byte("damage"), info.Size()-distanceFromEnd)
 			require.NoError(t, errors.Join(err, file.Close(), scrub.verifyTables(t.Context())))
 			require.True(t, loadDatabaseDamage(fileSystem, "db", logger).isFound.Load())
+
+			require.NoError(t, db.Excise(t.Context(), pebble.KeyRange{Start: []byte("a"), End: []byte("z")}))
+			require.NoError(t, scrub.verifyTables(t.Context()))
+			require.False(t, scrub.damage.isFound.Load())
+			require.False(t, loadDatabaseDamage(fileSystem, "db", logger).isFound.Load())
 		})
 	}
 }

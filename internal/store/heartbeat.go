@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,17 +130,11 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 
 func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.RangeReport) (*pb.HeartbeatResponse, error) {
 	store := sender.store
-	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load()}
+	// The age is read before the damage, so that no pass is reported without its findings.
+	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load(), ScrubAgeMilliseconds: store.getScrubAgeMilliseconds()}
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
-	if store.damage.isFound.Load() {
-		// No peer may be removed or retired in reliance on these replicas.
-		statistics.DamagedRangeIds = nil
-		store.manager.VisitStates(func(state *pb.RangeState, _ bool) {
-			statistics.DamagedRangeIds = append(statistics.DamagedRangeIds, state.Range.RangeId)
-		})
-		slices.Sort(statistics.DamagedRangeIds)
-	}
+	statistics.IsDatabaseDamaged = store.damage.isFound.Load()
 	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.IsWriteStalled()
 	ctx, cancel := sender.store.runtime.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()

@@ -93,6 +93,10 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 			result.addFinding(store.Name+" cannot reach other live stores", networkRemedy)
 			continue
 		}
+		if store.isServing && store.Statistics.GetIsDatabaseDamaged() && !store.recoveringRangeIDs[descriptor.RangeId] {
+			result.addFinding(store.Name+" has a damaged database", "wait for its replacement, which follows the next scrub of its peers; if a peer is damaged too, take a backup and drop the affected tables")
+			continue
+		}
 		if store.isServing {
 			result.addFinding(store.Name+" has restarted and cannot vote until it has heard from the other replicas", "")
 			awaitedStoreIDs = append(awaitedStoreIDs, store.Statistics.GetAwaitedStoreIds()...)

@@ -2,7 +2,8 @@
 // It performs no I/O and reads no clock.
 //
 // A replica serves if its store is alive, has a working disk, reaches a quorum and does not report it as
-// recovering, missing or damaged, and no peer reports that it waits for a snapshot.
+// recovering, missing or damaged, and no peer reports that it waits for a snapshot. A replica
+// in a damaged database serves, but does not count as an intact copy.
 package health
 
 import (
@@ -114,7 +115,8 @@ func (view View) CheckCoverage(keyspaceIDs []uint32) error {
 // CheckServingQuorums returns an error if a range has no serving quorum without the store.
 func (view View) CheckServingQuorums(storeID uint64) error {
 	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
-		return view.isServingWithout(descriptor, member, storeID) && view.getStore(member.StoreId).Statistics != nil
+		statistics := view.getStore(member.StoreId).Statistics
+		return view.isServingWithout(descriptor, member, storeID) && statistics != nil && !statistics.IsDatabaseDamaged
 	})
 }
 
@@ -143,7 +145,7 @@ func (view View) CheckSnapshots(storeID uint64) error {
 	isBlocked := view.findStoresOfWaitingRanges(storeID)
 	return view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
 		store := view.getStore(member.StoreId)
-		if store.findReplicaFault(descriptor) == damagedReplica {
+		if store.findReplicaFault(descriptor) == damagedReplica || store.Statistics.GetIsDatabaseDamaged() {
 			return false
 		}
 		// A replica that waits for the removal of a dead store blocks the snapshots of the ranges that were split from it.
@@ -204,7 +206,7 @@ func (view View) AssessRanges(replicaCount, holeCount int) *pb.RangeHealth {
 		for _, member := range descriptor.Replicas {
 			switch {
 			case member.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER:
-			case view.isServing(descriptor, member):
+			case view.isServing(descriptor, member) && !view.getStore(member.StoreId).Statistics.GetIsDatabaseDamaged():
 				if member.Role != pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER {
 					oldServingCount++
 				}

@@ -25,3 +25,15 @@ func TestRangeWithoutReplicaIsUnavailable(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedDatabasesServeButAreNotRedundant(t *testing.T) {
+	view := makeView(func(stores []registry.Store) {
+		stores[0].Statistics.IsDatabaseDamaged, stores[1].Statistics.IsDatabaseDamaged = true, true
+	})
+	health := view.AssessRanges(3, 0)
+	require.Zero(t, health.UnavailableRangeCount)
+	require.Positive(t, health.UnderReplicatedRangeCount)
+	require.Contains(t, health.Problems[0].Cause, "s2 has a damaged database")
+	require.Error(t, view.CheckServingQuorums(1))
+	require.Error(t, view.CheckSnapshots(3))
+}

@@ -1,12 +1,13 @@
 package registry
 
 import (
+	"cmp"
 	"time"
 
 	"rangefill/internal/platform/concurrency"
 )
 
-// damageRetirementInterval exceeds the time until CheckRedundancy no longer counts a retired store.
+// damageRetirementInterval exceeds the time until CheckScrubbedRedundancy no longer counts a retired store.
 const damageRetirementInterval = time.Minute
 
 // damageRetirement is the latest permission for a damaged disk to retire.
@@ -16,9 +17,10 @@ type damageRetirement struct {
 }
 
 // admitDamageRetirement reports whether a store with a damaged database may retire. Two stores
-// that ask together are each redundant beside the other, so only the first may.
+// that ask together are each redundant beside the other, so only the first may. The store may hold the only
+// intact copy of other data, so a peer counts only if it was scrubbed after the store's first request.
 func (registry *Registry) admitDamageRetirement(storeID uint64) bool {
-	if registry.config.CheckRedundancy(storeID) != nil {
+	if registry.config.CheckScrubbedRedundancy(storeID, registry.recordDamageReport(storeID)) != nil {
 		return false
 	}
 	registry.condition.Lock()
@@ -29,4 +31,22 @@ func (registry *Registry) admitDamageRetirement(storeID uint64) bool {
 	}
 	registry.damageRetirement = damageRetirement{storeID, concurrency.GetMonotonicTime(runtime)}
 	return true
+}
+
+// recordDamageReport returns the time of the first report of the store's current damage to this leader.
+func (registry *Registry) recordDamageReport(storeID uint64) time.Time {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	now, state := concurrency.GetMonotonicTime(registry.config.Runtime), registry.stores[storeID]
+	if state == nil {
+		return now
+	}
+	state.firstDamageReportTime = cmp.Or(state.firstDamageReportTime, now)
+	return state.firstDamageReportTime
+}
+
+// IsScrubbedSince reports whether the store has read all its files since minScrubTime.
+func (store Store) IsScrubbedSince(minScrubTime time.Time) bool {
+	age := time.Duration(store.Statistics.GetScrubAgeMilliseconds()) * time.Millisecond
+	return age > 0 && store.LastContactTime.Add(-age).After(minScrubTime)
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,9 +28,27 @@ func TestOnlyOneRedundantDamagedDiskIsRetired(t *testing.T) {
 		require.Equal(t, isExpected, registration.IsRetired)
 		require.Empty(t, registration.Refusal)
 	}
-	registry.config.CheckRedundancy = func(uint64) error { return errors.New("no quorum") }
+	registry.config.CheckScrubbedRedundancy = func(uint64, time.Time) error { return errors.New("no quorum") }
 	requireRetirement(first, false)
-	registry.config.CheckRedundancy = func(uint64) error { return nil }
+	registry.config.CheckScrubbedRedundancy = func(uint64, time.Time) error { return nil }
 	requireRetirement(first, true)
 	requireRetirement(second, false)
+}
+
+func TestDamagedDiskWaitsForLaterScrubOfPeer(t *testing.T) {
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
+	request := makeEmptyRequest(1)
+	request.StoreId = registerStore(t, registry, request).StoreId
+	request.ClusterId, request.IsDatabaseDamaged = registry.clusterID, true
+	peer := Store{LastContactTime: concurrency.GetMonotonicTime(concurrency.System).Add(time.Hour), Statistics: &pb.StoreStatistics{}}
+	registry.config.CheckScrubbedRedundancy = func(_ uint64, minScrubTime time.Time) error {
+		if !peer.IsScrubbedSince(minScrubTime) {
+			return errors.New("no quorum")
+		}
+		return nil
+	}
+	for _, scrubAge := range []time.Duration{0, 2 * time.Hour, time.Minute} {
+		peer.Statistics.ScrubAgeMilliseconds = uint64(scrubAge.Milliseconds())
+		require.Equal(t, scrubAge == time.Minute, registerStore(t, registry, request).IsRetired, "scrub_age=%v", scrubAge)
+	}
 }

@@ -245,6 +245,9 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		}
 		isFirstOfProcess, state.isStarting = state.isStarting, false
 		state.statistics = cmp.Or(request.Statistics, &pb.StoreStatistics{})
+		if !request.IsDatabaseDamaged && !state.statistics.IsDatabaseDamaged {
+			state.firstDamageReportTime = time.Time{}
+		}
 		registry.recordContact(state, request.DiskSequence)
 		hasReturned, response.MetaPosition = state.record.IsPresumedLost, registry.selectPosition(request.MetaPosition)
 		response.IsSyncDue = registry.recordDurablePosition(state, request.DurableMetaPosition)

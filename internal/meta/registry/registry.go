@@ -123,6 +123,8 @@ type Config struct {
 	GetHighWaterMark func() uint64
 	// CheckRedundancy returns an error unless every range has a serving quorum without the store.
 	CheckRedundancy func(storeID uint64) error
+	// CheckScrubbedRedundancy counts only the stores that have verified all their files since minScrubTime.
+	CheckScrubbedRedundancy func(storeID uint64, minScrubTime time.Time) error
 	// Baseline belongs to the meta process, and outlives a registry.
 	Baseline *Baseline
 }
@@ -136,6 +138,8 @@ type storeState struct {
 	lastContactTime time.Time
 	// durableRevision is that of the latest position of this leader that the store has synced.
 	durableRevision int64
+	// firstDamageReportTime is zero unless the store has a damaged database.
+	firstDamageReportTime time.Time
 }
 
 // Registry is safe for concurrent use. Errors for stores are gRPC statuses.

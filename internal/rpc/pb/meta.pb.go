@@ -591,7 +591,7 @@ type RegisterStoreRequest struct {
 	// The greatest keyspace id on the disk.
 	LastKeyspaceId uint32     `protobuf:"varint,13,opt,name=last_keyspace_id,json=lastKeyspaceId,proto3" json:"last_keyspace_id,omitempty"`
 	Takeovers      *Takeovers `protobuf:"bytes,14,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
-	// Meta retires the disk if every range has a quorum without it.
+	// Meta retires the disk once every range has a quorum of other stores that were scrubbed after the first such request.
 	IsDatabaseDamaged bool `protobuf:"varint,30,opt,name=is_database_damaged,json=isDatabaseDamaged,proto3" json:"is_database_damaged,omitempty"`
 	// The keyspaces of which the disk has a replica, and those that it has dropped.
 	KeyspaceIds        []uint32 `protobuf:"varint,15,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
@@ -1537,6 +1537,10 @@ type StoreStatistics struct {
 	LaggingVoters []*LaggingVoter `protobuf:"bytes,40,rep,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// The ranges whose replica on this store has a damaged file that is not repaired yet, in order.
 	DamagedRangeIds []uint64 `protobuf:"varint,41,rep,packed,name=damaged_range_ids,json=damagedRangeIds,proto3" json:"damaged_range_ids,omitempty"`
+	// A table of Pebble is damaged. The store serves, but any of its replicas may be affected.
+	IsDatabaseDamaged bool `protobuf:"varint,42,opt,name=is_database_damaged,json=isDatabaseDamaged,proto3" json:"is_database_damaged,omitempty"`
+	// The scrubs have read all of the store's files within this time. It is 0 until both have completed a pass.
+	ScrubAgeMilliseconds uint64 `protobuf:"varint,43,opt,name=scrub_age_milliseconds,json=scrubAgeMilliseconds,proto3" json:"scrub_age_milliseconds,omitempty"`
 	// Ascending, disjoint spans in which the store has no replica, but has kept the data of a former one.
 	RetainedSpans []*Span `protobuf:"bytes,26,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1683,6 +1687,20 @@ func (x *StoreStatistics) GetDamagedRangeIds() []uint64 {
 		return x.DamagedRangeIds
 	}
 	return nil
+}
+
+func (x *StoreStatistics) GetIsDatabaseDamaged() bool {
+	if x != nil {
+		return x.IsDatabaseDamaged
+	}
+	return false
+}
+
+func (x *StoreStatistics) GetScrubAgeMilliseconds() uint64 {
+	if x != nil {
+		return x.ScrubAgeMilliseconds
+	}
+	return 0
 }
 
 func (x *StoreStatistics) GetRetainedSpans() []*Span {
@@ -3094,7 +3112,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x80\x06\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xe6\x06\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -3115,7 +3133,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x11awaited_store_ids\x18\x11 \x03(\x04R\x0fawaitedStoreIds\x122\n" +
 	"\x15unreachable_store_ids\x18\x12 \x03(\x04R\x13unreachableStoreIds\x12>\n" +
 	"\x0elagging_voters\x18( \x03(\v2\x17.rangefill.LaggingVoterR\rlaggingVoters\x12*\n" +
-	"\x11damaged_range_ids\x18) \x03(\x04R\x0fdamagedRangeIds\x126\n" +
+	"\x11damaged_range_ids\x18) \x03(\x04R\x0fdamagedRangeIds\x12.\n" +
+	"\x13is_database_damaged\x18* \x01(\bR\x11isDatabaseDamaged\x124\n" +
+	"\x16scrub_age_milliseconds\x18+ \x01(\x04R\x14scrubAgeMilliseconds\x126\n" +
 	"\x0eretained_spans\x18\x1a \x03(\v2\x0f.rangefill.SpanR\rretainedSpans\"D\n" +
 	"\fLaggingVoter\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x19\n" +

@@ -531,6 +531,8 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.BuildShare = m.BuildShare
 	r.ForegroundP99Microseconds = m.ForegroundP99Microseconds
 	r.DeviceId = m.DeviceId
+	r.IsDatabaseDamaged = m.IsDatabaseDamaged
+	r.ScrubAgeMilliseconds = m.ScrubAgeMilliseconds
 	if rhs := m.RangeLoads; rhs != nil {
 		tmpContainer := make([]*RangeLoad, len(rhs))
 		for k, v := range rhs {
@@ -1861,6 +1863,12 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsDatabaseDamaged != that.IsDatabaseDamaged {
+		return false
+	}
+	if this.ScrubAgeMilliseconds != that.ScrubAgeMilliseconds {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3918,6 +3926,25 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ScrubAgeMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubAgeMilliseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.IsDatabaseDamaged {
+		i--
+		if m.IsDatabaseDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.DamagedRangeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DamagedRangeIds {
@@ -5957,6 +5984,12 @@ func (m *StoreStatistics) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsDatabaseDamaged {
+		n += 3
+	}
+	if m.ScrubAgeMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScrubAgeMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10464,6 +10497,45 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedRangeIds", wireType)
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDatabaseDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDatabaseDamaged = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubAgeMilliseconds", wireType)
+			}
+			m.ScrubAgeMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubAgeMilliseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -114,6 +114,7 @@ func (service *Service) runScrub(ctx context.Context) {
 
 // scrubFiles uses a random order, so that a store that restarts often omits no file for ever.
 func (service *Service) scrubFiles(ctx context.Context) (pacedDuration time.Duration) {
+	startTime, nextRetryUptime := concurrency.GetMonotonicTime(service.runtime), time.Duration(0)
 	var pending []*pb.FileReference
 	isListed := map[string]bool{}
 	service.visitSegmentFiles(func(_ *pb.RangeState, file *pb.FileReference) {
@@ -125,11 +126,20 @@ func (service *Service) scrubFiles(ctx context.Context) (pacedDuration time.Dura
 		service.scrubFile(ctx, pending[index])
 		delay := max(time.Duration(pending[index].SizeBytes)*time.Second/scrubBytesPerSecond, 5*time.Millisecond)
 		if pacedDuration += delay; concurrency.Sleep(ctx, service.runtime, delay) != nil {
-			break
+			return pacedDuration
 		}
-		service.retryDamagedFiles(ctx)
+		if service.runtime.GetUptime() >= nextRetryUptime {
+			service.retryDamagedFiles(ctx)
+			nextRetryUptime = service.runtime.GetUptime() + scrubPollInterval
+		}
 	}
+	service.scrubStartTime.Store(&startTime)
 	return pacedDuration
+}
+
+// GetScrubStartTime returns the start of the last complete pass over the segment files, or nil.
+func (service *Service) GetScrubStartTime() *time.Time {
+	return service.scrubStartTime.Load()
 }
 
 // listRepairRequests returns one request per replica that uses a file.

@@ -1,10 +1,13 @@
 package dataservice
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -116,4 +119,39 @@ func TestDamageIsReportedAfterRestartUntilItIsRepaired(t *testing.T) {
 	stores[1].loadTable(10_000)
 	stores[0].scrubFiles(t.Context())
 	require.Empty(t, listAfterRestart())
+}
+
+// rangesWithExtraState lists one more range, which serves no request.
+type rangesWithExtraState struct {
+	replica.Ranges
+	extraState *pb.RangeState
+}
+
+func (ranges rangesWithExtraState) VisitStates(visit func(*pb.RangeState, bool)) {
+	ranges.Ranges.VisitStates(visit)
+	visit(ranges.extraState, false)
+}
+
+func TestScrubDoesNotRetryLostFileAfterEveryFile(t *testing.T) {
+	store, extraState := startStores(t)[0], &pb.RangeState{Range: &pb.RangeDescriptor{RangeId: 2}}
+	store.loadTable(10_000)
+	store.sealRange()
+	store.corruptOnlyFileAt(1000)
+	store.EmptyFileCache()
+	store.scrubFiles(t.Context())
+	for index := range 50 {
+		file, data := makeSegmentFile(t, 1)
+		file.Name = fmt.Sprintf("intact%d", index)
+		require.Zero(t, store.putFile(&pb.PutFileRequest{File: file}, data))
+		extraState.Segments = append(extraState.Segments, &pb.Segment{File: file})
+	}
+	store.SetRanges(rangesWithExtraState{store.ranges, extraState})
+	requestCount, getBulkClient, startTime := 0, store.config.GetBulkClient, time.Now()
+	store.config.GetBulkClient = func(ctx context.Context, storeID uint64) (pb.BulkClient, error) {
+		requestCount++
+		return getBulkClient(ctx, storeID)
+	}
+	store.scrubFiles(t.Context())
+	require.Positive(t, requestCount)
+	require.Less(t, requestCount, 10+int(time.Since(startTime)/scrubPollInterval))
 }
