@@ -63,6 +63,9 @@ names this command.`,
 			err = client.Jobs.AbandonRestoredJobs(command.Context())
 		}
 		if err == nil {
+			err = client.ReplaceRequiredIndexes(command.Context(), differences.RequiredIndexes)
+		}
+		if err == nil {
 			_, err = client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{})
 		}
 		if err != nil {
@@ -81,7 +84,7 @@ func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResp
 		fmt.Fprintf(output, "Dropping the indexes that were dropped since: %s.\n", escapeText(strings.Join(names, ", ")))
 	}
 	if names := differences.RequiredIndexes; len(names) > 0 {
-		fmt.Fprintf(output, "These indexes were dropped since and block writes, so index their AUTO_INCREMENT column and drop them again: %s.\n", escapeText(strings.Join(names, ", ")))
+		fmt.Fprintf(output, "Replacing these dropped indexes of AUTO_INCREMENT columns, which block writes until their jobs have finished: %s.\n", escapeText(strings.Join(names, ", ")))
 	}
 	if names := differences.DroppedTables; len(names) > 0 {
 		fmt.Fprintf(output, "These tables were dropped since and have no data, so drop them again: %s.\n", escapeText(strings.Join(names, ", ")))

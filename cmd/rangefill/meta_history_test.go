@@ -150,3 +150,20 @@ func TestSurvivorRejoinsClusterThatResumedWithoutIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptedCopyReplacesDroppedIndexOfAutoIncrementColumn(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("sql", "-e", "CREATE TABLE d.codes (id INT PRIMARY KEY, value INT AUTO_INCREMENT, KEY dropped (value))")
+	restore := cluster.copyRunningMeta()
+	cluster.run("sql", "-e", "TRUNCATE d.codes; INSERT INTO d.codes VALUES (1, 41); CREATE INDEX newer ON d.codes (value, id); DROP INDEX dropped ON d.codes")
+	require.NoError(t, cluster.Stop(t.Context()))
+	restore()
+	cluster.startUntilRefused("accept-old-meta")
+	cluster.run("cluster", "accept-old-meta")
+	require.NoError(t, cluster.WaitUntilReady(t.Context(), "gateway-1"))
+	waitUntil(t, "the drop of the index", func() bool {
+		return !strings.Contains(cluster.run("sql", "-e", "SHOW CREATE TABLE d.codes"), "`dropped`")
+	})
+	cluster.run("sql", "-e", "INSERT INTO d.codes (id) VALUES (2)")
+	cluster.requireValues("d.codes WHERE value > 41", "42")
+}

@@ -77,13 +77,16 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 	if position < 0 {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, "table %s.%s has no index %q", table.Database, table.Name, indexName)
 	}
-	jobID, err := client.createJob(ctx, table, &pb.Job{
-		IsDrop: true, State: pb.JobState_JOB_STATE_ROLLING_BACK, Indexes: []*pb.Index{candidates[position]},
-	})
+	jobID, err := client.SubmitDrop(ctx, table, candidates[position])
 	if err != nil {
 		return err
 	}
 	return client.Wait(ctx, jobID)
+}
+
+// SubmitDrop queues a job that removes index, after the earlier jobs of its table.
+func (client *Client) SubmitDrop(ctx context.Context, table *pb.Table, index *pb.Index) (jobID uint64, err error) {
+	return client.createJob(ctx, table, &pb.Job{IsDrop: true, State: pb.JobState_JOB_STATE_ROLLING_BACK, Indexes: []*pb.Index{index}})
 }
 
 // ListActiveJobs returns the unfinished jobs of a table.

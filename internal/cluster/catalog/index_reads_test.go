@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/encoding/keys"
 )
 
 func TestExpiredLeaseReadsIndexOnlyUntilItIsMarked(t *testing.T) {
@@ -31,4 +33,15 @@ func TestExpiredLeaseReadsIndexOnlyUntilItIsMarked(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMarkAppliesToStalledGatewayAfterClockJump(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		manager, _ := fixture.startGateway(true)
+		lease := fixture.acquireLease(manager, "orders")
+		defer lease.Release()
+		fixture.cluster.lastTimestamp = keys.AddDuration(fixture.getTimestamp(), time.Hour)
+		require.NoError(t, fixture.MarkAllIndexesUnverified(fixture.ctx))
+		require.ErrorIs(t, lease.CheckIndexRead(fixture.ctx, fixture.orders.Indexes[0]), ErrSchemaChanged)
+	})
 }

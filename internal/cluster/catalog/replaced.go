@@ -70,14 +70,18 @@ func applyReplacement(current *pb.Table, replaced *pb.ReplacedTable) *pb.Table {
 	next := current.CloneVT()
 	next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
 	unmatched := slices.Clone(replaced.Indexes)
+	isDroppedByID := map[uint32]bool{}
 	next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {
 		position := slices.IndexFunc(unmatched, func(other *pb.ReplacedIndex) bool { return other.DefinitionHash == hashDefinition(index) })
-		if position >= 0 {
-			index.KeyspaceId, index.Encoding, index.State = unmatched[position].KeyspaceId, unmatched[position].Encoding, pb.IndexState_INDEX_STATE_PUBLIC
-			unmatched = slices.Delete(unmatched, position, position+1)
+		if position < 0 {
+			isDroppedByID[index.KeyspaceId] = true
+			return index.State != pb.IndexState_INDEX_STATE_PUBLIC
 		}
-		return position < 0
+		index.KeyspaceId, index.Encoding, index.State = unmatched[position].KeyspaceId, unmatched[position].Encoding, pb.IndexState_INDEX_STATE_PUBLIC
+		unmatched = slices.Delete(unmatched, position, position+1)
+		return false
 	})
+	removeDroppedIndexes(next, isDroppedByID)
 	return next
 }
 
@@ -101,7 +105,9 @@ func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.Repl
 		}
 		// The stores have normally deleted the previous keyspaces, so the garbage collector could not sweep them.
 		for _, keyspaceID := range listKeyspaceIDs(current.Table) {
-			pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
+			if !slices.Contains(listKeyspaceIDs(next), keyspaceID) {
+				pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
+			}
 		}
 		// pending has all changes of keyspaces, so next also stands for the previous version.
 		if _, err = catalog.publishOnline(ctx, Table{Table: next, Revision: current.Revision}, next, pending); !errors.Is(err, ErrConflict) {

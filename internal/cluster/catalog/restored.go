@@ -54,7 +54,7 @@ func (catalog *Catalog) CompareWithStores(ctx context.Context, isDroppedByID map
 			name := table.GetQualifiedName() + "." + index.Name
 			if kept := (Table{Table: next}).FindIndex(index.Name); kept == nil {
 				differences.DroppedIndexes = append(differences.DroppedIndexes, name)
-			} else if isIndexDropped(kept, isDroppedByID) {
+			} else if isIndexDropped(kept, isDroppedByID) || next.KeyspaceId != table.KeyspaceId && kept.KeyspaceId == index.KeyspaceId {
 				differences.RequiredIndexes = append(differences.RequiredIndexes, name)
 			}
 		}

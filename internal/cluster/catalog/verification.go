@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
@@ -71,20 +72,26 @@ func (catalog *Catalog) MarkAllIndexesUnverified(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	group, ctx := concurrency.NewGroup(ctx, catalog.runtime, markingParallelism)
+	var markingDelay time.Duration
+	group, groupContext := concurrency.NewGroup(ctx, catalog.runtime, markingParallelism)
 	for _, table := range tables {
 		if len(table.Indexes) == 0 {
 			continue
 		}
+		markingDelay = DefaultLeaseTTL / 2
 		group.Go(func() error {
-			err := catalog.updateMarks(ctx, table.TableId, func(next *pb.Table) { markIndexesUnverified(next, next.Version+1) })
+			err := catalog.updateMarks(groupContext, table.TableId, func(next *pb.Table) { markIndexesUnverified(next, next.Version+1) })
 			if errors.Is(err, ErrTableNotFound) {
 				return nil
 			}
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// After a jump of the oracle, a lease has expired while isRecentlyRenewed still holds.
+	return concurrency.Sleep(ctx, catalog.runtime, markingDelay)
 }
 
 // RecordVerification stores whether the index with keyspaceID matched its table at timestamp, which was
