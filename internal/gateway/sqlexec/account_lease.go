@@ -30,6 +30,11 @@ func (accounts *accounts) confirmAccounts(ctx context.Context, user string) erro
 	if user == node.RootUser {
 		return nil
 	}
+	return accounts.waitForLease(ctx)
+}
+
+// waitForLease is confirmAccounts for a statement that shows the accounts, also to root.
+func (accounts *accounts) waitForLease(ctx context.Context) error {
 	for callUptime := concurrency.System.GetUptime(); ; {
 		remaining := time.Duration(accounts.lease.expiryUptime.Load()) - callUptime
 		if remaining > accountLeaseDuration/2 {

@@ -62,6 +62,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
 	engineAnalyzer.Catalog.AuthHandler = authorizer{}
 	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, cluster.Catalog, rootPassword)
+	databases.waitForAccounts = executor.accounts.waitForLease
 	if err := defineVariables(executor.jobs); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)
 	}
@@ -92,6 +93,8 @@ type provider struct {
 	sql.ExternalStoredProcedureRegistry
 	system   *systemDatabase
 	accounts *mysql_db.MySQLDb
+	// waitForAccounts returns once accounts has every acknowledged revocation.
+	waitForAccounts func(context.Context) error
 }
 
 func newProvider(executor *Executor) *provider {
@@ -109,7 +112,7 @@ func newProvider(executor *Executor) *provider {
 func (provider *provider) Database(ctx *sql.Context, name string) (database sql.Database, err error) {
 	if strings.EqualFold(name, accountsDatabaseName) {
 		// Every account statement resolves this database. recordTable protects its tables.
-		return provider.accounts, nil
+		return provider.accounts, provider.waitForAccounts(ctx)
 	}
 	if err = (authorizer{}).CheckDatabase(ctx, nil, name); err != nil {
 		return nil, err

@@ -52,7 +52,9 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 		node, _, err = transform.Node(ctx, node, replaceShowColumns)
 	}
 	if _, isShow := statement.Tree.(*ast.ShowGrants); isShow && err == nil {
-		node, _, err = transform.Node(ctx, node, replaceShowGrants)
+		if err = session.executor.accounts.waitForLease(ctx); err == nil {
+			node, _, err = transform.Node(ctx, node, replaceShowGrants)
+		}
 	}
 	return node, flags, err
 }
