@@ -156,6 +156,7 @@ func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
 	startTime, session := time.Now(), cluster.openSession(0, false)
 	cluster.executeAll(session, "DROP INDEX idx_amount ON shop.pairs")
 	t.Logf("drop_seconds=%.1f", time.Since(startTime).Seconds())
+	require.Less(t, time.Since(startTime), time.Minute, "the reader hold of the dead gateway lasts 30 s")
 	amounts, err := session.QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.pairs")
 	require.NoError(t, err)
 	require.Equal(t, []string{"110"}, amounts)

@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
+
+// quorumCheckInterval is the period in which resolveStagedRows checks whether the index has lost a quorum.
+const quorumCheckInterval = 5 * time.Second
 
 // resolveStagedRows precedes the deletion of an index that queries have read. Recovery counts the key of a deleted
 // index as staged, and could thus commit a row below a snapshot that has missed its entry.
@@ -18,7 +23,19 @@ import (
 // If the index has lost a quorum, some rows cannot be resolved. It is then deleted once no such snapshot is in use.
 func (driver *driver) resolveStagedRows(ctx context.Context, table *pb.Table, indexKeyspaceID uint32) error {
 	resolveErr := driver.runWithWaitReason(ctx, "a range of the table is unavailable or locked by a transaction", func() error {
-		return txn.ResolveKeyspaceLocks(ctx, driver.KV, table.KeyspaceId)
+		resolveContext, cancel := context.WithCancel(ctx)
+		group, _ := concurrency.NewGroup(ctx, driver.Runtime, 0)
+		group.Go(func() error {
+			for concurrency.Sleep(resolveContext, driver.Runtime, quorumCheckInterval) == nil {
+				if hasLostQuorum, _ := driver.hasRangeWithoutQuorum(resolveContext, indexKeyspaceID); hasLostQuorum {
+					cancel()
+				}
+			}
+			return nil
+		})
+		err := txn.ResolveKeyspaceLocks(resolveContext, driver.KV, table.KeyspaceId)
+		cancel()
+		return errors.Join(err, group.Wait())
 	})
 	if resolveErr == nil {
 		return nil
