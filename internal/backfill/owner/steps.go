@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -228,6 +229,11 @@ func (driver *driver) rollBack(ctx context.Context) error {
 	next := driver.job.CloneVT()
 	if next.IsDrop && next.Step == pb.JobStep_JOB_STEP_PLAN {
 		index, failure := findDroppableIndex(table, next.TableName, next.Indexes[0])
+		if failure.GetKind() == pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED {
+			if err := driver.waitForEarlierBuilds(ctx, table); err != nil {
+				return err
+			}
+		}
 		if failure != nil {
 			return driver.finishRollback(ctx, nil, failure)
 		}
@@ -262,6 +268,26 @@ func (driver *driver) rollBack(ctx context.Context) error {
 	}
 	next.WaitReason = ""
 	return driver.publishJob(ctx, table, next)
+}
+
+// waitForEarlierBuilds returns once the earlier builds on table have finished, with errConflict if table is outdated.
+func (driver *driver) waitForEarlierBuilds(ctx context.Context, table catalog.Table) error {
+	client := queue.NewClient(driver.Runtime, driver.Metadata)
+	jobs, err := client.ListActiveJobs(ctx, table.TableId)
+	if err != nil {
+		return err
+	}
+	for _, job := range jobs {
+		if job.Id < driver.jobID && !job.IsDrop {
+			reason := fmt.Sprintf("job %d may add another index on the AUTO_INCREMENT column", job.Id)
+			return errors.Join(errConflict, driver.runWithWaitReason(ctx, reason, func() error { return client.Wait(ctx, job.Id) }))
+		}
+	}
+	current, err := driver.catalog.GetTableByID(ctx, table.TableId)
+	if err == nil && current.Version != table.Version {
+		return errConflict
+	}
+	return err
 }
 
 // findDroppableIndex repeats the checks of DROP INDEX, since the table may have changed while the job waited.

@@ -84,7 +84,7 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 	return client.Wait(ctx, jobID)
 }
 
-// SubmitDrop queues a job that removes index, after the earlier jobs of its table.
+// SubmitDrop queues a job that removes index. For the last index of an AUTO_INCREMENT column, it waits for the table's earlier builds.
 func (client *Client) SubmitDrop(ctx context.Context, table *pb.Table, index *pb.Index) (jobID uint64, err error) {
 	return client.createJob(ctx, table, &pb.Job{IsDrop: true, State: pb.JobState_JOB_STATE_ROLLING_BACK, Indexes: []*pb.Index{index}})
 }

@@ -14,8 +14,8 @@ func (lease *Lease) isRecentlyRenewed() bool {
 	manager := lease.manager
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
-	// The other half of the TTL allows for an oracle that runs ahead of the local clock.
-	return !lease.isSuperseded && manager.catalog.runtime.GetUptime()-lease.renewalUptime < manager.ttl/2
+	// MarkAllIndexesUnverified outlasts this period, whatever the oracle does.
+	return !lease.isSuperseded && manager.catalog.runtime.GetUptime()-lease.renewalUptime < min(manager.ttl, DefaultLeaseTTL)/2
 }
 
 // IsSuperseded reports whether a new transaction would get another lease.

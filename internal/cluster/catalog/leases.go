@@ -131,7 +131,7 @@ func (manager *LeaseManager) Run(ctx context.Context) {
 		}
 		return nil
 	})
-	for concurrency.Sleep(ctx, runtime, manager.ttl/renewalsPerTTL) == nil {
+	for concurrency.Sleep(ctx, runtime, min(manager.ttl, DefaultLeaseTTL)/renewalsPerTTL) == nil {
 		manager.renewLeases(ctx)
 	}
 	_ = group.Wait()
