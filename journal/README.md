@@ -118,6 +118,8 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Two of five stores confirmed an old copy of meta](bug-minority-confirms-old-meta.md)
 - [A damaged meta leader and its copy outvoted the intact node](bug-damaged-meta-leader-outvotes-intact-peer.md)
 - [A survivor that had abandoned its recovery removed healthy members](bug-abandoned-survivor-removes-members.md)
+- [Root read revoked privileges on another gateway](bug-root-reads-stale-accounts.md)
+- [`DROP INDEX` of an index without a quorum took 63 s](bug-drop-index-waits-for-lost-quorum.md)
 - [`accept-old-meta` undid the last removal of a store](bug-accepted-old-meta-undoes-last-removal.md)
 - [Every account change rewrote all accounts](bug-account-changes-rewrite-all-accounts.md)
 - [Account statements were accepted without their effect](bug-account-clauses-without-effect.md)

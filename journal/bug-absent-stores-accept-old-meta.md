@@ -16,6 +16,9 @@ towards the admission of a history for 3 s, no longer for the whole leadership, 
 until they are dropped. The script now shows that case. Removing or adding stores while most are down also changes the majority without them. In each case, a store that has seen
 the change refuses the copy. Waiting for every store after each reboot of meta would end both, but one dead store would then stop all SQL until an operator acted.
 
-**Cost.** While half of the stores or more are down, such a statement takes effect but does not return; `cluster status` says why. Each schema change takes one more etcd write and sync.
+**Failed attempt.** In a build whose drops also waited for a majority, `DROP TABLE` did not return with two of three stores dead. That is the documented step before their removal,
+so the change was discarded. A drop that returns without those stores leaves them in the state that they would have without it, so they cannot refuse the copy.
+
+**Cost.** While [most stores](bug-zone-loss-blocks-ddl.md) are down, such a statement takes effect but does not return; `cluster status` says why. Each schema change takes one more etcd write and sync.
 
 **Tests.** `TestOnlyDropsAreAcknowledgedWithoutMajorityOfStores`, `TestPresumedLossDoesNotMakeMinorityAMajority`, `TestOldReportDoesNotAdmitHistory`.

@@ -14,4 +14,5 @@
 
 **Cost.** A transaction on a superseded version makes one etcd read per page of an index. After half a TTL without the meta nodes, an open transaction cannot read secondary indexes until they return.
 
-**Limit.** A gateway whose watch is stalled can miss the mark for up to half a TTL, if the oracle also jumps ahead by more than that.
+**A jump of the oracle** expired the lease of a gateway with a stalled watch while that still trusted it. A gateway now trusts a renewal for at most 5 s, and the marking
+waits that long on its monotonic clock (`TestMarkAppliesToStalledGatewayAfterClockJump`). Each command that accepts a loss takes 5 s longer if an index exists, and a lease is renewed every 2.5 s even with a longer `--lease-ttl`.

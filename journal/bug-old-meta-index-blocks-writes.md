@@ -12,8 +12,12 @@ The evidence is a store's record of the drop, since a keyspace that no running s
 if the id belonged to another table in the lost history.
 
 **Failed attempt.** Removing every dropped index failed `TestIndexThatOldMetaListsAgainServesNoQuery`, whose `AUTO_INCREMENT` column was left without an index. Such a definition
-generates no values, and its dump does not restore. That index stays and blocks writes, and the command names it with the remedy. The script now shows that case.
+generates no values, and its dump does not restore.
+After a `TRUNCATE` it was removed nevertheless, as the independent model tester of meta's fixes found (`old_meta_invalidates_truncated_table`).
 
-**Cost.** A registration grows by up to five bytes per keyspace that the store has ever had.
+That index now stays in both cases. Before the acceptance, the command queues the build of another index on the column, and the drop of the old one.
+The first version assumed that a table's jobs run in order, and its drop was refused at once. The drop of a required index now waits for the earlier builds.
 
-**Tests.** `TestAcceptedCopyLosesIndexThatWasDroppedSince`, `TestRepeatedReplacementKeepsRenamedIndexes`.
+**Cost.** A registration grows by up to five bytes per keyspace that the store has ever had. Writes to a table wait for the build of that replacement.
+
+**Tests.** `TestAcceptedCopyReplacesDroppedIndexOfAutoIncrementColumn`, `TestAcceptedCopyLosesIndexThatWasDroppedSince`, `TestRepeatedReplacementKeepsRenamedIndexes`.

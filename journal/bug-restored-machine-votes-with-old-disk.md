@@ -17,3 +17,6 @@ needs only ordinary faults, so the change was undone.
 
 The identity of the directory or of its mount does not separate the cases either: the returning copy can be the untouched original, after
 the directory was copied to the other machine.
+
+**A meta node is restored to its last 5 ms.** Its record in shared memory samples the commit index. A shorter period cannot close the gap, since a follower acknowledges an entry before it learns of
+the commit. The record would have to be written between etcd's sync and its send, and `etcdserver.NewServer` constructs both the log and the transport itself. No code was tried.

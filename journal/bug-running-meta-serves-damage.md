@@ -14,6 +14,7 @@ A checksum inside each value lost: it changes the format, and covers neither the
 
 **What remains.** etcd itself reads the file in two more places, which have no hook. A follower applies a transaction by the revisions in its own file,
 and a watch that catches up selects its events by their stored keys. Damage to those few bytes can make that member omit a write until the next comparison.
+`etcdserver.NewServer` constructs its store itself, so a check there needs a fork of etcd. None was tried.
 
 **Cost.** One map entry per version that etcd retains, one hash per returned pair, and one local read per condition. None was timed. A watch that resumes
 on a restarted member may list its keys again. A sole meta node refuses a damaged key until it restarts, and then trusts its file.

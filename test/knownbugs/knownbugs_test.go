@@ -32,7 +32,6 @@ var reproductions = map[string]reproduction{
 	"accepted_loss_leaves_partial_transaction": {isSlow: true},
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
-	"old_meta_index_blocks_writes":             {isSlow: true},
 	"import_of_large_rows_exceeds_memory":      {isSlow: true},
 	"unique_build_admits_plain_duplicate":      {},
 	"json_index_exceeds_worker_memory":         {isSlow: true},
