@@ -28,3 +28,7 @@ The exception is a snapshot's ingest, which Pebble records in the manifest and w
 
 `TestDatabaseOpensAfterCrashAtAnyOperation` found two false refusals in the first version, which had passed the simulation and the fault tests: after a crash
 between the first manifest and the first log, and after one during a start, before the replayed logs were removed.
+
+That test later failed in 2 of 20 runs on a busy machine, with "the inventory file is missing". By its source, Pebble's in-memory file system renames in
+two steps, and releases its mutex between them. A directory sync of another goroutine can then record a state with neither name, which a real file system
+does not have. The test now excludes syncs during a rename. Its crash points and its assertion are unchanged.

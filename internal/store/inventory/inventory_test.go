@@ -139,6 +139,35 @@ func TestNoDamageToOneFileLeavesUndetectedGap(t *testing.T) {
 	require.GreaterOrEqual(t, gapCounts[false], 6, "Pebble alone accepts a removed or empty log")
 }
 
+// atomicRenameFS makes a rename atomic, as on a real file system. vfs.MemFS removes the old name and
+// adds the new one in two steps, and a directory sync between them makes neither name durable.
+type atomicRenameFS struct {
+	vfs.FS
+	mutex sync.Mutex
+}
+
+func (fileSystem *atomicRenameFS) Rename(oldPath, newPath string) error {
+	fileSystem.mutex.Lock()
+	defer fileSystem.mutex.Unlock()
+	return fileSystem.FS.Rename(oldPath, newPath)
+}
+
+func (fileSystem *atomicRenameFS) OpenDir(path string) (vfs.File, error) {
+	file, err := fileSystem.FS.OpenDir(path)
+	return lockingDirectory{file, &fileSystem.mutex}, err
+}
+
+type lockingDirectory struct {
+	vfs.File
+	mutex *sync.Mutex
+}
+
+func (file lockingDirectory) Sync() error {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	return file.File.Sync()
+}
+
 func TestDatabaseOpensAfterCrashAtAnyOperation(t *testing.T) {
 	for _, isUpgrade := range []bool{false, true} {
 		disk := vfs.NewCrashableMem()
@@ -147,7 +176,7 @@ func TestDatabaseOpensAfterCrashAtAnyOperation(t *testing.T) {
 		}
 		var mutex sync.Mutex
 		var crashedDisks []*vfs.MemFS
-		observed := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		observed := errorfs.Wrap(&atomicRenameFS{FS: disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileWrite {
