@@ -135,3 +135,12 @@ func TestRestartOnFullDiskCopiesNoAppliedEntryToDatabase(t *testing.T) {
 	require.EqualValues(t, initialIndex+2, record.TruncatedIndex)
 	require.EqualValues(t, initialIndex+3, record.LastIndex)
 }
+
+func TestFailedTransferFromFullDiskIsRetryable(t *testing.T) {
+	cluster := startNewRange(t)
+	require.True(t, cluster.tryWrite())
+	cluster.runTicks(maxParkedTicks + 1)
+	leader := cluster.getStore(1)
+	rejection := leader.getReplica().requests.handOverFromFullDisk(&Request{startTick: leader.core.tick - maxParkedTicks - 1})
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, rejection.GetCode())
+}

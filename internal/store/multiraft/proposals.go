@@ -45,9 +45,12 @@ func (queue *requestQueue) handOverFromFullDisk(pending *Request) *pb.Error {
 		return member.ReplicaId != replica.ReplicaID && core.peers.isStoreAlive(member.StoreId) && !core.peers.getPeer(member.StoreId).isDiskFull
 	}
 	successor := replica.election.chooseSuccessor()
-	// A request that has already waited for a transfer does not start another.
-	if successor == nil || !replica.getDescriptor().HasQuorum(hasSpace) || core.tick > pending.startTick+maxParkedTicks {
+	if successor == nil || !replica.getDescriptor().HasQuorum(hasSpace) {
 		return core.makeDiskFullError()
+	}
+	// A request that has already waited for a transfer does not start another, but the client's retry does.
+	if core.tick > pending.startTick+maxParkedTicks {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the disk of store_id=%d is full, and no other store has taken over range_id=%d", core.storeID, replica.RangeID)
 	}
 	replica.election.startTransfer(successor)
 	return nil
