@@ -11,10 +11,11 @@ with "no live store has part of" a table that a former member held.
 epoch 31, which every replica took as proof of its removal. In the refusal, the directory had learnt a child with only lost members, and the
 survey asked only members for their data.
 
-**Fix.** Every recovery advances the epoch and the next replica id by 2^20. A range with only lost members counts as a hole if a live store
+**Fix.** Every recovery raises the epoch and the next replica id to the oracle's time in milliseconds, and adds 2^20. The first version
+had only that margin, which a second recovery from a copy older than the first would have repeated.
+A range with only lost members counts as a hole if a live store
 has an older copy of its keys.
 
-**Tests.** `TestRecoveredRangeSupersedesUnknownTombstone`, `TestLostChildIsRecoveredFromParentOnFormerMember`.
+**Tests.** `TestRecoveredRangeSupersedesUnknownTombstone`, `TestRecoveredRangeExceedsMinEpoch`, `TestLostChildIsRecoveredFromParentOnFormerMember`.
 
-**Limit.** The margin is constant. A second recovery, from a copy older than the first and after another restart of meta, can still
-stay below a tombstone written between the two.
+**Cost.** Recovered ranges have epochs and replica ids of 13 digits.

@@ -221,13 +221,13 @@ func (admin *Admin) TransferLeader(ctx context.Context, route *pb.RangeRoute, ta
 
 // RecoverRange makes the most recent surviving replica the only voter of a range whose quorum has
 // ended through accepted losses. storeID holds any surviving replica, and following is as in pb.RecoverRangeRequest.
-func (admin *Admin) RecoverRange(ctx context.Context, descriptor *pb.RangeDescriptor, following []*pb.RangeDescriptor, storeID uint64) error {
+func (admin *Admin) RecoverRange(ctx context.Context, descriptor *pb.RangeDescriptor, following []*pb.RangeDescriptor, storeID, minEpoch uint64) error {
 	for attemptCount := 1; ; attemptCount++ {
 		client, err := admin.meta.GetRangeAdminClient(ctx, storeID)
 		if err != nil {
 			return err
 		}
-		response, err := client.RecoverRange(ctx, &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID, FollowingRanges: following})
+		response, err := client.RecoverRange(ctx, &pb.RecoverRangeRequest{Range: descriptor, StoreId: storeID, FollowingRanges: following, MinEpoch: minEpoch})
 		if err = cmp.Or(err, response.GetError().AsError()); err == nil {
 			return nil
 		}

@@ -173,8 +173,14 @@ func (client *Client) runRecoveryRound(ctx context.Context, recoveredIDs map[uin
 			}
 		}
 	}
+	timestamp, err := client.Meta.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	// A range changes less than once per millisecond, so this exceeds the epochs since an earlier recovery that no survivor knows.
+	minEpoch := uint64(keys.GetWallTime(timestamp).UnixMilli())
 	for _, step := range steps {
-		err := rangeadmin.New(client.Meta).RecoverRange(ctx, step.descriptor, step.following, step.survivorID)
+		err := rangeadmin.New(client.Meta).RecoverRange(ctx, step.descriptor, step.following, step.survivorID, minEpoch)
 		if firstFailure = cmp.Or(firstFailure, err); err == nil {
 			recoveredIDs[step.descriptor.RangeId] = true
 		}

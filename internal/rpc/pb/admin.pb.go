@@ -717,8 +717,10 @@ type RecoverRangeRequest struct {
 	// The next ranges in key order. A survivor that has missed a split gives them the rest of its span,
 	// and that of the frozen neighbours that they have replaced.
 	FollowingRanges []*RangeDescriptor `protobuf:"bytes,3,rep,name=following_ranges,json=followingRanges,proto3" json:"following_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A lower bound of the recovered epoch and next replica id, which exceeds those of all earlier recoveries.
+	MinEpoch      uint64 `protobuf:"varint,4,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRangeRequest) Reset() {
@@ -772,6 +774,13 @@ func (x *RecoverRangeRequest) GetFollowingRanges() []*RangeDescriptor {
 	return nil
 }
 
+func (x *RecoverRangeRequest) GetMinEpoch() uint64 {
+	if x != nil {
+		return x.MinEpoch
+	}
+	return 0
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
@@ -821,11 +830,12 @@ const file_admin_proto_rawDesc = "" +
 	"\rdead_store_id\x18\x01 \x01(\x04R\vdeadStoreId\";\n" +
 	"\x18CheckPeerRemovalResponse\x12\x1f\n" +
 	"\vis_lossless\x18\x01 \x01(\bR\n" +
-	"isLossless\"\xa9\x01\n" +
+	"isLossless\"\xc6\x01\n" +
 	"\x13RecoverRangeRequest\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12E\n" +
-	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges2\xf9\x05\n" +
+	"\x10following_ranges\x18\x03 \x03(\v2\x1a.rangefill.RangeDescriptorR\x0ffollowingRanges\x12\x1b\n" +
+	"\tmin_epoch\x18\x04 \x01(\x04R\bminEpoch2\xf9\x05\n" +
 	"\n" +
 	"RangeAdmin\x12H\n" +
 	"\fCreateRanges\x12\x1e.rangefill.CreateRangesRequest\x1a\x18.rangefill.AdminResponse\x12J\n" +

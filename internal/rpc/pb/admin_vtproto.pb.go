@@ -324,6 +324,7 @@ func (m *RecoverRangeRequest) CloneVT() *RecoverRangeRequest {
 	r := new(RecoverRangeRequest)
 	r.Range = m.Range.CloneVT()
 	r.StoreId = m.StoreId
+	r.MinEpoch = m.MinEpoch
 	if rhs := m.FollowingRanges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -771,6 +772,9 @@ func (this *RecoverRangeRequest) EqualVT(that *RecoverRangeRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.MinEpoch != that.MinEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1535,6 +1539,11 @@ func (m *RecoverRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.FollowingRanges) > 0 {
 		for iNdEx := len(m.FollowingRanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FollowingRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1840,6 +1849,9 @@ func (m *RecoverRangeRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3677,6 +3689,25 @@ func (m *RecoverRangeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinEpoch", wireType)
+			}
+			m.MinEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -74,13 +74,13 @@ func (replica *Replica) findIndexBeforeOwnRemoval() uint64 {
 }
 
 // BecomeSoleVoter removes all other members, at an epoch above newest's and without a quorum.
-// following holds the ranges after newest, in key order.
-func (replica *Replica) BecomeSoleVoter(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor, finish func(*pb.Error)) {
-	replica.applier.runWhenIdle(func() { finish(replica.removeOtherMembers(newest, following)) })
+// following holds the ranges after newest, in key order. minEpoch is RecoverRangeRequest.min_epoch.
+func (replica *Replica) BecomeSoleVoter(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor, minEpoch uint64, finish func(*pb.Error)) {
+	replica.applier.runWhenIdle(func() { finish(replica.removeOtherMembers(newest, following, minEpoch)) })
 }
 
 // removeOtherMembers requires an idle replica. It also ends a merge in which the range takes part.
-func (replica *Replica) removeOtherMembers(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor) *pb.Error {
+func (replica *Replica) removeOtherMembers(newest *pb.RangeDescriptor, following []*pb.RangeDescriptor, minEpoch uint64) *pb.Error {
 	core, own := replica.core, replica.getDescriptor()
 	switch {
 	case replica.isDestroyed:
@@ -102,7 +102,7 @@ func (replica *Replica) removeOtherMembers(newest *pb.RangeDescriptor, following
 	next.State, next.Merge, next.Freeze = rangestate.Copy(states[0]), nil, nil
 	next.State.Range = &pb.RangeDescriptor{
 		RangeId: own.RangeId, Span: states[0].Range.Span, Replicas: []*pb.Replica{{StoreId: core.config.StoreID, ReplicaId: replica.ReplicaID}},
-		Epoch: max(own.Epoch, newest.Epoch) + recoveryMargin, NextReplicaId: max(own.NextReplicaId, newest.NextReplicaId) + recoveryMargin,
+		Epoch: max(own.Epoch, newest.Epoch, minEpoch) + recoveryMargin, NextReplicaId: max(own.NextReplicaId, newest.NextReplicaId, minEpoch) + recoveryMargin,
 	}
 	replica.unloadNode()
 	replica.recovery.cancelRecovery()

@@ -147,9 +147,9 @@ func (core *Core) JoinRetainedSpans(descriptor *pb.RangeDescriptor) *pb.Retained
 }
 
 // RestoreRetainedSpans makes this store the only voter of a range that has no surviving replica, with its retained data.
-func (core *Core) RestoreRetainedSpans(newest *pb.RangeDescriptor) *pb.Error {
+func (core *Core) RestoreRetainedSpans(newest *pb.RangeDescriptor, minEpoch uint64) *pb.Error {
 	joined := core.JoinRetainedSpans(&pb.RangeDescriptor{
-		RangeId: newest.RangeId, Span: newest.Span, Epoch: newest.Epoch + recoveryMargin, NextReplicaId: newest.NextReplicaId + recoveryMargin,
+		RangeId: newest.RangeId, Span: newest.Span, Epoch: max(newest.Epoch, minEpoch) + recoveryMargin, NextReplicaId: max(newest.NextReplicaId, minEpoch) + recoveryMargin,
 		Replicas: []*pb.Replica{{StoreId: core.storeID, ReplicaId: newest.NextReplicaId}},
 	})
 	overlapping, _ := core.findRetainedSpans(newest.Span)

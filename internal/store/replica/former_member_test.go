@@ -112,3 +112,17 @@ func TestRecoveredRangeSupersedesUnknownTombstone(t *testing.T) {
 	cluster.changeRange(key, cluster.makeMove(3, 4, 6))
 	cluster.requireCounter(key, count)
 }
+
+func TestRecoveredRangeExceedsMinEpoch(t *testing.T) {
+	const minEpoch = uint64(1 << 41)
+	cluster, key := startWithRanges(t, 5), makeKey(0)
+	count, original := cluster.incrementCounter(key), cluster.findRange(key)
+	cluster.requireConsistency()
+	cluster.acceptLoss(1, 2)
+	response, err := AdminServer{Manager: cluster.getProcess(3).manager}.RecoverRange(t.Context(), &pb.RecoverRangeRequest{Range: original, StoreId: 3, MinEpoch: minEpoch})
+	require.NoError(t, err)
+	require.Nil(t, response.Error)
+	require.Greater(t, min(response.Routes[0].Range.Epoch, response.Routes[0].Range.NextReplicaId), minEpoch)
+	cluster.changeRange(key, cluster.makeMove(3, 4, 5))
+	cluster.requireCounter(key, count)
+}

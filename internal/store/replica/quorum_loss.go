@@ -17,20 +17,20 @@ func (server AdminServer) RecoverRange(ctx context.Context, request *pb.RecoverR
 	}
 	survivor := manager.registry.FindReplica(newest.RangeId)
 	if survivor == nil {
-		return makeAdminResponse(nil, server.recoverFromRetainedSpans(ctx, newest))
+		return makeAdminResponse(nil, server.recoverFromRetainedSpans(ctx, newest, request.MinEpoch))
 	}
 	if own := survivor.GetPublishedState().State.Range; own.Epoch > newest.Epoch {
 		newest = own
 	}
 	if !newest.HasQuorum(func(member *pb.Replica) bool { return member.StoreId == request.StoreId }) {
-		if rejection := server.recoverFromSurvivor(ctx, survivor, newest, request.FollowingRanges); rejection != nil {
+		if rejection := server.recoverFromSurvivor(ctx, survivor, newest, request); rejection != nil {
 			return makeAdminResponse(nil, rejection)
 		}
 	}
 	return makeAdminResponse([]*pb.RangeRoute{survivor.MakeRoute()}, manager.syncDatabase(ctx))
 }
 
-func (server AdminServer) recoverFromSurvivor(ctx context.Context, survivor *multiraft.Replica, newest *pb.RangeDescriptor, following []*pb.RangeDescriptor) *pb.Error {
+func (server AdminServer) recoverFromSurvivor(ctx context.Context, survivor *multiraft.Replica, newest *pb.RangeDescriptor, request *pb.RecoverRangeRequest) *pb.Error {
 	manager := server.Manager
 	ctx, cancel := manager.withTickTimeout(ctx, 4*multiraft.RequestTimeoutTicks)
 	defer cancel()
@@ -48,11 +48,13 @@ func (server AdminServer) recoverFromSurvivor(ctx context.Context, survivor *mul
 	if rejection := manager.waitForCondition(ctx, survivor, survivor.MakeForcedApplyCondition()); rejection != nil {
 		return rejection
 	}
-	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) { survivor.BecomeSoleVoter(newest, following, finish) })
+	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) {
+		survivor.BecomeSoleVoter(newest, request.FollowingRanges, request.MinEpoch, finish)
+	})
 }
 
 // recoverFromRetainedSpans continues a range whose replicas were all on stores whose loss is accepted.
-func (server AdminServer) recoverFromRetainedSpans(ctx context.Context, newest *pb.RangeDescriptor) *pb.Error {
+func (server AdminServer) recoverFromRetainedSpans(ctx context.Context, newest *pb.RangeDescriptor, minEpoch uint64) *pb.Error {
 	manager := server.Manager
 	var storeIDs []uint64
 	rejection := manager.runInLoop(ctx, func() *pb.Error {
@@ -69,7 +71,7 @@ func (server AdminServer) recoverFromRetainedSpans(ctx context.Context, newest *
 	if rejection := server.checkBestSurvivor(ctx, newest, storeIDs); rejection != nil {
 		return rejection
 	}
-	if rejection := manager.runInLoop(ctx, func() *pb.Error { return manager.core.RestoreRetainedSpans(newest) }); rejection != nil {
+	if rejection := manager.runInLoop(ctx, func() *pb.Error { return manager.core.RestoreRetainedSpans(newest, minEpoch) }); rejection != nil {
 		return rejection
 	}
 	return manager.syncDatabase(ctx)
