@@ -53,7 +53,11 @@ func TestMovedReplicaIsExcisedUnlessItHasReturned(t *testing.T) {
 	}
 	// Unlike a compaction, an excision removes the value from an open snapshot.
 	isExcisedAfter := func(change func()) bool {
-		require.NoError(t, errors.Join(db.Set(physicalKey, value, pebble.NoSync), db.Flush()))
+		// All members get the value, since any of them may send the snapshot of a move.
+		for _, member := range cluster.findRange(key).Replicas {
+			require.NoError(t, cluster.getProcess(member.StoreId).manager.config.DB.Set(physicalKey, value, pebble.NoSync))
+		}
+		require.NoError(t, db.Flush())
 		snapshot := db.NewSnapshot()
 		defer func() { require.NoError(t, snapshot.Close()) }()
 		change()
