@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,11 +34,15 @@ type processHost struct {
 	*node.Environment
 	// syncRecords holds the mappings by store id, for a store that registers again.
 	syncRecords map[uint64]*identity.SyncRecord
+	// isListening is closed by markListening, once the store has opened its port.
+	isListening   chan struct{}
+	markListening func()
 }
 
 // Run is Serve in a real process.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
-	host := processHost{environment, map[uint64]*identity.SyncRecord{}}
+	isListening := make(chan struct{})
+	host := processHost{environment, map[uint64]*identity.SyncRecord{}, isListening, sync.OnceFunc(func() { close(isListening) })}
 	// The port is only tested here. Until the store serves, a refused connection makes clients
 	// fail over faster than an unanswered one.
 	listener, err := host.openListener(ctx)
@@ -55,6 +60,14 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		Options: options, Node: environment.Config, Logger: environment.Logger, Meta: environment.Meta, KV: kvclient.Connect(environment.Meta),
 		FS: faults.WrapFS(vfs.Default), Host: host,
 	})
+}
+
+// MarkReady takes effect once the store accepts connections.
+func (host processHost) MarkReady() {
+	go func() {
+		<-host.isListening
+		host.Environment.MarkReady()
+	}()
 }
 
 func (host processHost) openListener(ctx context.Context) (net.Listener, error) {
@@ -112,10 +125,14 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 	if err := services.growMemTables(); err != nil {
 		return fmt.Errorf("allocate the memtables: %w", err)
 	}
+	if err := faults.Reach(ctx, "store.before_listen"); err != nil {
+		return err
+	}
 	listener, err := host.openListener(ctx)
 	if err != nil {
 		return err
 	}
+	host.markListening()
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{
 		rpc.RaftProtocol: transport.ReceiveBatches,
 		rpc.KVProtocol:   func(ctx context.Context, connection *rpc.FrameConn) { services.Data.ServeKV(ctx, connection) },
