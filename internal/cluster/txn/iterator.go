@@ -34,6 +34,8 @@ type Iterator struct {
 
 	page         []*pb.KeyValue
 	pageRowCount int
+	// unreadBytes is the size of the keys and values in page.
+	unreadBytes int
 	// unreadSpan is the part of the snapshot after page.
 	unreadSpan *pb.Span
 
@@ -78,6 +80,7 @@ func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err erro
 		if order <= 0 {
 			pair := iterator.page[0]
 			iterator.page = iterator.page[1:]
+			iterator.unreadBytes -= len(pair.Key) + len(pair.Value)
 			if order < 0 {
 				return pair.Key, pair.Value, nil
 			}
@@ -91,12 +94,7 @@ func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err erro
 }
 
 // GetUnreadBytes returns the size of the pairs that have been fetched and not yet returned.
-func (iterator *Iterator) GetUnreadBytes() (byteCount int) {
-	for _, pair := range iterator.page {
-		byteCount += len(pair.Key) + len(pair.Value)
-	}
-	return byteCount
-}
+func (iterator *Iterator) GetUnreadBytes() int { return iterator.unreadBytes }
 
 // compareHeads is negative if the page's first pair precedes the next write in scan order.
 func (iterator *Iterator) compareHeads() int {
@@ -137,6 +135,9 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, maxPageRowCount)
 	}
 	iterator.page, iterator.unreadSpan = page, unreadSpan
+	for _, pair := range page {
+		iterator.unreadBytes += len(pair.Key) + len(pair.Value)
+	}
 	return nil
 }
 

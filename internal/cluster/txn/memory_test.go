@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -19,6 +20,7 @@ func TestMemoryBounds(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *onePhaseFixture){
 		"a write does not retain the page of its key": testKeyIsCopied,
 		"many locks do not repeat a long primary key": testLongPrimaryKey,
+		"GetUnreadBytes does not traverse the page":   testUnreadBytes,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, newOnePhaseFixture(newFixture(t, meta))) })
 	}
@@ -56,4 +58,26 @@ func testLongPrimaryKey(t *testing.T, fixture *onePhaseFixture) {
 		require.Equal(t, []int{value + 2, value + 2}, []int{fixture.readValue(suffixes[0]), fixture.readValue(suffixes[200])})
 	}
 	require.False(t, hasLongPrimaryKey.Load())
+}
+
+func testUnreadBytes(t *testing.T, fixture *onePhaseFixture) {
+	require.NoError(t, fixture.writer.beginWriting(2, "f1", "f2", "f3").Commit(fixture.ctx, nil))
+	var page []*pb.KeyValue
+	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+		response, err := send()
+		if request.GetScan() != nil {
+			page = response.GetPairs()
+		}
+		return response, err
+	})))
+	transaction := fixture.writer.beginTransaction()
+	defer transaction.Rollback()
+	iterator := transaction.Scan(&pb.Span{StartKey: fixture.makeKey("f1"), EndKey: fixture.makeKey("f4")}, txn.ScanOptions{})
+	for _, unreadCount := range []int{2, 1} {
+		key, value, err := iterator.Next(fixture.ctx)
+		require.NoError(t, err)
+		// A traversal of page would miss the bytes of this value.
+		page[2].Value = nil
+		require.Equal(t, unreadCount*(len(key)+len(value)), iterator.GetUnreadBytes())
+	}
 }
