@@ -91,6 +91,7 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 	}
 	root, counter := openSession(), openSession(func(config *mysql.Config) { config.ClientFoundRows = true })
 	writer := openSession(func(config *mysql.Config) { config.User, config.Passwd = "writer", "writer" })
+	originPool := fixture.openPool(originIndex)
 	const selectValue = "SELECT v FROM t WHERE id = 1"
 	for _, step := range []struct {
 		session     *sql.Conn
@@ -130,27 +131,49 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 		{writer, "UPDATE t SET v = CONCAT(CURRENT_USER(), DATABASE()) WHERE id = 1", nil, true, 1, selectValue, "writer@%hot"},
 		{writer, "DELETE FROM t WHERE id = 1", nil, false, 1142, "SELECT COUNT(*) FROM t", "1"},
 	} {
-		// A statement that is not forwarded may outlast the row's mark.
+		var initialNumber, initialInsertID int64
+		var initialValue []byte
+		require.NoError(t, step.session.QueryRowContext(t.Context(), "SELECT k, v, LAST_INSERT_ID() FROM t").Scan(&initialNumber, &initialValue, &initialInsertID))
+		// A statement runs locally if the row's mark has expired or a probe of the home is overdue. It is then undone and repeated.
 		waitUntil(t, func() bool {
+			// A statement that is not forwarded may outlast the row's mark. One writer gets the row lock in turn, so only several restore the mark.
+			waitUntil(t, func() bool {
+				forwardCount := fixture.countForwards(originIndex)
+				var clients errgroup.Group
+				for range 8 {
+					clients.Go(func() error {
+						_, err := originPool.ExecContext(t.Context(), "UPDATE t SET n = n + 1 WHERE id = 1")
+						return err
+					})
+				}
+				require.NoError(t, clients.Wait())
+				return fixture.countForwards(originIndex) > forwardCount
+			})
 			forwardCount := fixture.countForwards(originIndex)
-			_, err := counter.ExecContext(t.Context(), "UPDATE t SET n = n + 1 WHERE id = 1")
+			result, err := step.session.ExecContext(t.Context(), step.statement, step.arguments...)
+			actual := int64(sqlclient.GetErrorNumber(err))
+			if actual == 0 {
+				require.NoError(t, err, step.statement)
+				actual, _ = result.RowsAffected()
+			}
+			require.EqualValues(t, step.result, actual, "%s: %v", step.statement, err)
+			isForwarded := fixture.countForwards(originIndex) > forwardCount
+			require.False(t, isForwarded && !step.isForwarded, step.statement)
+			if step.query != "" {
+				text, err := queryText(t.Context(), step.session, step.query)
+				require.NoError(t, err)
+				require.Equal(t, step.expected, text, fmt.Sprint(step.statement, step.arguments))
+			}
+			if isForwarded == step.isForwarded {
+				return true
+			}
+			t.Logf("repeating statement=%q, which was not forwarded", step.statement)
+			_, err = step.session.ExecContext(t.Context(), fmt.Sprintf("UPDATE t SET k = %d, v = X'%x' WHERE id = 1", initialNumber, initialValue))
 			require.NoError(t, err)
-			return fixture.countForwards(originIndex) > forwardCount
+			_, err = step.session.ExecContext(t.Context(), "SELECT LAST_INSERT_ID(?)", initialInsertID)
+			require.NoError(t, err)
+			return false
 		})
-		forwardCount := fixture.countForwards(originIndex)
-		result, err := step.session.ExecContext(t.Context(), step.statement, step.arguments...)
-		actual := int64(sqlclient.GetErrorNumber(err))
-		if actual == 0 {
-			require.NoError(t, err, step.statement)
-			actual, _ = result.RowsAffected()
-		}
-		require.EqualValues(t, step.result, actual, "%s: %v", step.statement, err)
-		require.Equal(t, step.isForwarded, fixture.countForwards(originIndex) > forwardCount, step.statement)
-		if step.query != "" {
-			text, err := queryText(t.Context(), step.session, step.query)
-			require.NoError(t, err)
-			require.Equal(t, step.expected, text, fmt.Sprint(step.statement, step.arguments))
-		}
 	}
 }
 
