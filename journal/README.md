@@ -277,3 +277,10 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [`wait-until-stoppable` counted meta followers that could not reach each other](bug-stoppable-ignores-meta-link.md)
 - [An unverified unique index admitted a duplicate](bug-unverified-unique-index-admits-duplicate.md)
 - [An upgrade from 22dcf4d waited for a dead store](bug-upgrade-waits-for-dead-store.md)
+- [A scan traversed its page for each row](bug-scan-rescans-page-per-row.md)
+- [A list of quoted ids was searched linearly](bug-quoted-id-list-is-quadratic.md)
+- [A write rejected a BLOB parameter in a derived table](bug-derived-table-rejects-blob-parameter.md)
+- [Assigning a SET column to itself dropped the empty member](bug-set-assignment-drops-empty-member.md)
+- [DISTINCT rejected a quotient without a unique key](bug-distinct-rejects-quotient-without-key.md)
+- [Time parameters that 3bddb47 accepted were rejected](bug-time-parameters-are-rejected.md)
+- [A test of forwarding assumed that a hot row stays marked](bug-forwarding-test-assumes-timing.md)

@@ -19,7 +19,7 @@
 | `column_key` without a primary key | `PRI` for the first unique key of whole `NOT NULL` columns | The same, also in `SHOW COLUMNS` |
 | A `DATETIME` parameter in a string column | Drops the fraction | The same |
 | A `BLOB` parameter in a comparison, a derived table or a `UNION` | Is text; truncates invalid UTF-8 | The same; 1235 |
-| `CAST(? AS TIME)` of `'09:00:00'`, `time IN (?, ?)`, a `TIME` before `+ INTERVAL`, `COALESCE(?, time)` of a `DATETIME` as a result | Loses or changes the value | 1235. A program that works with MySQL cannot depend on them. |
+| `CAST(? AS TIME)` of `'09:00:00'`, `time IN (?, ?)`, a `TIME` before `+ INTERVAL`, `COALESCE(?, time)` of a `DATETIME` as a result | Loses or changes the value | 1235. A program that works with MySQL cannot depend on them. The first two were [accepted again](bug-time-parameters-are-rejected.md). |
 
 An [earlier attempt](bug-conversions-of-operands.md) left most of these because indexes hold the old values. Table definitions now keep those, and `IsSameExpression` does not match them with a query's expression that may differ.
 
@@ -58,4 +58,4 @@ than beside a fitting parameter (seed 8400224). Following that needs the derived
 
 **Tests.** `TestGateway/printed_values`, `mismatched_parameter_types`, `compared_temporal_parameters`, `zero_year_text` and `grouped_patterns`.
 
-**Cost.** A query does not use an index on one of the changed expressions. A long `IN` list that mixes unsigned integers with other types is searched linearly.
+**Cost.** A query does not use an index on one of the changed expressions.

@@ -10,7 +10,7 @@ import (
 
 func init() { protocolTests["mismatched_parameter_types"] = testMismatchedParameterTypes }
 
-// The expected values are those of MySQL 8.4.
+// The expected values are those of MySQL 8.4, or those of a literal where MySQL loses the value of the parameter.
 func testMismatchedParameterTypes(fixture *fixture) {
 	const (
 		date, timeOfDay   = "\x0a\x00\x04\xe4\x07\x02\x03", "\x0b\x00\x08\x00\x00\x00\x00\x00\x04\x05\x06"
@@ -42,13 +42,15 @@ func testMismatchedParameterTypes(fixture *fixture) {
 		{"LOCATE('A', ?)", encodeBlob("a"), "1"},
 		{"(SELECT CHAR_LENGTH(c) FROM (SELECT ? c) q)", encodeBlob("é"), "1"},
 		{"(SELECT COUNT(*) FROM (SELECT ? UNION SELECT 'A') q)", encodeBlob("a"), "1"},
-		{"(SELECT c FROM (SELECT ? c) q)", encodeBlob("\xff"), rejected},
+		{"(SELECT c FROM (SELECT ? c) q)", encodeBlob("\xff"), "\xff"},
+		{"(SELECT MAX(c) FROM (SELECT ? c UNION ALL SELECT '') q)", encodeBlob("\xff"), "\xff"},
 		{"UPPER(?)", encodeBlob("\xff"), rejected},
 		{"CHAR_LENGTH(NULLIF(?, ''))", encodeBlob("é"), rejected},
 		{"CAST(? AS TIME)", encodeText("09:30:00"), "09:30:00"},
-		{"CAST(? AS TIME)", encodeText("09:00:00"), rejected},
-		{"TIME_FORMAT(?, '%H')", encodeText("09:00:00"), rejected},
-		{"opens IN (?, TIME '01:00:00')", encodeText("04:05:06"), rejected},
+		{"CAST(? AS TIME)", encodeText("09:00:00"), "09:00:00"},
+		{"TIME_FORMAT(?, '%H')", encodeText("09:00:00"), "09"},
+		{"opens IN (?, TIME '01:00:00')", encodeText("04:05:06"), "1"},
+		{"opens NOT IN (?, TIME '01:00:00')", encodeText("04:05:06"), "0"},
 		{"? + INTERVAL 1 HOUR", timeOfDay, rejected},
 	} {
 		code := runStatement("REPLACE INTO results SELECT 1, "+test.expression+" FROM t", test.parameter)
@@ -62,5 +64,6 @@ func testMismatchedParameterTypes(fixture *fixture) {
 	assert.Zero(fixture, runStatement("INSERT INTO t (document) SELECT * FROM (SELECT ?) q", encodeBlob("[1]")))
 	assert.Zero(fixture, client.runCommand(protocol.ComQuery, "SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci"))
 	assert.Zero(fixture, runStatement("UPDATE results SET value = CONCAT('%', NULLIF(?, ''))", encodeBlob("é")))
+	assert.Equal(fixture, 1235, runStatement("SELECT c FROM (SELECT ? c) q", encodeBlob("\xff")))
 	assert.Equal(fixture, 1235, runStatement("SELECT COALESCE(?, opens) FROM t", fractionalInstant))
 }

@@ -1,5 +1,5 @@
 """A long number in JSON text, and PI() as a string in a default, have other digits than in MySQL 8.4.
-There, a parameter of the wrong type also changes the type of the others.
+There, a parameter of the wrong type also changes the type of the others, and IN misses a TIME that equals a string parameter.
 
 --control runs similar statements on which both agree.
 """
@@ -22,6 +22,9 @@ def reproduce_bug(cluster, is_control):
     lower_bound, expected = ("a", "0") if is_control else (0, "1")
     actual = root.try_statement("SELECT SUM(opens > ?) FROM shops WHERE name NOT BETWEEN ? AND ?", ["2024-02-29 12:00:00", lower_bound, "b"])
     yield f"{expected} or an error for lower_bound={lower_bound!r}", actual, not actual.is_sql_error() and str(actual) != expected
+    condition, expected = ("opens = ? OR opens = ?", "1") if is_control else ("opens IN (?, ?)", "0")
+    actual = root.try_statement(f"SELECT COUNT(*) FROM shops WHERE {condition}", ["01:00:00", "02:00:00"])
+    yield f"{expected} or an error for `{condition}`", actual, not actual.is_sql_error() and str(actual) != expected
 
 
 run_reproduction(reproduce_bug)

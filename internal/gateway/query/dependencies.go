@@ -37,6 +37,15 @@ func (planner *planner) checkGrouping(block *block) {
 	}
 }
 
+// maySelectUniqueKey reports whether the columns in the select list, or the constants in WHERE, determine all columns of FROM.
+func (block *block) maySelectUniqueKey() bool {
+	var selectedSlots sql.ColSet
+	for _, selected := range block.items {
+		selectedSlots.Add(selected.output.slot)
+	}
+	return block.from.getSlots().SubsetOf(closeDependencies(selectedSlots, block.from.appendDependencies(nil, sql.ColSet{})))
+}
+
 // dependency states that rows with equal values in the slots from have equal values in the slots to.
 type dependency struct{ from, to sql.ColSet }
 

@@ -293,7 +293,7 @@ func (planner *planner) roundResultItems(block *block, hasVariables bool) {
 	storesAll, storesKeys := block.storesItems() || len(block.windows) > 0 || block.sortsInTemporaryTable(), block.aggregatesInTemporaryTable()
 	for _, selected := range block.items {
 		switch {
-		case block.isDistinct && !block.isGrouped() && len(block.from.sources) == 1 && planner.volatileCount == 0:
+		case block.isDistinct && !block.isGrouped() && len(block.from.sources) == 1 && planner.volatileCount == 0 && block.maySelectUniqueKey():
 			// MySQL needs no temporary table if the items include a unique key.
 			selected.value = scalar.NewPaddedAndChecked(selected.value)
 		case storesAll || storesKeys && !selected.hasAggregate:

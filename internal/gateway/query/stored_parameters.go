@@ -30,11 +30,18 @@ func (planner *planner) typeStoredParameters(queries ...*boundQuery) (err error)
 	return err
 }
 
+// checkStoredBytes reports the result of typeStoredParameters only for a query. In a strict write, MySQL keeps the bytes or fails.
+func (planner *planner) checkStoredBytes(err error) {
+	if _, isQuery := planner.syntax.(ast.SelectStatement); isQuery {
+		checkError(err)
+	}
+}
+
 // bindDerivedQuery is bindNestedQuery for a derived table or a common table.
 func (planner *planner) bindDerivedQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
 	bound := planner.bindNestedQuery(parent, visible, syntax)
 	if body, isBlock := bound.body.(*block); isBlock && !planner.isMerged(body) {
-		checkError(planner.typeStoredParameters(bound))
+		planner.checkStoredBytes(planner.typeStoredParameters(bound))
 		for _, output := range bound.outputs {
 			if scalar.GetColumnType(output.Type) == types.Year {
 				output.Type = types.Year
@@ -59,7 +66,7 @@ func (planner *planner) typeOperandParameters(operation *setOperation, lastOpera
 	if isStored {
 		// The outermost operation keeps bytes that are not UTF-8.
 		if err := planner.typeStoredParameters(queries...); isNested {
-			checkError(err)
+			planner.checkStoredBytes(err)
 		}
 	}
 }

@@ -143,6 +143,10 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	default:
 		return missingDefault{expression.NewLiteral(getImplicitDefault(assigned.Type), assigned.Type), assigned.Name}
 	}
+	if types.IsSet(assigned.Type) && getFieldSlot(value) == assigned.slot {
+		// A conversion through text would clear the bit of a leading member ''.
+		return value
+	}
 	return requireValue(scalar.NewAssignment(planner.ctx, value, assigned.Name, assigned.Type))
 }
 

@@ -15,12 +15,20 @@ SELECT JSON_TYPE(document->'$[0]'), JSON_TYPE(document->'$[1]') FROM t WHERE id 
 SELECT CONCAT(built), CONCAT(IF(id, built, built)) FROM t WHERE id = 2 => 0000,0000
 SELECT CONCAT(MIN(built)) FROM t => error 1235
 SELECT flags, flags = 'a' FROM t => a,1 | a,1
+CREATE TABLE masks (id INT PRIMARY KEY, flags SET('', 'a'), copied SET('', 'a'))
+INSERT INTO masks VALUES (1, 1, 0), (3, 3, 0)
+UPDATE masks SET flags = flags, copied = flags
+INSERT INTO masks (id) VALUES (1), (3) ON DUPLICATE KEY UPDATE flags = flags
+SELECT flags + 0, copied + 0 FROM masks ORDER BY id => 1,0 | 3,2
 
 SELECT CAST(AVG(u) AS UNSIGNED), AVG(id) | 0, REPEAT('a', AVG(id)), CAST(IF(1, AVG(id), 0) AS SIGNED), CAST(COALESCE(AVG(id)) AS SIGNED) FROM t => 18446744073709551615,2,aa,2,3
 SELECT JSON_TYPE(CAST(CEIL(-(-1)) AS JSON)), JSON_TYPE(CAST(-NULLIF(-1, 1.5) AS JSON)) => INTEGER,DECIMAL
 SELECT 0 DIV 1e-281 => error 1235
 SELECT DISTINCT id, IF(id, id / 3, price / price) FROM t => error 1235
 SELECT DISTINCT IF(id, n / 4, price / price) FROM t => -0.250000
+SELECT DISTINCT IF(id, n / 3, price / price) FROM t => -0.333333
+SELECT DISTINCT IF(id, n / 3, price / price) FROM t WHERE id = 2 => error 1235
+SELECT DISTINCT id, IF(id, n / 3, price / price) FROM (SELECT * FROM t) q => error 1235
 CREATE TABLE counters (n INT UNSIGNED)
 INSERT INTO counters VALUES (4294967295)
 SELECT JSON_TYPE(CAST(COALESCE(MAX(n), 0) AS JSON)), MAX(n), MAX(n) + 1 FROM counters => INTEGER,4294967295,4294967296

@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -92,7 +93,7 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	}
 	bound := newComparison(operator, operands, rules...)
 	bound.mixedConstants = listMixedConstants(operands)
-	if operator == "in" && rules[0].domain == kindTime && (!operands[0].isColumn && hasOtherTimeFormat(operands) || hasParameterInOtherTimeFormat(binder.ctx, operands)) {
+	if operator == "in" && rules[0].domain == kindTime && !operands[0].isColumn && hasOtherTimeFormat(operands) {
 		return nil, newTimeListError(operands[0])
 	}
 	// MySQL compares with the elements of such a list one by one.
@@ -338,7 +339,7 @@ func (bound *comparison) searchConstants(state *evaluation, value any) any {
 	}
 	rule, candidates := bound.rules[0], bound.constants
 	// Integers with equal bits are not adjacent in the sorted list.
-	if len(candidates) >= minSortedElementCount && !rule.comparesBits {
+	if len(candidates) >= minSortedElementCount && !bound.hasConstantWithEqualBits(state, value) {
 		position, _ := slices.BinarySearchFunc(candidates, value, func(left, right any) int { return rule.compareValues(state, left, right) })
 		candidates = candidates[position:min(position+1, len(candidates))]
 	}
@@ -348,6 +349,19 @@ func (bound *comparison) searchConstants(state *evaluation, value any) any {
 		}
 	}
 	return selectValue[any](len(bound.constants) < len(bound.rules), nil, false)
+}
+
+// hasConstantWithEqualBits reports whether MySQL would match value with one of the sorted constants that has the other sign.
+func (bound *comparison) hasConstantWithEqualBits(state *evaluation, value any) bool {
+	rule := bound.rules[0]
+	number, isInteger := readInteger(value)
+	if !rule.comparesBits || !isInteger || number.getBits() <= math.MaxInt64 {
+		return false
+	}
+	rule.comparesBits = false
+	reinterpreted := selectValue[any](number.isNegative, number.getBits(), int64(number.getBits()))
+	_, isFound := slices.BinarySearchFunc(bound.constants, reinterpreted, func(left, right any) int { return rule.compareValues(state, left, right) })
+	return isFound
 }
 
 // SplitEquality returns the sides of an equality, converted so that they are equal if their keys are.

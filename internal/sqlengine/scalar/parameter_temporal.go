@@ -48,9 +48,10 @@ func checkTemporalArguments(ctx *sql.Context, bound *call, context kind) (err er
 	return err
 }
 
-// dateOrTimeFunctions read a parameter as a time only if it is no date. For MySQL, '09:00:00' is the date 2009-00-00.
+// dateOrTimeFunctions read a parameter as a time only if it is no date. For MySQL, 90000 is the date 2009-00-00.
 var dateOrTimeFunctions = []string{"cast to time", "time_format", "time", "hour", "minute", "second", "microsecond", "extract"}
 
+// mayBeReadAsDate exempts a text such as '09:00:00', which is a time here although MySQL reads it as a date.
 func mayBeReadAsDate(ctx *sql.Context, described operand) bool {
 	if described.kind.isTemporal() {
 		return false
@@ -60,7 +61,7 @@ func mayBeReadAsDate(ctx *sql.Context, described operand) bool {
 		return false
 	}
 	_, hasTime, status := state.readDatetime(value, &described)
-	return status != parseInvalid && (!hasTime || timeTextPattern.MatchString(state.convertToText(value, &described)))
+	return status != parseInvalid && !hasTime && !timeTextPattern.MatchString(state.convertToText(value, &described))
 }
 
 var (
@@ -96,15 +97,6 @@ func findComparedType(declared, derived kind) sql.Type {
 		return types.Time
 	}
 	return nil
-}
-
-// hasParameterInOtherTimeFormat takes the operands of IN. With a parameter in the list, MySQL compares a TIME as text.
-// It prints a string parameter with six fractional digits, and a TIME parameter without any.
-func hasParameterInOtherTimeFormat(ctx *sql.Context, operands []operand) bool {
-	return slices.ContainsFunc(operands[1:], func(element operand) bool {
-		element = describeOperand(ctx, removeParameterConversion(element.source))
-		return element.isParameter() && operands[0].scale != selectValue(element.kind == kindTime, 0, maxFractionDigits)
-	})
 }
 
 // CheckResult rejects a DATETIME parameter that is sent as a TIME, to whose hours MySQL adds the day of the month. value may be nil.
