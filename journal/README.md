@@ -266,6 +266,12 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A restart of the third replica made a range wait for an operator](bug-restart-loses-relayed-status.md)
 - [A restart hid known damage from a removal](bug-restart-hides-damage.md)
 - [Damage to Pebble's tables was not found, and needed an operator](bug-database-damage-is-not-found.md)
+- [A damaged store retired in reliance on damaged peers](bug-retirement-trusts-unscrubbed-peers.md)
+- [Unrepairable files stalled the scrub](bug-lost-file-stalls-scrub.md)
+- [A full follower refused one missed entry](bug-full-follower-refuses-one-entry.md)
+- [A write failed although only one disk was full](bug-failed-transfer-reports-full-disk.md)
+- [A tombstone destroyed a recovered range](bug-tombstone-destroys-recovered-range.md)
+- [Inserts fail after an upgrade of many tables (open)](bug-upgrade-of-many-tables-rejects-inserts.md)
 - [Commands that hung, gave poor advice or used too much memory](bug-operator-commands-hang-or-mislead.md)
 - [`remove-node` acted on outdated evidence](bug-removal-trusts-outdated-evidence.md)
 - [A second restart voided the proof of the first](bug-second-restart-voids-proof.md)
