@@ -19,5 +19,5 @@ func TestReadyStoreAcceptsConnections(t *testing.T) {
 	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", store.Address)
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
-	require.Equal(t, 1, store.countTriggeredActions(point))
+	require.Equal(t, 1, store.getPointStatistics()[point].ActionCount)
 }
