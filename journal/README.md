@@ -290,3 +290,4 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [DISTINCT rejected a quotient without a unique key](bug-distinct-rejects-quotient-without-key.md)
 - [Time parameters that 3bddb47 accepted were rejected](bug-time-parameters-are-rejected.md)
 - [A test of forwarding assumed that a hot row stays marked](bug-forwarding-test-assumes-timing.md)
+- [A store was ready before it accepted connections](bug-store-is-ready-before-listening.md)
