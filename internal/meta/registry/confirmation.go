@@ -45,9 +45,9 @@ func (registry *Registry) checkHistory() string {
 		return (state.statistics != nil || state.isStarting) && concurrency.GetElapsedTime(registry.config.Runtime, state.lastContactTime) < LivenessTimeout
 	}
 	count, totalCount := registry.countWitnesses(hasReported)
-	if totalCount > 0 && registry.computeVoteMargin(func(stored record) bool { return !stored.isLost() }, hasReported) <= 0 {
+	if totalCount > 0 && !registry.canAdmitHistory(hasReported) {
 		return fmt.Sprintf("%d of %d stores have reported since the meta nodes started (expected a majority); start the others, "+
-			"or give them up with `rangefill cluster remove-node` or `rangefill range recover`", count, totalCount)
+			"or give them up with `rangefill cluster remove-node` or `rangefill range recover`%s", count, totalCount, registry.describeUnconfirmedReturns())
 	}
 	registry.config.Baseline.AdmitHistory()
 	registry.condition.Broadcast()
@@ -118,7 +118,7 @@ func (registry *Registry) CheckMajority() string {
 		return ""
 	}
 	return "no majority of the stores is running, so account changes and schema changes other than drops are not acknowledged; start the others, " +
-		"or give them up with `rangefill cluster remove-node` or `rangefill range recover`"
+		"or give them up with `rangefill cluster remove-node` or `rangefill range recover`" + registry.describeUnconfirmedReturns()
 }
 
 // WaitForMajority returns once a majority of the stores has synced the position at a revision that PersistPosition has returned.

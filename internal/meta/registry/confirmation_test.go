@@ -151,3 +151,31 @@ func TestReturnedStoresCountOnceTheOthersHaveSyncedTheirReturn(t *testing.T) {
 	}
 	require.Empty(t, registry.CheckMajority())
 }
+
+func TestReturnedStoresCannotAdmitHistoryWithoutAcknowledgedChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for zones, lostIDs := range map[string][]uint64{"abc": {3}, "aaa": {3, 2}, "abcab": {4, 5}} {
+			registry := registerStoresInZones(t, zones)
+			for _, storeID := range lostIDs {
+				require.NoError(t, registry.PresumeLost(storeID))
+			}
+			isAcknowledger := func(state *storeState) bool { return state.record.ID <= uint64(len(zones)/2) }
+			require.True(t, registry.hasMajority(isAcknowledger), zones)
+
+			registry = loadRegistry(t, registry.config.Store)
+			for _, storeID := range lostIDs {
+				require.NoError(t, registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost = false }))
+			}
+			for _, state := range registry.stores {
+				state.isStarting = !isAcknowledger(state)
+			}
+			require.NoError(t, registry.flushSequences())
+			require.Contains(t, registry.CheckHistory(), fmt.Sprint("store-", lostIDs[0]), zones)
+
+			for index := range uint64(len(zones) / 2) {
+				require.NoError(t, registry.AcceptLoss(index+1))
+			}
+			require.Empty(t, registry.CheckHistory(), zones)
+		}
+	})
+}

@@ -6,6 +6,7 @@ package registry
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // computeVoteMargin returns the votes of the voters for which isCounted holds, minus those of the other voters.
@@ -44,6 +45,31 @@ func (record record) isVoter() bool {
 func (registry *Registry) hasMajority(isCounted func(*storeState) bool) bool {
 	isConfirmedVoter := func(stored record) bool { return stored.isVoter() && stored.ReturnRevision == 0 }
 	return registry.computeVoteMargin(record.isVoter, isCounted) >= 0 && registry.computeVoteMargin(isConfirmedVoter, isCounted) >= 0
+}
+
+// canAdmitHistory reports whether the stores for which hasReported holds can admit a history. Changes were acknowledged
+// without the stores whose return is unconfirmed, so a majority of the others, if any, is required too. It requires condition.
+func (registry *Registry) canAdmitHistory(hasReported func(*storeState) bool) bool {
+	isWitness := func(stored record) bool { return !stored.isLost() }
+	isConfirmedWitness := func(stored record) bool { return isWitness(stored) && stored.ReturnRevision == 0 }
+	confirmedCount, _ := registry.countWitnesses(func(state *storeState) bool { return isConfirmedWitness(state.record) })
+	return registry.computeVoteMargin(isWitness, hasReported) > 0 &&
+		(confirmedCount == 0 || registry.computeVoteMargin(isConfirmedWitness, hasReported) > 0)
+}
+
+// describeUnconfirmedReturns returns a message suffix that names the stores whose return is unconfirmed, or "". It requires condition.
+func (registry *Registry) describeUnconfirmedReturns() string {
+	var names []string
+	for _, state := range registry.stores {
+		if state.record.ReturnRevision != 0 && !state.record.isLost() {
+			names = append(names, state.record.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.Sort(names)
+	return "; stores that were presumed lost (" + strings.Join(names, ", ") + ") count only once the others have synced their return"
 }
 
 // listConfirmedReturns returns the next records of the stores whose return a majority has synced.
