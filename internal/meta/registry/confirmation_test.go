@@ -179,3 +179,17 @@ func TestReturnedStoresCannotAdmitHistoryWithoutAcknowledgedChange(t *testing.T)
 		}
 	})
 }
+
+func TestReplacedDiskCannotAdmitHistoryWithOneOfThreeStores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry, requests := restartWithThreeStores(t)
+		require.NoError(t, registry.updateRecord(3, func(next *record) { next.IsReplaced = true }))
+		require.NoError(t, registry.persistRecords(record{ID: 4, Name: "store-3"}))
+		registry.stores[4].isAlive = false
+		for _, index := range []int{2, 1, 0} {
+			require.NotEmpty(t, registry.CheckHistory())
+			require.Empty(t, registerStore(t, registry, requests[index]).Refusal)
+		}
+		require.Empty(t, registry.CheckHistory())
+	})
+}

@@ -69,7 +69,7 @@ func (registry *Registry) describeUnconfirmedReturns() string {
 		return ""
 	}
 	slices.Sort(names)
-	return "; stores that were presumed lost (" + strings.Join(names, ", ") + ") count only once the others have synced their return"
+	return "; stores that were lost (" + strings.Join(names, ", ") + ") count only once the others have synced their return"
 }
 
 // listConfirmedReturns returns the next records of the stores whose return a majority has synced.
