@@ -115,6 +115,8 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Reservations blocked healthy writers](bug-reservations-block-writers.md)
 - [An upsert of an existing row failed with 1869](bug-upsert-of-existing-row-fails.md)
 - [The loss of one zone blocked schema changes](bug-zone-loss-blocks-ddl.md)
+- [Returned stores confirmed an old copy of meta](bug-returned-stores-confirm-old-meta.md)
+- [A replaced disk confirms an old copy of meta](bug-replaced-disk-confirms-old-meta.md) (partly open)
 - [Two of five stores confirmed an old copy of meta](bug-minority-confirms-old-meta.md)
 - [A damaged meta leader and its copy outvoted the intact node](bug-damaged-meta-leader-outvotes-intact-peer.md)
 - [A survivor that had abandoned its recovery removed healthy members](bug-abandoned-survivor-removes-members.md)

@@ -30,6 +30,7 @@ type reproduction struct {
 var reproductions = map[string]reproduction{
 	"absent_stores_accept_old_meta":            {isSlow: true},
 	"accepted_loss_leaves_partial_transaction": {isSlow: true},
+	"replaced_disk_confirms_old_meta":          {isSlow: true},
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
 	"import_of_large_rows_exceeds_memory":      {isSlow: true},

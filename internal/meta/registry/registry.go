@@ -298,7 +298,7 @@ func (registry *Registry) persistRecords(records ...record) error {
 	var operations []metakv.Operation
 	registry.condition.Lock()
 	for index, next := range records {
-		if state := registry.stores[next.ID]; state != nil && state.record.isLost() && !next.isLost() {
+		if state := registry.stores[next.ID]; state != nil && state.record.isLost() && !next.isLost() && state.record.Name != forgottenStoreName {
 			records[index].ReturnRevision = registry.GetRevision() + 1
 		}
 	}
