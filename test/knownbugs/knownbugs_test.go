@@ -12,7 +12,7 @@ import (
 	"rangefill/internal/operator/localcluster/clustertest"
 )
 
-var isFullRun = flag.Bool("full", false, "also run the reproductions that are slow, racy or need root, and all controls")
+var isFullRun = flag.Bool("full", false, "also run the reproductions that are slow, racy or need root, those of fixed bugs, and all controls")
 
 const (
 	exitBugAbsent  = 0
@@ -50,26 +50,32 @@ func runScript(t *testing.T, name string, arguments ...string) (exitStatus int, 
 	return command.ProcessState.ExitCode(), string(outputBytes)
 }
 
+// runReproduction runs the script in parallel with other tests, after its control if -full is set.
+// It skips t if the host lacks a requirement of properties.
+func runReproduction(t *testing.T, name string, properties reproduction) (exitStatus int, output string) {
+	if properties.needsRoot && os.Geteuid() != 0 {
+		t.Skip("requires root")
+	}
+	for _, program := range append([]string{"python3"}, properties.programs...) {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("requires %s", program)
+		}
+	}
+	t.Parallel()
+	if *isFullRun {
+		exitStatus, output := runScript(t, name, "--control")
+		require.Equal(t, exitBugAbsent, exitStatus, "the control has failed:\n%s", output)
+	}
+	return runScript(t, name)
+}
+
 func TestKnownBugs(t *testing.T) {
 	for name, properties := range reproductions {
 		t.Run(name, func(t *testing.T) {
 			if (properties.isSlow || properties.needsRoot || properties.isRacy) && !*isFullRun {
 				t.Skip("requires -full")
 			}
-			if properties.needsRoot && os.Geteuid() != 0 {
-				t.Skip("requires root")
-			}
-			for _, program := range append([]string{"python3"}, properties.programs...) {
-				if _, err := exec.LookPath(program); err != nil {
-					t.Skipf("requires %s", program)
-				}
-			}
-			t.Parallel()
-			if *isFullRun {
-				exitStatus, output := runScript(t, name, "--control")
-				require.Equal(t, exitBugAbsent, exitStatus, "the control has failed:\n%s", output)
-			}
-			exitStatus, output := runScript(t, name)
+			exitStatus, output := runReproduction(t, name, properties)
 			if exitStatus == exitBugAbsent && properties.isRacy {
 				t.Skip("the race did not occur")
 			}

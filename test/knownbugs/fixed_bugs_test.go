@@ -1,0 +1,31 @@
+package knownbugs
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fixedReproductions are the scripts of fixed bugs that assert more than the Go tests of the fixes.
+var fixedReproductions = map[string]reproduction{
+	"bulk_update_starves":              {},
+	"database_damage_is_not_found":     {},
+	"paused_node_misses_replaced_meta": {},
+	"peer_outage_exhausts_full_disk":   {needsRoot: true, programs: []string{"unshare"}},
+	"snapshot_exceeds_full_disk":       {needsRoot: true, programs: []string{"unshare"}},
+	"space_check_ignores_combine":      {needsRoot: true, programs: []string{"unshare"}},
+	"stoppable_ignores_meta_link":      {needsRoot: true, programs: []string{"unshare", "ip", "nft"}},
+	"unavailable_range_stalls_gateway": {},
+}
+
+func TestFixedBugs(t *testing.T) {
+	if !*isFullRun {
+		t.Skip("requires -full")
+	}
+	for name, properties := range fixedReproductions {
+		t.Run(name, func(t *testing.T) {
+			exitStatus, output := runReproduction(t, name, properties)
+			require.Equal(t, exitBugAbsent, exitStatus, "the bug shows again, or the script has failed:\n%s", output)
+		})
+	}
+}
