@@ -11,8 +11,8 @@ unavailable while all served.
 **Fix.** Each heartbeat has the age of the last complete pass of both scrubs. Only a peer whose passes began after the first report of the damage
 counts. A damaged database has its own flag, which makes its ranges under-replicated. The scrub continues after a find, and a clean pass clears the flag.
 
-**Cost.** The replacement waits for the peers' next pass: about 5 minutes on small stores, and up to 12 times the duration of a pass on large ones.
-A change of the meta leader restarts the wait. Meanwhile the store exits whenever it reads the damage. Damage that arises after a peer's pass is still unknown.
+**Cost.** The replacement waits for a pass of the peers, which at first caused [a crash loop](bug-damaged-store-exits-after-each-restart.md).
+Damage that arises after a peer's pass is still unknown.
 
 **Tests.** `TestDamagedDiskWaitsForLaterScrubOfPeer`, `TestDamagedDatabasesServeButAreNotRedundant`, `TestScrubRecordsDamagedTableThatNoRequestReads`.
 On real processes the store retired within 400 s, also with damaged segments on both peers, and the table stayed whole.

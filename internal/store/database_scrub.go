@@ -24,6 +24,7 @@ const (
 	scrubStepDuration = time.Second / 64
 	scrubPauseFactor  = 10
 	minScrubPause     = 30 * time.Second
+	scrubPollInterval = 5 * time.Second
 	// damageMarkerName is an empty file in the directory of a store whose database is damaged.
 	damageMarkerName = "damaged"
 	// damageReportInterval separates the requests of such a store to retire.
@@ -96,13 +97,17 @@ type databaseScrub struct {
 	damage    *databaseDamage
 }
 
-func (scrub databaseScrub) runPasses(ctx context.Context) {
-	for pause := minScrubPause; concurrency.Sleep(ctx, concurrency.System, pause) == nil; {
-		startTime := time.Now()
+func (scrub databaseScrub) runPasses(ctx context.Context, isRequested func(lastStartTime time.Time) bool) {
+	var startTime time.Time
+	for nextPassTime := time.Now().Add(minScrubPause); concurrency.SleepUntilTick(ctx, concurrency.System, scrubPollInterval) == nil; {
+		if time.Now().Before(nextPassTime) && !isRequested(startTime) {
+			continue
+		}
+		startTime = concurrency.GetMonotonicTime(concurrency.System)
 		if err := scrub.verifyTables(ctx); err != nil && ctx.Err() == nil {
 			scrub.damage.logger.Warn("scrub of the database failed", slog.Any("error", err))
 		}
-		pause = max(minScrubPause, scrubPauseFactor*time.Since(startTime))
+		nextPassTime = time.Now().Add(max(minScrubPause, scrubPauseFactor*concurrency.GetElapsedTime(concurrency.System, startTime)))
 	}
 }
 

@@ -150,6 +150,9 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 			return nil, errRefused
 		}
 		store.identity.ApplyHeartbeat(request, response)
+		if response.MaxScrubAgeMilliseconds > 0 {
+			store.service.RequestScrub(time.Duration(response.MaxScrubAgeMilliseconds) * time.Millisecond)
+		}
 	}
 	return response, err
 }

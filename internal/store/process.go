@@ -152,7 +152,7 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 		return nil
 	})
 	group.Go(func() error {
-		services.scrub.runPasses(ctx)
+		services.scrub.runPasses(ctx, services.Data.IsScrubRequested)
 		return nil
 	})
 	releaseIdleMemory(ctx, services)

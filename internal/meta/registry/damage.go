@@ -1,19 +1,23 @@
 package registry
 
 import (
-	"cmp"
 	"time"
 
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 // damageRetirementInterval exceeds the time until CheckScrubbedRedundancy no longer counts a retired store.
 const damageRetirementInterval = time.Minute
 
+const pendingScrubRefusal = "the database is damaged; the store joins as a new one once its peers have verified their files, and serves earlier if a range needs it"
+
 // damageRetirement is the latest permission for a damaged disk to retire.
 type damageRetirement struct {
 	storeID uint64
 	time    time.Time
+	// scrubRequestTime is the latest firstDamageReportTime of any store.
+	scrubRequestTime time.Time
 }
 
 // admitDamageRetirement reports whether a store with a damaged database may retire. Two stores
@@ -29,7 +33,7 @@ func (registry *Registry) admitDamageRetirement(storeID uint64) bool {
 	if last.storeID != 0 && last.storeID != storeID && concurrency.GetElapsedTime(runtime, last.time) < damageRetirementInterval {
 		return false
 	}
-	registry.damageRetirement = damageRetirement{storeID, concurrency.GetMonotonicTime(runtime)}
+	registry.damageRetirement = damageRetirement{storeID, concurrency.GetMonotonicTime(runtime), last.scrubRequestTime}
 	return true
 }
 
@@ -41,8 +45,23 @@ func (registry *Registry) recordDamageReport(storeID uint64) time.Time {
 	if state == nil {
 		return now
 	}
-	state.firstDamageReportTime = cmp.Or(state.firstDamageReportTime, now)
+	if state.firstDamageReportTime.IsZero() {
+		state.firstDamageReportTime, registry.damageRetirement.scrubRequestTime = now, now
+	}
 	return state.firstDamageReportTime
+}
+
+// getMaxScrubAgeMilliseconds returns the value of HeartbeatResponse.max_scrub_age_milliseconds. It requires condition.
+func (registry *Registry) getMaxScrubAgeMilliseconds(statistics *pb.StoreStatistics) uint64 {
+	requestTime := registry.damageRetirement.scrubRequestTime
+	if requestTime.IsZero() {
+		return 0
+	}
+	now := concurrency.GetMonotonicTime(registry.config.Runtime)
+	if (Store{LastContactTime: now, Statistics: statistics}).IsScrubbedSince(requestTime) {
+		return 0
+	}
+	return uint64(now.Sub(requestTime).Milliseconds())
 }
 
 // IsScrubbedSince reports whether the store has read all its files since minScrubTime.

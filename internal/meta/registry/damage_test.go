@@ -20,6 +20,7 @@ func TestOnlyOneRedundantDamagedDiskIsRetired(t *testing.T) {
 		request.StoreId = registerStore(t, registry, request).StoreId
 		request.ClusterId, request.IsDatabaseDamaged = registry.clusterID, true
 	}
+	registry.config.CheckRedundancy = func(uint64) error { return errors.New("no quorum") }
 	requireRetirement := func(request *pb.RegisterStoreRequest, isExpected bool) {
 		response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: request.ClusterId, StoreId: request.StoreId, ProcessId: request.ProcessId, IsDatabaseDamaged: true})
 		require.NoError(t, err)
@@ -49,6 +50,26 @@ func TestDamagedDiskWaitsForLaterScrubOfPeer(t *testing.T) {
 	}
 	for _, scrubAge := range []time.Duration{0, 2 * time.Hour, time.Minute} {
 		peer.Statistics.ScrubAgeMilliseconds = uint64(scrubAge.Milliseconds())
-		require.Equal(t, scrubAge == time.Minute, registerStore(t, registry, request).IsRetired, "scrub_age=%v", scrubAge)
+		response := registerStore(t, registry, request)
+		require.Equal(t, scrubAge == time.Minute, response.IsRetired, "scrub_age=%v", scrubAge)
+		require.Equal(t, !response.IsRetired, response.Refusal == pendingScrubRefusal, "scrub_age=%v", scrubAge)
 	}
+}
+
+func TestDamageReportRequestsScrubOfPeers(t *testing.T) {
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
+	damagedID, peer := registerStore(t, registry, makeEmptyRequest(1)).StoreId, makeEmptyRequest(2)
+	peer.Name, peer.Address = "second", "host:2"
+	heartbeat := &pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: registerStore(t, registry, peer).StoreId, ProcessId: peer.ProcessId}
+	getMaxScrubAge := func() uint64 {
+		response, err := registry.RecordHeartbeat(heartbeat)
+		require.NoError(t, err)
+		return response.MaxScrubAgeMilliseconds
+	}
+	require.Zero(t, getMaxScrubAge())
+	registry.recordDamageReport(damagedID)
+	time.Sleep(5 * time.Millisecond)
+	require.Positive(t, getMaxScrubAge())
+	heartbeat.Statistics = &pb.StoreStatistics{ScrubAgeMilliseconds: 1}
+	require.Zero(t, getMaxScrubAge())
 }

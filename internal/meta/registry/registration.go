@@ -70,6 +70,9 @@ func (registry *Registry) Register(ctx context.Context, request *pb.RegisterStor
 	registry.condition.Unlock()
 	isRedundant := isOldDisk && registry.config.CheckRedundancy(request.StoreId) == nil ||
 		!isOldDisk && request.IsDatabaseDamaged && registry.admitDamageRetirement(request.StoreId)
+	if !isRedundant && !isOldDisk && request.IsDatabaseDamaged && request.ClusterId == registry.clusterID && registry.config.CheckRedundancy(request.StoreId) == nil {
+		return &pb.RegisterStoreResponse{Refusal: pendingScrubRefusal}, nil // The store would exit at each read of the damage.
+	}
 
 	// When hundreds of stores start together, the requests that they have given up must leave the queue.
 	if err := registry.writeMutex.LockUnlessCanceled(ctx); err != nil {
@@ -245,6 +248,7 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		}
 		isFirstOfProcess, state.isStarting = state.isStarting, false
 		state.statistics = cmp.Or(request.Statistics, &pb.StoreStatistics{})
+		response.MaxScrubAgeMilliseconds = registry.getMaxScrubAgeMilliseconds(state.statistics)
 		if !request.IsDatabaseDamaged && !state.statistics.IsDatabaseDamaged {
 			state.firstDamageReportTime = time.Time{}
 		}

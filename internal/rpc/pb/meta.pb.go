@@ -1990,9 +1990,11 @@ type HeartbeatResponse struct {
 	// Set only if its timestamp differs from the request's.
 	ReplacedTables *ReplacedTables `protobuf:"bytes,10,opt,name=replaced_tables,json=replacedTables,proto3" json:"replaced_tables,omitempty"`
 	// The store must sync meta_position, and then send a heartbeat, at once.
-	IsSyncDue     bool `protobuf:"varint,11,opt,name=is_sync_due,json=isSyncDue,proto3" json:"is_sync_due,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSyncDue bool `protobuf:"varint,11,opt,name=is_sync_due,json=isSyncDue,proto3" json:"is_sync_due,omitempty"`
+	// If set, a damaged store waits for this one's scrubs. Each starts a pass, unless it has started one within this time.
+	MaxScrubAgeMilliseconds uint64 `protobuf:"varint,30,opt,name=max_scrub_age_milliseconds,json=maxScrubAgeMilliseconds,proto3" json:"max_scrub_age_milliseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -2100,6 +2102,13 @@ func (x *HeartbeatResponse) GetIsSyncDue() bool {
 		return x.IsSyncDue
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetMaxScrubAgeMilliseconds() uint64 {
+	if x != nil {
+		return x.MaxScrubAgeMilliseconds
+	}
+	return 0
 }
 
 type StoreStatus struct {
@@ -3162,7 +3171,7 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\x06R\tprocessId\x12:\n" +
 	"\x19replaced_tables_timestamp\x18\v \x01(\x04R\x17replacedTablesTimestamp\x12K\n" +
 	"\x15durable_meta_position\x18\f \x01(\v2\x17.rangefill.MetaPositionR\x13durableMetaPosition\x12.\n" +
-	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\"\xfd\x03\n" +
+	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\"\xba\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -3177,7 +3186,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12B\n" +
 	"\x0freplaced_tables\x18\n" +
 	" \x01(\v2\x19.rangefill.ReplacedTablesR\x0ereplacedTables\x12\x1e\n" +
-	"\vis_sync_due\x18\v \x01(\bR\tisSyncDueJ\x04\b\a\x10\b\"\x92\x01\n" +
+	"\vis_sync_due\x18\v \x01(\bR\tisSyncDue\x12;\n" +
+	"\x1amax_scrub_age_milliseconds\x18\x1e \x01(\x04R\x17maxScrubAgeMillisecondsJ\x04\b\a\x10\b\"\x92\x01\n" +
 	"\vStoreStatus\x12-\n" +
 	"\x05store\x18\x01 \x01(\v2\x17.rangefill.StoreAddressR\x05store\x12:\n" +
 	"\n" +

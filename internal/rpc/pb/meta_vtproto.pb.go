@@ -679,6 +679,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.MetaPosition = m.MetaPosition.CloneVT()
 	r.ReplacedTables = m.ReplacedTables.CloneVT()
 	r.IsSyncDue = m.IsSyncDue
+	r.MaxScrubAgeMilliseconds = m.MaxScrubAgeMilliseconds
 	if rhs := m.DroppedKeyspaceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2059,6 +2060,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.IsDirectoryInherited != that.IsDirectoryInherited {
+		return false
+	}
+	if this.MaxScrubAgeMilliseconds != that.MaxScrubAgeMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4419,6 +4423,13 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxScrubAgeMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxScrubAgeMilliseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsDirectoryInherited {
 		i--
 		if m.IsDirectoryInherited {
@@ -6139,6 +6150,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.IsDirectoryInherited {
 		n += 3
+	}
+	if m.MaxScrubAgeMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxScrubAgeMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11558,6 +11572,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDirectoryInherited = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxScrubAgeMilliseconds", wireType)
+			}
+			m.MaxScrubAgeMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxScrubAgeMilliseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,9 +103,11 @@ func (service *Service) listDamagedRangeIDs() (rangeIDs []uint64) {
 
 // runScrub verifies all segment files in passes, since no request reads those of a follower.
 func (service *Service) runScrub(ctx context.Context) {
+	var startTime time.Time
 	for nextPassUptime := time.Duration(0); concurrency.SleepUntilTick(ctx, service.runtime, scrubPollInterval) == nil; {
 		service.retryDamagedFiles(ctx)
-		if service.runtime.GetUptime() >= nextPassUptime {
+		if service.runtime.GetUptime() >= nextPassUptime || service.IsScrubRequested(startTime) {
+			startTime = concurrency.GetMonotonicTime(service.runtime)
 			pause := max(minScrubPause, scrubPauseFactor*service.scrubFiles(ctx))
 			nextPassUptime = service.runtime.GetUptime() + pause
 		}
@@ -135,6 +137,17 @@ func (service *Service) scrubFiles(ctx context.Context) (pacedDuration time.Dura
 	}
 	service.scrubStartTime.Store(&startTime)
 	return pacedDuration
+}
+
+// RequestScrub ends the pause of each scrub whose last pass started more than maxAge ago.
+func (service *Service) RequestScrub(maxAge time.Duration) {
+	service.minScrubStartTime.Store(new(concurrency.GetMonotonicTime(service.runtime).Add(-maxAge)))
+}
+
+// IsScrubRequested reports whether RequestScrub requires a later pass than the one at lastStartTime.
+func (service *Service) IsScrubRequested(lastStartTime time.Time) bool {
+	minStartTime := service.minScrubStartTime.Load()
+	return minStartTime != nil && lastStartTime.Before(*minStartTime)
 }
 
 // GetScrubStartTime returns the start of the last complete pass over the segment files, or nil.
