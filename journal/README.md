@@ -269,6 +269,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A restart hid known damage from a removal](bug-restart-hides-damage.md)
 - [Damage to Pebble's tables was not found, and needed an operator](bug-database-damage-is-not-found.md)
 - [A damaged store retired in reliance on damaged peers](bug-retirement-trusts-unscrubbed-peers.md)
+- [A damaged store exited after each restart](bug-damaged-store-exits-after-each-restart.md)
 - [Unrepairable files stalled the scrub](bug-lost-file-stalls-scrub.md)
 - [A full follower refused one missed entry](bug-full-follower-refuses-one-entry.md)
 - [A write failed although only one disk was full](bug-failed-transfer-reports-full-disk.md)
