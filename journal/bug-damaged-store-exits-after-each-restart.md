@@ -11,3 +11,6 @@ while every range has a serving quorum without it, and is admitted if a peer die
 **Cost.** One further pass on every store. The replacement takes as long as that pass, at 16 MiB/s: over two hours for 130 GB. A change of the meta leader restarts the wait.
 
 **Tests.** `TestDamageReportRequestsScrubOfPeers`, `TestDamagedDiskWaitsForLaterScrubOfPeer`.
+
+**Not fixed.** 3 of 20 runs still had repeated exits. In the one with full logs, the damaged block held the store's identity, so the database did not open
+and the store could not register. That needs an operator. A running store with such damage also exits when it reopens its database to retire.
