@@ -135,6 +135,7 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 		var initialValue []byte
 		require.NoError(t, step.session.QueryRowContext(t.Context(), "SELECT k, v, LAST_INSERT_ID() FROM t").Scan(&initialNumber, &initialValue, &initialInsertID))
 		// A statement runs locally if the row's mark has expired or a probe of the home is overdue. It is then undone and repeated.
+		localRunCount := 0
 		waitUntil(t, func() bool {
 			// A statement that is not forwarded may outlast the row's mark. One writer gets the row lock in turn, so only several restore the mark.
 			waitUntil(t, func() bool {
@@ -167,6 +168,8 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 			if isForwarded == step.isForwarded {
 				return true
 			}
+			localRunCount++
+			require.Less(t, localRunCount, 3, "statement=%q is not forwarded", step.statement)
 			t.Logf("repeating statement=%q, which was not forwarded", step.statement)
 			_, err = step.session.ExecContext(t.Context(), fmt.Sprintf("UPDATE t SET k = %d, v = X'%x' WHERE id = 1", initialNumber, initialValue))
 			require.NoError(t, err)
