@@ -37,3 +37,16 @@ the rows are deleted. Each round waits until the safe point has passed it.
 
 Bytes per row are those of the block devices (`/proc/PID/io`) after `--cold-cache`. Counting `read` calls would miss the
 kernel's read-ahead and include sockets. For comparisons, 22dcf4d was built with only the commit that adds this table (0479d4c).
+
+## The cost of the fixes, measured again
+
+Three alternating runs of 3bddb47 and bac47ab, with 100 million rows on one 32-core virtual machine. Its CPUs waited for the host
+during up to 118 s of a run, so the spread exceeds the difference. The figures of acbfc18 in [performance.md](../docs/performance.md) therefore stay.
+
+| Measure | 3bddb47 | bac47ab |
+|---|---|---|
+| CPU wait, s | 105, 118, 18 | 22, 118, 0 |
+| `calm` build, s | 2.10, 2.39, 2.24 | 2.12, 2.70, 2.07 |
+| `live` build, s | 7.30, 14.03, 4.25 | 6.93, 15.63, 6.79 |
+| Write p50 with the index public, ms | 3.82, 5.10, 3.23 | 5.10, 8.23, 4.35 |
+| Read p50 with the index public, ms | 1.78, 2.30, 1.43 | 1.51, 2.37, 1.29 |
