@@ -21,7 +21,9 @@ import (
 
 const (
 	// A statement escalates from row locks to a reservation, and from that to whole ranges, after maxLossCount lost attempts each.
-	maxLossCount               = 3
+	maxLossCount = 3
+	// The first whole-range attempt can lose to the holders of row locks outside its keys, for which it does not wait.
+	maxWholeRangeAttemptCount  = 2
 	maxReservationPollInterval = 25 * time.Millisecond
 )
 
@@ -71,7 +73,7 @@ func (transaction *Transaction) escalateRetry(err error, plan RetryPlan) error {
 			plan.lossCount++
 		}
 		plan.failedReservationCount = transaction.retry.failedReservationCount
-		if previous := transaction.retry.reservation; previous != nil && plan.lossCount > maxLossCount {
+		if previous := transaction.retry.reservation; previous != nil && plan.lossCount >= maxLossCount+maxWholeRangeAttemptCount {
 			// No reservation prevents an insert, or a write in a range that the statement only reads.
 			plan.lossCount, plan.failedReservationCount = 0, plan.failedReservationCount+1
 		} else if plan.reservation = transaction.planReservation(plan, conflict); plan.reservation != nil {

@@ -103,6 +103,16 @@ func (fixture *reservationFixture) loseAttempt(plan *txn.RetryPlan, suffix strin
 	return attempt.GetRetryPlan()
 }
 
+// loseAttemptToInsert is loseAttempt with an insert, which no reservation prevents.
+func (fixture *reservationFixture) loseAttemptToInsert(plan *txn.RetryPlan, suffix string) *txn.RetryPlan {
+	retry, inserter, newKey := fixture.beginAttempt(plan), fixture.beginTransaction(), fixture.makeKey(suffix)
+	require.NoError(fixture.t, retry.Put(newKey, encodeValue(1)))
+	require.NoError(fixture.t, inserter.Insert(newKey, encodeValue(2)))
+	require.NoError(fixture.t, inserter.Commit(fixture.ctx, nil))
+	require.True(fixture.t, txn.IsRetryable(retry.Commit(fixture.ctx, nil)))
+	return retry.GetRetryPlan()
+}
+
 func (fixture *reservationFixture) writeRow(suffix string) error {
 	return fixture.beginWriting(2, suffix).Commit(fixture.ctx, nil)
 }
@@ -181,14 +191,21 @@ func TestReservations(t *testing.T) {
 		fixture := newReservationFixture(newFixture(t, cluster), 100)
 		plan := fixture.loseAttempt(new(txn.RetryPlan), "a50")
 		for lossCount := range 6 {
-			retry, inserter, newKey := fixture.beginAttempt(plan), fixture.beginTransaction(), fixture.makeKey(fmt.Sprint("fx", lossCount))
-			require.NoError(t, retry.Put(newKey, encodeValue(1)))
-			require.NoError(t, inserter.Insert(newKey, encodeValue(2)))
-			require.NoError(t, inserter.Commit(fixture.ctx, nil))
-			require.True(t, txn.IsRetryable(retry.Commit(fixture.ctx, nil)))
-			plan = retry.GetRetryPlan()
+			plan = fixture.loseAttemptToInsert(plan, fmt.Sprint("fx", lossCount))
 		}
 		fixture.beginAttempt(plan)
+		fixture.requireRelease()
+	})
+	t.Run("second_whole_range_attempt", func(t *testing.T) {
+		fixture := newReservationFixture(newFixture(t, cluster), 100)
+		plan := fixture.loseAttempt(new(txn.RetryPlan), "a50")
+		// The fourth of these attempts is the first that reserves whole ranges.
+		for lossCount := range 4 {
+			plan = fixture.loseAttemptToInsert(plan, fmt.Sprint("fx", lossCount))
+		}
+		retry := fixture.beginAttempt(plan)
+		require.ErrorContains(t, fixture.writeRow("fx0"), "an older statement")
+		require.NoError(t, retry.Commit(fixture.ctx, nil))
 		fixture.requireRelease()
 	})
 	t.Run("unreachable_oracle", func(t *testing.T) {
