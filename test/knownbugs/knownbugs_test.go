@@ -28,6 +28,8 @@ type reproduction struct {
 }
 
 var reproductions = map[string]reproduction{
+	"read_validation_blocks_healthy_rows":      {isSlow: true, isRacy: true},
+	"reservation_deadlocks_with_transaction":   {isSlow: true, isRacy: true},
 	"absent_stores_accept_old_meta":            {isSlow: true},
 	"accepted_loss_leaves_partial_transaction": {isSlow: true},
 	"replaced_disk_confirms_old_meta":          {isSlow: true},
