@@ -10,5 +10,6 @@ On a less busy host it was 12.6 s with 319 commits, against 1.4 s with 4,347 for
 They expire after 100 round trips, at most 2 s.
 
 **Fix.** None has been attempted. Letting lock holders pass a reservation [would starve it](bug-reservations-block-writers.md).
+Reservations stay meanwhile: these stalls end by themselves, whereas a bulk update without a reservation failed after 120 s.
 
 **Test.** The expected failure `reservation_deadlocks_with_transaction`.

@@ -14,3 +14,5 @@ Stores 2 and 3 confirmed the copy, and the account logged in.
 Stores 2 and 3 cannot distinguish the two cases.
 
 **Test.** `TestReturnedStoresCannotAdmitHistoryWithoutAcknowledgedChange`.
+
+The independent model tester of the recovery fixes reproduced the cost in availability. It stays open as the expected failure `returned_store_cannot_confirm_meta`.

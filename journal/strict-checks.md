@@ -58,3 +58,14 @@ leaves the values without a unique key, so that only the locks protect them.
 Against 3bddb47, seeds 1 to 3 all fail: 24 increments are stored twice, and each seed has an id that belongs to another row.
 Those three seeds did not book a seat twice or apply DDL twice. Both need a fault within a short interval, so the constructed
 tests of those bugs remain the stronger check.
+
+## Fault tests on an overloaded host
+
+The full suite ran on 6e592a5 beside many other clusters, at load averages of 160 to 650 on 32 cores. Of 7 seeds each, 3 of `TestChaos`, 7 of
+`TestContinuousFaults` and 6 of `TestExclusionUnderFaults` exceeded their 2-minute progress timeout. None reported a wrong answer.
+
+To tell load from a regression, seeds of each ran on that commit and on a010777 at the same time. The two behaved alike: `TestContinuousFaults`
+failed on both above a load of 200, where the workers, which have a low priority, kept losing their leases after the faults had ended. etcd's syncs
+averaged 50 ms. At a load of about 100, the seeds of the last two tests all passed on c55f74d. No limit was changed.
+
+So a host that starves its workers stops builds, and the suite needs a host on which it is the main load.

@@ -32,6 +32,7 @@ var reproductions = map[string]reproduction{
 	"reservation_deadlocks_with_transaction":   {isSlow: true, isRacy: true},
 	"absent_stores_accept_old_meta":            {isSlow: true},
 	"accepted_loss_leaves_partial_transaction": {isSlow: true},
+	"returned_store_cannot_confirm_meta":       {isSlow: true},
 	"replaced_disk_confirms_old_meta":          {isSlow: true},
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
