@@ -11,6 +11,9 @@ With over 32 versions per key, delta yielded one candidate. The split key was th
 **Fix.** It weighs every version. After 30 s of updates to 20,000 rows, ranges had 12,862, 576 and 6,562 rows before the fix,
 and 9,577, 5,211 and 5,211 after it.
 
-**Test.** `TestSplitKeysCountOldVersions` fails without the fix.
+**Regression.** A tester of that fix suspected that a range whose last row has most versions would not split. That row's bytes were added to
+the candidate of the small rows before it, which was the only one. A row of at least one step is now a candidate itself.
 
-**Cost.** Choosing a split key reads all versions of the range.
+**Tests.** `TestSplitKeysCountOldVersions` and `TestSplitKeyIsAdjacentToRowWithMostVersions` fail without their fixes.
+
+**Cost.** Choosing a split key reads all versions of the range. For an oversized range of one row, that repeats every 5 s until they are collected.

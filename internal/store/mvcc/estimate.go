@@ -193,23 +193,31 @@ func (engine *Engine) ChooseSplitKeys(view View, count int) ([][]byte, error) {
 }
 
 // listDeltaCandidates returns one key per stepBytes of delta. It counts all versions, as DeltaStatistics.SizeBytes does.
+// A key whose own versions reach stepBytes is always returned.
 func listDeltaCandidates(view View, stepBytes float64) (candidates []weightedKey, err error) {
 	iterator, err := openIterator(view.Reader, versionPrefix, view.State.Range.Span)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = cmp.Or(err, iterator.Close()) }()
-	var key, previousKey []byte
+	var key, nextKey []byte
 	var version record
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if err := version.readValue(iterator); err != nil {
-			return nil, err
+	for isValid := iterator.First(); isValid; {
+		key = appendLogicalKey(key[:0], iterator.Key())
+		keyBytes := 0.0
+		for ; isValid; isValid = iterator.Next() {
+			if nextKey = appendLogicalKey(nextKey[:0], iterator.Key()); !bytes.Equal(nextKey, key) {
+				break
+			}
+			if err := version.readValue(iterator); err != nil {
+				return nil, err
+			}
+			keyBytes += float64(version.estimateSize(key))
 		}
-		key, previousKey = appendLogicalKey(previousKey[:0], iterator.Key()), key
-		if len(candidates) == 0 || candidates[len(candidates)-1].sizeBytes >= stepBytes && !bytes.Equal(key, previousKey) {
+		if len(candidates) == 0 || max(candidates[len(candidates)-1].sizeBytes, keyBytes) >= stepBytes {
 			candidates = append(candidates, weightedKey{key: bytes.Clone(key)})
 		}
-		candidates[len(candidates)-1].sizeBytes += float64(version.estimateSize(key))
+		candidates[len(candidates)-1].sizeBytes += keyBytes
 	}
 	return candidates, iterator.Error()
 }
