@@ -13,10 +13,13 @@ it could win the election, and then answered nothing until it had applied its ba
 - It lets its peers campaign first and ignores transfers of leadership. If it is elected because it has the longest log,
   it parks requests and transfers the leadership once a peer has that log.
 - A store's lagging replicas drop appends while they cache over 64 MiB in total. The leader does not wait for them.
-- The heartbeat lists them, and `wait-until-stoppable` does not count them. `cluster status` does, since they complete a
-  quorum; otherwise it would call a range unavailable that accepts writes.
+- The heartbeat lists them, and `wait-until-stoppable` does not count them. `cluster status` reports their ranges as
+  under-replicated, but not as unavailable, since they complete a quorum.
+- The scheduler transfers no leadership to them. Their Raft messages carry a flag, so that `chooseSuccessor` prefers another voter.
+  The first fix omitted both and the status: a stopping store kept choosing the lagging follower if it had the longest log.
 
 **Tests.** `TestFailoverAvoidsFollowerWithApplyLag`, `TestFollowerWithApplyLagIgnoresTransfer`, `TestUnappliedEntriesOfFollowerAreBounded`,
+`TestHandOverAvoidsFollowerWithApplyLag`, `TestReplicaWithApplyLagReceivesNoLeadership`, `TestRangeWithApplyLagIsUnderReplicatedButAvailable`,
 `TestApplyLagIsReportedUntilBacklogIsApplied` and `TestPeerOfReplicaWithApplyLagIsNotStoppable` fail without the fix.
 
 The slowest write after the kill, on real processes at a load average of about 100; each figure is one run:
@@ -35,4 +38,4 @@ splits was not built: a follower that stays slower than the writes reaches any l
 
 **Cost.** A follower at the limit needs a snapshot sooner. An election that only a lagging replica can win takes about
 1 s longer. An ignored transfer blocks proposals for 1 s. A rolling restart waits while a peer lags.
-`StoreStatistics` has a new field.
+`StoreStatistics` and `RaftMessage` each have a new field.

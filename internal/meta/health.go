@@ -72,6 +72,9 @@ func summarizeStores(stores []registry.Store) string {
 		if store.Statistics.GetIsDatabaseDamaged() {
 			summary = fmt.Appendln(summary, store.StoreId)
 		}
+		if rangeIDs := store.Statistics.GetApplyLagRangeIds(); len(rangeIDs) > 0 {
+			summary = fmt.Appendln(summary, store.StoreId, rangeIDs)
+		}
 		for _, voter := range store.Statistics.GetLaggingVoters() {
 			summary = fmt.Appendln(summary, voter.RangeId, voter.StoreId)
 		}

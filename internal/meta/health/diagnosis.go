@@ -79,6 +79,10 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 	needsTarget := len(failedStoreIDs) == 0
 	for _, storeID := range failedStoreIDs {
 		store := view.getStore(storeID)
+		if HasApplyLag(store.Statistics, descriptor) && view.isIntactAndServing(descriptor, descriptor.FindReplica(storeID)) {
+			result.addFinding(store.Name+" is slow to apply its log", "check the CPU and the disk of "+store.Name)
+			continue
+		}
 		if fault := store.findReplicaFault(descriptor); store.isServing && fault != nil {
 			result.addFinding(store.Name+" "+fault.cause, fault.remedy)
 			if store.Statistics.GetIsDiskFull() {

@@ -3,7 +3,7 @@
 //
 // A replica serves if its store is alive, has a working disk, reaches a quorum and does not report it as
 // recovering, missing or damaged, and no peer reports that it waits for a snapshot. A replica
-// in a damaged database serves, but does not count as an intact copy.
+// in a damaged database or with an apply lag completes a quorum, but its range is under-replicated.
 package health
 
 import (
@@ -88,6 +88,10 @@ func (view View) isServing(descriptor *pb.RangeDescriptor, member *pb.Replica) b
 	return view.isServingWithout(descriptor, member, 0)
 }
 
+func (view View) isIntactAndServing(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
+	return view.isServing(descriptor, member) && !view.getStore(member.StoreId).Statistics.GetIsDatabaseDamaged()
+}
+
 // isServingWithout reports whether member would serve after the store with stoppedStoreID, if any, has stopped.
 func (view View) isServingWithout(descriptor *pb.RangeDescriptor, member *pb.Replica, stoppedStoreID uint64) bool {
 	store := view.getStore(member.StoreId)
@@ -102,6 +106,12 @@ func IsReplicaMissing(statistics *pb.StoreStatistics, descriptor *pb.RangeDescri
 	spans := statistics.GetRetainedSpans()
 	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].EndKey, descriptor.Span.StartKey) > 0 })
 	return index < len(spans) && spans[index].Overlaps(descriptor.Span)
+}
+
+// HasApplyLag reports whether a store's replica of the range is too slow at applying its log to lead.
+func HasApplyLag(statistics *pb.StoreStatistics, descriptor *pb.RangeDescriptor) bool {
+	_, isFound := slices.BinarySearch(statistics.GetApplyLagRangeIds(), descriptor.RangeId)
+	return isFound
 }
 
 // CheckCoverage returns an error if part of a keyspace is missing from the directory. The missing
@@ -125,8 +135,7 @@ func (view View) CheckServingQuorums(storeID uint64) error {
 		return err
 	}
 	if err := view.checkQuorums(storeID, func(descriptor *pb.RangeDescriptor, member *pb.Replica) bool {
-		_, hasApplyLag := slices.BinarySearch(view.getStore(member.StoreId).Statistics.GetApplyLagRangeIds(), descriptor.RangeId)
-		return isServing(descriptor, member) && !hasApplyLag
+		return isServing(descriptor, member) && !HasApplyLag(view.getStore(member.StoreId).Statistics, descriptor)
 	}); err != nil {
 		return fmt.Errorf("%w until its other replicas have applied their logs", err)
 	}
@@ -219,7 +228,7 @@ func (view View) AssessRanges(replicaCount, holeCount int) *pb.RangeHealth {
 		for _, member := range descriptor.Replicas {
 			switch {
 			case member.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER:
-			case view.isServing(descriptor, member) && !view.getStore(member.StoreId).Statistics.GetIsDatabaseDamaged():
+			case view.isIntactAndServing(descriptor, member) && !HasApplyLag(view.getStore(member.StoreId).Statistics, descriptor):
 				if member.Role != pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER {
 					oldServingCount++
 				}
@@ -242,7 +251,7 @@ func (view View) AssessRanges(replicaCount, holeCount int) *pb.RangeHealth {
 		slices.Sort(failedStoreIDs)
 		key = strconv.AppendBool(key[:0], isUnavailable)
 		for _, storeID := range failedStoreIDs {
-			key = binary.AppendUvarint(key, storeID)
+			key = strconv.AppendBool(binary.AppendUvarint(key, storeID), view.isIntactAndServing(descriptor, descriptor.FindReplica(storeID)))
 			if fault := view.getStore(storeID).findReplicaFault(descriptor); fault != nil {
 				key = append(key, fault.cause...)
 			}

@@ -46,5 +46,15 @@ func TestPeerOfReplicaWithApplyLagIsNotStoppable(t *testing.T) {
 	view := makeView(func(stores []registry.Store) { stores[2].Statistics.ApplyLagRangeIds = []uint64{5, 7} })
 	require.ErrorContains(t, view.CheckServingQuorums(1), "range 7 has no quorum without it until its other replicas have applied their logs")
 	require.NoError(t, view.CheckServingQuorums(3))
-	require.Empty(t, view.AssessRanges(3, 0).Problems)
+}
+
+func TestRangeWithApplyLagIsUnderReplicatedButAvailable(t *testing.T) {
+	for expectedCause, isPeerAlive := range map[string]bool{"s3 is slow to apply its log": true, "s1 is dead; s3 is slow to apply its log": false} {
+		health := makeView(func(stores []registry.Store) {
+			stores[0].IsAlive, stores[2].Statistics.ApplyLagRangeIds = isPeerAlive, []uint64{5, 7}
+		}).AssessRanges(3, 0)
+		require.EqualValues(t, 1, health.UnderReplicatedRangeCount)
+		require.Zero(t, health.UnavailableRangeCount)
+		require.Equal(t, expectedCause, health.Problems[0].Cause)
+	}
 }

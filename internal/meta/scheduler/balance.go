@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/health"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/rpc/pb"
 )
@@ -81,6 +82,11 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor, sizeByte
 	return operation
 }
 
+// canLeadRange excludes a replica with an apply lag, which would ignore a transfer that blocks the range's writes.
+func (store *plannedStore) canLeadRange(descriptor *pb.RangeDescriptor) bool {
+	return store.isAvailable && !health.HasApplyLag(store.Statistics, descriptor)
+}
+
 func (planner *planner) planLeaderTransfer(route *pb.RangeRoute) *operation {
 	source := planner.findStore(route.LeaderStoreId)
 	if source == nil {
@@ -89,7 +95,7 @@ func (planner *planner) planLeaderTransfer(route *pb.RangeRoute) *operation {
 	var target *plannedStore
 	for _, replica := range route.Range.Replicas {
 		store := planner.stores[replica.StoreId]
-		if store.isAvailable && isImbalanced(source.inKeyspace.LeaderCount, store.inKeyspace.LeaderCount, source.total.LeaderCount, store.total.LeaderCount) &&
+		if store.canLeadRange(route.Range) && isImbalanced(source.inKeyspace.LeaderCount, store.inKeyspace.LeaderCount, source.total.LeaderCount, store.total.LeaderCount) &&
 			(target == nil || store.inKeyspace.LeaderCount < target.inKeyspace.LeaderCount) {
 			target = store
 		}

@@ -46,7 +46,7 @@ func (planner *planner) planBusyRange(entry *directory.Entry, load *pb.RangeLoad
 	var targets []*plannedStore
 	for _, replica := range descriptor.Replicas {
 		store := planner.stores[replica.StoreId]
-		if store.isAvailable && store.total.RequestRate+int(load.RequestsPerSecond) <= source.total.RequestRate-source.total.RequestRate/minGainDivisor {
+		if store.canLeadRange(descriptor) && store.total.RequestRate+int(load.RequestsPerSecond) <= source.total.RequestRate-source.total.RequestRate/minGainDivisor {
 			targets = append(targets, store)
 		}
 	}

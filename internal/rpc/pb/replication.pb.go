@@ -271,6 +271,8 @@ type RaftMessage struct {
 	IsDeferrable bool `protobuf:"varint,17,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	// From a leader: a member that has fallen behind on a full disk needs the start of the log.
 	IsLogRetained bool `protobuf:"varint,18,opt,name=is_log_retained,json=isLogRetained,proto3" json:"is_log_retained,omitempty"`
+	// The sender is slow to apply its log, and would ignore a transfer of leadership.
+	HasApplyLag   bool `protobuf:"varint,19,opt,name=has_apply_lag,json=hasApplyLag,proto3" json:"has_apply_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,13 @@ func (x *RaftMessage) GetIsDeferrable() bool {
 func (x *RaftMessage) GetIsLogRetained() bool {
 	if x != nil {
 		return x.IsLogRetained
+	}
+	return false
+}
+
+func (x *RaftMessage) GetHasApplyLag() bool {
+	if x != nil {
+		return x.HasApplyLag
 	}
 	return false
 }
@@ -2197,7 +2206,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11is_disk_exhausted\x18\x0e \x01(\bR\x0fisDiskExhausted\x12+\n" +
 	"\x11sync_microseconds\x18\v \x01(\x04R\x10syncMicroseconds\x12%\n" +
 	"\x0estart_sequence\x18\f \x01(\x04R\rstartSequence\x128\n" +
-	"\x18addressee_start_sequence\x18\r \x01(\x04R\x16addresseeStartSequence\"\x9b\x05\n" +
+	"\x18addressee_start_sequence\x18\r \x01(\x04R\x16addresseeStartSequence\"\xbf\x05\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -2217,7 +2226,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x06status\x18\x0f \x01(\v2\x18.rangefill.ReplicaStatusR\x06status\x120\n" +
 	"\x14requester_session_id\x18\x10 \x01(\x06R\x12requesterSessionId\x12#\n" +
 	"\ris_deferrable\x18\x11 \x01(\bR\fisDeferrable\x12&\n" +
-	"\x0fis_log_retained\x18\x12 \x01(\bR\risLogRetained\"]\n" +
+	"\x0fis_log_retained\x18\x12 \x01(\bR\risLogRetained\x12\"\n" +
+	"\rhas_apply_lag\x18\x13 \x01(\bR\vhasApplyLag\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -89,6 +89,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RequesterSessionId = m.RequesterSessionId
 	r.IsDeferrable = m.IsDeferrable
 	r.IsLogRetained = m.IsLogRetained
+	r.HasApplyLag = m.HasApplyLag
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -885,6 +886,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.IsLogRetained != that.IsLogRetained {
+		return false
+	}
+	if this.HasApplyLag != that.HasApplyLag {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2089,6 +2093,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasApplyLag {
+		i--
+		if m.HasApplyLag {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsLogRetained {
 		i--
@@ -3914,6 +3930,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.IsLogRetained {
 		n += 3
 	}
+	if m.HasApplyLag {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5361,6 +5380,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLogRetained = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasApplyLag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasApplyLag = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,6 +79,13 @@ func (replica *Replica) isApplyBacklogFull() bool {
 	return replica.applier.lag.isLagging && replica.core.laggingCacheBytes > laggingCacheFactor*replica.core.config.MaxLogBytes
 }
 
+func (election *election) recordApplyLag(replicaID uint64, hasApplyLag bool) {
+	election.laggingReplicaIDs = slices.DeleteFunc(election.laggingReplicaIDs, func(laggingID uint64) bool { return laggingID == replicaID })
+	if hasApplyLag {
+		election.laggingReplicaIDs = append(election.laggingReplicaIDs, replicaID)
+	}
+}
+
 // shouldDelegateCampaign is false after delegatedCampaignCount attempts, because the replica may have the only complete log.
 func (election *election) shouldDelegateCampaign() bool {
 	return election.replica.applier.lag.isLagging && election.campaignCount <= delegatedCampaignCount

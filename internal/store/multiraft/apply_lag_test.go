@@ -80,3 +80,24 @@ func TestUnappliedEntriesOfFollowerAreBounded(t *testing.T) {
 	cluster.runTicks(maxApplyLagTicks)
 	require.Equal(t, leader.appliedData, follower.appliedData)
 }
+
+func TestHandOverAvoidsFollowerWithApplyLag(t *testing.T) {
+	for name, expectedStoreID := range map[string]uint64{"lagging": 3, "lag has ended": 2} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startWithLaggingFollower(t, 2)
+			require.True(t, cluster.tryWrite())
+			if expectedStoreID == 2 {
+				cluster.getStore(2).resumeApply()
+				cluster.runTicks(2 * applyDeferralTicks)
+			}
+			// Store 2 gets the longest log.
+			cluster.filterBatch = func(batch *pb.RaftBatch) bool { return batch.FromStoreId != 1 || batch.ToStoreId != 3 }
+			require.True(t, cluster.tryWrite())
+			cluster.filterBatch = func(*pb.RaftBatch) bool { return true }
+			leader := cluster.getStore(1)
+			leader.addEvent(func() { leader.core.HandOverLeadership() })
+			cluster.runTicks(transferTimeoutTicks)
+			require.True(t, cluster.getStore(expectedStoreID).getReplica().IsLeader())
+		})
+	}
+}

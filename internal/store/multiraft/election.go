@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -36,6 +38,8 @@ type election struct {
 	nextHandOverTick uint64
 	// termStartIndex is the first index of this leader's term.
 	termStartIndex uint64
+	// laggingReplicaIDs holds the members whose latest message had HasApplyLag.
+	laggingReplicaIDs []uint64
 }
 
 func (election *election) handleRoleChange(state *raft.SoftState) {
@@ -205,7 +209,7 @@ func (election *election) startTransfer(target *pb.Replica) {
 	replica.unquiesce()
 }
 
-// chooseSuccessor returns the live voter with the longest log that is not leaving, or nil.
+// chooseSuccessor returns the live voter with the longest log that is not leaving, or nil. It prefers those that canTakeOver.
 func (election *election) chooseSuccessor() (successor *pb.Replica) {
 	replica := election.replica
 	members := replica.getDescriptor().Replicas
@@ -213,11 +217,24 @@ func (election *election) chooseSuccessor() (successor *pb.Replica) {
 		member := members[position]
 		if member.ReplicaId != replica.ReplicaID && (member.Role == membership.Voter || member.Role == membership.Incoming) &&
 			replica.core.peers.isStoreAlive(member.StoreId) &&
-			(successor == nil || replica.replication.getMatchIndex(member.ReplicaId) > replica.replication.getMatchIndex(successor.ReplicaId)) {
+			(successor == nil || election.isBetterSuccessor(member.ReplicaId, successor.ReplicaId)) {
 			successor = member
 		}
 	}
 	return successor
+}
+
+func (election *election) isBetterSuccessor(replicaID, otherID uint64) bool {
+	if canTakeOver := election.canTakeOver(replicaID); canTakeOver != election.canTakeOver(otherID) {
+		return canTakeOver
+	}
+	return election.replica.replication.getMatchIndex(replicaID) > election.replica.replication.getMatchIndex(otherID)
+}
+
+// canTakeOver reports whether a member has no apply lag and needs no snapshot.
+func (election *election) canTakeOver(replicaID uint64) bool {
+	replica := election.replica
+	return !slices.Contains(election.laggingReplicaIDs, replicaID) && replica.replication.getMatchIndex(replicaID) >= replica.log.Record.TruncatedIndex
 }
 
 // ChooseSuccessor returns the member to which a leader should hand over, or nil.

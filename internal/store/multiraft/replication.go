@@ -65,7 +65,7 @@ func (replication *logReplication) sendRaftMessage(message *raftpb.Message) {
 		RaftType: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
 		Index: message.GetIndex(), CommitIndex: message.GetCommit(), IsRejection: message.GetReject(),
 		RejectionHint: message.GetRejectHint(), Context: message.Context, TruncatableIndex: replication.truncatableIndex,
-		IsDeferrable: isDeferrable, IsLogRetained: replication.isLogRetained,
+		IsDeferrable: isDeferrable, IsLogRetained: replication.isLogRetained, HasApplyLag: replica.applier.lag.isLagging,
 	}
 	for _, entry := range message.Entries {
 		encoded.Entries = append(encoded.Entries, &pb.RaftEntry{
@@ -95,6 +95,7 @@ func (replica *Replica) stepReceivedMessage(message *pb.RaftMessage, entryCount 
 func (replication *logReplication) handleProtocolMessage(message receivedMessage) {
 	replica := replication.replica
 	entryCount := len(message.Entries)
+	replica.election.recordApplyLag(message.FromReplicaId, message.HasApplyLag)
 	switch messageType := message.getRaftType(); messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if !replication.handleLeaderMessage(message) {
