@@ -22,6 +22,5 @@ The log names each, and the original stays as `retired-*.db`. A rename installs 
 
 **Tests.** `TestSalvagedDatabaseOpens`, `TestRepairKeepsOrderAfterEveryBitFlipInRevision`.
 
-**Open.** The independent model tester of this fix flipped a bit in a record's length, which ends the whole copy (`damaged_record_length_prevents_recovery`). Skipping only that record was not tried.
-The same tester made the counter of range ids undecodable. The recovery drops it, and a new table's statements then hang on reissued ids (`dropped_counter_reissues_range_ids`).
-Skipping ids after a dropped record, as `accept-old-meta` does, was not tried.
+**Later.** The independent model tester of this fix found [a damaged length](bug-damaged-record-length-prevents-recovery.md), whose fix also narrows the limit above,
+and [a dropped counter](bug-dropped-counter-reissues-range-ids.md).

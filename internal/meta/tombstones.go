@@ -50,8 +50,12 @@ func writeInitialKeyspaces(ctx context.Context, store metakv.Store) error {
 	lastID, counterError := metakv.GetNumber(ctx, store, metakv.KeyspaceCounterKey)
 	retired, _, retiredError := store.List(ctx, txn.RetiredKeyspacePrefix)
 	records, _, recordError := store.List(ctx, metakv.KeyspacePrefix)
-	if err := errors.Join(counterError, retiredError, recordError); err != nil {
+	lossMark, markError := store.Get(ctx, metakv.LostRecordsKey)
+	if err := errors.Join(counterError, retiredError, recordError, markError); err != nil {
 		return err
+	}
+	if lossMark.Exists() {
+		lastID = 0 // An absent record does not show a drop.
 	}
 	isRetired := map[string]bool{}
 	for _, entry := range retired {

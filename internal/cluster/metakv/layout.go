@@ -27,6 +27,8 @@ const (
 	SafePointKey = "gc/safe-point"
 	// NewestMemberKey holds the address of the meta node that became ready last.
 	NewestMemberKey = "meta/newest-member"
+	// LostRecordsKey exists from a recovery of meta that has lost or damaged a key's value until an operator accepts that.
+	LostRecordsKey = "meta/lost-records"
 	// OwnerKey is the owner's election key. Its value is the worker's name.
 	OwnerKey = "backfill/owner"
 	// SettingPrefix holds cluster-wide settings as text, by variable name.

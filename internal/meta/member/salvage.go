@@ -5,8 +5,10 @@ package member
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -14,6 +16,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -23,6 +26,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 )
 
@@ -30,11 +34,24 @@ const (
 	// revisionBytes is the length of a revision key without the mark of a tombstone.
 	revisionBytes        = 17
 	maxLoggedRecordBytes = 64
+	// maxRecordBytes is far above the size of any request that etcd accepts.
+	maxRecordBytes = 4 * metakv.MaxTransactionBytes
 )
+
+var errUnreadablePage = errors.New("a page is damaged beyond repair; recover from another meta node or from a copy")
 
 type bucketEntry struct{ key, value []byte }
 
+// isIntact also checks the length of the key, since the checksum does not cover the boundary between key and value.
+func (record bucketEntry) isIntact() bool {
+	_, isValid := parseRevision(record.key)
+	return isValid && !record.lacksChecksum() && isRecordIntact(record.key, record.value)
+}
+
+func (record bucketEntry) lacksChecksum() bool { return bytes.HasPrefix(record.value, []byte{keyTag}) }
+
 // salvageDatabase replaces the database by a copy. It retires the original if the copy has other records.
+// It changes nothing if it returns an error for a damaged original.
 func (member *Member) salvageDatabase() error {
 	path := datadir.ToBackendFileName(member.getEtcdDirectory())
 	copyPath := path + ".tmp.salvage"
@@ -43,10 +60,15 @@ func (member *Member) salvageDatabase() error {
 	}
 	defer os.Remove(copyPath)
 	isChanged, err := copyDatabase(path, copyPath, member.config.Logger)
-	if err != nil {
+	if err != nil && !isChanged && !errors.Is(err, errUnreadablePage) {
 		// A disk without space for the copy must not prevent the recovery of an intact file.
 		member.config.Logger.Warn("cannot copy the database; the recovery continues with the original", "path", path, "error", err)
 		return nil
+	}
+	if err != nil {
+		// After a full disk, the process restarts without reporting err.
+		member.config.Logger.Error("cannot copy the damaged database", "path", path, "error", err)
+		return err
 	}
 	if isChanged {
 		retiredPath := member.makeRetiredPath() + ".db"
@@ -64,12 +86,12 @@ func (member *Member) salvageDatabase() error {
 	return node.SyncDirectory(filepath.Dir(path))
 }
 
-// copyDatabase reports whether repairRecords has changed the copy.
+// copyDatabase reports whether the records need a repair, also if it then cannot write the copy.
 func copyDatabase(sourcePath, targetPath string, logger *slog.Logger) (isChanged bool, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("a page is damaged: %v", cause)
+			err = fmt.Errorf("%w: %v", errUnreadablePage, cause)
 		}
 	}()
 	// With ReadOnly, bbolt omits the scan for free pages, which checks the order of the keys.
@@ -78,22 +100,101 @@ func copyDatabase(sourcePath, targetPath string, logger *slog.Logger) (isChanged
 		return false, err
 	}
 	defer source.Close()
-	target, err := bbolt.Open(targetPath, 0o600, &bbolt.Options{NoSync: true})
+	contents, err := mapFile(sourcePath)
 	if err != nil {
 		return false, err
 	}
-	defer target.Close()
-	err = source.View(func(transaction *bbolt.Tx) error {
-		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
-			entries := listEntries(bucket)
+	defer func() { _ = syscall.Munmap(contents) }()
+	err = source.View(func(transaction *bbolt.Tx) (err error) {
+		var records []bucketEntry
+		if records, isChanged, err = salvageRecords(transaction, contents, logger); err != nil {
+			return err
+		}
+		target, err := bbolt.Open(targetPath, 0o600, &bbolt.Options{NoSync: true})
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		return errors.Join(transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			if bytes.Equal(name, schema.Key.Name()) {
-				compaction, _ := parseRevision(transaction.Bucket(schema.Meta.Name()).Get(schema.ScheduledCompactKeyName))
-				entries, isChanged = repairRecords(entries, compaction.Main, logger)
+				return writeBucket(target, name, records)
 			}
-			return writeBucket(target, name, entries)
-		})
+			return writeBucket(target, name, listEntries(bucket))
+		}), target.Sync())
 	})
-	return isChanged, errors.Join(err, target.Sync())
+	return isChanged, err
+}
+
+func mapFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ, syscall.MAP_SHARED)
+}
+
+// salvageRecords returns the repaired records of the file with contents. They end with a put of metakv.LostRecordsKey
+// if a key may have lost its current value, so that the copy is never installed without that mark.
+func salvageRecords(transaction *bbolt.Tx, contents []byte, logger *slog.Logger) (records []bucketEntry, isChanged bool, err error) {
+	keyBucket, metaBucket := transaction.Bucket(schema.Key.Name()), transaction.Bucket(schema.Meta.Name())
+	reader := pageReader{contents: contents, pageBytes: transaction.DB().Info().PageSize, isReadByID: map[uint64]bool{}}
+	if keyBucket.Root() == 0 { // A small bucket has no page of its own.
+		reader.records = listEntries(keyBucket)
+	} else if err := reader.readPage(uint64(keyBucket.Root())); err != nil {
+		return nil, false, err
+	}
+	compaction, _ := parseRevision(metaBucket.Get(schema.ScheduledCompactKeyName))
+	records, isChanged = repairRecords(reader.records, compaction.Main, logger)
+	if reader.hasDamagedElement || reader.hasDamagedPageHeader {
+		isChanged = true
+		logger.Error("the recovery has found a damaged header", "is_page_header", reader.hasDamagedPageHeader)
+	}
+	// A damaged page id can lead to a free page, whose records are intact but out of order.
+	slices.SortStableFunc(records, func(left, right bucketEntry) int { return bytes.Compare(left.key, right.key) })
+	recordsByKey, lastRevision := indexCurrentRecords(records)
+	if _, isMarked := recordsByKey[metakv.LostRecordsKey]; isMarked && !reader.hasDamagedPageHeader {
+		return records, isChanged, nil
+	}
+	revision := max(lastRevision.Main, compaction.Main)
+	storedSum, sumBytes := binary.Uvarint(metaBucket.Get(digestKey))
+	// Formats 2 and 3 have no digest, so nothing shows that their repair is complete.
+	hasDigest := sumBytes != 0
+	digest, isComplete := keyDigest{sum: uint64(revision), checksums: map[string]uint32{}}, hasDigest || !isChanged
+	for key, record := range recordsByKey {
+		digest.addKey([]byte(key), mvcc.BytesToRev(record.key).Main)
+		isComplete = isComplete && (record.isIntact() || !hasDigest && record.lacksChecksum())
+	}
+	if isComplete && (!hasDigest || storedSum == digest.sum) {
+		return records, isChanged, nil
+	}
+	if reader.hasDamagedPageHeader {
+		return nil, false, errUnreadablePage
+	}
+	logger.Error("the recovery has lost records; the stores refuse this meta node until `rangefill cluster accept-old-meta`")
+	// The mark joins the last transaction, since the conditions in etcd's log depend on the later revisions.
+	key := mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: lastRevision.Sub + 1}, mvcc.NewRevBytes())
+	pair, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(metakv.LostRecordsKey), CreateRevision: revision, ModRevision: revision, Version: 1})
+	return append(records, bucketEntry{key, prependChecksum(key, pair)}), true, err
+}
+
+// indexCurrentRecords returns the last record of each key that is not deleted. records is a result of repairRecords.
+func indexCurrentRecords(records []bucketEntry) (recordsByKey map[string]bucketEntry, lastRevision mvcc.Revision) {
+	recordsByKey, lastRevision = map[string]bucketEntry{}, mvcc.Revision{Main: 1}
+	for _, record := range records {
+		var pair mvccpb.KeyValue
+		_ = proto.Unmarshal(record.value, &pair) // The record is intact, or repairRecord has decoded it.
+		if lastRevision = mvcc.BytesToRev(record.key); mvcc.IsTombstone(record.key) {
+			delete(recordsByKey, string(pair.Key))
+		} else {
+			recordsByKey[string(pair.Key)] = record
+		}
+	}
+	return recordsByKey, lastRevision
 }
 
 // listEntries returns the order of the pages, which a damaged key does not change.
@@ -133,7 +234,7 @@ func parseRevision(key []byte) (revision mvcc.Revision, isValid bool) {
 func repairRecords(records []bucketEntry, compactedRevision int64, logger *slog.Logger) (repaired []bucketEntry, isChanged bool) {
 	previous, intactIndex := mvcc.Revision{Main: 1}, 0
 	for index, record := range records {
-		for intactIndex = max(intactIndex, index); intactIndex < len(records) && !isRecordIntact(records[intactIndex].key, records[intactIndex].value); {
+		for intactIndex = max(intactIndex, index); intactIndex < len(records) && !records[intactIndex].isIntact(); {
 			intactIndex++
 		}
 		if intactIndex > index {
@@ -142,10 +243,12 @@ func repairRecords(records []bucketEntry, compactedRevision int64, logger *slog.
 				end = mvcc.BytesToRev(records[intactIndex].key)
 			}
 			replacement, isUsable := repairRecord(record, previous, end, compactedRevision)
-			if !bytes.Equal(replacement.key, record.key) || !bytes.Equal(replacement.value, record.value) {
-				isChanged = true
-				logger.Error("the recovery has found a damaged record", "is_dropped", !isUsable, "revision_key", fmt.Sprintf("%.18x", record.key),
-					"new_revision_key", fmt.Sprintf("%x", replacement.key), "record_prefix", fmt.Sprintf("%.*q", maxLoggedRecordBytes, record.value))
+			isReplaced := !isUsable || !bytes.Equal(replacement.key, record.key) || !bytes.Equal(replacement.value, record.value)
+			isChanged = isChanged || isReplaced
+			if isReplaced || !record.lacksChecksum() {
+				logger.Error("the recovery has found a damaged record", "is_dropped", !isUsable, "is_repaired", replacement.isIntact(),
+					"revision_key", fmt.Sprintf("%.18x", record.key), "new_revision_key", fmt.Sprintf("%x", replacement.key),
+					"record_prefix", fmt.Sprintf("%.*q", maxLoggedRecordBytes, record.value))
 			}
 			if !isUsable {
 				continue
@@ -160,8 +263,8 @@ func repairRecords(records []bucketEntry, compactedRevision int64, logger *slog.
 // repairRecord gives record a revision between previous and end, both exclusive: the one that matches its checksum,
 // or else the lowest plausible one. A deleted key thus stays deleted, and the database's revision does not jump.
 func repairRecord(record bucketEntry, previous, end mvcc.Revision, compactedRevision int64) (repaired bucketEntry, isUsable bool) {
-	if len(record.value) > 0 && record.value[0] != keyTag {
-		record.value = slices.Concat([]byte{checksumTag}, record.value[1:])
+	if len(record.value) > checksumFieldBytes && !record.lacksChecksum() {
+		record = correctFlippedBit(record)
 	}
 	var pair mvccpb.KeyValue
 	if proto.Unmarshal(record.value, &pair) != nil || len(pair.Key) == 0 {
@@ -198,4 +301,22 @@ func repairRecord(record bucketEntry, previous, end mvcc.Revision, compactedRevi
 		}
 	}
 	return bucketEntry{}, false
+}
+
+// correctFlippedBit returns a copy of record with checksumTag, and without the single flipped bit that explains its
+// checksum, if there is one. CRC-32C has a Hamming distance of 4 up to 256 MiB, so no two flips look like one.
+func correctFlippedBit(record bucketEntry) bucketEntry {
+	keyBytes, pair := len(record.key), record.value[checksumFieldBytes:]
+	actual, stored := makeChecksumField(record.key, pair), record.value[1:checksumFieldBytes]
+	syndrome := binary.LittleEndian.Uint32(actual[1:]) ^ binary.LittleEndian.Uint32(stored)
+	codeword := slices.Concat(record.key, pair, stored)
+	for bit, bitSyndrome := 8*len(codeword)-1, uint32(1<<31); bit >= 0; bit-- {
+		if bitSyndrome == syndrome {
+			codeword[bit/8] ^= 1 << (bit % 8)
+			break
+		}
+		bitSyndrome = bitSyndrome>>1 ^ bitSyndrome&1*crc32.Castagnoli
+	}
+	checksumOffset := keyBytes + len(pair)
+	return bucketEntry{codeword[:keyBytes], slices.Concat([]byte{checksumTag}, codeword[checksumOffset:], codeword[keyBytes:checksumOffset])}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
+
+	"rangefill/internal/cluster/metakv"
 )
 
 const historyCompactedRevision, historyLastRevision = 8, 12
@@ -81,12 +84,15 @@ func TestSalvagedDatabaseOpens(t *testing.T) {
 		mask                byte
 		expectedLog         string
 	}{
-		"intact":                {},
-		"revision of put":       {0, 5, 1, "is_dropped=false.*table"},
-		"revision of tombstone": {5, 5, 1, "is_dropped=false.*lock_1"},
-		"last revision":         {8, 5, 1, "is_dropped=false.*lock_3"},
-		"checksum tag":          {0, revisionBytes, 2, "is_dropped=false.*table"},
-		"length of key":         {7, revisionBytes + checksumFieldBytes + 1, 64, "is_dropped=true.*counter"},
+		"intact":                  {},
+		"revision of put":         {0, 5, 1, "is_dropped=false.*table"},
+		"revision of tombstone":   {5, 5, 1, "is_dropped=false.*lock_1"},
+		"last revision":           {8, 5, 1, "is_dropped=false.*lock_3"},
+		"checksum tag":            {0, revisionBytes, 2, "is_dropped=false.*table"},
+		"length of key":           {7, revisionBytes + checksumFieldBytes + 1, 64, "is_dropped=false.*counter"},
+		"two bits of deleted put": {2, revisionBytes + checksumFieldBytes + 1, 96, "is_dropped=true.*lock_1"},
+		"two bits of current put": {7, revisionBytes + checksumFieldBytes + 1, 96, "(?s)is_dropped=true.*counter.*accept-old-meta"},
+		"two bits of value":       {0, 100, 3, "(?s)is_dropped=false.*table.*accept-old-meta"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			member, records := writeHistory(t, true)
@@ -110,8 +116,14 @@ func TestSalvagedDatabaseOpens(t *testing.T) {
 			result, err := store.Range(t.Context(), []byte{0}, []byte{}, mvcc.RangeOptions{})
 			require.NoError(t, err)
 			require.EqualValues(t, historyLastRevision, result.Rev)
-			require.Len(t, result.KVs, 2)
-			require.Equal(t, []string{"counter", "table"}, []string{string(result.KVs[0].Key), string(result.KVs[1].Key)})
+			expectedKeys := []string{"counter", "table"}
+			if strings.HasSuffix(test.expectedLog, "accept-old-meta") {
+				expectedKeys = slices.Insert(expectedKeys, 1, metakv.LostRecordsKey)
+			}
+			require.Len(t, result.KVs, len(expectedKeys))
+			for index, pair := range result.KVs {
+				require.Equal(t, expectedKeys[index], string(pair.Key))
+			}
 
 			retiredPaths, err := filepath.Glob(filepath.Join(member.config.Directory, "retired-*"))
 			require.NoError(t, err)

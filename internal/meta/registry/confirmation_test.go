@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -43,6 +44,32 @@ func TestStoreWithUnallocatedKeyspaceRefusesMeta(t *testing.T) {
 	requests[0].MetaPosition, requests[0].LastKeyspaceId = nil, 2
 	require.Contains(t, registerStore(t, registry, requests[0]).Refusal, "accept-old-meta")
 	require.EqualValues(t, 2, registry.ListUnknownPositions()[0].LastKeyspaceId)
+}
+
+func TestStoresRefuseLostRecordsUntilAcceptance(t *testing.T) {
+	registry, requests := restartWithThreeStores(t)
+	store := registry.config.Store
+	_, err := store.Commit(t.Context(), nil, metakv.Put(metakv.LostRecordsKey, nil), metakv.Delete(fmt.Sprintf("%s%020d", recordPrefix, 2)))
+	require.NoError(t, err)
+	requests[2].MetaPosition, requests[2].LastKeyspaceId = nil, 1 // As in format 2.
+	_, err = metakv.AllocateIDs(t.Context(), concurrency.System, store, metakv.KeyspaceCounterKey, 1)
+	require.NoError(t, err)
+	for range 2 {
+		registry = loadRegistry(t, store)
+		for _, request := range requests {
+			require.Contains(t, registerStore(t, registry, request.CloneVT()).Refusal, "accept-old-meta")
+		}
+	}
+	require.NoError(t, registry.AcceptPositions(registry.ListUnknownPositions()))
+	for range 2 {
+		for _, request := range requests {
+			request.ProcessId++
+			require.Empty(t, registerStore(t, registry, request.CloneVT()).Refusal)
+		}
+		require.Empty(t, registry.CheckHistory())
+		require.Len(t, registry.ListStores(), 3)
+		registry = loadRegistry(t, store)
+	}
 }
 
 func TestAcceptedOldMetaKeepsStoreRemoved(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -31,7 +32,7 @@ const (
 
 // OldMetaRefusal is the refusal of a store that has seen a later state of meta.
 var OldMetaRefusal = Refusal{
-	Cause: "the meta nodes run on an old copy of their data: stores have seen a later state",
+	Cause: "the meta nodes run on an old copy of their data, or have lost records: stores have seen a later state",
 	Remedy: "start the meta nodes on their current data directories; to accept the loss of every later table, index and account change, " +
 		"run `rangefill cluster accept-old-meta`",
 }
@@ -40,6 +41,8 @@ type history struct {
 	position atomic.Pointer[pb.MetaPosition]
 	// writeCounts holds the earlier periods of leadership by etcd key. Registry.condition guards it.
 	writeCounts map[string]uint64
+	// hasLostRecords is true while metakv.LostRecordsKey exists. The history then contains no earlier leader's position.
+	hasLostRecords atomic.Bool
 }
 
 func makeHistoryKey(position *pb.MetaPosition) string {
@@ -51,6 +54,11 @@ func (history *history) readWriteCounts(ctx context.Context, runtime concurrency
 	if err != nil {
 		return err
 	}
+	lossMark, err := store.Get(ctx, metakv.LostRecordsKey)
+	if err != nil {
+		return err
+	}
+	history.hasLostRecords.Store(lossMark.Exists())
 	history.position.Store(&pb.MetaPosition{LeadershipId: runtime.Uint64(), AcceptanceId: acceptanceID})
 	history.writeCounts = map[string]uint64{}
 	entries, _, err := store.List(ctx, historyPrefix)
@@ -78,7 +86,7 @@ func (registry *Registry) readIDCounters() error {
 // containsPosition is true for nil, the position of a store that has seen none.
 func (history *history) containsPosition(position *pb.MetaPosition) bool {
 	return position == nil || position.LeadershipId == history.position.Load().LeadershipId ||
-		position.WriteCount <= history.writeCounts[makeHistoryKey(position)]
+		position.WriteCount <= history.writeCounts[makeHistoryKey(position)] && !history.hasLostRecords.Load()
 }
 
 // ContainsClientPosition reports whether the history in store continues that of a gateway or worker. The
@@ -93,7 +101,12 @@ func ContainsClientPosition(ctx context.Context, store metakv.Store, position *p
 // checkKeyspaceID replaces the request's position by an unknown one if the disk has a keyspace that etcd has
 // not allocated. A disk of format 2 has no other evidence. The caller holds writeMutex.
 func (registry *Registry) checkKeyspaceID(request *pb.RegisterStoreRequest) error {
-	isAllocated := func() bool { return uint64(request.LastKeyspaceId) <= registry.history.position.Load().LastKeyspaceId }
+	isAllocated := func() bool {
+		if request.LastKeyspaceId > 0 && request.MetaPosition == nil && registry.history.hasLostRecords.Load() {
+			return false // The allocation of its ranges may be lost.
+		}
+		return uint64(request.LastKeyspaceId) <= registry.history.position.Load().LastKeyspaceId
+	}
 	if isAllocated() {
 		return nil
 	}
@@ -255,7 +268,29 @@ func (registry *Registry) AcceptPositions(positions []*pb.MetaPosition) error {
 		registry.history.writeCounts[key] = math.MaxUint64
 		registry.condition.Unlock()
 	}
+	if registry.history.hasLostRecords.Load() {
+		if err := registry.commitOperations(metakv.Delete(metakv.LostRecordsKey)); err != nil {
+			return err
+		}
+		registry.history.hasLostRecords.Store(false)
+	}
 	return nil
+}
+
+// reserveLostStoreIDs replaces each lost record by that of a forgotten store, so that the ids have no gap. Only Load calls it.
+func (registry *Registry) reserveLostStoreIDs() {
+	var lastID uint64
+	for _, storeIDs := range []iter.Seq[uint64]{maps.Keys(registry.stores), maps.Keys(registry.voters.Current), maps.Keys(registry.voters.Next)} {
+		for storeID := range storeIDs {
+			lastID = max(lastID, storeID)
+		}
+	}
+	for storeID := uint64(1); storeID <= lastID; storeID++ {
+		if registry.stores[storeID] == nil {
+			registry.stores[storeID] = &storeState{record: record{ID: storeID, Name: forgottenStoreName, IsReplaced: true}}
+			registry.publishAddresses()
+		}
+	}
 }
 
 // WaitForAdmission returns nil once this leader has accepted a heartbeat of the store, and an error

@@ -200,6 +200,7 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 	if err := registry.readVoters(ctx, store); err != nil {
 		return nil, fmt.Errorf("load the store registry: %w", err)
 	}
+	registry.reserveLostStoreIDs()
 	if registry.clusterID == "" {
 		registry.clusterID = fmt.Sprintf("%016X%016X", config.Runtime.Uint64(), config.Runtime.Uint64())
 	}

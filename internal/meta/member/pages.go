@@ -1,0 +1,93 @@
+package member
+
+// bbolt trusts the headers of its pages and elements, and panics or reads beyond its file if one is damaged.
+// The recovery therefore reads the pages of etcd's records itself, with bounds checks.
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// The layout of a page: a header, an array of elements, and then the elements' keys and values without gaps.
+const (
+	pageHeaderBytes, elementBytes    = 16, 16
+	pageFlagsOffset, pageCountOffset = 8, 10
+	branchPageFlag, leafPageFlag     = 1, 2
+)
+
+// pageElement is {flags, key offset, key length, value length} in a leaf, and {key offset, key length, 64-bit page id}
+// in a branch. The key offset is relative to the element.
+type pageElement [elementBytes]byte
+
+func (element pageElement) getField(index int) uint64 {
+	return uint64(binary.NativeEndian.Uint32(element[4*index:]))
+}
+
+// sliceRecord takes the file's contents from the element on. It returns a zero entry if the record exceeds them or maxRecordBytes.
+func (element pageElement) sliceRecord(contents []byte) bucketEntry {
+	keyOffset := element.getField(1)
+	valueOffset := keyOffset + element.getField(2)
+	endOffset := valueOffset + element.getField(3)
+	if endOffset > min(uint64(len(contents)), keyOffset+maxRecordBytes) {
+		return bucketEntry{}
+	}
+	return bucketEntry{contents[keyOffset:valueOffset], contents[valueOffset:endOffset]}
+}
+
+// pageReader collects the records of a bucket without nested buckets, in the order of its pages.
+type pageReader struct {
+	contents                                []byte
+	pageBytes                               int
+	isReadByID                              map[uint64]bool
+	records                                 []bucketEntry
+	hasDamagedElement, hasDamagedPageHeader bool
+}
+
+// readPage adds the records of a page and its descendants.
+func (reader *pageReader) readPage(pageID uint64) error {
+	if pageID >= uint64(len(reader.contents)/reader.pageBytes) || reader.isReadByID[pageID] {
+		return fmt.Errorf("%w: page_id=%d is beyond the file or has two parents", errUnreadablePage, pageID)
+	}
+	reader.isReadByID[pageID] = true
+	page := reader.contents[int(pageID)*reader.pageBytes:]
+	flags, storedCount := binary.NativeEndian.Uint16(page[pageFlagsOffset:]), uint64(binary.NativeEndian.Uint16(page[pageCountOffset:]))
+	elements := page[pageHeaderBytes:]
+	first, second := pageElement(elements), pageElement(elements[elementBytes:])
+	isLeaf := flags == leafPageFlag || flags != branchPageFlag && first.getField(0) == 0
+	// The first key follows the last element, so an offset that a checksum or the next element confirms gives the count.
+	elementCount := storedCount
+	if isLeaf && first.sliceRecord(elements).isIntact() {
+		elementCount = first.getField(1) / elementBytes
+	} else if !isLeaf && first.getField(0)+first.getField(1) == elementBytes+second.getField(0) {
+		elementCount = first.getField(0) / elementBytes
+	}
+	if binary.NativeEndian.Uint64(page) != pageID || flags != leafPageFlag && flags != branchPageFlag || elementCount != storedCount {
+		reader.hasDamagedPageHeader = true
+	}
+	for index := range min(elementCount, uint64(len(elements)/elementBytes)) {
+		if contents := elements[index*elementBytes:]; isLeaf {
+			reader.records = append(reader.records, reader.readRecord(contents))
+		} else if err := reader.readPage(binary.NativeEndian.Uint64(contents[elementBytes/2:])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRecord corrects one flipped bit in the element at the start of contents, if its record then matches the checksum.
+func (reader *pageReader) readRecord(contents []byte) bucketEntry {
+	stored := pageElement(contents).sliceRecord(contents)
+	reader.hasDamagedElement = reader.hasDamagedElement || pageElement(contents).getField(0) != 0
+	if stored.isIntact() {
+		return stored
+	}
+	for bit := range 8 * elementBytes {
+		element := pageElement(contents)
+		element[bit/8] ^= 1 << (bit % 8)
+		if corrected := element.sliceRecord(contents); corrected.isIntact() {
+			reader.hasDamagedElement = true
+			return corrected
+		}
+	}
+	return stored
+}
