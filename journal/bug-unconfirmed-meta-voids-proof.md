@@ -10,4 +10,7 @@ Found by the independent model tester of meta's voters: `unconfirmed_meta_voids_
 That [lost an acknowledged write](bug-rehearsed-copy-gains-restart-proof.md), and was reverted.
 
 **Not tried.** The disk could record whether each takeover matched its predecessor's sync counts, and meta could require that of all unrecorded ones.
+That was examined by reading, and not built. Matching counts show that the disk has forgotten nothing, but not that its changes belong to the current history.
+Under an unconfirmed copy, a store still replicates with whichever disks its peers run on, obeys that copy's removals and `range recover`, and withdraws fences
+in heartbeats that only the copy records. No argument was found that a vote is safe after each of these. The rule would also change the disk's format and the registration.
 Refusing stores until the history is confirmed is no option: `range recover` needs running stores in that state.

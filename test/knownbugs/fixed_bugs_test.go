@@ -24,6 +24,7 @@ var fixedReproductions = map[string]reproduction{
 	"json_index_exceeds_worker_memory":       {},
 	"lagging_replica_cannot_repair_peer":     {},
 	"large_value_delays_timeout":             {},
+	"lost_records_reissue_ids":               {},
 	"missing_record_outvotes_intact_meta":    {},
 	"new_range_omits_live_zone":              {},
 	"limited_scan_resolves_locks_singly":     {},

@@ -34,8 +34,6 @@ var reproductions = map[string]reproduction{
 	"bulk_insert_starves_beside_plain_inserts": {isSlow: true, isRacy: true},
 	"many_lock_waiters_overrun_timeout":        {isSlow: true, isRacy: true},
 	"growing_copy_starves_beside_upserts":      {isSlow: true, isRacy: true},
-	"damaged_record_length_prevents_recovery":  {isSlow: true, isRacy: true},
-	"dropped_counter_reissues_range_ids":       {isSlow: true},
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
 	"drop_waits_on_exhausted_disks":            {isSlow: true, needsRoot: true, programs: []string{"unshare"}},

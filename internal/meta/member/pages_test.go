@@ -101,6 +101,14 @@ func TestSalvageRejectsLostPageWithoutChange(t *testing.T) {
 	require.True(t, bytes.Equal(expected, actual))
 }
 
+func TestKnownBugDamagedRootPagePreventsRecovery(t *testing.T) {
+	member, path := writeDatabase(t, 30, true)
+	changePageHeaders(t, member, string(digestKey), func(header []byte) { header[0] ^= 1 })
+	err := member.salvageDatabase()
+	require.ErrorIs(t, err, errUnreadablePage)
+	t.Skipf("expected failure: %v", err)
+}
+
 func TestFailedCopyReportsDamage(t *testing.T) {
 	member, path := writeDatabase(t, 30, true)
 	replaceDatabaseBytes(t, member, "key_12", "lost_1")
