@@ -11,5 +11,6 @@ A hole in the directory counted as a loss after 3 s. By reading, the garbage col
 Meanwhile the status advises waiting, and the garbage collector considers no key lost. This is a timeout: no store states that its report is complete.
 
 **Cost.** After a real loss, the advice and the collection of garbage are delayed by that time from the last change of a store's state.
+A store that keeps dying and returning thus postpones both until it is stable or removed. That is intended: no key counts as lost while any store is down.
 
 **Test.** `TestDropIsAdvisedOnlyAfterStoresHaveReported`.

@@ -102,7 +102,7 @@ func TestSalvageRejectsLostPageWithoutChange(t *testing.T) {
 }
 
 func TestKnownBugDamagedRootPagePreventsRecovery(t *testing.T) {
-	member, path := writeDatabase(t, 30, true)
+	member, _ := writeDatabase(t, 30, true)
 	changePageHeaders(t, member, string(digestKey), func(header []byte) { header[0] ^= 1 })
 	err := member.salvageDatabase()
 	require.ErrorIs(t, err, errUnreadablePage)
