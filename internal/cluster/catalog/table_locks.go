@@ -340,7 +340,8 @@ func copyLockState(definition, source *pb.Table) *pb.Table {
 	return copied
 }
 
-// publishOfflineAfterUnlock is publishOffline, and accepts a newer version that differs only in its locks.
+// publishOfflineAfterUnlock is publishOffline, and accepts a newer version that differs only in its locks
+// and in the verifications that follow an upgrade.
 func (catalog *Catalog) publishOfflineAfterUnlock(ctx context.Context, current Table, markers ...metakv.Operation) (Table, error) {
 	for {
 		offline, publishError := catalog.publishOffline(ctx, current, nil, markers...)
@@ -351,7 +352,7 @@ func (catalog *Catalog) publishOfflineAfterUnlock(ctx context.Context, current T
 		if err != nil {
 			return Table{}, errors.Join(publishError, err)
 		}
-		if !proto.Equal(copyLockState(current.Table, latest.Table), latest.Table) {
+		if !proto.Equal(copyUpgradeVerifications(copyLockState(current.Table, latest.Table), latest.Table), latest.Table) {
 			return Table{}, publishError
 		}
 		current = latest

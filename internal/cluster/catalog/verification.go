@@ -45,6 +45,22 @@ func pruneUnverifiedMarks(next *pb.Table) {
 	next.UnverifiedIndexes = slices.DeleteFunc(next.UnverifiedIndexes, func(mark *pb.UnverifiedIndex) bool { return !slices.Contains(keyspaceIDs, mark.KeyspaceId) })
 }
 
+// copyUpgradeVerifications returns a copy of definition without the marks of markIndexesOfEarlierFormat that
+// its later version source has lost. The marks of an accepted loss remain.
+func copyUpgradeVerifications(definition, source *pb.Table) *pb.Table {
+	copied := definition.CloneVT()
+	copied.IsVerificationTracked = source.IsVerificationTracked
+	for _, index := range copied.Indexes {
+		mark := copied.FindUnverifiedIndex(index)
+		position := slices.IndexFunc(source.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId })
+		if mark != nil && mark.TableVersion == 0 && position >= 0 && source.FindUnverifiedIndex(index) == nil {
+			index.VerifiedTimestamp = source.Indexes[position].VerifiedTimestamp
+			setUnverifiedMark(copied, index, nil)
+		}
+	}
+	return copied
+}
+
 // updateMarks publishes the result of the idempotent update, if it differs, and waits until every gateway uses it.
 func (catalog *Catalog) updateMarks(ctx context.Context, tableID uint64, update func(next *pb.Table)) error {
 	for {
