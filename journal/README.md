@@ -177,6 +177,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A meta follower stayed disconnected after a partition](bug-healed-meta-follower-stays-disconnected.md)
 - [Import stored values that INSERT rejects](bug-import-accepts-invalid-values.md)
 - [Import changed or dropped values of database exports](bug-import-changes-exported-values.md)
+- [An import just after an upgrade failed with a schema change](bug-import-fails-after-upgrade.md)
 - [Import split a file without a header at the wrong delimiter](bug-import-guesses-delimiter.md)
 - [Import stored rows for which a CHECK constraint warns](bug-import-ignores-check-warnings.md)
 - [Import stored an id of 0, for which `INSERT` generates one](bug-import-keeps-zero-id.md)
@@ -250,6 +251,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [An index on a TIME column lost rows](bug-time-index-rounds-bound.md)
 - [Transactions took memory that nothing counted](bug-transaction-memory.md)
 - [Wrong transaction state](bug-transaction-state.md)
+- [`TRUNCATE TABLE` during an index build failed with the generic error 1105](bug-truncate-during-build-has-generic-error.md)
 - [Statements for an unavailable range stalled their gateway](bug-unavailable-range-stalls-gateway.md)
 - [Slow readers and JSON columns exceeded a gateway's memory](bug-uncharged-operator-memory.md)
 - [Work that outlived KILL](bug-uninterruptible-expressions.md)

@@ -127,7 +127,7 @@ func (table Table) CheckReplaceable() error {
 	}
 	for _, index := range table.Indexes {
 		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
-			return fmt.Errorf("%w: index %s of %s is not public", ErrTableBusy, index.Name, table.GetQualifiedName())
+			return fmt.Errorf("%w: index %s of %s is being built or dropped; retry after that job", ErrTableBusy, index.Name, table.GetQualifiedName())
 		}
 	}
 	return nil

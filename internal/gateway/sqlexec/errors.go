@@ -32,6 +32,7 @@ var clusterErrorCodes = []struct {
 	{catalog.ErrTableNotFound, sqlerror.NoSuchTable},
 	{catalog.ErrTableNotLocked, sqlerror.TableNotLocked},
 	{catalog.ErrTableReadLocked, sqlerror.TableNotWritable},
+	{catalog.ErrTableBusy, sqlerror.LockWaitTimeout},
 	{txn.ErrTooLarge, sqlerror.TransactionTooLarge},
 	{context.DeadlineExceeded, sqlerror.LockWaitTimeout},
 }
