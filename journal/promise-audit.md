@@ -314,6 +314,23 @@ No seed, size, timeout or fault schedule of an existing seeded chaos test change
 | `collations.sql`, `numbers.sql` | One case names a binary collation; one expects values instead of an error | As strict |
 | `test/scale/one-host.sh` | Measures idle use after 40 s instead of 5 | A measurement, not a check; it now omits the first lock sweep |
 
+### Tests that changed between fb44a4c and f6a38aa
+
+A model that did not write these changes checked them.
+
+| Test | Change | Judgement |
+|---|---|---|
+| The scheduler's damage tests (2fdc677) | Those of the withdrawn moves were removed | As strict for the remaining code: `two_damaged` and `all_damaged` require that nothing moves. The expected failure had lost its clusters of 3, 5 and 9 stores, which are restored. |
+| `TestRebuiltEngineMatchesReference` (2fdc677) | `make test` runs it without the race detector | The same assertions |
+| The tests of `meta` (f6a38aa) | Ports 2000 to 9999, below those of local clusters | As strict: no assertion or timeout changed |
+| The differential fuzzer (9add730) | Excuses 3144 only where MySQL alone fails | Stricter |
+| `TestNoHistoryIsAdmittedWithoutAcknowledgedChange` | Copies just before a write; skips a history whose stores are all removed | Stricter. 87cb8d8 dropped two initial clusters, and 3141414 restored them. With the default bounds it also passes without the skip. |
+| `DROP INDEX IF EXISTS` in `TestDropsTakeEffectButNothingIsAcknowledgedWithoutMajorityOfStores` | Removed by 87cb8d8, restored by 0a57efb | As strict: the test fails if only that statement omits the wait |
+| `TestRecordsOfInvisibleDirectoriesAreKept` (7226d22) | Goes through `MapSharedCounters` | Was looser: it passed with a limit of 3 records instead of 1,024. It tests both sides of the limit again. |
+
+With the product part of 22e0065 reverted, three statements of `id_allocation.sql` fail. With the gateway's part of 87cb8d8 reverted
+(the rest is a message and a comment), the test of drops above fails.
+
 ### Separate machines
 
 Four 3-core machines (3 meta nodes, 4 stores, 4 workers, 3 gateways), the default binary, 3 million rows in 200

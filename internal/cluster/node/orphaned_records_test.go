@@ -27,14 +27,16 @@ func TestRecordsOfInvisibleDirectoriesAreKept(t *testing.T) {
 	startProcess("stopped", 1)()
 	startProcess("visible", 1)()
 	unmapRunning := startProcess("running", 1)
-	startProcess("stopped", 2)()
-
-	for index := range maxRetainedRecordCount {
+	for index := range maxRetainedRecordCount - len(directories) {
 		require.NoError(t, os.WriteFile(fmt.Sprint(recordPathPrefix, index), append(make([]byte, recordBytes), directories["stopped"]...), 0o600))
 	}
+	startProcess("visible", 2)()
+	startProcess("stopped", 2)()
+
+	// This record is the first beyond maxRetainedRecordCount.
 	startProcess("other", 1)()
 	unmapRunning()
 	startProcess("running", 2)()
-	startProcess("visible", 2)()
+	startProcess("visible", 3)()
 	startProcess("stopped", 1)()
 }

@@ -24,8 +24,11 @@ func checkRetirementOfDamagedPair(t *testing.T, storeCount int) error {
 }
 
 func TestKnownBugDamagedStoresThatShareRangesCannotRetire(t *testing.T) {
-	err := checkRetirementOfDamagedPair(t, 4)
-	require.Error(t, err)
+	var err error
+	for _, storeCount := range []int{3, 4, 5, 9} {
+		err = checkRetirementOfDamagedPair(t, storeCount)
+		require.Error(t, err, "store_count=%d", storeCount)
+	}
 	t.Skipf("expected failure: %v", err)
 }
 
