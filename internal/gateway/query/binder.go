@@ -45,6 +45,8 @@ type planner struct {
 	volatileCount int
 	// materializedCallCount counts those of them that markMaterialized has recorded.
 	materializedCallCount int
+	// correlatedVolatileTables are the correlated derived tables with such calls that MySQL materializes.
+	correlatedVolatileTables []*source
 	// subqueryDepth is the number of subqueries whose binding has started and not ended.
 	subqueryDepth int
 	// derivedTableDepth is the same for derived tables and common tables.

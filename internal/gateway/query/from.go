@@ -52,6 +52,12 @@ type source struct {
 	derived *boundQuery
 	// requiresCache is set if every run of the enclosing subquery must see the same rows of derived.
 	requiresCache bool
+	// cacheOwner, unless nil, is the outermost subquery in whose run dependencies are constant. derived is evaluated once in each such run.
+	cacheOwner *subquery
+	// hasMergedCalls is set if derived is volatile and MySQL merges it into its query.
+	hasMergedCalls bool
+	// requiresReevaluation is set if every run of the enclosing subquery must evaluate derived again.
+	requiresReevaluation bool
 	// group is the inner side of a join whose kind is not innerJoin. Its conjuncts include the join's condition.
 	group *joinGroup
 	kind  joinKind

@@ -117,7 +117,7 @@ func (join *join) describePlan(ctx *sql.Context) (string, []operator) {
 }
 
 // hashLookup reads input, which depends on no outer slot, once in a statement. It returns the rows
-// whose storedKeys equal the current probeKeys.
+// whose storedKeys equal the current probeKeys. One in the tableCaches of a subquery reads input once in each run of that subquery.
 type hashLookup struct {
 	input                 operator
 	live                  slotList

@@ -98,13 +98,13 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 		}
 		return subplan{planner.planFilter(access, consumer.conjuncts), access}
 	}
-	result, isCacheable := subplan{operator: member.rows}, consumer.isRepeated && member.dependencies.Empty() || member.requiresCache
+	result, isCacheable := subplan{operator: member.rows}, consumer.isRepeated && member.dependencies.Empty() && !member.requiresReevaluation || member.requiresCache
 	if member.derived != nil {
 		inner := request{needed: consumer.needed.Intersection(member.slots)}
 		if body, isBlock := member.derived.body.(*block); isBlock {
 			computed := member.slots.Difference(body.getPushableSlots())
 			isPushable := func(conjunct *predicate) bool {
-				return !conjunct.slots.Intersects(computed) && !member.derived.isVolatile && !body.maySplitGroups(planner.ctx, conjunct)
+				return !conjunct.slots.Intersects(computed) && (!member.derived.isVolatile || member.requiresReevaluation) && !body.maySplitGroups(planner.ctx, conjunct)
 			}
 			inner.conjuncts, local = partitionSlice(local, isPushable)
 			for _, conjunct := range local {
@@ -112,7 +112,7 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 					inner.conjuncts = appendPatternHint(inner.conjuncts, conjunct)
 				}
 			}
-			if pushed, kept := partitionSlice(correlated, isPushable); body.isSelectProjectJoin() && len(body.from.sources) == 1 && len(pushed) > 0 {
+			if pushed, kept := partitionSlice(correlated, isPushable); body.isSelectProjectJoin() && (len(body.from.sources) == 1 || member.requiresReevaluation) && len(pushed) > 0 {
 				inner.conjuncts, correlated, isCacheable = append(inner.conjuncts, pushed...), kept, false
 			}
 		}
@@ -126,8 +126,11 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 			}
 		}
 	}
-	if result.operator = planner.planFilter(result.operator, local); isCacheable {
-		result = subplan{operator: planner.newHashLookup(result.operator, member.slots, consumer.needed, correlated)}
+	if result.operator = planner.planFilter(result.operator, local); isCacheable || member.cacheOwner != nil {
+		cache := planner.newHashLookup(result.operator, member.slots, consumer.needed, correlated)
+		if result = (subplan{operator: cache}); member.cacheOwner != nil {
+			member.cacheOwner.tableCaches = append(member.cacheOwner.tableCaches, cache)
+		}
 	}
 	result.operator = planner.planFilter(result.operator, correlated)
 	return result

@@ -6,21 +6,73 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // markMaterialized records that the volatile calls of table, such as RAND, run once in a statement,
-// if it is an uncorrelated derived table that MySQL materializes.
+// if it is an uncorrelated derived table that MySQL materializes. A correlated one may get a cacheOwner later.
 func (planner *planner) markMaterialized(table *source) {
-	if table.derived == nil || !table.derived.isVolatile || !table.dependencies.Empty() {
+	if table.derived == nil || !table.derived.isVolatile {
 		return
 	}
 	// MySQL merges no derived table into a subquery of a write, unless that subquery is inside a derived table.
 	_, isQuery := planner.syntax.(ast.SelectStatement)
 	allowsMerge := isQuery || planner.subqueryDepth == 0 || planner.derivedTableDepth > 0
-	if body, isBlock := table.derived.body.(*block); !allowsMerge || !isBlock || !planner.isMerged(body) || slices.ContainsFunc(body.items, planner.hasVolatileSubquery) {
+	body, isBlock := table.derived.body.(*block)
+	table.hasMergedCalls = allowsMerge && isBlock && planner.isMerged(body) && !slices.ContainsFunc(body.items, planner.hasVolatileSubquery)
+	if !table.hasMergedCalls && table.dependencies.Empty() {
 		planner.materializedCallCount += table.derived.repeatedCallCount
 		table.requiresCache = planner.subqueryDepth > 0
+	} else if !table.hasMergedCalls && table.derived.repeatedCallCount > 0 {
+		planner.correlatedVolatileTables = append(planner.correlatedVolatileTables, table)
 	}
+}
+
+// allowsMergedOrder reports whether MySQL can keep the ORDER BY of a merged derived table in this kind of statement.
+func (planner *planner) allowsMergedOrder() bool {
+	switch statement := planner.syntax.(type) {
+	case *ast.Insert:
+		return false
+	case *ast.Update:
+		_, isTable := statement.TableExprs[0].(*ast.AliasedTableExpr)
+		return isTable && len(statement.TableExprs) == 1
+	case *ast.Delete:
+		return len(statement.Targets) == 0
+	}
+	return true
+}
+
+// markReevaluatedTables sets requiresReevaluation of the derived tables in query whose volatile calls each run of the
+// enclosing subquery repeats. keepsOrder is false if MySQL discards an ORDER BY that query inherits from a merged table.
+func (planner *planner) markReevaluatedTables(query *boundQuery, keepsOrder bool) {
+	switch body := query.body.(type) {
+	case *setOperation:
+		for _, operand := range body.operands {
+			planner.markReevaluatedTables(operand.boundQuery, false)
+		}
+	case *block:
+		keepsOrder = keepsOrder && planner.allowsMergedOrder() && len(body.names.tables) == 1 && !body.isGrouped() && !body.isDistinct && len(body.order) == 0
+		for _, table := range body.names.tables {
+			if table.derived == nil || table.derived.repeatedCallCount == 0 || table.requiresCache {
+				continue
+			}
+			if table.hasMergedCalls && !keepsOrder && planner.hasVolatileOrder(table.derived.body.(*block)) {
+				checkError(sqlerror.NewNotSupported("ORDER BY a function such as RAND in the derived table %s of this subquery, where MySQL ignores it; add a LIMIT to that table", table.name))
+			}
+			table.requiresReevaluation = table.hasMergedCalls
+			planner.markReevaluatedTables(table.derived, keepsOrder || !table.hasMergedCalls)
+		}
+	}
+}
+
+func (planner *planner) hasVolatileOrder(body *block) bool {
+	return slices.ContainsFunc(body.order, func(key sortKey) bool {
+		return scalar.IsVolatile(planner.ctx, key.value) || slices.ContainsFunc(body.items, func(selected *item) bool {
+			return selected.value != nil && findSlots(key.value).Contains(selected.output.slot) && scalar.IsVolatile(planner.ctx, selected.value)
+		})
+	})
 }
 
 // hasVolatileSubquery ignores a subquery without tables, which MySQL replaces with its expression.

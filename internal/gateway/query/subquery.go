@@ -27,6 +27,8 @@ type subquery struct {
 	// root is nil until the subquery is planned.
 	root       operator
 	inputSlots slotList
+	// tableCaches hold the rows of the derived tables whose cacheOwner is this subquery.
+	tableCaches []*hashLookup
 
 	// inputs is nil unless rows is the result for those values of inputSlots.
 	inputs sql.Row
@@ -35,9 +37,16 @@ type subquery struct {
 }
 
 func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
+	firstTableIndex := len(planner.correlatedVolatileTables)
 	planner.subqueryDepth++
 	created := &subquery{boundQuery: planner.bindNestedQuery(names, names.commonTable, syntax.Select), planner: planner, rowLimit: rowLimit}
 	planner.subqueryDepth--
+	planner.markReevaluatedTables(created.boundQuery, true)
+	for _, table := range planner.correlatedVolatileTables[firstTableIndex:] {
+		if table.dependencies.SubsetOf(created.outerSlots) {
+			table.cacheOwner = created
+		}
+	}
 	if body, isBlock := created.body.(*block); isBlock && rowLimit == existenceRowLimit && body.offset > 0 && (body.isDistinct || len(body.groupKeys) > 0) {
 		// MySQL removes those clauses before it applies the offset.
 		checkError(sqlerror.NewNotSupported("EXISTS over DISTINCT or GROUP BY with an OFFSET; use a derived table"))
@@ -78,6 +87,10 @@ func (subquery *subquery) refreshRows(ctx *sql.Context, row sql.Row) (hasRun boo
 	}
 	subquery.inputs, subquery.rows = nil, nil
 	subquery.memory.ReleaseAll(ctx)
+	for _, cache := range subquery.tableCaches {
+		cache.rowsByKey = nil
+		cache.memory.ReleaseAll(ctx)
+	}
 	err = produceWhile(ctx, subquery.getRoot(), row, func() (bool, error) {
 		saved, err := subquery.resultSlots.keepRow(ctx, row, &subquery.memory, 0)
 		subquery.rows = append(subquery.rows, saved)
