@@ -242,6 +242,7 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 		}
 		outputs = append(outputs, selected.output)
 	}
+	planner.markJSONPredicates(block)
 	return outputs
 }
 

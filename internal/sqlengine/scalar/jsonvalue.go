@@ -313,7 +313,7 @@ func (state *evaluation) convertToJSONValue(value any, from *operand) any {
 	case bool:
 		// A condition is an integer once it is a column of a derived table, a window or a subquery.
 		subquery, isSubquery := from.source.(interface{ ConvertsBooleanToInteger() bool })
-		if !from.isColumn && !from.isCallOf("conversion") && (!isSubquery || !subquery.ConvertsBooleanToInteger()) {
+		if !from.isColumn && !from.isMaterialized && !from.isCallOf("conversion") && (!isSubquery || !subquery.ConvertsBooleanToInteger()) {
 			return value
 		}
 	case float64:

@@ -97,6 +97,8 @@ type operand struct {
 	isConstant, isColumn bool
 	// isAssigned is set for the whole value of a column.
 	isAssigned bool
+	// isMaterialized is set by MarkMaterializedPredicates.
+	isMaterialized bool
 	// isInDefinition is the result of isDefinition at binding.
 	isInDefinition bool
 	// isInTable is also set in a default. It exempts the values that earlier releases accepted from rejections.
