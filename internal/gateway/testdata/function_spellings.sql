@@ -17,3 +17,7 @@ SELECT SUBSTRING(s FROM 1)) FROM t => error 1064
 SELECT TRIM(FROM s) FROM t => error 1064
 DELETE FROM t x WHERE SUBSTRING(x.s FROM 4) = 'bar'
 SELECT id FROM t => 2
+
+-- A column without an alias is named as it was written.
+SELECT `SUBSTRING('abc' FROM 2 FOR 1)`, `TRIM(LEADING FROM ' a')`, `CAST('3' AS SIGNED INT)`, `1 + 1` FROM (SELECT SUBSTRING('abc' FROM 2 FOR 1), TRIM(LEADING FROM ' a'),CAST('3' AS SIGNED INT) , 1 + 1) d => b,a,3,2
+SELECT `NOT SUBSTR('10' from 2)` FROM (SELECT NOT SUBSTR('10' from 2)) d => 1

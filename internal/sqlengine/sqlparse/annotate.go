@@ -74,6 +74,7 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			statement.recordLimitParameters(node)
 		case *ast.Select:
 			restoreFirstItemText(node, statement.Text)
+			statement.correctItemTexts(node)
 			if node.Lock != nil && node.Lock.Type != "" {
 				if node.Lock.Type != ast.ForUpdateStr && node.Lock.Type != ast.ShareModeStr {
 					return false, sqlerror.NewNotSupported("SELECT ...%s", strings.ToUpper(node.Lock.Type))

@@ -18,7 +18,7 @@ func parseWithFunctionSpellings(ctx context.Context, statement *Statement) (ast.
 	if rewriteFunctionSpellings(source); len(source.edits) == scannerEditCount {
 		return nil, err
 	}
-	statement.Text = source.applyEdits()
+	statement.Text, statement.spellingSource = source.applyEdits(), source
 	return ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
 }
 

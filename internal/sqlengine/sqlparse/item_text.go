@@ -27,3 +27,51 @@ func restoreFirstItemText(query *ast.Select, text string) {
 		item.InputExpression = strings.TrimSpace(text[start:item.EndParsePos])
 	}
 }
+
+// correctItemTexts makes the InputExpression of each select item without an alias, which names its column, the text that
+// the client wrote. It applies trimItemText and undoes rewriteFunctionSpellings.
+func (statement *Statement) correctItemTexts(query *ast.Select) {
+	for _, element := range query.SelectExprs {
+		item, isExpression := element.(*ast.AliasedExpr)
+		if !isExpression || item.InputExpression == "" || !item.As.IsEmpty() {
+			continue
+		}
+		item.InputExpression = trimItemText(item.InputExpression, statement.ParserOptions)
+		if source := statement.spellingSource; source != nil {
+			if start := strings.LastIndex(statement.Text[:min(item.EndParsePos, len(statement.Text))], item.InputExpression); start >= 0 {
+				item.InputExpression = source.text[source.findOriginalOffset(start):source.findOriginalOffset(start+len(item.InputExpression))]
+			}
+		}
+	}
+}
+
+// trimItemText removes what the parser leaves around an item: comments, carriage returns, and the preceding comma if white space is before that.
+func trimItemText(text string, options ast.ParserOptions) string {
+	if text[0] != ',' && !strings.ContainsAny(text, "\r/#-") {
+		return text
+	}
+	scanned, _ := scanFirstStatement(text, options)
+	tokens := scanned.tokens
+	if scanned.getToken(0) == "," {
+		tokens = tokens[1:]
+	}
+	if len(tokens) == 0 {
+		return text
+	}
+	return scanned.text[tokens[0].start:tokens[len(tokens)-1].end]
+}
+
+// findOriginalOffset maps an offset in the result of applyEdits to one in source.text. An offset inside a replacement maps to the start of its edit.
+func (source *source) findOriginalOffset(editedOffset int) int {
+	offset, previousEnd := editedOffset, 0
+	for _, current := range source.edits {
+		if current.start < previousEnd {
+			continue
+		}
+		if offset < current.start+len(current.replacement) {
+			return min(offset, current.start)
+		}
+		offset, previousEnd = offset+current.end-current.start-len(current.replacement), current.end
+	}
+	return offset
+}

@@ -36,6 +36,8 @@ type Statement struct {
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.
 	VisibilityChanges []VisibilityChange
 	isForwardable     bool
+	// spellingSource is nil unless rewriteFunctionSpellings has edited it to produce Text.
+	spellingSource *source
 }
 
 // VisibilityChange is ALTER INDEX name VISIBLE or INVISIBLE.
