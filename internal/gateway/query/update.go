@@ -63,9 +63,9 @@ func (changed *target) getValues(row sql.Row) sql.Row {
 }
 
 // bindDefinition binds the text of a default or a CHECK constraint under the fixed settings of ctx.
-func (planner *planner) bindDefinition(ctx *sql.Context, changed *target, text string) sql.Expression {
+func (planner *planner) bindDefinition(ctx *sql.Context, changed *target, text string) (sql.Expression, error) {
 	tree := requireValue(sqlparse.ParseStoredExpression(text))
-	return requireValue(scalar.Bind(ctx, tree, func(node ast.Expr) (field sql.Expression, err error) {
+	return scalar.Bind(ctx, tree, func(node ast.Expr) (field sql.Expression, err error) {
 		planner.chargeNodes(1)
 		if name, isName := node.(*ast.ColName); isName {
 			if index := changed.table.GetSchema().Columns.IndexOfColName(name.Name.String()); index >= 0 {
@@ -75,13 +75,13 @@ func (planner *planner) bindDefinition(ctx *sql.Context, changed *target, text s
 			field = planner.resolveNode(&scope{block: &block{}, clause: whereClause}, name)
 		}
 		return field, nil
-	}))
+	})
 }
 
 func (planner *planner) bindChecks(changed *target) {
 	for _, check := range changed.table.GetSchema().Descriptor.Checks {
 		if check.IsEnforced {
-			condition := requireValue(scalar.NewCondition(planner.ctx, planner.bindDefinition(scalar.WithDefaultSettings(planner.ctx), changed, check.Expression)))
+			condition := requireValue(scalar.NewCondition(planner.ctx, requireValue(planner.bindDefinition(scalar.WithDefaultSettings(planner.ctx), changed, check.Expression))))
 			changed.checks = append(changed.checks, constraint{check.Name, condition})
 		}
 	}
@@ -133,10 +133,13 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 		return expression.NewLiteral(assigned.Type.Zero(), assigned.Type)
 	case text != "":
 		ctx := scalar.WithColumnDefaultSettings(planner.ctx)
+		bindDefault := func(ctx *sql.Context) (sql.Expression, error) { return planner.bindDefinition(ctx, changed, text) }
 		// An earlier version accepted a binary string as the default of a JSON column.
-		if value = planner.bindDefinition(ctx, changed, text); types.IsJSON(assigned.Type) && sqltypes.IsBinary(value.Type(planner.ctx).Type()) {
-			value = planner.bindDefinition(ctx, changed, "CONVERT("+text+" USING utf8mb4)")
+		if value = requireValue(bindDefault(ctx)); types.IsJSON(assigned.Type) && sqltypes.IsBinary(value.Type(planner.ctx).Type()) {
+			text = "CONVERT(" + text + " USING utf8mb4)"
+			value = requireValue(bindDefault(ctx))
 		}
+		return requireValue(scalar.NewDefaultAssignment(planner.ctx, value, assigned.Column, bindDefault))
 	case changed.table.GetSchema().Columns.Schema[index].Nullable || assigned.AutoIncrement:
 		return expression.NewLiteral(nil, types.Null)
 	case types.IsEnum(assigned.Type):

@@ -27,3 +27,15 @@ CREATE TABLE restored (id INT PRIMARY KEY, email VARCHAR(40), payload JSON, UNIQ
 SET sql_mode = DEFAULT
 INSERT INTO restored VALUES (1, 'ann', '"Ann"'), (2, 'ann', '"ann"')
 SELECT id FROM restored WHERE (email = JSON_VALUE(payload, '$')) = 1 ORDER BY id => 1 | 2
+
+-- A default stores characters that the character set of the other operand lacks, unless its own column lacks them.
+CREATE TABLE labels (id INT PRIMARY KEY, code CHAR(9) CHARACTER SET latin1, name CHAR(9) CHARACTER SET utf8mb3, payload JSON, a CHAR(9) DEFAULT (CONCAT(code, JSON_VALUE(payload, '$'))), b CHAR(9) DEFAULT (CONCAT(name, JSON_VALUE(payload, '$'))), is_equal INT DEFAULT ((code = JSON_VALUE(payload, '$'))))
+INSERT INTO labels (id, code, name, payload) VALUES (1, '?', 'é', '"😀"'), (2, 'a', 'a', '"A"')
+SELECT a, b, is_equal FROM labels ORDER BY id => ?😀,é😀,0 | aA,aA,1
+CREATE TABLE narrow_labels (code CHAR(9), payload JSON, a CHAR(9) DEFAULT (CONCAT(code, JSON_VALUE(payload, '$')))) CHARACTER SET latin1
+INSERT INTO narrow_labels (code, payload) VALUES ('a', '"😀"') => error 1366
+
+-- A simple CASE, and a list with NULL or another character set, use the collation of the column.
+CREATE TABLE choices (id INT PRIMARY KEY, code CHAR(9) CHARACTER SET latin1, name CHAR(9), payload JSON, a INT DEFAULT (CASE JSON_VALUE(payload, '$') WHEN 'x' THEN 1 WHEN name THEN 2 END), b INT DEFAULT ((JSON_VALUE(payload, '$') IN (name, 'x', NULL))), c INT DEFAULT ((JSON_VALUE(payload, '$') IN (code, 'x'))))
+INSERT INTO choices (id, code, name, payload) VALUES (1, 'a', 'a', '"A"'), (2, 'a', 'a', '"X"'), (3, 'a', 'a', '"b"')
+SELECT a, b, c FROM choices ORDER BY id => 2,1,1 | 1,1,1 | NULL,NULL,0

@@ -178,6 +178,7 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 		return nil, sqlerror.NewNotSupported("CASE on the volatile expression %s; use ELT, or select it in a derived table", subject)
 	}
 	compared, rules := []operand{describeOperand(binder.ctx, subject)}, []comparator(nil)
+	var pairs [][]operand
 	for index := 1; index < len(arguments); index += 2 {
 		operands := describeOperands(binder.ctx, []sql.Expression{subject, arguments[index]})
 		// Unlike for =, a constant is not converted to the type of a column.
@@ -206,8 +207,11 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 			return nil, rejectResolvedConflict(binder.ctx, err, append(compared, operands[1]))
 		}
 		rule.comparesBits = true
-		arguments[index] = newComparison("=", operands, rule)
-		compared, rules = append(compared, operands[1]), append(rules, rule)
+		compared, rules, pairs = append(compared, operands[1]), append(rules, rule), append(pairs, operands)
+	}
+	mergeJSONValueListCollation(binder.ctx, compared, rules)
+	for index, operands := range pairs {
+		arguments[1+2*index] = newComparison("=", operands, rules[index])
 	}
 	if err := checkListCollations(binder.ctx, compared, rules); err != nil {
 		return nil, err

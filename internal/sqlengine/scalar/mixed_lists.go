@@ -25,10 +25,10 @@ func checkThreeTypes(construct string, operands []operand) error {
 	return nil
 }
 
-// mergeJSONValueListCollation sets the collation of all rules to the merged one of operands, if JSON_VALUE is compared with a list of utf8mb4 text.
+// mergeJSONValueListCollation sets the collation of all rules to the merged one of operands, if JSON_VALUE is compared with a list of text and NULL.
 func mergeJSONValueListCollation(ctx *sql.Context, operands []operand, rules []comparator) {
 	if len(rules) < 2 || operands[0].isInDefinition || !operands[0].isCallOf("json_value") || slices.ContainsFunc(operands, func(element operand) bool {
-		return element.kind != kindText || element.collation.CharacterSet() != sql.CharacterSet_utf8mb4
+		return element.kind != kindText && element.kind != kindNull
 	}) {
 		return
 	}
