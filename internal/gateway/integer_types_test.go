@@ -28,6 +28,11 @@ func testReportedIntegerTypes(fixture *fixture) {
 		"SELECT GREATEST(id, size) FROM t":                    "BIGINT 4294967295",
 		"SELECT FIRST_VALUE(flag) OVER (ORDER BY id) FROM t":  "INT 127",
 		"SELECT LAG(flag, 1, size) OVER (ORDER BY id) FROM t": "BIGINT 4294967295",
+
+		"WITH RECURSIVE r AS (SELECT id, 0 d FROM t UNION SELECT id, d + 1 FROM r WHERE d < 2) SELECT id FROM r": "INT -2147483648",
+		"WITH RECURSIVE r AS (SELECT flag FROM t UNION SELECT t.flag FROM r, t) SELECT flag FROM r":              "TINYINT 127",
+		// MySQL fails, since b and then a exceed the type of their anchor.
+		"WITH RECURSIVE r (a, b) AS (SELECT flag, flag FROM t UNION SELECT b, 300 FROM r) SELECT MAX(a) FROM r": "BIGINT 300",
 	} {
 		assert.Equal(fixture, expected, fixture.queryTypedValue(statement), statement)
 		assert.Equal(fixture, expected, fixture.queryTypedValue(statement+" LIMIT ?; -- binary protocol", 1), statement)

@@ -119,6 +119,9 @@ func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectS
 			created.keys = append(created.keys, planner.makeSortKey(created.columns[len(created.columns)-1].makeField(), ""))
 		}
 		planner.bindConversions(&created.anchor, created.columns)
+		for position, output := range created.anchor.outputs {
+			planner.recordIntegerRange(created.columns[position], output.makeField())
+		}
 		for index := anchorCount; index < len(queries); index++ {
 			stepNames := scope{parent: definition.parent, commonTable: &commonTable{syntax: definition.syntax, previous: definition.previous, recursion: created}}
 			step := planner.bindOperand(stepNames, queries[index], operators[index])
@@ -138,6 +141,7 @@ func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectS
 			}
 			created.steps, created.isDistinct = append(created.steps, step), created.isDistinct || step.isDistinct
 		}
+		planner.verifyRecursionRanges(created)
 		return &boundQuery{body: created, outputs: created.columns}
 	})
 	return planner.bindOrderedResult(names, result, nil, union.Limit)
@@ -204,6 +208,7 @@ func (planner *planner) bindWorkingTable(recursion *recursion, name string) *sou
 	created := &source{name: name, dependencies: sql.NewColSet(recursion.workingRows)}
 	for _, result := range recursion.columns {
 		created.columns = append(created.columns, planner.addColumn(sql.Column{Name: result.Name, Type: result.Type, Nullable: true, Source: name}))
+		planner.recordIntegerRange(created.columns[len(created.columns)-1], result.makeField())
 	}
 	planner.references.Add(recursion.workingRows)
 	created.rows = &workingTable{recursion.workingRows, makeSlotList(getSlots(created.columns))}
