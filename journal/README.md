@@ -380,3 +380,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [JSON_VALUE was rejected in a list](bug-json-value-list-is-rejected.md)
 - [YEAR() counted as signed beside a parameter](bug-year-function-counts-as-signed.md)
 - [`\s` missed a vertical tab](bug-regexp-misses-vertical-tab.md)
+- [Random derived tables in subqueries were evaluated at other times than in MySQL](bug-random-derived-tables-differ.md)
+- [A default with JSON_VALUE rejected rows that 3bddb47 accepted](bug-json-value-default-rejects-rows.md)
+- [A predicate beside an aggregate became a JSON boolean](bug-grouped-predicate-becomes-json-boolean.md)
+- [Column names kept commas, comments and carriage returns](bug-column-names-keep-separators.md)

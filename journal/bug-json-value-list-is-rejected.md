@@ -8,4 +8,4 @@
 
 **Test.** `TestGateway/json_value_collation`.
 
-**Not fixed.** A simple `CASE` over a column and a literal, and a list with NULL or another character set, still need `COLLATE`, also in an existing default. A default that concatenates `JSON_VALUE` with a column of a narrower set gives 3854 for other characters.
+**Remainder.** A simple `CASE`, a list with NULL or another character set, and 3854 in a default were [fixed later](bug-json-value-default-rejects-rows.md).

@@ -8,4 +8,4 @@
 
 **Test.** `TestGateway/random_samples`.
 
-**Not fixed.** 8 of 63 compared writes differ, all inside a derived table. MySQL draws once if the merged table has `RAND()` only in `ORDER BY`, and for each row if the subquery is correlated. `rare_forms_differ_from_mysql` shows the first.
+**Remainder.** 8 of 63 compared writes still differed. [A later fix](bug-random-derived-tables-differ.md) covers them.

@@ -8,4 +8,4 @@
 
 **Test.** `TestGateway/application_queries`.
 
-**Not fixed.** MySQL also gives 1 for a predicate beside an aggregate or a window.
+**Remainder.** A predicate beside an aggregate or a window was [fixed later](bug-grouped-predicate-becomes-json-boolean.md).

@@ -66,7 +66,7 @@ A dump still prints and restores an existing one.
 | An existing `CHECK` or index of the kinds above | As a statement | Stored rows could violate the constraint, and entries would be orphaned. | The table could not be written. |
 | A text with 8 or more fractional digits as a time, in a `CHECK` or an index | Rounds by the last digit | The same | A row that holds one could not be deleted. |
 
-Not tried: the trailing zeros of `time + ?`, and, beside a mismatched parameter, those of `year + ?` or of a date as a choice for a `DATETIME`.
+`time + ?` differs only for an integer parameter, and only in its trailing zeros (10204 for 10204.000000), so a rejection would refuse a right value. Not tried: beside a mismatched parameter, the trailing zeros of `year + ?` or of a date as a choice for a `DATETIME`.
 
 **Tests.** `TestGateway/printed_values`, `mismatched_parameter_types`, `compared_temporal_parameters`, `zero_year_text`, `definition_values` and `grouped_patterns`.
 
