@@ -20,6 +20,7 @@ var fixedReproductions = map[string]reproduction{
 	"database_damage_is_not_found":           {},
 	"damaged_revision_prevents_recovery":     {},
 	"drop_database_applies_twice":            {needsRoot: true, programs: []string{"unshare", "ip", "nft"}},
+	"empty_locking_read_excludes_nothing":    {},
 	"import_of_large_rows_exceeds_memory":    {},
 	"json_index_exceeds_worker_memory":       {},
 	"lagging_replica_cannot_repair_peer":     {},

@@ -55,6 +55,8 @@ type Schema struct {
 	allowsEqualIDs bool
 	// isReadOnlyView is set if the indexes that are newer than a transaction's snapshot are omitted.
 	isReadOnlyView bool
+	// getPredicateParts caches makePredicateParts.
+	getPredicateParts func() []*rowcodec.KeyPart
 }
 
 // NewSchema prepares a table version.
@@ -67,6 +69,7 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	schema.generatedColumn = slices.IndexFunc(descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
 	schema.hasRowID = slices.ContainsFunc(descriptor.Columns, (*pb.Column).GetIsHidden)
 	schema.describeColumns()
+	schema.getPredicateParts = sync.OnceValue(schema.makePredicateParts)
 	schema.primaryKey = accesspath.NewPrimaryKey(codec)
 	schema.publicKeys = []*accesspath.Key{schema.primaryKey}
 	for _, index := range descriptor.Indexes {
