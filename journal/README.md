@@ -285,6 +285,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A lagging replica could not repair its peer](bug-lagging-replica-cannot-repair-peer.md)
 - [Damaged databases needed an operator](bug-damaged-databases-need-operator.md)
 - [The repair of two damaged stores stopped both](bug-damage-repair-stops-both-stores.md)
+- [A compaction stopped two damaged stores](bug-compaction-stops-damaged-stores.md)
 - [A rebuild discarded the ingested segment that a peer needed](bug-rebuild-discards-shared-ingest.md)
 - [A missing format marker needed an operator](bug-missing-format-marker-needs-operator.md)
 - [A rebuilt replica kept waiting for a snapshot](bug-rebuilt-replica-stays-blocked.md)

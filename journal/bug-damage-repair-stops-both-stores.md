@@ -14,11 +14,11 @@ A store exits when it reads its damage, and a move read it in two ways.
 **Wrong guess.** With the transfer alone the script passed, but one store still exited in 2 of 3 runs. A stack trace showed the second cause.
 
 **Cost.** A range whose voters are all damaged has no safe sender, so its stores wait for an operator, as they did before these moves existed.
-A compaction that meets the damage still ends the process.
+A compaction that met the damage still ended the process.
 
 **Tests.** `TestIntactVoterSendsSnapshotOfMove`, `TestSpanOfDamagedDatabaseIsClearedWithoutRead`.
 
 **The moves were then removed.** The independent model tester of this fix damaged three of six stores with 2,064 ranges, and two or three exited in a compaction, which the removals
 of replicas apparently start (`damage_moves_trigger_fatal_compaction`). Draining only one damaged store at a time failed too: two still exited, perhaps because the choice changes as more
 stores report damage. An outage of intact tables is worse than a wait for an operator, so the scheduler no longer separates damaged stores. An intact voter still sends the snapshots of other moves.
-Suspending a damaged store's compactions was not tried.
+Suspending a damaged store's compactions was [tried later](bug-compaction-stops-damaged-stores.md).

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -83,10 +85,18 @@ func (store *storeNode) getScrubAgeMilliseconds() (ageMilliseconds uint64) {
 }
 
 // handleCorruption ends a serving process, which would otherwise keep leading ranges that it cannot read.
+// A compaction only fails: it keeps its inputs, and would recur after every restart.
 func (damage *databaseDamage) handleCorruption(info pebble.DataCorruptionInfo) {
-	if damage.recordDamage(info.Details); damage.isFatal.Load() {
+	if damage.recordDamage(info.Details); isCalledByCompaction() {
+		time.Sleep(compactionRetryInterval)
+	} else if damage.isFatal.Load() {
 		pebbleLogger{damage.logger}.Fatalf("%s", info)
 	}
+}
+
+// isCalledByCompaction inspects the stack, because pebble.DataCorruptionInfo does not identify the reader.
+func isCalledByCompaction() bool {
+	return bytes.Contains(debug.Stack(), []byte(".(*DB).compactAndWrite("))
 }
 
 // databaseScrub verifies Pebble's tables, since no request reads those of a follower.

@@ -98,7 +98,7 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 			continue
 		}
 		if store.isServing && store.Statistics.GetIsDatabaseDamaged() && !store.recoveringRangeIDs[descriptor.RangeId] {
-			result.addFinding(store.Name+" has a damaged database", "wait for its replacement, which follows the next scrub of its peers; if a peer is damaged too, take a backup and drop the affected tables")
+			result.addFinding(store.Name+" has a damaged database", "wait for its replacement, which follows the next scrub of its peers; if a peer is damaged too, take a backup, drop the affected tables, and restart one of the two with its store directory moved aside")
 			continue
 		}
 		if store.isServing {
