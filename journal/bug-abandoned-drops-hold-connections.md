@@ -19,7 +19,10 @@ The status advised starting or removing the running stores. It now names the dis
 
 The wait is the only sound answer. The reply promises that no old copy of meta can undo the drop, and only a write on a majority of the stores
 [backs that promise](bug-absent-stores-accept-old-meta.md). The drop takes effect in meta before the wait, so an earlier reply would free no more space.
-A larger ballast does not help, since the other program takes each block that a store frees. Overwriting a preallocated file was not tried:
-it fails on copy-on-write file systems, and the stores' ranges would stay unavailable.
+A larger ballast does not help, since the other program takes each block that a store frees.
+
+A prototype made a stalled store overwrite a preallocated file with meta's position. The script then passed on tmpfs, in one run. It was not completed:
+a start would have to reconcile that file with the database and survive a torn write, and the list of replaced tables, which must be durable with the position,
+has no fixed size. An error there would admit an old copy of meta. The gain is only the reply, since the ranges stay unavailable, and none on copy-on-write file systems.
 
 The script fills the disks in stages, under tables with data. With one-row tables, 40 drops returned at 0 free bytes.

@@ -34,7 +34,8 @@ The slowest write after the kill, on real processes at a load average of about 1
 **Still open.** A follower that has not applied a split has no replica of the new range, and one that is behind the truncated
 log needs a snapshot. If another store dies then, writes wait until it has caught up. The status reports such a range as
 under-replicated beforehand. Only slowing the quorum to the speed of its slowest member would exclude this. Postponing
-splits was not built: a follower that stays slower than the writes reaches any limit. The script remains an expected failure.
+splits was not built: a follower that stays slower than the writes reaches any limit. The script remains an expected failure;
+with all of the above, its slowest write took 9.4 s in one run.
 
 **Cost.** A follower at the limit needs a snapshot sooner. An election that only a lagging replica can win takes about
 1 s longer. An ignored transfer blocks proposals for 1 s. A rolling restart waits while a peer lags.

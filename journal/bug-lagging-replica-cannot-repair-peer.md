@@ -28,6 +28,10 @@ no local version at all. The model test then restored a deleted row below a late
 | The lagging peer has the later compaction | Using it anyway restored a deleted row in `TestKnownBugLaterCompactionOfLaggingPeerPreventsRebuild`. A row that was inserted between the two compactions and deleted afterwards looks like one in the damaged block. A stored timestamp of the newest collected deletion would only help ranges without one. |
 | The other has compacted above the peer's safe point | The missed writes are in the damaged block. The peer's log has the commands, if it is not truncated, but their outcome depends on the keys that it cannot read. |
 
+That timestamp was not built, because it cannot decide the test's case. Let the peer have the rows 1, 2 and 3, compacted at 24, and let the receiver's file, compacted at 14, be unreadable.
+Either row 2 or row 3 may have been inserted at 20 and deleted at 30. Both histories leave the same rows, timestamps and counts on both replicas, but need different results.
+Only the deleted key distinguishes them, so a fix must retain each deletion until its segment is rewritten. That would not help the second case.
+
 **Cost.** `ExportRows`, which no release has, has other fields. A row's chain of patches is unbounded while its file is damaged.
 
 **Tests.** `TestDamagedReplicasWithDifferentFilesAreRebuilt`, `TestRebuildFromLaggingPeerRestoresNoDeletedRow`, `TestPatchOfDamagedRowDoesNotBlockReplica`.

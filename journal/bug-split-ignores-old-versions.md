@@ -13,6 +13,7 @@ and 9,577, 5,211 and 5,211 after it.
 
 **Regression.** A tester of that fix suspected that a range whose last row has most versions would not split. That row's bytes were added to
 the candidate of the small rows before it, which was the only one. A row of at least one step is now a candidate itself.
+On real processes with a limit of 4 MiB, such a range of 20 rows stayed at 9 MB before, and now splits before that row.
 
 **Tests.** `TestSplitKeysCountOldVersions` and `TestSplitKeyIsAdjacentToRowWithMostVersions` fail without their fixes.
 
