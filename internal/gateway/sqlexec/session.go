@@ -114,8 +114,8 @@ func (session *Session) GetClientHost() string { return session.ClientHost }
 // IsInTransaction reports whether a multi-statement transaction is open.
 func (session *Session) IsInTransaction() bool { return session.transaction != nil }
 
-// runCommand calls run with a context that KILL cancels, and converts its error or panic.
-func (session *Session) runCommand(parent context.Context, text string, run func(ctx *sql.Context) error) (err error) {
+// runCommand calls run with a context that KILL cancels, and converts its error or panic. tree may be nil.
+func (session *Session) runCommand(parent context.Context, text string, tree ast.Statement, run func(ctx *sql.Context) error) (err error) {
 	executor := session.executor
 	ctx := sql.NewContext(session.process.beginStatement(parent, text), sql.WithSession(session), sql.WithPid(executor.processID.Add(1)), sql.WithQuery(text),
 		sql.WithMemoryManager(executor.engine.MemoryManager), sql.WithProcessList(visibleProcesses{session: session}), sql.WithServices(session.services))
@@ -129,10 +129,39 @@ func (session *Session) runCommand(parent context.Context, text string, run func
 		session.statement = nil
 		session.namedLocks.FinishStatement()
 	}()
-	if err := cmp.Or(session.namedLocks.CheckLease(), session.executor.accounts.confirmAccounts(ctx, session.Client().User), session.refreshAccount()); err != nil {
+	if err := cmp.Or(session.namedLocks.CheckLease(), session.checkAccount(ctx, tree)); err != nil {
 		return err
 	}
 	return run(ctx)
+}
+
+// checkAccount fails unless the session's account is known to exist. A client regards its transaction as ended whatever
+// COMMIT or ROLLBACK returns, so a rollback is exempt, and a failure for a statement that commits rolls back.
+func (session *Session) checkAccount(ctx *sql.Context, tree ast.Statement) error {
+	switch tree.(type) {
+	case *ast.Rollback, *ast.RollbackSavepoint:
+		return nil
+	}
+	leaseError := session.executor.accounts.confirmAccounts(ctx, session.Client().User)
+	err := cmp.Or(leaseError, session.refreshAccount())
+	_, isCommit := tree.(*ast.Commit)
+	_, isUnlock := tree.(*ast.UnlockTables)
+	if err == nil || !isCommit && (!isUnlock || session.tableLocks == nil) {
+		return err
+	}
+	if leaseError != nil && session.transaction != nil {
+		// After error 1205, a client may repeat only the statement.
+		err = sqlerror.Conflict.New("The transaction was rolled back because its account could not be confirmed (%v); try restarting transaction", leaseError)
+	}
+	if session.executeRollback(); isUnlock {
+		session.releaseTableLocks()
+	}
+	return err
+}
+
+func (session *Session) executeRollback() {
+	session.nextIsolation, session.nextTransactionIsReadOnly, session.aborted = "", nil, abortedTransaction{}
+	session.rollBackTransaction()
 }
 
 // refreshAccount makes the latest grants apply to the session.
@@ -169,7 +198,7 @@ func (session *Session) beginMetadataStatement(allowsCachedSchema bool) {
 
 // SelectDatabase is USE.
 func (session *Session) SelectDatabase(parent context.Context, name string) error {
-	return session.runCommand(parent, "", func(ctx *sql.Context) error {
+	return session.runCommand(parent, "", nil, func(ctx *sql.Context) error {
 		database, err := session.executor.engine.Analyzer.Catalog.Database(ctx, name)
 		if err == nil {
 			session.SetCurrentDatabase(database.Name())
@@ -181,7 +210,7 @@ func (session *Session) SelectDatabase(parent context.Context, name string) erro
 // DescribeResult checks a statement that is being prepared and calls describe with the columns of
 // its result, if it is a query.
 func (session *Session) DescribeResult(parent context.Context, statement *sqlparse.Statement, describe func(*sql.Context, sql.Schema)) error {
-	return session.runCommand(parent, "", func(ctx *sql.Context) error {
+	return session.runCommand(parent, "", statement.Tree, func(ctx *sql.Context) error {
 		session.beginMetadataStatement(true)
 		columns, err := session.describeStatement(ctx, statement)
 		if err != nil {
@@ -268,8 +297,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		session.nextIsolation, session.nextTransactionIsReadOnly, session.aborted = "", nil, abortedTransaction{}
 		return session.commitTransaction(ctx)
 	case *ast.Rollback:
-		session.nextIsolation, session.nextTransactionIsReadOnly, session.aborted = "", nil, abortedTransaction{}
-		session.rollBackTransaction()
+		session.executeRollback()
 		return nil
 	case *ast.Savepoint:
 		if err := checkIdentifier(tree.Identifier); err != nil {

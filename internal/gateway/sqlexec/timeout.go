@@ -43,13 +43,14 @@ func (session *Session) runAsStatement(parent context.Context, statement *sqlpar
 	} else if hasPassword(statement.Tree) {
 		text = "CREATE USER or ALTER USER <secret>"
 	}
-	if timeout := session.getExecutionTimeout(session.ResolveNamed(statement)); timeout > 0 {
+	resolved := session.ResolveNamed(statement)
+	if timeout := session.getExecutionTimeout(resolved); timeout > 0 {
 		var cancel context.CancelFunc
 		parent, cancel = context.WithTimeoutCause(parent, timeout-session.process.admissionDelay, errExecutionTimeout)
 		defer cancel()
 	}
 	session.process.admissionDelay = 0
-	return session.runCommand(parent, text, run)
+	return session.runCommand(parent, text, resolved.Tree, run)
 }
 
 // getExecutionTimeout returns 0 for no limit. As in MySQL, only a query has one, and a hint after its

@@ -1,0 +1,48 @@
+package sqlexec
+
+import (
+	"context"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/require"
+)
+
+// expireAccountLease blocks the renewal of the lease until resume is called.
+func expireAccountLease(lease *accountLease) (resume func()) {
+	// This waits for a running renewal.
+	_, _, _ = lease.renewals.Do("", func() (any, error) { return nil, nil })
+	resumed := make(chan struct{})
+	lease.renewals.DoChan("", func() (any, error) { return <-resumed, nil })
+	lease.expiryUptime.Store(0)
+	return func() { close(resumed) }
+}
+
+func TestTransactionEndsAlthoughAccountCheckFails(t *testing.T) {
+	harness := newHarness(t)
+	root := harness.NewSession()
+	require.NotContains(t, harness.run(root, "CREATE DATABASE ledger", "CREATE TABLE ledger.t (id INT PRIMARY KEY)", "CREATE USER app", "GRANT ALL ON ledger.* TO app"), "error")
+	session := harness.executor.NewSession(1000, sql.Client{User: "app", Address: anyHost}, sql.Services{})
+	defer session.Close()
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	client, killed := sql.NewContext(t.Context(), sql.WithSession(session)), sql.NewContext(cancelled, sql.WithSession(session))
+	const insert, count = "INSERT INTO ledger.t VALUES (1)", "SELECT COUNT(*) FROM ledger.t"
+
+	require.Empty(t, harness.run(client, "SET autocommit = 0", "PREPARE ending FROM 'COMMIT'"))
+	for ending, beginning := range map[string]string{
+		"COMMIT": "BEGIN", "EXECUTE ending": "BEGIN", "ROLLBACK": "BEGIN", "ROLLBACK TO SAVEPOINT a": "SAVEPOINT a", "UNLOCK TABLES": "LOCK TABLES ledger.t WRITE",
+	} {
+		require.Equal(t, "[[1]]", harness.run(client, beginning, insert, count), ending)
+		resume := expireAccountLease(&harness.executor.accounts.lease)
+		harness.run(killed, ending)
+		resume()
+		require.Nil(t, session.tableLocks, ending)
+		require.Equal(t, "[[0]]", harness.run(client, "BEGIN", count), ending)
+	}
+
+	require.Equal(t, "[[1]]", harness.run(client, insert, count))
+	require.Empty(t, harness.run(root, "DROP USER app"))
+	require.Equal(t, "error 1045", harness.run(client, "COMMIT"))
+	require.False(t, session.IsInTransaction())
+}
