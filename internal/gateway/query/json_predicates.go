@@ -21,7 +21,7 @@ func (planner *planner) markJSONPredicates(block *block) {
 	}
 	hasAggregate := func(argument sql.Expression) bool { return findSlots(argument).Intersects(resultSlots) }
 	isMaterialized := func(argument sql.Expression) bool {
-		return !isEvaluatedInPlace(planner.ctx, argument) && !hasAggregate(argument) && (!findSlots(argument).Empty() || scalar.IsVolatile(planner.ctx, argument))
+		return !planner.isEvaluatedInPlace(argument) && !hasAggregate(argument) && (!findSlots(argument).Empty() || scalar.IsVolatile(planner.ctx, argument))
 	}
 	for _, selected := range block.items {
 		if selected.value != nil {
@@ -37,11 +37,11 @@ func (planner *planner) markJSONPredicates(block *block) {
 	}
 }
 
-// isEvaluatedInPlace is true for [NOT] EXISTS, and for IS NULL of a NOT NULL column, which MySQL folds.
-func isEvaluatedInPlace(ctx *sql.Context, condition sql.Expression) bool {
+// isEvaluatedInPlace is true for [NOT] EXISTS, and for IS NULL of a NOT NULL operand, which MySQL folds.
+func (planner *planner) isEvaluatedInPlace(condition sql.Expression) bool {
 	switch node := condition.(type) {
 	case *expression.IsNull:
-		return !node.Child.IsNullable(ctx)
+		return !planner.isDeclaredNullable(node.Child)
 	case *expression.Not:
 		condition = node.Child
 	}

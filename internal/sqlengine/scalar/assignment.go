@@ -173,6 +173,11 @@ func (state *assigner) assignFloat() any {
 		// The result is infinite if it is out of range.
 		number, _ = state.readNumber().Float64()
 	}
+	if math.Abs(number) == math.MaxFloat64 && state.from.kind.isString() {
+		// readNumber clamps a number with a large exponent.
+		digits, _ := splitNumber(state.convertToText(state.value, &state.from), false)
+		number, _ = strconv.ParseFloat(digits, 64)
+	}
 	limit := selectValue(state.to.kind == kindFloat, math.MaxFloat32, math.MaxFloat64)
 	state.checkRange(math.Abs(number) <= limit)
 	number = max(min(number, limit), -limit)

@@ -158,6 +158,9 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			return state.rejectValue("the JSON value %.64s as a number in BETWEEN or FIELD; use ->>", state.convertToText(value, from))
 		}
 		number := state.convertToDouble(value, from)
+		if text, _ := value.(string); from.comparedKind == kindYear && number < 100 && countDigits(text) > 0 && text != "0000" {
+			return state.rejectValue("comparing a YEAR with %.64q; write four digits", text)
+		}
 		if rule.rejectsLargeText && from.kind.isString() && 1<<53 <= math.Abs(number) && math.Abs(number) <= 1<<64 {
 			return state.rejectValue("comparing a BIGINT with the string %.64q of a subquery; CAST that to DECIMAL(20)", state.convertToText(value, from))
 		}
@@ -185,6 +188,9 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			return value
 		}
 		if instant := state.convertToDatetime(value, from); instant != nil {
+			if offset := from.findIgnoredOffset(); offset != 0 {
+				return instant.(time.Time).Add(offset)
+			}
 			if rule.domain == kindDate && from.kind.isString() && getTimeOfDay(instant.(time.Time)) != 0 {
 				return state.rejectValue("comparing a DATE with the computed string %.64q, which has a time; CAST that to DATE or DATETIME", state.convertToText(value, from))
 			}

@@ -183,6 +183,7 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 		operands := describeOperands(binder.ctx, []sql.Expression{subject, arguments[index]})
 		// Unlike for =, a constant is not converted to the type of a column.
 		operands[0].isColumn, operands[1].isColumn = false, false
+		markTemporalLiterals(operands)
 		if operands[0].kind.isString() && operands[1].isParameter() && operands[1].kind.isTemporal() {
 			binder.convertParameterToText(&operands[1])
 		}

@@ -29,6 +29,13 @@ func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) 
 		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where it would have another value than in a statement; "+
 			"CAST PI() or a sum to DOUBLE, and a YEAR or a SET to UNSIGNED", ast.String(tree))
 	}
+	if err == nil && transform.InspectExpr(ctx, bound, func(ctx *sql.Context, node sql.Expression) bool {
+		search, isCall := node.(*call)
+		return isCall && search.hasDialectPattern(ctx)
+	}) {
+		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where it would have another value than in a statement; "+
+			`list the characters of [:punct:], \v or \0, and count the occurrences of a pattern that matches no empty string`, ast.String(tree))
+	}
 	if err != nil || !transform.InspectExpr(ctx, bound, isJSONValueCall) {
 		return err
 	}

@@ -21,10 +21,13 @@ func isSameNode(ctx *sql.Context, left, right sql.Expression) bool {
 	switch node := left.(type) {
 	case *call:
 		other, isCall := right.(*call)
-		return isCall && node.isSameOperation(other)
+		return isCall && node.isSameOperation(other) && (!other.isStatementRegexp() || other.operands[1].isConstant && !other.hasDialectPattern(ctx))
 	case *comparison:
 		other, isComparison := right.(*comparison)
-		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules) && !slices.ContainsFunc(other.operands, operand.differsInDefinition)
+		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules) &&
+			!slices.ContainsFunc(other.operands, func(described operand) bool {
+				return described.differsInDefinition() || described.findIgnoredOffset() != 0
+			})
 	case *expression.GetField:
 		other, isField := right.(*expression.GetField)
 		return isField && node.Name() == other.Name()

@@ -128,8 +128,11 @@ func extractElements(in *invocation) any {
 func unquoteElement(in *invocation) any {
 	text := in.convertToText(in.values[0], &in.operands[0])
 	if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
-		if err := json.Unmarshal([]byte(text), &text); err != nil {
+		quoted := text
+		if err := json.Unmarshal([]byte(quoted), &text); err != nil {
 			return in.setError(codeInvalidJSONText.New("Invalid JSON text %.64q: %v", text, err))
+		} else if !in.operands[0].isInTable && hasUnpairedSurrogate(quoted) {
+			return in.setError(errUnpairedSurrogate)
 		}
 	}
 	return text
@@ -158,12 +161,15 @@ func inferJSONValueType(ctx *sql.Context, bound *call) (sql.Type, error) {
 // maxJSONValueLength is the length of the type that JSON_VALUE returns.
 const maxJSONValueLength = 512
 
-// tryParseDocument converts the first argument. Only a lack of resources or a cancellation fails the call.
+// tryParseDocument converts the first argument. Only a lack of resources, a cancellation or errUnpairedSurrogate fails the call.
 func (in *invocation) tryParseDocument() (types.JSONDocument, error) {
 	parser := evaluation{ctx: in.ctx}
 	document, _ := parser.convertToDocument(in.values[0], &in.operands[0]).(types.JSONDocument)
 	if errors.Is(parser.err, sqlmemory.ErrExhausted) || in.isCancelled() {
 		in.setError(parser.err)
+	} else if errors.Is(parser.err, errUnpairedSurrogate) {
+		// An index on this call holds the value for a valid document.
+		in.rejectValue("%s of text with an unpaired surrogate escape; remove that escape", strings.ToUpper(in.name))
 	}
 	return document, parser.err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strconv"
+	"strings"
 )
 
 const (
@@ -47,4 +49,26 @@ func decodeTokens(ctx context.Context, decoder *json.Decoder, depth int) (elemen
 		_, err = decoder.Token()
 	}
 	return element, err
+}
+
+var errUnpairedSurrogate = codeInvalidJSONText.New(`Invalid JSON text: an escape from \uD800 to \uDFFF is not part of a surrogate pair`)
+
+// hasUnpairedSurrogate takes a JSON text that json.Decoder accepts. That decodes such an escape as U+FFFD.
+func hasUnpairedSurrogate(text string) bool {
+	expectsLow := false
+	for {
+		index := strings.IndexByte(text, '\\')
+		if index < 0 || expectsLow && index > 0 {
+			return expectsLow
+		}
+		codeUnit, length := uint64(0), len(`\n`)
+		if text[index+1] == 'u' {
+			length = len(`\u0000`)
+			codeUnit, _ = strconv.ParseUint(text[index+2:index+length], 16, 16)
+		}
+		if expectsLow != (codeUnit&0xFC00 == 0xDC00) {
+			return true
+		}
+		text, expectsLow = text[index+length:], codeUnit&0xFC00 == 0xD800
+	}
 }

@@ -293,6 +293,9 @@ func (state *evaluation) convertToDocument(value any, from *operand) any {
 	if err != nil {
 		return state.setError(cmp.Or(state.ctx.Err(), codeInvalidJSONText.New("Invalid JSON text %.64q: %v", text, err)))
 	}
+	if !from.isInTable && hasUnpairedSurrogate(text) {
+		return state.setError(errUnpairedSurrogate)
+	}
 	// MySQL's parser returns a neighbour of the nearest DOUBLE for some long numbers.
 	if _, isDouble := document.Val.(float64); isDouble && parseDecimal(strings.Trim(text, whitespace)).NumDigits() > 17 {
 		return state.rejectValue("the JSON number %.64q, which has more than 17 digits; CAST the number itself to JSON", text)

@@ -202,14 +202,18 @@ func (search regexpSearch) findMatches(in *invocation, maxCount int) [][]int {
 	return nil
 }
 
+// compileShifted returns anchor and pattern, as its first group, for a search that starts one character early. ^ and \b examine that character.
+func (pattern measuredRegexp) compileShifted(anchor string) (*regexp.Regexp, error) {
+	tree, err := syntax.Parse(pattern.String(), syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	return regexp.Compile(anchor + "(?s:.)(" + tree.String() + ")")
+}
+
 // appendLaterMatches continues a result of FindAllStringSubmatchIndex with a search that is slower, but cancellable.
 func (search regexpSearch) appendLaterMatches(in *invocation, matches [][]int, maxCount int) [][]int {
-	// The search starts one character early, which ^ and \b examine.
-	var shifted *regexp.Regexp
-	tree, err := syntax.Parse(search.pattern.String(), syntax.Perl)
-	if err == nil {
-		shifted, err = regexp.Compile("(?s:.)(" + tree.String() + ")")
-	}
+	shifted, err := search.pattern.compileShifted("")
 	in.setError(err)
 	previous := matches[len(matches)-1]
 	for len(matches) < maxCount && in.err == nil {

@@ -33,9 +33,12 @@ func CheckMembers(ctx *sql.Context, column *sql.Column) error {
 	return state.err
 }
 
-// CountEqualMembers returns how many members of an ENUM or a SET equal text.
+// CountEqualMembers returns how many members of an ENUM or a SET equal text. The error value of an ENUM counts as an empty member.
 func CountEqualMembers(valueType sql.Type, text string) (count int) {
 	collation := describeType(valueType).collation
+	if describeType(valueType).kind == kindEnum && compareText(collation, "", text) == 0 {
+		count++
+	}
 	for _, member := range listMembers(valueType) {
 		count += selectValue(compareText(collation, member, text) == 0, 1, 0)
 	}

@@ -103,6 +103,8 @@ type operand struct {
 	isInDefinition bool
 	// isInTable is also set in a default. It exempts the values that earlier releases accepted from rejections.
 	isInTable bool
+	// comparedKind is set by markTemporalLiterals.
+	comparedKind kind
 	// readsInvalidAsZeroDate is set by typeStringComparison.
 	readsInvalidAsZeroDate bool
 	// hasParameterBytes is set for a binary string that comes from BLOB parameters. MySQL compares it as text.

@@ -93,7 +93,8 @@ func (described operand) hasOwnCollation() bool {
 
 // typeBinaryArguments makes the BLOB parameters of a call text where MySQL does.
 func (binder binder) typeBinaryArguments(bound *call) error {
-	if !slices.ContainsFunc(bound.operands, operand.isBinaryParameter) {
+	keepsBytes := (bound.name == "lower" || bound.name == "upper") && binder.ctx.GetCollation() == sql.Collation_binary
+	if keepsBytes || !slices.ContainsFunc(bound.operands, operand.isBinaryParameter) {
 		return nil
 	}
 	if derivesParameterTypes(bound.name) {
@@ -101,7 +102,8 @@ func (binder binder) typeBinaryArguments(bound *call) error {
 	}
 	// Bytes and characters of ASCII are the same. No plan with these functions is cached.
 	isASCII := (stringFunctions[bound.name] != nil || controlFunctions[bound.name] != nil) && !slices.ContainsFunc(bound.operands, func(described operand) bool {
-		return described.isBinaryParameter() && !IsPrintableASCII(described.source.(*Parameter).Value().([]byte))
+		// Under SET NAMES binary, the value is a string.
+		return described.isBinaryParameter() && !IsPrintableASCII(convertBytesToText(described.source.(*Parameter).Literal, types.LongText).Value().(string))
 	})
 	if isASCII || slices.Contains(textParameterFunctions, bound.name) || bound.name == "like" && !slices.ContainsFunc(bound.operands, operand.hasOwnCollation) {
 		if !binder.convertTextParameters(bound.operands) && slices.Contains([]string{"greatest", "least", "lower", "upper"}, bound.name) {

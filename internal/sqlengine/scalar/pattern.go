@@ -109,15 +109,19 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 			}
 		}
 		if !IsPrintableASCII(text) && (len(text) != utf8.RuneCountInString(text) && asciiClassPattern.MatchString(source) ||
-			strings.Contains(text, "\v") && strings.Contains(strings.ToLower(source), `\s`) ||
+			strings.Contains(text, "\v") && strings.Contains(strings.ToLower(source), `\s`) && !in.operands[0].isInTable ||
 			strings.ContainsAny(text, "\r\v\f\u0085\u2028\u2029") && containsMetacharacter(source, ".^$") || strings.HasSuffix(text, "\n") && containsMetacharacter(source, "$")) {
 			return in.rejectValue("the regular expression %.64q on text with line terminators or characters outside of ASCII; list the characters in brackets", source)
 		}
 		if len(source) > maxRegexpBytes {
 			return in.rejectValue("a regular expression of %d bytes; use at most %d", len(source), maxRegexpBytes)
 		}
-		if in.lastPattern.Regexp == nil || in.lastPattern.String() != flags+source {
-			pattern, err := compileRegexp(flags + source)
+		translated := source
+		if !in.operands[1].isInDefinition {
+			translated = translateRegexp(source)
+		}
+		if in.lastPattern.Regexp == nil || in.lastPattern.String() != flags+translated {
+			pattern, err := compileRegexp(flags + translated)
 			if err != nil || source == "" || strings.Contains(source, "&&") || hasOtherMeaningInICU(source) {
 				return in.rejectValue("the regular expression %.64q; use the syntax of RE2, and at most %d elements with repetitions expanded", source, maxRegexpProgramLength)
 			}
@@ -131,7 +135,7 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 			}
 			offset = measureCharacters(text, position-1)
 		}
-		if strings.Contains(flags+source, "(?i") && in.dependsOnFullCaseFolding(flags, source, text) {
+		if strings.Contains(flags+source, "(?i") && in.dependsOnFullCaseFolding(flags, translated, text) {
 			return in.rejectValue("the regular expression %.64q on %.64q, where one letter equals several; use the match type 'c'", source, text)
 		}
 		return compute(in, regexpSearch{in.lastPattern, text[:offset], text[offset:]})
@@ -140,7 +144,11 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 
 func (search regexpSearch) findOccurrence(in *invocation, occurrence int) []int {
 	occurrence = max(in.requireSmallCount(occurrence), 1)
-	if matches := search.findMatches(in, occurrence); len(matches) == occurrence {
+	matches := search.findMatches(in, occurrence)
+	if occurrence > 1 && !in.operands[1].isInDefinition && search.pattern.MatchString("") {
+		matches = search.addAdjacentEmptyMatches(in, matches, occurrence)
+	}
+	if len(matches) == occurrence {
 		return matches[occurrence-1]
 	}
 	return nil

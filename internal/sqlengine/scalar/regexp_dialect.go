@@ -1,0 +1,75 @@
+package scalar
+
+// Statements and defaults follow MySQL's ICU where package regexp reads the same pattern in another way.
+// A CHECK or an index does not, because stored rows and entries depend on its values.
+
+import (
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+const verticalSpaceMembers = `\n-\r\x{85}\x{2028}\x{2029}`
+
+// regexpTokenPattern finds a quotation, an escape, a POSIX class or a bracket.
+var regexpTokenPattern = regexp.MustCompile(`(?s)\\Q.*?(\\E|$)|\\0[0-3][0-7]{2}|\\.|\[:\^?[a-z]+:\]|\[\^?\]?|\]`)
+
+// translateRegexp replaces [:punct:], which in ICU has no symbols, the class \v, and an escape with three octal digits after its 0.
+func translateRegexp(source string) string {
+	if !strings.Contains(source, "punct:]") && !strings.Contains(source, `\v`) && !strings.Contains(source, `\0`) {
+		return source
+	}
+	isInBrackets := false
+	return regexpTokenPattern.ReplaceAllStringFunc(source, func(token string) string {
+		switch {
+		case isInBrackets && strings.HasSuffix(token, "punct:]") && token[0] == '[':
+			return selectValue(token[2] == '^', `\P{P}`, `\p{P}`)
+		case token == `\v`:
+			return selectValue(isInBrackets, verticalSpaceMembers, "["+verticalSpaceMembers+"]")
+		case strings.HasPrefix(token, `\0`) && len(token) > 2:
+			return `\` + token[2:]
+		case token[0] != '\\' && !strings.HasPrefix(token, "[:"):
+			isInBrackets = token != "]"
+		}
+		return token
+	})
+}
+
+// addAdjacentEmptyMatches inserts the empty matches directly after another match, which findMatches omits. It returns at most maxCount.
+func (search regexpSearch) addAdjacentEmptyMatches(in *invocation, matches [][]int, maxCount int) (completed [][]int) {
+	anchored, err := search.pattern.compileShifted(`\A`)
+	in.setError(err)
+	for index := 0; index < len(matches) && len(completed) < maxCount && in.err == nil; index++ {
+		start, end := matches[index][0], matches[index][1]
+		if completed = append(completed, matches[index]); len(completed) == maxCount || start == end || index+1 < len(matches) && matches[index+1][0] == end {
+			continue
+		}
+		_, byteCount := utf8.DecodeLastRuneInString(search.text[:end])
+		if anchored.MatchReader(cancellableText{strings.NewReader(search.text[end-byteCount:]), in}) {
+			completed = append(completed, []int{end, end})
+		}
+	}
+	return completed
+}
+
+func (bound *call) isStatementRegexp() bool {
+	return strings.HasPrefix(bound.name, "regexp_") && !bound.operands[1].isInDefinition
+}
+
+// hasDialectPattern reports whether a statement's call has a constant pattern that may give another value in a CHECK or an index.
+func (bound *call) hasDialectPattern(ctx *sql.Context) bool {
+	if !bound.isStatementRegexp() {
+		return false
+	}
+	source, isConstant := evaluateConstant(ctx, &bound.operands[1], className).(string)
+	if !isConstant || translateRegexp(source) != source {
+		return isConstant
+	}
+	if bound.name == "regexp_replace" || len(bound.operands) < 4 || evaluateConstant(ctx, &bound.operands[3], className) == "1" {
+		return false
+	}
+	pattern, err := compileRegexp(source)
+	return err == nil && pattern.MatchString("")
+}
