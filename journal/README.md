@@ -387,3 +387,9 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A default with JSON_VALUE rejected rows that 3bddb47 accepted](bug-json-value-default-rejects-rows.md)
 - [A predicate beside an aggregate became a JSON boolean](bug-grouped-predicate-becomes-json-boolean.md)
 - [Column names kept commas, comments and carriage returns](bug-column-names-keep-separators.md)
+- [A failed COMMIT or ROLLBACK left its transaction open](bug-failed-commit-leaves-transaction-open.md)
+- [Regular expressions had other matches than in MySQL](bug-regexp-differs-without-error.md)
+- [Date and year literals matched other rows than in MySQL](bug-temporal-literals-match-other-rows.md)
+- [Invalid values were stored as other values](bug-invalid-values-are-stored.md)
+- [An index missed the error value of an ENUM](bug-enum-index-misses-error-value.md)
+- [A string parameter failed under SET NAMES binary](bug-binary-session-parameter-panics.md)

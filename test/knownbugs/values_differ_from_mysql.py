@@ -1,6 +1,6 @@
 """A long number in JSON text, and PI() as a string in a default, have other digits than in MySQL 8.4.
 There, a parameter of the wrong type also changes the type of the others, and IN misses a TIME that equals a string parameter.
-Its CAST(? AS TIME) loses a time that is also a date.
+Its CAST(? AS TIME) loses a time that is also a date, and its IN ignores a time zone offset. It keeps the sign of a stored -0.
 
 --control runs similar statements on which both agree.
 """
@@ -30,6 +30,11 @@ def reproduce_bug(cluster, is_control):
     result = root.try_statement("UPDATE t SET label = CAST(? AS TIME)", [parameter])
     actual = result if result.is_sql_error() else root.run_sql("SELECT label FROM t")
     yield f"{expected} or an error for `CAST(? AS TIME)` of {parameter}", actual, not actual.is_sql_error() and str(actual) != expected
+    zero, offset = ("0", "") if is_control else ("-0", "-05:00")
+    root.run_sql("CREATE TABLE readings (amount DOUBLE, instant DATETIME)", f"INSERT INTO readings VALUES ({zero}e0, '2020-01-01')")
+    for expression, expected in [("amount", zero), (f"instant IN ('2020-01-01 00:00:00{offset}', '2021-01-01')", "1")]:
+        actual = root.try_statement(f"SELECT {expression} FROM readings")
+        yield f"{expected} or an error for `{expression}`", actual, not actual.is_sql_error() and str(actual) != expected
 
 
 run_reproduction(reproduce_bug)
