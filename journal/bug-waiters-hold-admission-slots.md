@@ -21,3 +21,21 @@ A gateway now reads one queue at most four times at once (`TestReadsOfOneQueueAr
 
 **Open.** The reads remain quadratic in the number of waiters, so thousands of them overrun their timeouts (`many_lock_waiters_overrun_timeout`).
 A failed attempt let a waiter whose timeout had ended read only the owner. All then returned, but 739 waiters and 49 holders were disconnected, apparently since their simultaneous writes delayed the renewals.
+
+**A second attempt shortened the overrun, and did not end it.** A gateway now reads one queue once at a time, and up to 256 sessions that were waiting when a read started
+share its result, so each read stays linearizable (`TestManyWaitersReturnAtTheirTimeout`, `TestQueueReadObservesEarlierWrite`). The conditions of an acquisition are unchanged.
+Its cost is that a call can wait for one running read before its own.
+
+The table has the time until 5,300 waiters with a timeout of 12 s had returned, with `GOMAXPROCS=3` on 32 cores at a load average of 60 to 170.
+
+| Variant | Seconds per run | Kept |
+|---|---|---|
+| Before | 43, 49, 59, over 105; the first waiter's result also came only then | |
+| 256 sessions per read | 26, 27, 28, 31, 32, 37, 51, 60; the first waiter's result came after 13 to 20 where it was timed | Yes |
+| 64 sessions per read | 43, 47 | No |
+| 256, and a renewal every 5 s instead of 1 s | 24, 29 | No: a shorter outage of meta would disconnect holders |
+| 256, and no admission slot during the grant of the lease | 31, 33 | No: no gain |
+
+None of 51 holders was disconnected in any run. In the run of 60 s, six waiters were disconnected and six got 1205; a run of the script without the change also lost a waiter.
+The busiest meta node used 37 to 40 s of CPU instead of about 80. The likely remainder is each waiter's own lease, with five writes to meta and one more per second.
+One lease for all waiters of a gateway would remove most of those writes. It was not tried, since mutual exclusion depends on the leases.

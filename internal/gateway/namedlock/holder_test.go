@@ -205,6 +205,6 @@ func TestReadsOfOneQueueAreLimited(t *testing.T) {
 		blockedCount := readCount.Load()
 		close(isUnblocked)
 		require.NoError(t, waiters.Wait())
-		require.EqualValues(t, maxConcurrentReadCount+1, blockedCount)
+		require.EqualValues(t, 2, blockedCount)
 	})
 }
