@@ -208,7 +208,7 @@ func (state *assigner) assignBits() any {
 		number.SetBytes([]byte(data))
 		// MySQL takes such a parameter, and such a text that is too long, for a negative number.
 		if parameter, isParameter := state.from.source.(*Parameter); state.from.kind == kindText && strings.HasPrefix(data, "-") &&
-			(isParameter && !parameter.IsLiteral || number.BitLen() > width) {
+			(isParameter && !parameter.IsLiteral || number.BitLen() > width) || countDigits(data) > 0 && state.from.choosesTextParameter() {
 			return state.rejectValue("assigning the text %.64q to the BIT column %s; pass a number", data, state.columnName)
 		}
 	}
@@ -236,7 +236,7 @@ func (state *assigner) assignText() any {
 	maxLength := int(columnType.MaxCharacterLength())
 	text := state.readString(maxLength)
 	isValid := utf8.ValidString(text)
-	if state.from.collation == sql.Collation_binary {
+	if state.from.collation == sql.Collation_binary && (!isValid || !state.from.returnsParameterText(state.ctx)) {
 		text, isValid = decodeText(state.to.collation, text)
 	}
 	if !isValid {

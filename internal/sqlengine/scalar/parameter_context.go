@@ -68,6 +68,10 @@ func (binder binder) propagateKind(source sql.Expression, enclosing kind) (_ sql
 	if !isCall || untyped.name == "parameter" {
 		return source, nil
 	}
+	if (untyped.name == "round" || untyped.name == "truncate") && !enclosing.isExact() {
+		// MySQL rounds a parameter as a DECIMAL in any context.
+		enclosing = kindDecimal
+	}
 	arguments := listSources(untyped.operands)
 	for index := range arguments {
 		if arguments[index] = removeParameterConversion(arguments[index]); untyped.classes[index] != classAny {

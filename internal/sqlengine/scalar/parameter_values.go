@@ -177,3 +177,17 @@ func convertBytesToText(literal *expression.Literal, textType sql.Type) *express
 	}
 	return expression.NewLiteral(value, textType)
 }
+
+// returnsParameterText reports whether an operand is a string function of BLOB parameters, whose result in MySQL is text.
+func (described operand) returnsParameterText(ctx *sql.Context) bool {
+	bound, isCall := described.source.(*call)
+	return isCall && described.hasParameterBytes && stringFunctions[bound.name] != nil && ctx.GetCollation().CharacterSet() == sql.CharacterSet_utf8mb4
+}
+
+// choosesTextParameter reports whether an alternative of IF, CASE or the like is a text parameter. For a BIT column, MySQL parses that as a number.
+func (described operand) choosesTextParameter() bool {
+	bound, isCall := described.source.(*call)
+	return isCall && described.isChosen && slices.ContainsFunc(bound.listOperands(classAny), func(alternative operand) bool {
+		return alternative.isParameter() && alternative.kind == kindText || alternative.choosesTextParameter()
+	})
+}
