@@ -1,6 +1,7 @@
 """A long number in JSON text, and PI() as a string in a default, have other digits than in MySQL 8.4.
 There, a parameter of the wrong type also changes the type of the others, and IN misses a TIME that equals a string parameter.
 Its CAST(? AS TIME) loses a time that is also a date, and its IN ignores a time zone offset. It keeps the sign of a stored -0.
+It skips an UPDATE to an equal JSON document, and compares IN with each branch of a UNION in that branch's type.
 
 --control runs similar statements on which both agree.
 """
@@ -30,9 +31,12 @@ def reproduce_bug(cluster, is_control):
     result = root.try_statement("UPDATE t SET label = CAST(? AS TIME)", [parameter])
     actual = result if result.is_sql_error() else root.run_sql("SELECT label FROM t")
     yield f"{expected} or an error for `CAST(? AS TIME)` of {parameter}", actual, not actual.is_sql_error() and str(actual) != expected
-    zero, offset = ("0", "") if is_control else ("-0", "-05:00")
-    root.run_sql("CREATE TABLE readings (amount DOUBLE, instant DATETIME)", f"INSERT INTO readings VALUES ({zero}e0, '2020-01-01')")
-    for expression, expected in [("amount", zero), (f"instant IN ('2020-01-01 00:00:00{offset}', '2021-01-01')", "1")]:
+    zero, offset, one = ("0", "", "1") if is_control else ("-0", "-05:00", "1.0")
+    root.run_sql("CREATE TABLE readings (amount DOUBLE, instant DATETIME, document JSON)", f"INSERT INTO readings VALUES ({zero}e0, '2020-01-01', '1')")
+    root.run_sql(f"UPDATE readings SET document = '{one}'")
+    for expression, expected in [
+        ("amount", zero), ("document", "1"), (f"instant IN ('2020-01-01 00:00:00{offset}', '2021-01-01')", "1"), (f"'{one}' IN (SELECT 1 UNION SELECT 'x')", "1"),
+    ]:
         actual = root.try_statement(f"SELECT {expression} FROM readings")
         yield f"{expected} or an error for `{expression}`", actual, not actual.is_sql_error() and str(actual) != expected
 
