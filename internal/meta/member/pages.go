@@ -41,6 +41,8 @@ type pageReader struct {
 	isReadByID                              map[uint64]bool
 	records                                 []bucketEntry
 	hasDamagedElement, hasDamagedPageHeader bool
+	// hasDestroyedPage is true if the elements of a page with a damaged header do not give its count.
+	hasDestroyedPage bool
 }
 
 // readPage adds the records of a page and its descendants.
@@ -55,14 +57,19 @@ func (reader *pageReader) readPage(pageID uint64) error {
 	first, second := pageElement(elements), pageElement(elements[elementBytes:])
 	isLeaf := flags == leafPageFlag || flags != branchPageFlag && first.getField(0) == 0
 	// The first key follows the last element, so an offset that a checksum or the next element confirms gives the count.
-	elementCount := storedCount
-	if isLeaf && first.sliceRecord(elements).isIntact() {
-		elementCount = first.getField(1) / elementBytes
+	elementCount, isCountConfirmed := storedCount, false
+	if isLeaf && isFirstKeyOffsetConfirmed(elements) {
+		elementCount, isCountConfirmed = first.getField(1)/elementBytes, true
 	} else if !isLeaf && first.getField(0)+first.getField(1) == elementBytes+second.getField(0) {
-		elementCount = first.getField(0) / elementBytes
+		elementCount, isCountConfirmed = first.getField(0)/elementBytes, true
 	}
 	if binary.NativeEndian.Uint64(page) != pageID || flags != leafPageFlag && flags != branchPageFlag || elementCount != storedCount {
 		reader.hasDamagedPageHeader = true
+		reader.hasDestroyedPage = reader.hasDestroyedPage || !isCountConfirmed
+	}
+	// bbolt writes no empty page.
+	if elementCount == 0 || isLeaf && first.getField(1) != elementCount*elementBytes {
+		reader.hasDamagedElement = true
 	}
 	for index := range min(elementCount, uint64(len(elements)/elementBytes)) {
 		if contents := elements[index*elementBytes:]; isLeaf {
@@ -72,6 +79,17 @@ func (reader *pageReader) readPage(pageID uint64) error {
 		}
 	}
 	return nil
+}
+
+// isFirstKeyOffsetConfirmed takes the file's contents from the first element of a leaf on.
+func isFirstKeyOffsetConfirmed(elements []byte) bool {
+	first, second := pageElement(elements), pageElement(elements[elementBytes:])
+	record, keyOffset := first.sliceRecord(elements), first.getField(1)
+	if !record.lacksChecksum() {
+		return record.isIntact()
+	}
+	_, isValid := parseRevision(record.key)
+	return isValid && (keyOffset == elementBytes || keyOffset+first.getField(2)+first.getField(3) == elementBytes+second.getField(1))
 }
 
 // readRecord corrects one flipped bit in the element at the start of contents, if its record then matches the checksum.

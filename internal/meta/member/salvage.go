@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -157,9 +158,6 @@ func salvageRecords(transaction *bbolt.Tx, contents []byte, logger *slog.Logger)
 	// A damaged page id can lead to a free page, whose records are intact but out of order.
 	slices.SortStableFunc(records, func(left, right bucketEntry) int { return bytes.Compare(left.key, right.key) })
 	recordsByKey, lastRevision := indexCurrentRecords(records)
-	if _, isMarked := recordsByKey[metakv.LostRecordsKey]; isMarked && !reader.hasDamagedPageHeader {
-		return records, isChanged, nil
-	}
 	revision := max(lastRevision.Main, compaction.Main)
 	storedSum, sumBytes := binary.Uvarint(metaBucket.Get(digestKey))
 	// Formats 2 and 3 have no digest, so nothing shows that their repair is complete.
@@ -172,14 +170,41 @@ func salvageRecords(transaction *bbolt.Tx, contents []byte, logger *slog.Logger)
 	if isComplete && (!hasDigest || storedSum == digest.sum) {
 		return records, isChanged, nil
 	}
-	if reader.hasDamagedPageHeader {
+	if reader.hasDestroyedPage || reader.hasDamagedPageHeader && hasDigest {
 		return nil, false, errUnreadablePage
 	}
-	logger.Error("the recovery has lost records; the stores refuse this meta node until `rangefill cluster accept-old-meta`")
-	// The mark joins the last transaction, since the conditions in etcd's log depend on the later revisions.
-	key := mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: lastRevision.Sub + 1}, mvcc.NewRevBytes())
-	pair, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(metakv.LostRecordsKey), CreateRevision: revision, ModRevision: revision, Version: 1})
-	return append(records, bucketEntry{key, prependChecksum(key, pair)}), true, err
+	logger.Error("the recovery may have lost records; the stores refuse this meta node until `rangefill cluster accept-old-meta`")
+	additions := listExpiredKeys(recordsByKey, transaction.Bucket(schema.Lease.Name()))
+	deletionCount := len(additions)
+	if _, isMarked := recordsByKey[metakv.LostRecordsKey]; !isMarked {
+		additions = append(additions, &mvccpb.KeyValue{Key: []byte(metakv.LostRecordsKey), CreateRevision: revision, ModRevision: revision, Version: 1})
+	}
+	for index, pair := range additions {
+		// The additions join the last transaction, since the conditions in etcd's log depend on the later revisions.
+		key := encodeRevision(mvcc.Revision{Main: revision, Sub: lastRevision.Sub + 1 + int64(index)}, index < deletionCount)
+		value, err := proto.Marshal(pair)
+		if err != nil {
+			return nil, true, err
+		}
+		records, isChanged = append(records, bucketEntry{key, prependChecksum(key, value)}), true
+	}
+	return records, isChanged, nil
+}
+
+// listExpiredKeys returns the keys, without values, whose lease is not in leaseBucket: their deletion is lost, and etcd
+// would never repeat it. It omits the records of keyspaces, whose lost version may be the adoption by a table.
+func listExpiredKeys(recordsByKey map[string]bucketEntry, leaseBucket *bbolt.Bucket) (pairs []*mvccpb.KeyValue) {
+	for key, record := range recordsByKey {
+		var pair mvccpb.KeyValue
+		_ = proto.Unmarshal(record.value, &pair) // indexCurrentRecords has decoded it.
+		if pair.Lease == 0 || strings.HasPrefix(key, metakv.KeyspacePrefix) {
+			continue
+		}
+		if leaseBucket == nil || leaseBucket.Get(binary.BigEndian.AppendUint64(nil, uint64(pair.Lease))) == nil {
+			pairs = append(pairs, &mvccpb.KeyValue{Key: pair.Key})
+		}
+	}
+	return pairs
 }
 
 // indexCurrentRecords returns the last record of each key that is not deleted. records is a result of repairRecords.
@@ -230,7 +255,16 @@ func parseRevision(key []byte) (revision mvcc.Revision, isValid bool) {
 	return mvcc.BytesToRev(key), true
 }
 
-// repairRecords omits the records that cannot be decoded, and gives the others ascending revisions. It leaves wrong checksums to writeChecksums.
+func encodeRevision(revision mvcc.Revision, isTombstone bool) []byte {
+	key := mvcc.RevToBytes(revision, mvcc.NewRevBytes())
+	if isTombstone {
+		key = append(key, 't')
+	}
+	return key
+}
+
+// repairRecords omits the records that cannot be decoded and the puts with a wrong checksum, and gives the others
+// ascending revisions. It leaves the wrong checksums of deletions to writeChecksums.
 func repairRecords(records []bucketEntry, compactedRevision int64, logger *slog.Logger) (repaired []bucketEntry, isChanged bool) {
 	previous, intactIndex := mvcc.Revision{Main: 1}, 0
 	for index, record := range records {
@@ -272,11 +306,7 @@ func repairRecord(record bucketEntry, previous, end mvcc.Revision, compactedRevi
 	}
 	isTombstone := len(record.key) > revisionBytes
 	makeEntry := func(revision mvcc.Revision) bucketEntry {
-		key := mvcc.RevToBytes(revision, mvcc.NewRevBytes())
-		if isTombstone {
-			key = append(key, 't')
-		}
-		return bucketEntry{key, record.value}
+		return bucketEntry{encodeRevision(revision, isTombstone), record.value}
 	}
 	isInOrder := func(revision mvcc.Revision) bool { return revision.GreaterThan(previous) && end.GreaterThan(revision) }
 	stored, _ := parseRevision(record.key)
@@ -290,6 +320,10 @@ func repairRecord(record bucketEntry, previous, end mvcc.Revision, compactedRevi
 		if entry := makeEntry(revision); isInOrder(revision) && isRecordIntact(entry.key, entry.value) {
 			return entry, true
 		}
+	}
+	// A damaged value could keep the leader from loading, or name the wrong keyspace. The digest checks all of a deletion.
+	if !isTombstone && !record.lacksChecksum() {
+		return bucketEntry{}, false
 	}
 	isStoredPlausible := stored.Main == declared.Main || stored.Main <= nextWrite.Main && (!isInOrder(declared) || declared.GreaterThan(stored))
 	if isStoredPlausible && isInOrder(stored) {

@@ -92,7 +92,7 @@ func TestSalvagedDatabaseOpens(t *testing.T) {
 		"length of key":           {7, revisionBytes + checksumFieldBytes + 1, 64, "is_dropped=false.*counter"},
 		"two bits of deleted put": {2, revisionBytes + checksumFieldBytes + 1, 96, "is_dropped=true.*lock_1"},
 		"two bits of current put": {7, revisionBytes + checksumFieldBytes + 1, 96, "(?s)is_dropped=true.*counter.*accept-old-meta"},
-		"two bits of value":       {0, 100, 3, "(?s)is_dropped=false.*table.*accept-old-meta"},
+		"two bits of value":       {0, 100, 3, "(?s)is_dropped=true.*table.*accept-old-meta"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			member, records := writeHistory(t, true)
@@ -119,6 +119,9 @@ func TestSalvagedDatabaseOpens(t *testing.T) {
 			expectedKeys := []string{"counter", "table"}
 			if strings.HasSuffix(test.expectedLog, "accept-old-meta") {
 				expectedKeys = slices.Insert(expectedKeys, 1, metakv.LostRecordsKey)
+			}
+			if strings.Contains(test.expectedLog, "is_dropped=true.*table") {
+				expectedKeys = expectedKeys[:len(expectedKeys)-1]
 			}
 			require.Len(t, result.KVs, len(expectedKeys))
 			for index, pair := range result.KVs {

@@ -1,0 +1,112 @@
+package member
+
+import (
+	"bytes"
+	"encoding/binary"
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+
+	"rangefill/internal/cluster/metakv"
+)
+
+func TestSalvageWithoutDigestKeepsRecordsAfterBitFlipInPageHeader(t *testing.T) {
+	member, path := writeDatabase(t, 30, false)
+	transaction, contents := beginRead(t, path)
+	bucket := transaction.Bucket(schema.Key.Name())
+	expected, branch := listEntries(bucket), contents[int(bucket.Root())*os.Getpagesize():]
+	pages := [][]byte{branch}
+	for index := range int(binary.NativeEndian.Uint16(branch[pageCountOffset:])) {
+		pageID := binary.NativeEndian.Uint64(branch[pageHeaderBytes+index*elementBytes+elementBytes/2:])
+		pages = append(pages, contents[int(pageID)*os.Getpagesize():])
+	}
+	for index, page := range pages {
+		for bit := 8*pageHeaderBytes - 1; bit >= 0; bit-- {
+			page[bit/8] ^= 1 << (bit % 8)
+			actual, _, err := salvageRecords(transaction, contents, member.config.Logger)
+			require.NoError(t, err, "page=%d bit=%d", index, bit)
+			require.True(t, areRecordsEqual(expected, actual[:min(len(expected), len(actual))]), "page=%d bit=%d", index, bit)
+			if bit/8 < pageCountOffset+2 { // The reader ignores the count of overflow pages.
+				recordsByKey, _ := indexCurrentRecords(actual)
+				require.Contains(t, recordsByKey, metakv.LostRecordsKey, "page=%d bit=%d", index, bit)
+			}
+			page[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+func TestSalvageKeepsNoDamagedValueOrExpiredKey(t *testing.T) {
+	const liveLease, revokedLease = 1, 2
+	keyspaceKey := metakv.MakeKeyspaceKey(1)
+	source, database, store := openChecksummedStore(t, nil)
+	require.NoError(t, store.Restore(database))
+	transaction := database.BatchTx()
+	transaction.LockOutsideApply()
+	schema.UnsafeCreateLeaseBucket(transaction)
+	schema.MustUnsafePutLease(transaction, &leasepb.Lease{ID: liveLease, TTL: 10})
+	transaction.Unlock()
+	store.Put([]byte("counter"), []byte("previous"), lease.NoLease)
+	store.Put([]byte("counter"), []byte("latest"), lease.NoLease)
+	store.Put([]byte("lock"), []byte("held"), revokedLease)
+	store.DeleteRange([]byte("lock"), nil)
+	store.Put([]byte(keyspaceKey), nil, revokedLease)
+	store.Put([]byte(keyspaceKey), nil, lease.NoLease)
+	store.Put([]byte("owner"), []byte("worker"), liveLease)
+	database.ForceCommit()
+	var records [][]byte
+	visitRecords(database, func(revisionKey, record []byte) []byte {
+		records = append(records, slices.Concat(revisionKey, record))
+		return nil
+	})
+
+	const keyLengthOffset = revisionBytes + checksumFieldBytes + 1
+	for name, test := range map[string]struct {
+		recordIndex, offset int
+		expectedCounter     string
+		hasLostRecords      bool
+	}{
+		"key of replaced version": {0, keyLengthOffset + 1, "latest", false},
+		"current value":           {1, len(records[1]) - 1, "previous", true},
+		"checksum of deletion":    {3, revisionBytes + 1, "latest", false},
+		"deletion of leased key":  {3, keyLengthOffset, "latest", true},
+		"adoption of keyspace":    {5, keyLengthOffset, "latest", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			member := &Member{config: Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+			require.NoError(t, os.CopyFS(member.config.Directory, os.DirFS(source.config.Directory)))
+			path, damaged := datadir.ToBackendFileName(member.getEtcdDirectory()), slices.Clone(records[test.recordIndex])
+			damaged[test.offset] ^= 96
+			contents, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(contents, records[test.recordIndex], damaged), 0o600))
+			for range 2 {
+				require.NoError(t, member.salvageDatabase())
+			}
+
+			database := backend.NewDefaultBackend(zap.NewNop(), path)
+			defer database.Close()
+			store := mvcc.New(zap.NewNop(), database, &lease.FakeLessor{}, mvcc.StoreConfig{})
+			defer store.Close()
+			result, err := store.Range(t.Context(), []byte{0}, []byte{}, mvcc.RangeOptions{})
+			require.NoError(t, err)
+			expected, actual := map[string]string{"counter": test.expectedCounter, keyspaceKey: "", "owner": "worker"}, map[string]string{}
+			if test.hasLostRecords {
+				expected[metakv.LostRecordsKey] = ""
+			}
+			for _, pair := range result.KVs {
+				actual[string(pair.Key)] = string(pair.Value)
+			}
+			require.Equal(t, expected, actual)
+		})
+	}
+}
