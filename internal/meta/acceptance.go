@@ -52,6 +52,9 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 		// A grant shows that the new high-water mark is durable.
 		_, err = leader.meta.GetTimestamp(ctx)
 	}
+	if err == nil {
+		err = leader.catalog.RepairNames(ctx)
+	}
 	for _, replaced := range replacedTables {
 		if err == nil {
 			err = leader.catalog.RepeatReplacement(ctx, replaced)

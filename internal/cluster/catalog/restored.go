@@ -4,11 +4,13 @@ package catalog
 // both by their keyspace ids.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -76,5 +78,55 @@ func (catalog *Catalog) RepeatIndexDrops(ctx context.Context, isDroppedByID map[
 			return err
 		}
 	}
+	return err
+}
+
+// RepairNames makes the keys of the tables' names match the definitions, after a loss of records of either kind.
+func (catalog *Catalog) RepairNames(ctx context.Context) error {
+	names, _, namesError := catalog.store.List(ctx, namePrefix)
+	definitions, _, definitionsError := catalog.store.List(ctx, tablePrefix)
+	if err := errors.Join(namesError, definitionsError); err != nil {
+		return err
+	}
+	staleNames := map[string]metakv.Entry{}
+	for _, name := range names {
+		staleNames[name.Key] = name
+	}
+	var unnamedTables []Table
+	// Of two definitions with one name, the later one gets a free name.
+	for _, definition := range slices.Backward(definitions) {
+		table, err := decodeTable(definition)
+		if err != nil {
+			return err
+		}
+		nameKey := makeNameKey(table.Database, table.Name)
+		if bytes.Equal(staleNames[nameKey].Value, metakv.EncodeNumber(table.TableId)) {
+			delete(staleNames, nameKey)
+		} else {
+			unnamedTables = append(unnamedTables, table)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(staleNames)) {
+		if _, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, staleNames[key].ModRevision)}, releaseName(key)...); err != nil {
+			return err
+		}
+	}
+	for _, table := range unnamedTables {
+		if err := catalog.restoreName(ctx, table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreName omits a table that is offline for a drop, and one whose name belongs to another table.
+func (catalog *Catalog) restoreName(ctx context.Context, table Table) error {
+	if table.IsOffline {
+		if marker, err := catalog.store.Get(ctx, makeIDKey(replacingPrefix, table.TableId)); err != nil || !marker.Exists() {
+			return err
+		}
+	}
+	nameKey := makeNameKey(table.Database, table.Name)
+	_, _, err := catalog.commitOperations(ctx, []metakv.Condition{table.RequireCurrent(), metakv.RequireAbsent(nameKey)}, metakv.Put(nameKey, metakv.EncodeNumber(table.TableId)))
 	return err
 }
