@@ -140,7 +140,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	if leader.initialKeyspaces, err = loadInitialKeyspaces(ctx, server.meta.KV); err != nil {
+	if leader.initialKeyspaces, err = loadInitialKeyspaces(ctx, server.meta.KV, server.member.HasRecoveredData()); err != nil {
 		return nil, err
 	}
 	leader.catalog = catalog.New(server.runtime, server.meta.KV, catalog.AcceptingCluster{Cluster: server.meta})

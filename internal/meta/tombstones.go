@@ -31,7 +31,7 @@ func (initial initialKeyspaces) isDropped(keyspaceID uint32) bool {
 	return uint64(keyspaceID) <= initial.LastID && !isLive
 }
 
-func loadInitialKeyspaces(ctx context.Context, store metakv.Store) (initial initialKeyspaces, err error) {
+func loadInitialKeyspaces(ctx context.Context, store metakv.Store, isRecovered bool) (initial initialKeyspaces, err error) {
 	for err == nil {
 		var entry metakv.Entry
 		if entry, err = store.Get(ctx, initialKeyspacesKey); entry.Exists() {
@@ -39,14 +39,15 @@ func loadInitialKeyspaces(ctx context.Context, store metakv.Store) (initial init
 			return initial, err
 		}
 		if err == nil {
-			err = writeInitialKeyspaces(ctx, store)
+			err = writeInitialKeyspaces(ctx, store, isRecovered)
 		}
 	}
 	return initial, fmt.Errorf("load etcd key %q: %w", initialKeyspacesKey, err)
 }
 
 // writeInitialKeyspaces first writes the tombstones of the keyspaces that are retired or not adopted.
-func writeInitialKeyspaces(ctx context.Context, store metakv.Store) error {
+// If isRecovered, neither a peer nor a digest has shown that the records are complete.
+func writeInitialKeyspaces(ctx context.Context, store metakv.Store, isRecovered bool) error {
 	lastID, counterError := metakv.GetNumber(ctx, store, metakv.KeyspaceCounterKey)
 	retired, _, retiredError := store.List(ctx, txn.RetiredKeyspacePrefix)
 	records, _, recordError := store.List(ctx, metakv.KeyspacePrefix)
@@ -54,7 +55,7 @@ func writeInitialKeyspaces(ctx context.Context, store metakv.Store) error {
 	if err := errors.Join(counterError, retiredError, recordError, markError); err != nil {
 		return err
 	}
-	if lossMark.Exists() {
+	if isRecovered || lossMark.Exists() {
 		lastID = 0 // An absent record does not show a drop.
 	}
 	isRetired := map[string]bool{}

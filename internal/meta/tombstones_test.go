@@ -52,6 +52,19 @@ func TestLostRecordsAreNotMistakenForFormatWithoutTombstones(t *testing.T) {
 	require.Empty(t, cluster.selectDroppedKeyspaces(keyspaceID))
 }
 
+func TestRecoveredFormatWithoutTombstonesDropsNoKeyspace(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	cluster.startFakeStores(3)
+	keyspaceID := cluster.createKeyspace(0, 1)
+	cluster.commitOperations(metakv.AdoptKeyspace(keyspaceID)...)
+	cluster.commitOperations(metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete("meta/initial-keyspaces"))
+	cluster.stopNode(0)
+	require.NoError(t, meta.RecoverFromSurvivor(cluster.directories[0]))
+	cluster.startNode(0)
+	require.Empty(t, cluster.selectDroppedKeyspaces(keyspaceID))
+}
+
 func TestKeyspacesOfFormatWithoutTombstonesAreDropped(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, meta.Options{})

@@ -55,6 +55,8 @@ func (metaMember) ReadAsLeader(context.Context, string) ([]byte, error) {
 	return nil, rpc.NewRedirectError("")
 }
 
+func (metaMember) HasRecoveredData() bool { return false }
+
 func (metaMember) GetLeaderAddress() string { return "" }
 
 func (world *world) runMeta(_ int, node *nodeProcess) {

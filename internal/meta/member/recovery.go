@@ -33,6 +33,9 @@ func MarkAsSoleSurvivor(directory string) error {
 	})
 }
 
+// HasRecoveredData reports whether the cluster has ever continued from a sole survivor.
+func (member *Member) HasRecoveredData() bool { return member.identity.getIdentity().RecoveryCount > 0 }
+
 // checkRecoveries returns an error if one of peers has continued this member's cluster without it.
 func (identity identity) checkRecoveries(peers []peerStatus) error {
 	for _, peer := range peers {

@@ -72,6 +72,19 @@ func TestStoresRefuseLostRecordsUntilAcceptance(t *testing.T) {
 	}
 }
 
+func TestAcceptanceDeletesTombstonesOnlyAfterLostRecords(t *testing.T) {
+	for _, markKey := range []string{metakv.LostRecordsKey, "other"} {
+		registry, _ := restartWithThreeStores(t)
+		store := registry.config.Store
+		_, err := store.Commit(t.Context(), nil, metakv.Put(markKey, nil), metakv.PutTombstone(1))
+		require.NoError(t, err)
+		require.NoError(t, loadRegistry(t, store).AcceptPositions([]*pb.MetaPosition{{LeadershipId: 1, WriteCount: 1}}))
+		tombstone, err := store.Get(t.Context(), metakv.MakeTombstoneKey(1))
+		require.NoError(t, err)
+		require.Equal(t, markKey != metakv.LostRecordsKey, tombstone.Exists())
+	}
+}
+
 func TestAcceptedOldMetaKeepsStoreRemoved(t *testing.T) {
 	registry, requests := restartWithThreeStores(t)
 	require.NoError(t, registry.AcceptPositions([]*pb.MetaPosition{{LeadershipId: 1, WriteCount: 1, RemovedStoreIds: []uint64{3}}}))

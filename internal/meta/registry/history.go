@@ -269,7 +269,8 @@ func (registry *Registry) AcceptPositions(positions []*pb.MetaPosition) error {
 		registry.condition.Unlock()
 	}
 	if registry.history.hasLostRecords.Load() {
-		if err := registry.commitOperations(metakv.Delete(metakv.LostRecordsKey)); err != nil {
+		// A table's keyspace has a tombstone again if the deletion of that is lost. The stores are still refused.
+		if err := registry.commitOperations(metakv.DeletePrefix(metakv.TombstonePrefix), metakv.Delete(metakv.LostRecordsKey)); err != nil {
 			return err
 		}
 		registry.history.hasLostRecords.Store(false)
