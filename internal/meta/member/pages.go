@@ -23,6 +23,16 @@ func (element pageElement) getField(index int) uint64 {
 	return uint64(binary.NativeEndian.Uint32(element[4*index:]))
 }
 
+func (element pageElement) replaceKeyOffset(keyOffset uint64) pageElement {
+	binary.NativeEndian.PutUint32(element[4:], uint32(keyOffset))
+	return element
+}
+
+// computeNextKeyOffset returns the key offset of the next element of a leaf.
+func (element pageElement) computeNextKeyOffset() uint64 {
+	return element.getField(1) + element.getField(2) + element.getField(3) - elementBytes
+}
+
 // sliceRecord takes the file's contents from the element on. It returns a zero entry if the record exceeds them or maxRecordBytes.
 func (element pageElement) sliceRecord(contents []byte) bucketEntry {
 	keyOffset := element.getField(1)
@@ -60,6 +70,9 @@ func (reader *pageReader) readPage(pageID uint64) error {
 	elementCount, isCountConfirmed := storedCount, false
 	if isLeaf && isFirstKeyOffsetConfirmed(elements) {
 		elementCount, isCountConfirmed = first.getField(1)/elementBytes, true
+		if first.replaceKeyOffset(storedCount * elementBytes).sliceRecord(elements).isIntact() {
+			elementCount = min(elementCount, storedCount) // The greater offset selects a later record of the same length.
+		}
 	} else if !isLeaf && first.getField(0)+first.getField(1) == elementBytes+second.getField(0) {
 		elementCount, isCountConfirmed = first.getField(0)/elementBytes, true
 	}
@@ -67,13 +80,13 @@ func (reader *pageReader) readPage(pageID uint64) error {
 		reader.hasDamagedPageHeader = true
 		reader.hasDestroyedPage = reader.hasDestroyedPage || !isCountConfirmed
 	}
-	// bbolt writes no empty page.
-	if elementCount == 0 || isLeaf && first.getField(1) != elementCount*elementBytes {
+	if elementCount == 0 { // bbolt writes no empty page.
 		reader.hasDamagedElement = true
 	}
+	keyOffset := elementCount * elementBytes
 	for index := range min(elementCount, uint64(len(elements)/elementBytes)) {
 		if contents := elements[index*elementBytes:]; isLeaf {
-			reader.records = append(reader.records, reader.readRecord(contents))
+			keyOffset = reader.readRecord(contents, keyOffset)
 		} else if err := reader.readPage(binary.NativeEndian.Uint64(contents[elementBytes/2:])); err != nil {
 			return err
 		}
@@ -89,22 +102,36 @@ func isFirstKeyOffsetConfirmed(elements []byte) bool {
 		return record.isIntact()
 	}
 	_, isValid := parseRevision(record.key)
-	return isValid && (keyOffset == elementBytes || keyOffset+first.getField(2)+first.getField(3) == elementBytes+second.getField(1))
+	return isValid && (keyOffset == elementBytes || first.computeNextKeyOffset() == second.getField(1))
 }
 
-// readRecord corrects one flipped bit in the element at the start of contents, if its record then matches the checksum.
-func (reader *pageReader) readRecord(contents []byte) bucketEntry {
-	stored := pageElement(contents).sliceRecord(contents)
-	reader.hasDamagedElement = reader.hasDamagedElement || pageElement(contents).getField(0) != 0
-	if stored.isIntact() {
+// readRecord adds the record of the element at the start of contents. It takes the key offset that the previous
+// element implies, and returns that of the next one.
+func (reader *pageReader) readRecord(contents []byte, expectedKeyOffset uint64) (nextKeyOffset uint64) {
+	element := pageElement(contents).replaceKeyOffset(expectedKeyOffset)
+	// Only the checksum of the previous record confirms its lengths.
+	if count := len(reader.records); count > 0 && !reader.records[count-1].isIntact() || !element.sliceRecord(contents).isIntact() {
+		element = correctElement(contents)
+	}
+	if element != pageElement(contents) || element.getField(0) != 0 || element.getField(1) != expectedKeyOffset {
+		reader.hasDamagedElement = true
+	}
+	record := element.sliceRecord(contents)
+	reader.records = append(reader.records, record)
+	return element.computeNextKeyOffset()
+}
+
+// correctElement corrects one flipped bit in the element at the start of contents, if its record then matches the checksum.
+func correctElement(contents []byte) pageElement {
+	stored := pageElement(contents)
+	if stored.sliceRecord(contents).isIntact() {
 		return stored
 	}
 	for bit := range 8 * elementBytes {
-		element := pageElement(contents)
+		element := stored
 		element[bit/8] ^= 1 << (bit % 8)
-		if corrected := element.sliceRecord(contents); corrected.isIntact() {
-			reader.hasDamagedElement = true
-			return corrected
+		if element.sliceRecord(contents).isIntact() {
+			return element
 		}
 	}
 	return stored

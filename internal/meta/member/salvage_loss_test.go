@@ -110,3 +110,26 @@ func TestSalvageKeepsNoDamagedValueOrExpiredKey(t *testing.T) {
 		})
 	}
 }
+
+func TestSalvageCorrectsOffsetThatSelectsAnotherRecord(t *testing.T) {
+	const recordCount, recordBytes, valueBytes = 20, 64, 28
+	member, database, store := openChecksummedStore(t, nil)
+	require.NoError(t, store.Restore(database))
+	for index := range recordCount {
+		store.Put([]byte{'k', 'e', 'y', byte(index)}, make([]byte, valueBytes), lease.NoLease)
+	}
+	database.ForceCommit()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(member.getEtcdDirectory())))
+	transaction, contents := beginRead(t, datadir.ToBackendFileName(directory))
+	bucket := transaction.Bucket(schema.Key.Name())
+	expected, page := listEntries(bucket), contents[int(bucket.Root())*os.Getpagesize():]
+	require.Len(t, expected[0].value, recordBytes-revisionBytes)
+	for bit := range 8 * (pageHeaderBytes + recordCount*elementBytes) {
+		page[bit/8] ^= 1 << (bit % 8)
+		actual, _, err := salvageRecords(transaction, contents, slog.New(slog.DiscardHandler))
+		require.NoError(t, err, "bit=%d", bit)
+		require.True(t, areRecordsEqual(expected, actual), "bit=%d", bit)
+		page[bit/8] ^= 1 << (bit % 8)
+	}
+}
