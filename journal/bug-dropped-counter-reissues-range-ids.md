@@ -25,7 +25,7 @@ the sequences, definitions and accounts, and for a record that was hidden, or de
 
 **Cost.** A recovery that loses a current value needs `accept-old-meta`. So does any repair of a file of format 2 or 3, which has no digest.
 
-**Limits.** A definition or an account with several damaged bits is lost, reverted or served as it is, after that acceptance. Without `meta/cluster-id`, the stores refuse the survivor for good.
+**Limits.** A definition or an account with several damaged bits is [lost or reverted](bug-recovery-of-meta-misses-damage.md) after that acceptance. Without `meta/cluster-id`, the stores refuse the survivor for good.
 
 **Power loss during the copy,** by reading: the copy and the link to the original are synced before the rename, and the next start removes a partial copy.
 A second salvage keeps the mark.
