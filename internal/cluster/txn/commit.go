@@ -96,7 +96,7 @@ type committer struct {
 	unlockedKeyCount int
 	// decidingSendCount counts the one-phase requests, and the staged ones of the primary key, that may have succeeded.
 	decidingSendCount int
-	// priorityTimestamp is 0 if no reservation is to reject the transaction, as when it has queued for its rows.
+	// priorityTimestamp is 0 if the transaction has queued for all its existing rows, so that no reservation rejects it.
 	priorityTimestamp uint64
 	// staging is set during the prewrites of a parallel commit.
 	staging *staging
@@ -125,9 +125,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 		_, isLocked := transaction.locks.findRow(key)
 		return !isLocked
 	}
-	// A rejection delays a retryable insert, but would fail that of an explicit transaction.
-	isUnqueued := transaction.isRetryable && len(transaction.locks.rows) == 0 && transaction.group == nil
-	if isUnqueued || slices.ContainsFunc(transaction.existingRowKeys, lacksRowLock) {
+	if slices.ContainsFunc(transaction.existingRowKeys, lacksRowLock) {
 		commit.priorityTimestamp = transaction.getPriorityTimestamp()
 	}
 	commit.shortenPrimaryKey()

@@ -65,8 +65,7 @@ func (transaction *Transaction) planReservation(plan RetryPlan, conflict *Confli
 	}
 	lost, _ := writes.Get(write{key: conflict.Key})
 	hasNewRows := len(plan.RowKeys) > maxRetryKeyCount && (lost.isNewRow || previous != nil && previous.hasNewRows)
-	// The rejection may be for a new row, whose reservation the retry must wait for.
-	if hasNewRows || conflict.isReserved {
+	if hasNewRows {
 		rowKeys = nil
 		writes.Ascend(func(buffered write) bool {
 			if buffered.isRow {

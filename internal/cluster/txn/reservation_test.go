@@ -163,9 +163,6 @@ func TestReservations(t *testing.T) {
 		require.NoError(t, retry.Commit(fixture.ctx, nil))
 		fixture.requireRelease()
 	})
-	t.Run("inserts_wait_for_listed_keys", func(t *testing.T) {
-		testInsertsWaitForListedKeys(t, newReservationFixture(newFixture(t, cluster), 100))
-	})
 	t.Run("large_insert_spares_other_rows", func(t *testing.T) {
 		fixture, plan := newReservationFixture(newFixture(t, cluster), 100), new(txn.RetryPlan)
 		for lossCount := range 6 {

@@ -34,7 +34,7 @@ func (call *kvCall) applyReservations() error {
 	if reserved != nil {
 		service.reservations.addReservation(call)
 		// The holder of a row lock commits without a priority_timestamp.
-		isQueued, hasRowLock := service.reservations.hasOlderReservation(request, reserved.Keys, nil), slices.ContainsFunc(reserved.Keys, service.rows.isHeld)
+		isQueued, hasRowLock := service.reservations.hasOlderReservation(request, reserved.Keys), slices.ContainsFunc(reserved.Keys, service.rows.isHeld)
 		call.evaluate = func(mvcc.View) (*pb.KVResponse, error) {
 			return &pb.KVResponse{IsQueued: isQueued, HasRowLock: hasRowLock}, nil
 		}
@@ -43,16 +43,13 @@ func (call *kvCall) applyReservations() error {
 	if request.PriorityTimestamp == 0 {
 		return nil
 	}
-	var insertedKeys [][]byte
 	sortedKeys := request.GetGet().GetKeys()
 	for _, mutation := range request.GetPrewrite().GetMutations() {
-		if mutation.IsNewRow || mutation.IsExpectedAbsent {
-			insertedKeys = append(insertedKeys, mutation.Key)
-		} else {
+		if !mutation.IsNewRow && !mutation.IsExpectedAbsent {
 			sortedKeys = append(sortedKeys, mutation.Key)
 		}
 	}
-	if service.reservations.hasOlderReservation(request, sortedKeys, insertedKeys) {
+	if len(sortedKeys) > 0 && service.reservations.hasOlderReservation(request, sortedKeys) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_ROW_RESERVED, "a statement older than priority_timestamp=%d has reserved a row", request.PriorityTimestamp)
 	}
 	return nil
@@ -74,9 +71,8 @@ func (reservations *rowReservations) removeReservations(isRemoved func(*pb.KVReq
 	reservations.entries = slices.DeleteFunc(reservations.entries, func(entry rowReservation) bool { return isRemoved(entry.call.request) })
 }
 
-// hasOlderReservation removes the expired reservations. insertedKeys are covered only where they are listed, so
-// that the reservation of a whole range does not stop appends.
-func (reservations *rowReservations) hasOlderReservation(request *pb.KVRequest, sortedKeys, insertedKeys [][]byte) bool {
+// hasOlderReservation requires at least one key. It removes the expired reservations.
+func (reservations *rowReservations) hasOlderReservation(request *pb.KVRequest, sortedKeys [][]byte) bool {
 	reservations.mutex.Lock()
 	defer reservations.mutex.Unlock()
 	now := reservations.runtime.GetUptime()
@@ -85,18 +81,16 @@ func (reservations *rowReservations) hasOlderReservation(request *pb.KVRequest, 
 		if request.HoldsRowLocks && entry.call.request.GetReserveRows().IsWaiting {
 			return false
 		}
-		return entry.call.request.PriorityTimestamp < request.PriorityTimestamp && (entry.coversAnyKey(request.Header.RangeId, sortedKeys) || entry.listsAnyKey(insertedKeys))
+		return entry.call.request.PriorityTimestamp < request.PriorityTimestamp && entry.coversAnyKey(request.Header.RangeId, sortedKeys)
 	})
 }
 
 func (entry rowReservation) coversAnyKey(rangeID uint64, sortedKeys [][]byte) bool {
-	request := entry.call.request
-	return len(sortedKeys) > 0 && request.GetReserveRows().IsWholeRange && request.Header.RangeId == rangeID || entry.listsAnyKey(sortedKeys)
-}
-
-func (entry rowReservation) listsAnyKey(sortedKeys [][]byte) bool {
 	reserved := entry.call.request.GetReserveRows()
-	if len(sortedKeys) == 0 || bytes.Compare(sortedKeys[len(sortedKeys)-1], reserved.Keys[0]) < 0 || bytes.Compare(reserved.Keys[len(reserved.Keys)-1], sortedKeys[0]) < 0 {
+	if reserved.IsWholeRange && entry.call.request.Header.RangeId == rangeID {
+		return true
+	}
+	if bytes.Compare(sortedKeys[len(sortedKeys)-1], reserved.Keys[0]) < 0 || bytes.Compare(reserved.Keys[len(reserved.Keys)-1], sortedKeys[0]) < 0 {
 		return false
 	}
 	return slices.ContainsFunc(sortedKeys, func(key []byte) bool {
