@@ -309,6 +309,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A node's start removed the restart proof of another](bug-start-removes-proof-of-other-node.md)
 - [The largest commit to meta timed out on a busy host](bug-large-meta-commit-times-out.md)
 - [A new range omitted a zone with a live store](bug-new-range-omits-live-zone.md)
+- [Queued transfers to a dead store delayed its repair](bug-queued-transfers-delay-repair.md)
 - [An import of large rows exceeded its memory](bug-import-of-large-rows-exceeds-memory.md)
 - [An index on JSON documents exceeded a worker's memory](bug-json-index-exceeds-worker-memory.md)
 - [Commands that hung, gave poor advice or used too much memory](bug-operator-commands-hang-or-mislead.md)

@@ -33,6 +33,7 @@ var fixedReproductions = map[string]reproduction{
 	"limited_scan_resolves_locks_singly":      {},
 	"paused_node_misses_replaced_meta":        {},
 	"peer_outage_exhausts_full_disk":          {needsRoot: true, programs: []string{"unshare"}},
+	"queued_transfers_delay_repair":           {},
 	"read_validation_blocks_healthy_rows":     {},
 	"rebuild_discards_shared_ingest":          {needsRoot: true, programs: []string{"unshare"}},
 	"rehearsed_copy_gains_restart_proof":      {},

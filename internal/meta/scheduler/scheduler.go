@@ -11,8 +11,10 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,6 +53,8 @@ var (
 		Buckets: prometheus.ExponentialBuckets(100e-6, 4, 9),
 	})
 )
+
+var errDeadReceiver = errors.New("the store that would receive the replica or the leadership is dead")
 
 // Options are the scheduler's targets.
 type Options struct {
@@ -175,11 +179,22 @@ func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operati
 	}
 }
 
+// hasDeadReceiver reports whether operation gives the leadership or a new replica to a dead store.
+func (scheduler *Scheduler) hasDeadReceiver(operation *operation) bool {
+	isReceiver := operation.isLeaderTransfer() || operation.route.Range.FindReplica(operation.storeID) == nil
+	return isReceiver && !slices.ContainsFunc(scheduler.config.Registry.ListStores(), func(store registry.Store) bool {
+		return store.StoreId == operation.storeID && store.IsAlive
+	})
+}
+
 func (scheduler *Scheduler) executeOperation(ctx context.Context, operation *operation) (err error) {
 	// The operation may have been queued for a long time.
 	current := scheduler.config.Directory.Lookup(operation.route.Range.Span, 1, false)
 	if len(current) == 0 || current[0].Route.Range.Epoch != operation.route.Range.Epoch {
 		return rangeadmin.ErrRangeChanged
+	}
+	if scheduler.hasDeadReceiver(operation) {
+		return errDeadReceiver
 	}
 	ctx, cancel := scheduler.config.Runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
