@@ -301,8 +301,8 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [An upgrade keeps what earlier releases have stored](bug-upgrade-keeps-earlier-damage.md) (open)
 - [A commit of a few large rows was slow to fail over](bug-large-rows-delay-failover.md)
 - [A large `INSERT IGNORE` starved beside upserts](bug-bulk-insert-starves-beside-upserts.md)
-- [A large `INSERT IGNORE` starved beside plain inserts](bug-bulk-insert-starves-beside-plain-inserts.md)
-- [A locking read that found no row excluded nothing](bug-empty-locking-read-excludes-nothing.md)
+- [A large `INSERT IGNORE` starved beside plain inserts](bug-bulk-insert-starves-beside-plain-inserts.md) (open)
+- [A locking read that found no row excluded nothing](bug-empty-locking-read-excludes-nothing.md) (open)
 - [Autocommit lookups never split a range](bug-point-reads-never-split-range.md)
 - [Meta nodes on empty directories served an empty catalog](bug-empty-meta-serves-empty-catalog.md)
 - [Queued reservations timed out one after another](bug-reservations-time-out-in-series.md)

@@ -4,15 +4,18 @@
 
 **Cause.** A leader checked no insert against reservations.
 
-**Fix.** It checks inserts against the keys that a reservation lists, and never against a whole range. An autocommit statement without a row lock now sends its age. If it is rejected,
-its retry waits for its new rows too. The copy takes 6.7 s.
+**Failed fix** (55b1d29d, reverted). Leaders checked inserts against the keys that a reservation lists, and an autocommit statement without a row lock sent its age. The copy took 6.7 s,
+and inserts of its keys waited for up to 14 s. The independent model tester of that change found regressions that are worse than the bug:
 
-**Cost.** An insert of a key that the copy is about to write waits for the copy, and then gets 1062. That took 6 and 14 s in two runs on a busy host, and writes of other rows at most 0.6 and 2.1 s.
+| Workload | Before | With the change |
+|---|---|---|
+| Errors 1213 of transactions that update a private row and insert two keys, beside batched upserts | At most 8% | 43 to 56% |
+| Small `INSERT IGNORE` statements in 8 s, beside batched upserts | 1,437 | 155 |
+| Stall of autocommit inserts beside a copy that still starves | 0.14 s | 6.6 s |
 
-**Rejected.** Sending the age of explicit transactions that only insert raised their errors 1213 from 15 to 73 in 6 s beside batched upserts. They can therefore
-still starve the copy (`bulk_insert_starves_beside_transactions`, open).
+Sending the age of explicit transactions that only insert also raised their errors 1213, from 15 to 73 in 6 s.
 
-**Test.** `TestReservations/inserts_wait_for_listed_keys`.
+**Tests.** The bug is open: `bulk_insert_starves_beside_plain_inserts` is expected to fail. `mixed_transaction_fails_on_reserved_insert` covers the first regression.
 
 ## Failed fixes of `growing_copy_starves_beside_upserts`
 

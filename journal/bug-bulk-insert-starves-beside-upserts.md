@@ -6,7 +6,8 @@
 
 **Fix.** Once a statement on over 16 rows has lost one of its new rows, it reserves those too. An upsert of one row takes a row lock, so it then waits. The copy takes 5.5 s.
 
-**Rejected.** Checking every insert against reservations would let one of whole ranges stop the appends to a table. An insert that takes no row lock, such as a plain one or a batch, could therefore still win, until [a later fix](bug-bulk-insert-starves-beside-plain-inserts.md).
+**Rejected.** Checking every insert against reservations would let one of whole ranges stop the appends to a table. An insert that takes no row lock, such as a plain one or a batch, can therefore still win (`bulk_insert_starves_beside_plain_inserts`, open).
+Checking inserts against only the listed keys [failed too](bug-bulk-insert-starves-beside-plain-inserts.md).
 
 **Regression.** The independent model tester of this fix saw such a statement, losing to plain inserts, reserve whole ranges and stall unrelated updates for up to 23 s.
 It now does that only after losing an existing row (`large_insert_spares_other_rows`). As a result, a copy of a growing table still starves

@@ -3,11 +3,11 @@
 **Found by** the independent model tester of application patterns.
 
 **Symptom.** Under `REPEATABLE READ`, concurrent clients all committed a `FOR UPDATE` that found no row followed by an insert, an `INSERT ... SELECT ... WHERE NOT EXISTS`, or
-an insert of `MAX(n) + 1`. With 4 clients and 30 values, each form in `empty_locking_read_excludes_nothing` stored 89 or 90 duplicates. It now stores none.
+an insert of `MAX(n) + 1`. With 4 clients and 30 values, each form in `empty_locking_read_excludes_nothing` stored 89 or 90 duplicates.
 
 **Cause.** A locking read locked only the rows that it returned, and the query of an `INSERT` none.
 
-**Fix.** [Predicate guards](../docs/transactions.md#predicate-guards). A guard is the lock of an absent row, so no format or protocol changes, and row locks and reservations order its retries.
+**Failed fix** (fc9f42f9, reverted). A transaction that added a row to the result of its own locking read locked a *predicate guard*: an absent row whose key is a hash of the equalities of that read. The script then stored no duplicates.
 The first version missed `MAX(n)`, whose order is not that of the table's query.
 
 **Rejected** (by reading; none was built).
@@ -28,9 +28,21 @@ The table has the commits in 4 s, with the errors 1213 in parentheses. The host 
 | 1 that copies 30,000 rows with `NOT EXISTS`, between live tables | 6 (0) | 5 (0), 2 (0) |
 | 16 with `MAX(n) + 1` for one value, in autocommit mode | 1,576 (0), of which 140 distinct | 287 (0), 155 (0), all distinct |
 
-**Cost.** One more key for each guarded row, usually in the table's last range. Reads with the same equalities share a guard even if their ranges or other conditions are disjoint,
-so concurrent bookings of one room for different days now conflict.
+The independent model tester of predicate guards found three regressions, whose scripts remain as tests:
 
-**Open** (`unguarded_read_excludes_nothing`). Reads with equalities on different columns share no guard, and an `UPDATE` or `DELETE` by a range has none. Nor has a read that follows the insert, or that 256 others follow.
+| Script | Without guards | With guards |
+|---|---|---|
+| `guard_makes_join_quadratic`, with 10,000 rows | 0.1 to 0.3 s | 11 to 23 s |
+| `disjoint_writes_share_guard` | Both commit, as in MySQL. 32 autocommit clients insert 2,094 rows in 8 s | One gets 1213. They insert 251 |
+| `guarded_append_fails_beside_large_update` | No error | 70 of 358 transactions get 1213 |
 
-**Test.** `TestGateway/predicate_locks`, and the script.
+The fix was also incomplete. `MAX(n) ... FOR UPDATE` shared no guard with `INSERT ... SELECT MAX(n)`, and neither did reads with equalities on different columns.
+
+**Two smaller versions failed too.** The figures are of one run each.
+
+1. Only reads whose whole condition is single-value equalities took a guard, including ordered ones, and no join probe did. That fixed the first two scripts and `MAX(n)`. In the third, 62 of 308 transactions still got 1213, because the reservation of a whole range covers the guard.
+2. The guard was also locked as an index entry instead of a row. The third script passed. But once its transaction also updated a row of another table by a secondary key, and so sent its age, 65 of 304 got 1213, against 0 of 270 without guards.
+
+A leader would have to distinguish guards from rows, which was not built. These errors in working programs are worse than the documented write skew, which a unique key or `SERIALIZABLE` prevents.
+
+**Test.** The bug is open: `empty_locking_read_excludes_nothing` is expected to fail.

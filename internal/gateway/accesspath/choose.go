@@ -175,7 +175,7 @@ func makePath(key *Key, restrictions []restriction) *Path {
 		if !current.isRestricted || len(prefixes) > 1 && len(prefixes)*len(current.intervals) > maxSpanProduct {
 			break
 		}
-		if current.hasRange() {
+		if slices.ContainsFunc(current.intervals, func(value interval) bool { return !value.isPoint && !value.isRare }) {
 			last, path.hasRange = current.intervals, true
 			break
 		}

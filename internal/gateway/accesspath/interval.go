@@ -24,11 +24,6 @@ type restriction struct {
 	intervals []interval
 }
 
-// hasRange is false if the restriction is a list of values.
-func (values restriction) hasRange() bool {
-	return slices.ContainsFunc(values.intervals, func(value interval) bool { return !value.isPoint && !value.isRare })
-}
-
 func restrictTo(intervals ...interval) restriction {
 	return restriction{isRestricted: true, intervals: intervals}
 }

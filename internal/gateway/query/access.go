@@ -37,8 +37,6 @@ type tableAccess struct {
 	conjuncts []*predicate
 	// isRepeated is set if the consumer may stop after a few rows without a limit.
 	isRepeated bool
-	// isHashInput marks the uncorrelated of another access, which locks the predicates of its lookups.
-	isHashInput bool
 
 	// nextChoice, if not nil, is for the next run. lastChoice is that of the last run under EXPLAIN ANALYZE.
 	nextChoice, lastChoice *sqltable.Choice
@@ -124,24 +122,7 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	if err != nil {
 		return err
 	}
-	err = access.readChoice(ctx, choice, row, emit)
-	isWriteTarget := access.member.storedRow != 0
-	// A read that stops early has found its rows. Only the first rows of an order, unless they are locked, need a guard.
-	needsGuard := err == nil || choice != nil && choice.IsOrdered && !access.table.IsLocking() && !isWriteTarget
-	if needsGuard && !access.isHashInput && access.table.LocksPredicates(isWriteTarget) {
-		if choice == nil {
-			choice = access.guessPath(ctx, row)
-		}
-		access.query.Row = row
-		access.table.LockPredicate(ctx, choice, isWriteTarget)
-	}
-	return err
-}
-
-// readChoice reads the hash table if choice is nil.
-func (access *tableAccess) readChoice(ctx *sql.Context, choice *sqltable.Choice, row sql.Row, emit func() error) error {
 	if choice == nil {
-		access.uncorrelated.isHashInput = true
 		return access.hashed.produceRows(ctx, row, emit)
 	}
 	if access.isMeasured {

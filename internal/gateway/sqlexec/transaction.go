@@ -58,7 +58,6 @@ func (session *Session) openTransaction() {
 	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
 	session.isolation, session.nextIsolation = cmp.Or(session.nextIsolation, session.settings.isolation), ""
 	session.transaction.IsSerializable, session.aborted = session.isolation == serializable, abortedTransaction{}
-	session.transaction.IsRepeatableRead = session.isolation == snapshotIsolation
 }
 
 // takeReadOnlyMode returns the access mode of a new transaction.
@@ -322,7 +321,7 @@ func (session *Session) skipTakenValues(ctx *sql.Context, cause error, startTime
 
 func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	defer transaction.Rollback()
-	transaction.IsSerializable, transaction.IsRepeatableRead = session.isolation == serializable, session.isolation == snapshotIsolation
+	transaction.IsSerializable = session.isolation == serializable
 	result, err := session.runStatement(ctx, transaction, kind, run)
 	if transaction.IsStarted() {
 		session.nextIsolation, session.nextTransactionIsReadOnly = "", nil

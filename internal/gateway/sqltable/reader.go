@@ -97,7 +97,8 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 	reader := &Reader{
 		statement: statement, table: table, transaction: statement.transaction.started, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,
 		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
-		isLocking: statement.locksRowsOf(table),
+		// The locks of an autocommit query would be released at once.
+		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
 	}
 	if path.RowLimit > 0 {
 		reader.batchSize = int(min(path.RowLimit, maxBatchSize))

@@ -55,8 +55,6 @@ type Schema struct {
 	allowsEqualIDs bool
 	// isReadOnlyView is set if the indexes that are newer than a transaction's snapshot are omitted.
 	isReadOnlyView bool
-	// getPredicateParts caches makePredicateParts.
-	getPredicateParts func() []*rowcodec.KeyPart
 }
 
 // NewSchema prepares a table version.
@@ -69,7 +67,6 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	schema.generatedColumn = slices.IndexFunc(descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
 	schema.hasRowID = slices.ContainsFunc(descriptor.Columns, (*pb.Column).GetIsHidden)
 	schema.describeColumns()
-	schema.getPredicateParts = sync.OnceValue(schema.makePredicateParts)
 	schema.primaryKey = accesspath.NewPrimaryKey(codec)
 	schema.publicKeys = []*accesspath.Key{schema.primaryKey}
 	for _, index := range descriptor.Indexes {

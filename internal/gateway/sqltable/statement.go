@@ -130,11 +130,6 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	if started == nil || len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
 		return nil
 	}
-	for _, editor := range statement.editors {
-		if err := editor.addPredicateGuards(ctx); err != nil {
-			return err
-		}
-	}
 	if err := statement.lockMatchedRows(ctx); err != nil {
 		return err
 	}
@@ -164,11 +159,6 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 		}
 	}
 	return nil
-}
-
-// locksRowsOf is false in an autocommit query, whose locks would be released at once.
-func (statement *Statement) locksRowsOf(table *Table) bool {
-	return table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit)
 }
 
 // lockRows waits for the other writers of rows that the statement is about to read and then write or lock.

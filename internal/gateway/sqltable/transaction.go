@@ -45,8 +45,8 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 // Transaction is a transaction with its schema leases. It takes its snapshot when it first needs
 // one. It is not safe for concurrent use, and must end with Commit or Rollback.
 type Transaction struct {
-	// IsSerializable and IsRepeatableRead are set before Start.
-	IsSerializable, IsRepeatableRead bool
+	// IsSerializable is set before Start.
+	IsSerializable bool
 	// CheckCommit, if set, runs on any goroutine once the commit timestamp is issued. Its error aborts the commit.
 	CheckCommit func() error
 
@@ -62,9 +62,6 @@ type Transaction struct {
 	statement *Statement
 	// rowKeysByUniqueHash lists the rows to which a READ COMMITTED transaction has written each unique value.
 	rowKeysByUniqueHash map[uint64][][]byte
-	// predicates are those of the latest locking reads, and predicateBytes is their size.
-	predicates     []lockedPredicate
-	predicateBytes int
 }
 
 type leasedTable struct {
@@ -267,5 +264,5 @@ func (transaction *Transaction) GetSizeBytes() int64 {
 			}
 		}
 	})
-	return int64(transaction.started.GetMemoryBytes() + retainedBytes + transaction.started.GetReadSetBytes() + transaction.predicateBytes)
+	return int64(transaction.started.GetMemoryBytes() + retainedBytes + transaction.started.GetReadSetBytes())
 }

@@ -1,4 +1,4 @@
-"""A copy of 100,000 rows with INSERT IGNORE ... SELECT fails with 1213 beside transactions that insert 10 of those ids per second.
+"""A copy of 100,000 rows with INSERT IGNORE ... SELECT fails with 1213 beside plain inserts of 10 of those ids per second.
 
 --control inserts other ids.
 """
@@ -19,8 +19,7 @@ def reproduce_bug(cluster, is_control):
     start_time = time.monotonic()
     backfill = start_thread(cluster.open_connection().try_statement, "INSERT IGNORE INTO target SELECT * FROM source")
     while not backfill.done():
-        for statement in ("BEGIN", f"INSERT INTO target VALUES ({random.randint(1, ROW_COUNT) + is_control * ROW_COUNT}, 1)", "COMMIT"):
-            connection.try_statement(statement)
+        connection.try_statement(f"INSERT INTO target VALUES ({random.randint(1, ROW_COUNT) + is_control * ROW_COUNT}, 1)")
         time.sleep(0.1)
     yield "the backfill succeeds", f"{backfill.result()} after {time.monotonic() - start_time:.1f} s", bool(backfill.result().error_code)
 
