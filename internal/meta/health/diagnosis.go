@@ -76,7 +76,7 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 	var result diagnosis
 	var downStores []*storeView
 	var awaitedStoreIDs []uint64
-	needsTarget := len(failedStoreIDs) == 0
+	needsTarget, damagedDatabaseCount := len(failedStoreIDs) == 0, 0
 	for _, storeID := range failedStoreIDs {
 		store := view.getStore(storeID)
 		if HasApplyLag(store.Statistics, descriptor) && view.isIntactAndServing(descriptor, descriptor.FindReplica(storeID)) {
@@ -98,7 +98,8 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 			continue
 		}
 		if store.isServing && store.Statistics.GetIsDatabaseDamaged() && !store.recoveringRangeIDs[descriptor.RangeId] {
-			result.addFinding(store.Name+" has a damaged database", "wait for its replacement, which follows the next scrub of its peers; if a peer is damaged too, take a backup, drop the affected tables, and restart one of the two with its store directory moved aside")
+			result.addFinding(store.Name+" has a damaged database", "wait for its replacement, which follows the next scrub of its peers; if a peer is damaged too, take a backup, drop the affected tables, and restart one of the two with its store directory moved aside, or their disks can fill")
+			damagedDatabaseCount++
 			continue
 		}
 		if store.isServing {
@@ -120,6 +121,7 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 	switch {
 	case needsTarget:
 		result.addFinding("replicas are missing", "wait for the repair, which needs a live store with free space that has no replica of the range")
+	case damagedDatabaseCount == len(failedStoreIDs):
 	case len(downStores) == 0:
 		result.addFinding("", networkRemedy)
 	case !isUnavailable:

@@ -34,6 +34,7 @@ func TestDamagedDatabasesServeButAreNotRedundant(t *testing.T) {
 	require.Zero(t, health.UnavailableRangeCount)
 	require.Positive(t, health.UnderReplicatedRangeCount)
 	require.Contains(t, health.Problems[0].Cause, "s2 has a damaged database")
+	require.NotContains(t, health.Problems[0].Remedy, networkRemedy)
 	require.Error(t, view.CheckServingQuorums(1))
 	require.Error(t, view.CheckSnapshots(3))
 }
