@@ -286,6 +286,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Damaged databases needed an operator](bug-damaged-databases-need-operator.md)
 - [The repair of two damaged stores stopped both](bug-damage-repair-stops-both-stores.md)
 - [A compaction stopped two damaged stores](bug-compaction-stops-damaged-stores.md)
+- [A damaged store reclaims almost no space (open)](bug-failed-compaction-retains-all-space.md)
 - [A rebuild discarded the ingested segment that a peer needed](bug-rebuild-discards-shared-ingest.md)
 - [A missing format marker needed an operator](bug-missing-format-marker-needs-operator.md)
 - [A rebuilt replica kept waiting for a snapshot](bug-rebuilt-replica-stays-blocked.md)

@@ -18,6 +18,6 @@ and all replicas were equal within a minute. In 3,000 databases with damage at a
 | Suspending all compactions of a damaged store, with the moves that separate such stores | Both scripts of [those moves](bug-damage-repair-stops-both-stores.md) passed, but three stores offer no target. A store that waits hours for its peers' scrub would compact nothing. It also replaces the compaction scheduler of healthy stores, and a move still trusts an unscrubbed sender. |
 | Excising dropped tables on a damaged store | That freed 4 MB more, but both stores were still damaged after 80 s. |
 
-**Cost.** The keys around the damage are not compacted until the store is replaced, so they take more space and reads get slower.
+**Cost.** Until it is replaced, the store [reclaims almost no space](bug-failed-compaction-retains-all-space.md), and reads get slower.
 
-**Test.** `TestCompactionOfDamagedTableFailsWithoutExit` fails without the fix, and would if Pebble renamed that function.
+**Test.** `TestCompactionOfDamagedTableFailsWithoutExit` fails without the fix, and would if Pebble renamed that function. Its child process must exit at a read of the damage.

@@ -38,6 +38,7 @@ var reproductions = map[string]reproduction{
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
 	"drop_waits_on_exhausted_disks":            {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
+	"failed_compaction_retains_all_space":      {isSlow: true, isRacy: true},
 	"unconfirmed_meta_voids_proof":             {isSlow: true},
 	"apply_lag_delays_failover":                {isSlow: true, isRacy: true},
 	"unique_build_admits_plain_duplicate":      {},
