@@ -391,6 +391,8 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A predicate beside an aggregate became a JSON boolean](bug-grouped-predicate-becomes-json-boolean.md)
 - [Column names kept commas, comments and carriage returns](bug-column-names-keep-separators.md)
 - [A failed COMMIT or ROLLBACK left its transaction open](bug-failed-commit-leaves-transaction-open.md)
+- [A failed preparation of UNLOCK TABLES released the locks](bug-failed-prepare-releases-table-locks.md)
+- [A killed USE changed the database](bug-killed-use-changes-database.md)
 - [Regular expressions had other matches than in MySQL](bug-regexp-differs-without-error.md)
 - [Date and year literals matched other rows than in MySQL](bug-temporal-literals-match-other-rows.md)
 - [Invalid values were stored as other values](bug-invalid-values-are-stored.md)

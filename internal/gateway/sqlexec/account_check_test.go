@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // expireAccountLease blocks the renewal of the lease until resume is called.
@@ -45,4 +48,25 @@ func TestTransactionEndsAlthoughAccountCheckFails(t *testing.T) {
 	require.Empty(t, harness.run(root, "DROP USER app"))
 	require.Equal(t, "error 1045", harness.run(client, "COMMIT"))
 	require.False(t, session.IsInTransaction())
+}
+
+func TestFailedPreparationKeepsTransactionAndTableLocks(t *testing.T) {
+	harness := newHarness(t)
+	require.NotContains(t, harness.run(harness.NewSession(), "CREATE DATABASE seats", "CREATE TABLE seats.t (id INT PRIMARY KEY)", "CREATE USER clerk", "GRANT ALL ON seats.* TO clerk"), "error")
+	session := harness.executor.NewSession(1000, sql.Client{User: "clerk", Address: anyHost}, sql.Services{})
+	defer session.Close()
+	client := sql.NewContext(t.Context(), sql.WithSession(session))
+	require.NotContains(t, harness.run(client, "SET autocommit = 0", "LOCK TABLES seats.t WRITE", "INSERT INTO seats.t VALUES (1)"), "error")
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, text := range []string{"UNLOCK TABLES", "COMMIT"} {
+		statement, _, err := sqlparse.Parse(client, text, ast.ParserOptions{})
+		require.NoError(t, err)
+		resume := expireAccountLease(&harness.executor.accounts.lease)
+		err = session.DescribeResult(cancelled, statement, nil)
+		resume()
+		require.Error(t, err, text)
+		require.NotNil(t, session.tableLocks, text)
+		require.True(t, session.IsInTransaction(), text)
+	}
 }

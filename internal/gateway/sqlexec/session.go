@@ -114,7 +114,7 @@ func (session *Session) GetClientHost() string { return session.ClientHost }
 // IsInTransaction reports whether a multi-statement transaction is open.
 func (session *Session) IsInTransaction() bool { return session.transaction != nil }
 
-// runCommand calls run with a context that KILL cancels, and converts its error or panic. tree may be nil.
+// runCommand calls run with a context that KILL cancels, and converts its error or panic. tree is nil unless run executes a statement.
 func (session *Session) runCommand(parent context.Context, text string, tree ast.Statement, run func(ctx *sql.Context) error) (err error) {
 	executor := session.executor
 	ctx := sql.NewContext(session.process.beginStatement(parent, text), sql.WithSession(session), sql.WithPid(executor.processID.Add(1)), sql.WithQuery(text),
@@ -210,7 +210,7 @@ func (session *Session) SelectDatabase(parent context.Context, name string) erro
 // DescribeResult checks a statement that is being prepared and calls describe with the columns of
 // its result, if it is a query.
 func (session *Session) DescribeResult(parent context.Context, statement *sqlparse.Statement, describe func(*sql.Context, sql.Schema)) error {
-	return session.runCommand(parent, "", statement.Tree, func(ctx *sql.Context) error {
+	return session.runCommand(parent, "", nil, func(ctx *sql.Context) error {
 		session.beginMetadataStatement(true)
 		columns, err := session.describeStatement(ctx, statement)
 		if err != nil {

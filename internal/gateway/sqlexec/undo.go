@@ -16,7 +16,7 @@ import (
 // next statement sees the effects of a failed attempt.
 type undoLog struct {
 	rowCount, foundRowCount, insertID int64
-	insertUUID                        string
+	insertUUID, database              string
 	// replacedBytes is the memory of the old values of user variables.
 	replacedBytes int64
 	// restorations undo the assignments to variables, when they run in reverse order.
@@ -29,7 +29,10 @@ func (session *Session) startUndoLog() {
 	session.process.sessionMemory.ReleaseBytes(session.undo.replacedBytes)
 	info := session.GetLastQueryInfo()
 	insertUUID, _ := info.LastInsertUUID.Load().(string)
-	session.undo = undoLog{rowCount: info.RowCount.Load(), foundRowCount: info.FoundRows.Load(), insertID: info.LastInsertId.Load(), insertUUID: insertUUID}
+	session.undo = undoLog{
+		rowCount: info.RowCount.Load(), foundRowCount: info.FoundRows.Load(), insertID: info.LastInsertId.Load(),
+		insertUUID: insertUUID, database: session.GetCurrentDatabase(),
+	}
 }
 
 func (session *Session) undoAttempt(ctx *sql.Context) {
@@ -39,6 +42,7 @@ func (session *Session) undoAttempt(ctx *sql.Context) {
 	info.FoundRows.Store(undo.foundRowCount)
 	info.LastInsertId.Store(undo.insertID)
 	info.LastInsertUUID.Store(undo.insertUUID)
+	session.SetCurrentDatabase(undo.database)
 	for _, restoreVariable := range slices.Backward(undo.restorations) {
 		// The variable has had this value, or could not be set in the first place.
 		_ = restoreVariable(ctx)
