@@ -39,3 +39,7 @@ The table has the time until 5,300 waiters with a timeout of 12 s had returned, 
 None of 51 holders was disconnected in any run. In the run of 60 s, six waiters were disconnected and six got 1205; a run of the script without the change also lost a waiter.
 The busiest meta node used 37 to 40 s of CPU instead of about 80. The likely remainder is each waiter's own lease, with five writes to meta and one more per second.
 One lease for all waiters of a gateway would remove most of those writes. It was not tried, since mutual exclusion depends on the leases.
+
+**Names with equal hashes shared no read.** The independent model tester of named locks had 1,500 waiters with a timeout of 3 s alternate between two names of one of the limiter's 1,024 stripes.
+They took 7.6 to 8.9 s instead of 3.9 s, since a stripe kept one result. The limiter now has an entry for each name that is being read (`TestKeysWithEqualHashesShareOnlyTheirOwnReads`),
+so reads of different names are no longer limited to 1,024 at once. `TestOneReadServesALimitedNumberOfSessions` covers the limit of 256.

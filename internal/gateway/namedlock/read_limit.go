@@ -2,7 +2,6 @@ package namedlock
 
 import (
 	"context"
-	"hash/crc32"
 	"sync"
 	"sync/atomic"
 
@@ -17,19 +16,43 @@ const maxSessionsPerRead = 256
 // ReadLimiter runs one read of a lock's queue at a time, and shares its result among the sessions that were
 // waiting when it started. The sessions of a gateway share it. The zero value is ready to use.
 type ReadLimiter struct {
-	// stripes is indexed by the hash of a lock's key.
-	stripes [1024]struct {
-		once             sync.Once
-		startedReadCount atomic.Uint64
-		// reads guards lastRead.
-		reads    *semaphore.Weighted
-		lastRead queueRead
+	// mutex guards readers and each referenceCount.
+	mutex sync.Mutex
+	// readers has an entry for each key with a running readQueue.
+	readers map[string]*queueReader
+}
+
+type queueReader struct {
+	referenceCount   int
+	startedReadCount atomic.Uint64
+	// reads guards lastRead.
+	reads    *semaphore.Weighted
+	lastRead queueRead
+}
+
+func (limiter *ReadLimiter) acquireReader(key string) (_ *queueReader, release func()) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if limiter.readers == nil {
+		limiter.readers = map[string]*queueReader{}
+	}
+	reader := limiter.readers[key]
+	if reader == nil {
+		reader = &queueReader{reads: semaphore.NewWeighted(1)}
+		limiter.readers[key] = reader
+	}
+	reader.referenceCount++
+	return reader, func() {
+		limiter.mutex.Lock()
+		defer limiter.mutex.Unlock()
+		if reader.referenceCount--; reader.referenceCount == 0 {
+			delete(limiter.readers, key)
+		}
 	}
 }
 
 // queueRead is the result of a successful List.
 type queueRead struct {
-	key            string
 	sequenceNumber uint64
 	sessionCount   int
 	entries        []metakv.Entry
@@ -42,20 +65,20 @@ func (limiter *ReadLimiter) readQueue(ctx context.Context, store metakv.Store, k
 	if limiter == nil {
 		return store.List(ctx, key)
 	}
-	stripe := &limiter.stripes[crc32.ChecksumIEEE([]byte(key))%uint32(len(limiter.stripes))]
-	stripe.once.Do(func() { stripe.reads = semaphore.NewWeighted(1) })
-	earlierReadCount := stripe.startedReadCount.Load()
-	if err := stripe.reads.Acquire(ctx, 1); err != nil {
+	reader, release := limiter.acquireReader(key)
+	defer release()
+	earlierReadCount := reader.startedReadCount.Load()
+	if err := reader.reads.Acquire(ctx, 1); err != nil {
 		return nil, 0, err
 	}
-	defer stripe.reads.Release(1)
-	read := &stripe.lastRead
-	if read.key != key || read.sequenceNumber <= earlierReadCount || read.sessionCount == maxSessionsPerRead {
-		sequenceNumber := stripe.startedReadCount.Add(1)
+	defer reader.reads.Release(1)
+	read := &reader.lastRead
+	if read.sequenceNumber <= earlierReadCount || read.sessionCount == maxSessionsPerRead {
+		sequenceNumber := reader.startedReadCount.Add(1)
 		if entries, revision, err = store.List(ctx, key); err != nil {
 			return nil, 0, err
 		}
-		*read = queueRead{key: key, sequenceNumber: sequenceNumber, entries: entries, revision: revision}
+		*read = queueRead{sequenceNumber: sequenceNumber, entries: entries, revision: revision}
 	}
 	read.sessionCount++
 	return read.entries, read.revision, nil

@@ -2,6 +2,8 @@ package namedlock
 
 import (
 	"context"
+	"hash/crc32"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -76,5 +78,45 @@ func TestQueueReadObservesEarlierWrite(t *testing.T) {
 		entries, _, err := limiter.readQueue(t.Context(), store, key)
 		require.NoError(t, err)
 		require.Len(t, entries, 1)
+	})
+}
+
+// countQueueReads returns the number of Lists that serve concurrent reads of keys, and checks each result.
+func countQueueReads(t *testing.T, keys []string) int64 {
+	memory, limiter := metakvtest.NewMemory(concurrency.System), new(ReadLimiter)
+	var readCount atomic.Int64
+	store := observedStore{slowListStore{memory}, func() { readCount.Add(1) }}
+	var sessions errgroup.Group
+	for _, key := range keys {
+		_, err := memory.Commit(t.Context(), nil, metakv.Put(key, nil))
+		require.NoError(t, err)
+		sessions.Go(func() error {
+			entries, _, err := limiter.readQueue(t.Context(), store, key)
+			if assert.Len(t, entries, 1) {
+				assert.Equal(t, key, entries[0].Key)
+			}
+			return err
+		})
+		synctest.Wait()
+	}
+	require.NoError(t, sessions.Wait())
+	require.Empty(t, limiter.readers)
+	return readCount.Load()
+}
+
+func TestKeysWithEqualHashesShareOnlyTheirOwnReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := []string{makeLockKey("plumless"), makeLockKey("buckeroo")}
+		require.Equal(t, crc32.ChecksumIEEE([]byte(keys[0])), crc32.ChecksumIEEE([]byte(keys[1])))
+		require.EqualValues(t, 4, countQueueReads(t, slices.Repeat(keys, 50)))
+	})
+}
+
+func TestOneReadServesALimitedNumberOfSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The first List starts before the other sessions arrive, so it serves one.
+		keys := slices.Repeat([]string{makeLockKey("job")}, maxSessionsPerRead+2)
+		require.EqualValues(t, 2, countQueueReads(t, keys[1:]))
+		require.EqualValues(t, 3, countQueueReads(t, keys))
 	})
 }
