@@ -171,12 +171,15 @@ func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKeys ...string) 
 	for _, entry := range entries {
 		byKey[entry.Key] = entry
 	}
+	ownRevision := byKey[makeHolderKey(holder.lease.id)].ModRevision
 	for index := 0; index < len(awaitedKeys); index++ {
 		owner := byKey[awaitedKeys[index]].Lease
 		if owner == holder.lease.id {
 			return sqlerror.NamedLockDeadlock.New("Deadlock found when trying to get user-level lock; release the session's locks and acquire them again")
 		}
-		if edges, isUnvisited := byKey[makeHolderKey(owner)]; isUnvisited {
+		// The session that added later edges reports their cycle. Waiters for table locks rewrite their edges
+		// repeatedly, and could defer to each other without end.
+		if edges, isUnvisited := byKey[makeHolderKey(owner)]; isUnvisited && (edges.ModRevision < ownRevision || holder.awaitsTableLock) {
 			delete(byKey, edges.Key)
 			awaitedKeys = append(awaitedKeys, strings.Split(string(edges.Value), "\n")...)
 		}

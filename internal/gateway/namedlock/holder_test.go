@@ -208,3 +208,31 @@ func TestReadsOfOneQueueAreLimited(t *testing.T) {
 		require.EqualValues(t, 2, blockedCount)
 	})
 }
+
+func TestSimultaneousWaitsOfACycleFailOneSession(t *testing.T) {
+	for _, sessionCount := range []int{2, 3, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			// The delays before and after each List let every session read the complete cycle.
+			store := observedStore{slowListStore{metakvtest.NewMemory(concurrency.System)}, func() { time.Sleep(time.Millisecond) }}
+			var holders []*Holder
+			for index := range sessionCount {
+				holders = append(holders, newHolder(t, store, strconv.Itoa(index), t.Fail))
+			}
+			var acquisitionCount atomic.Int64
+			var sessions errgroup.Group
+			for index, holder := range holders {
+				sessions.Go(func() error {
+					isAcquired, err := holder.AcquireLock(t.Context(), strconv.Itoa((index+1)%sessionCount), time.Minute)
+					if isAcquired {
+						acquisitionCount.Add(1)
+					}
+					holder.ReleaseAllLocks()
+					holder.FinishStatement()
+					return err
+				})
+			}
+			require.ErrorContains(t, sessions.Wait(), "3058")
+			require.EqualValues(t, sessionCount-1, acquisitionCount.Load())
+		})
+	}
+}
