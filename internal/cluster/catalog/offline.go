@@ -62,6 +62,15 @@ func (catalog *Catalog) publishOffline(ctx context.Context, current Table, condi
 	return catalog.PublishTable(ctx, current, next, conditions, markers...)
 }
 
+// FinishPendingDrop completes the drop of a table with the name, if one has started. Until then GetTable fails
+// with ErrTableNotFound, although gateways with older leases can read and write the table.
+func (catalog *Catalog) FinishPendingDrop(ctx context.Context, database, name string) error {
+	if err := catalog.checkNameAvailable(ctx, database, name); !errors.Is(err, ErrTableExists) {
+		return err
+	}
+	return nil
+}
+
 // finishDrop removes a table whose drop has started. The name stays taken until then, because a
 // gateway with an old lease would send the writes for a new table of that name to the old one.
 func (catalog *Catalog) finishDrop(ctx context.Context, tableID uint64) error {

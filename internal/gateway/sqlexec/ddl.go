@@ -263,6 +263,9 @@ func (session *Session) resolveDroppedTables(ctx *sql.Context, drop *ast.DDL) (t
 			table, err = session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
 		}
 		if errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, catalog.ErrDatabaseNotFound) {
+			if err := session.executor.cluster.Catalog.FinishPendingDrop(ctx, database, name.Name.String()); err != nil {
+				return nil, err
+			}
 			err = downgradeError(ctx, drop.IfExists, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", name.Name))
 		} else if err == nil {
 			tables = append(tables, table)
