@@ -41,7 +41,7 @@ kernel's read-ahead and include sockets. For comparisons, 22dcf4d was built with
 ## The cost of the fixes, measured again
 
 Three alternating runs of 3bddb47 and bac47ab, with 100 million rows on one 32-core virtual machine. Its CPUs waited for the host
-during up to 118 s of a run, so the spread exceeds the difference. The figures of acbfc18 in [performance.md](../docs/performance.md) therefore stay.
+during up to 118 s of a run, so the spread exceeds the difference. The figures of acbfc18 therefore stayed.
 
 | Measure | 3bddb47 | bac47ab |
 |---|---|---|
@@ -50,3 +50,16 @@ during up to 118 s of a run, so the spread exceeds the difference. The figures o
 | `live` build, s | 7.30, 14.03, 4.25 | 6.93, 15.63, 6.79 |
 | Write p50 with the index public, ms | 3.82, 5.10, 3.23 | 5.10, 8.23, 4.35 |
 | Read p50 with the index public, ms | 1.78, 2.30, 1.43 | 1.51, 2.37, 1.29 |
+
+The runs of 9edc586 in [performance.md](../docs/performance.md) waited for the host for at most 6 s each. They replaced these:
+
+| Measure | 3bddb47 | acbfc18 |
+|---|---|---|
+| `calm` build, s | 2.47, 1.94, 1.85 | 2.09, 2.11, 2.21 |
+| `live` build, s | 6.38, 4.35, 5.40 | 6.19, 7.70, 6.18 |
+| Bytes written per row in `calm` | 20.9 | 26.6 |
+| Read p50, ms | 1.64, 1.49, 1.50 | 1.53, 1.47, 1.43 |
+| Write p50, ms | 3.53, 3.36, 3.29 | 5.31, 4.95, 4.85 |
+| Write p99, ms | 9.4, 8.7, 8.6 | 12.1, 11.7, 11.8 |
+| Write p99 during the build, ms | 14.7, 11.4, 12.7 | 16.0, 14.9, 17.4 |
+| Runs in which the guard held | 2 | 3 |
