@@ -329,6 +329,8 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A damaged record length prevented the recovery of meta](bug-damaged-record-length-prevents-recovery.md)
 - [The recovery of meta dropped a counter, and ids were issued again](bug-dropped-counter-reissues-range-ids.md)
 - [The recovery of meta missed damage, or kept damaged records](bug-recovery-of-meta-misses-damage.md)
+- [The peers of a recovered meta node exit or panic (open)](bug-former-meta-members-exit-after-recovery.md)
+- [A table's previous definition conflicts with the catalog (open)](bug-previous-definition-is-inconsistent.md)
 - [A run of an earlier build made all meta nodes seem damaged](bug-rollback-invalidates-key-digest.md)
 - [Stores were presumed lost as they reconnected](bug-reconnecting-stores-are-presumed-lost.md)
 - [`cluster status` advised dropping tables whose ranges were not reported yet](bug-status-advises-dropping-unreported-ranges.md)

@@ -40,6 +40,8 @@ var reproductions = map[string]reproduction{
 	"drop_waits_on_exhausted_disks":            {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
 	"failed_compaction_retains_all_space":      {isSlow: true, isRacy: true},
 	"unconfirmed_meta_voids_proof":             {isSlow: true},
+	"former_meta_members_exit_after_recovery":  {isSlow: true, isRacy: true},
+	"previous_definition_is_inconsistent":      {isSlow: true},
 	"apply_lag_delays_failover":                {isSlow: true, isRacy: true},
 	"unique_build_admits_plain_duplicate":      {},
 	"materialized_integer_types_differ":        {},
