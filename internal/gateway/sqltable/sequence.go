@@ -36,6 +36,8 @@ const (
 	// As in MySQL, a failed statement uses up its values, if they are at most maxLostValueCount.
 	maxLostValueCount = 16
 	returnTimeout     = 5 * time.Second
+	// maxPeekAttemptCount bounds the reads of a counter whose table changes during each of them.
+	maxPeekAttemptCount = 20
 )
 
 type sequenceID struct {
@@ -271,18 +273,41 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 	if table.schema.generatedColumn < 0 {
 		return 0, sql.ErrNoAutoIncrementCol
 	}
-	sequence := table.session.GetStatement().transaction.cluster.getSequence(table.schema, table.schema.generatedColumn)
-	err = sequence.runLocked(ctx, table.schema.Descriptor, func() (err error) {
+	cluster, schema := table.session.GetStatement().transaction.cluster, table.schema
+	for attemptCount := 1; schema.generatedColumn >= 0; attemptCount++ {
+		// A conflict belongs to the transaction of readGreatestValue, and must not roll back the session's.
+		if value, err = cluster.peekNextValue(ctx, schema); !IsRetryable(err) || attemptCount == maxPeekAttemptCount {
+			break
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, reserveRetryDelay); err != nil {
+			return 0, err
+		}
+		// The table may have a new keyspace, and thus another sequence.
+		var current catalog.Table
+		if current, err = cluster.Catalog.GetTable(ctx, schema.Descriptor.Database, schema.Descriptor.Name); err != nil {
+			break
+		}
+		if schema, err = cluster.schemas.getSchema(current.Table); err != nil {
+			return 0, err
+		}
+	}
+	// information_schema describes a table that has been dropped since it was listed.
+	if errors.Is(err, catalog.ErrTableNotFound) || schema.generatedColumn < 0 {
+		return 0, nil
+	}
+	return value, err
+}
+
+// peekNextValue returns the next AUTO_INCREMENT value of schema without reserving it.
+func (cluster *Cluster) peekNextValue(ctx context.Context, schema *Schema) (value uint64, err error) {
+	sequence := cluster.getSequence(schema, schema.generatedColumn)
+	err = sequence.runLocked(ctx, schema.Descriptor, func() (err error) {
 		// A dump needs a value above those of all gateways.
 		if _, value, err = sequence.readCounter(ctx); value == sequence.end {
 			value = sequence.next
 		}
 		return err
 	})
-	// information_schema describes a table that has been dropped since it was listed.
-	if errors.Is(err, catalog.ErrTableNotFound) {
-		return 0, nil
-	}
 	return value, err
 }
 
