@@ -25,5 +25,7 @@ func testAssignedParameters(fixture *fixture) {
 		assert.Zero(fixture, runUpdate(test.column+" = "+test.expression, test.parameter), test.expression)
 		assert.Equal(fixture, test.expected, fixture.query("SELECT "+test.column+" FROM t"), test.expression)
 	}
+	assert.Zero(fixture, runUpdate("price = ROUND(?, 2) + ?", textType+textType+"\x030.1\x030.2"))
+	assert.Equal(fixture, "0.3", fixture.query("SELECT price FROM t"))
 	assert.Equal(fixture, 1235, runUpdate("flags = CASE id WHEN 0 THEN ? END", textType+"\x011"))
 }

@@ -58,6 +58,13 @@ func isUntyped(source sql.Expression) bool {
 	return false
 }
 
+// containsRounding reports whether ROUND or TRUNCATE contributes to the type of source.
+func containsRounding(source sql.Expression) bool {
+	node, isCall := source.(*call)
+	return isCall && (node.name == "round" || node.name == "truncate" || derivesParameterTypes(node.name) &&
+		slices.ContainsFunc(listSources(node.listOperands(classAny)), containsRounding))
+}
+
 // propagateKind binds an untyped call again, with enclosing as the type of its parameters.
 func (binder binder) propagateKind(source sql.Expression, enclosing kind) (_ sql.Expression, err error) {
 	if !enclosing.isNumber() || !isUntyped(source) {
@@ -68,8 +75,8 @@ func (binder binder) propagateKind(source sql.Expression, enclosing kind) (_ sql
 	if !isCall || untyped.name == "parameter" {
 		return source, nil
 	}
-	if (untyped.name == "round" || untyped.name == "truncate") && !enclosing.isExact() {
-		// MySQL rounds a parameter as a DECIMAL in any context.
+	if !enclosing.isExact() && containsRounding(untyped) {
+		// MySQL rounds a parameter as a DECIMAL in any context, and gives that type to the parameters beside the result.
 		enclosing = kindDecimal
 	}
 	arguments := listSources(untyped.operands)
