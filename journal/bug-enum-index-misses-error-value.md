@@ -7,3 +7,6 @@
 **Fix.** It counts that value, and such a condition becomes a filter.
 
 **Test.** `TestGateway/invalid_values`.
+
+**Cost.** If the `ENUM` has the member `''`, a comparison with `''` uses no key. The independent model tester of SQL results measured 80 ms instead of 2 to 5 ms on 50,000 rows.
+Reading both keys was not tried.

@@ -15,7 +15,7 @@ and the intact store none. On disks of 400 MiB, writes failed with `disk_full`. 
 | The same, after excising dropped keyspaces | 260, 18 |
 
 **Wrong guess.** These assumed that the compaction of `reclaimSpace` fails and returns. The first store's log had no trace line of the new code in any of the four runs,
-so that call apparently waits for ever behind the repeated compaction.
+so that call apparently waits for ever behind the repeated compaction. A timeout on that call was not tried.
 
 The earlier exit at every start took quorums, so it was not restored. `cluster status` now mentions the disks, and no longer advises a check of the network
 (`TestDamagedDatabasesServeButAreNotRedundant`).

@@ -411,3 +411,11 @@ passed in 14 s once idle.
   are also sparse: 2,182 of 17,204 comparisons in seeds 1001 to 1200 at 43c3b3d used the index.
 - Still weak: an exit is excused if the process has logged any injected error, and the history's
   transactions never insert or delete a row.
+
+## Long runs after the fixes
+
+| Check | Commit | Result |
+|---|---|---|
+| `test/chaos -full`, seeds 42000 to 42049, at a load average of up to 320 | 12d09bf | All tests passed, with 450 seeded runs. |
+| Simulation, seeds 9000000 to 9099999 | 15bbc71 | [One failure](bug-removal-of-old-disk-removes-node.md) |
+| The independent model tester of histories: 2,388,928 operations and 1,094 faults | f6a38aa | No violation; a separate script found [an open transaction after a failed commit](bug-failed-commit-leaves-transaction-open.md). |

@@ -1,0 +1,17 @@
+# Further differences from MySQL (open)
+
+Found by the independent model testers of clients and of SQL results, and by the fuzzer. **No fix was tried**, except for the first.
+
+| Difference | Expected failure |
+|---|---|
+| `int_column = ''` fails a strict write with 1292. Accepting it made 76 cells of `TestMatrix` differ. | `rare_forms_differ_from_mysql` |
+| Adjacent string literals, and a `DATE` literal, have another column name. | The same, for the first |
+| A recursive integer exceeds its anchor's type, where MySQL reports 1264. | The same |
+| A stored literal keeps characters that `character_set_connection` lacks. | The same |
+| An `UPDATE` to an equal JSON document counts as a change. `IN` over a `UNION` of mixed types matches other rows. | `values_differ_from_mysql` |
+| The patterns `[\t-\v]` and `[\x00-\v]`, and later occurrences of `\b[a-z]*`, have other matches. | None |
+| Since [the fix of date literals](bug-temporal-literals-match-other-rows.md), an indexed `DATE` matches a midnight with an offset in a list. MySQL matched it on one table and not on another. | None |
+| Fuzzer seed 21000119: in a `UNION` with `NULL * 999.99`, MySQL returns the `DECIMAL` -0.01 as -0.010000000000000009. Here it stays -0.01. | None |
+
+**Leads, from reading only.** A `BEGIN` or DDL whose account check fails leaves the transaction open, and so may a `COMMIT` with a comment outside ASCII under latin1.
+`KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.
