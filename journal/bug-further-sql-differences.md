@@ -15,3 +15,18 @@ Found by the independent model testers of clients and of SQL results, and by the
 
 **Leads, from reading only.** A `BEGIN` or DDL whose account check fails leaves the transaction open, and so may a `COMMIT` with a comment outside ASCII under latin1.
 `KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.
+
+`TIME = @v`, a zero `TIMESTAMP` and `GROUP_CONCAT(... ORDER BY RAND())` [differ too](../docs/expressions.md#known-differences-from-mysql), and have no test.
+
+## The fuzzer on 45ed61a
+
+Seeds 22000000 to 22001049 ran 1,046,496 statements. With matching types, 1.74% were rejected; one run of 50 seeds exceeded 2%. Eight executions in six seeds differed.
+Their causes are unknown, and only `test/differential -seed` reproduces them.
+
+| Seed | Difference |
+|---|---|
+| 22000167, 22000973 | `IN` or `NOT IN` with a `TIME` and another type matches one more row. |
+| 22000253 | A `DATE` is not less than `YEAR` of a `TIME`. |
+| 22000669 | A `DECIMAL` in a `UNION` with NULL has fewer trailing zeros. |
+| 22000852 | Under `DISTINCT`, `REPLACE` of two `LEFT` calls returns `a__`, and MySQL `a_`. Only this seed has matching types. |
+| 22001010 | `JSON_LENGTH` of a binary string inside `NOT IN` gives no error 3144. |
