@@ -49,7 +49,7 @@ lint: $(LINT) $(RUFF)
 test-unit: $(RANGEFILL_MYSQLD)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
-	GODEBUG=cpu.avx2=off CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 ./internal/encoding/block ./internal/backfill/sortrun
+	GODEBUG=cpu.avx2=off CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 ./internal/encoding/block ./internal/jobs/sortrun
 	@CGO_ENABLED=0 $(TEST) -tags $(TAGS) $(filter $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/platform/faults
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -run Safeguard ./test/simulation

@@ -34,7 +34,7 @@ index adds a hash of each block's column lengths, because fuzzing found a damage
 ## Fewer bytes
 
 A byte of an entry is sent six times and written five times, and the disk limits a build under load.
-Bytes per entry of `go test ./internal/backfill/sortrun -bench .`, in a run of one million entries and
+Bytes per entry of `go test ./internal/jobs/sortrun -bench .`, in a run of one million entries and
 in a segment of two million from 128 runs:
 
 | Encoding | Integers | Email addresses | UUIDs |

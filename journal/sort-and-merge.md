@@ -42,7 +42,7 @@ keys up to that bound from every source and radix-sorts about 8,000 of them insi
 reuses the sorter, so there is no loser tree to maintain. At 2,048 sources the decoded blocks
 (57 MB) no longer fit in any cache, which is the remaining growth.
 
-Commands: `go test ./internal/backfill/sortrun -bench .`; the comparison sort and the heap were
+Commands: `go test ./internal/jobs/sortrun -bench .`; the comparison sort and the heap were
 throwaway benchmarks over the same generator.
 
 ## Sorting a run in batches

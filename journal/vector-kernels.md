@@ -28,7 +28,7 @@ Go's own vector package needs a `GOEXPERIMENT`, which `go install` does not set.
 
 **Wrong guess: that the development machine was typical.** The first kernels used AVX-512 (53805bc), whose masks remove all
 handling of tails. They halved the kernel benchmarks there, and on Zen 3 the workers still took 336 to 342 ns per row.
-Commit f5965a7 replaces them with AVX2. `go test ./internal/backfill/sortrun -bench .`, integers, ns per key, Zen 5, alternating:
+Commit f5965a7 replaces them with AVX2. `go test ./internal/jobs/sortrun -bench .`, integers, ns per key, Zen 5, alternating:
 
 | | `EncodeRun`, 1 million keys | `MergeIntoSegment`, 128 runs |
 |---|---|---|

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"

@@ -8,8 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/backfill"
 	"rangefill/internal/gateway/sqlexec"
+	"rangefill/internal/jobs"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/rpc/pb"
 )
@@ -34,7 +34,7 @@ The exit status is 1 if the build would not fit.`,
 			return err
 		}
 		index.IsUnique = isUnique
-		estimate, err := backfill.EstimateBuild(command.Context(), client.Meta, table.Table, []*pb.Index{index})
+		estimate, err := jobs.EstimateBuild(command.Context(), client.Meta, table.Table, []*pb.Index{index})
 		if err != nil {
 			return err
 		}

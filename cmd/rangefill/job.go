@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/platform/concurrency"
 )

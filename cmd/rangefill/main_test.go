@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 )
 
 func runInProcess(t *testing.T, arguments ...string) (exitStatus int, output string) {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/term"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 )
 
 const (

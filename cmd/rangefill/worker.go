@@ -5,13 +5,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/backfill"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/cluster/verify"
+	"rangefill/internal/jobs"
 )
 
 func newWorkerCommand() *cobra.Command {
-	var options backfill.Options
+	var options jobs.Options
 	command := makeNodeCommand(&cobra.Command{
 		Use:   "worker",
 		Short: "Run a worker: index builds and verification",
@@ -20,7 +20,7 @@ func newWorkerCommand() *cobra.Command {
     --listen 10.0.0.7:7420 --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
 	}, "127.0.0.1:0", func(ctx context.Context, environment *node.Environment) error {
 		go verify.RunPendingVerifications(ctx, environment.Meta, environment.Config.Name, environment.Logger)
-		return backfill.Run(ctx, environment, options)
+		return jobs.Run(ctx, environment, options)
 	})
 	flags := command.Flags()
 	addByteSizeFlag(command, &options.MemoryBytes, "memory-bytes", "memory budget (default 1GiB, at most 3/4 of the available memory)")

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/faults"
 	"rangefill/test/history"
 )

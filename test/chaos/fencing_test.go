@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/encoding/segment"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/faults"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/faults"
 	"rangefill/test/history"
 )

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )

@@ -18,8 +18,8 @@ const sourceRoot = "../../internal/"
 
 var (
 	// layers lists the directories of internal/. Each may import only itself and those before it.
-	layers = []string{"platform", "rpc", "sqlengine", "encoding", "cluster", "backfill", "meta", "store", "gateway", "operator", "tools"}
-	roles  = []string{"backfill", "meta", "store", "gateway"}
+	layers = []string{"platform", "rpc", "sqlengine", "encoding", "cluster", "jobs", "meta", "store", "gateway", "operator", "tools"}
+	roles  = []string{"jobs", "meta", "store", "gateway"}
 )
 
 func getLayer(path string) string {
@@ -32,7 +32,7 @@ func isImportAllowed(filePath, importPath string) bool {
 	source, target := getLayer(filePath), getLayer(importPath)
 	if source != target && slices.Contains(roles, source) && slices.Contains(roles, target) {
 		// Roles communicate over the network, except that a gateway submits jobs with the queue's client.
-		return source == "gateway" && importPath == "backfill/queue"
+		return source == "gateway" && importPath == "jobs/queue"
 	}
 	return slices.Index(layers, target) <= slices.Index(layers, source)
 }

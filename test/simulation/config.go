@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"time"
 
-	"rangefill/internal/backfill/owner"
+	"rangefill/internal/jobs/owner"
 	"rangefill/internal/meta"
 	"rangefill/internal/store"
 )

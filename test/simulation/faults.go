@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 )
 
 // maxFaultDuration exceeds the time after which a dead store is fenced, or presumed lost.

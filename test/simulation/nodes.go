@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"slices"
 
-	"rangefill/internal/backfill"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/jobs"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -114,7 +114,7 @@ func (world *world) runWorker(index int, node *nodeProcess) {
 			_ = node.sleep(ctx, 0)
 		}
 	}
-	backfill.RunNode(node.context, backfill.NodeConfig{
+	jobs.RunNode(node.context, jobs.NodeConfig{
 		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta},
 		Logger: node.logger, Sizing: config.Sizing, LeaseTTL: leaseTTL, LimitCPU: func(float64) int { return 1 },
 		Registration: &pb.WorkerRegistration{Name: node.name, SlotCount: config.SlotCount, SlotBytes: config.SlotBytes},

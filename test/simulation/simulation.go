@@ -18,10 +18,10 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
 )

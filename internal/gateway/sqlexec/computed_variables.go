@@ -16,7 +16,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/sqlengine/scalar"
 )
 

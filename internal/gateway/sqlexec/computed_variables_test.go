@@ -7,7 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 )
 
 // The test changes a definition that is global to the process, so it must not be parallel.

@@ -24,9 +24,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/errgroup"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"

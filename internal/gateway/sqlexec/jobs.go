@@ -7,8 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/jobs/queue"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/sqlclient"
 	"rangefill/internal/platform/concurrency"

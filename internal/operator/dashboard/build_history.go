@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/jobs/queue"
 )
 
 const (

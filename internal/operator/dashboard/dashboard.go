@@ -19,7 +19,7 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/meta/events"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/platform/concurrency"

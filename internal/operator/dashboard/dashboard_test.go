@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 )
 

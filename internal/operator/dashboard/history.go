@@ -3,7 +3,7 @@ package dashboard
 import (
 	"time"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 )
 
 const maxPointCount = 600

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/meta/events"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/dashboard/browsertest"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
 )
 

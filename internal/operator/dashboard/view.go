@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/meta/events"
 	"rangefill/internal/operator/admin"
 )

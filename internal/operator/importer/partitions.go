@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/sortrun"
 	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/rpc/pb"
 )

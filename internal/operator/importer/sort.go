@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"rangefill/internal/backfill/sortrun"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/sortrun"
 	"rangefill/internal/rpc/pb"
 )
 

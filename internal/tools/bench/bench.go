@@ -19,8 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/verify"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/platform/concurrency"

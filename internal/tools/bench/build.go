@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"rangefill/internal/backfill/queue"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 )
 

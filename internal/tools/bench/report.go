@@ -4,8 +4,8 @@ import (
 	"runtime"
 	"time"
 
-	"rangefill/internal/backfill/queue"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/tools/workload"
 )
 

@@ -1,9 +1,0 @@
-package backfill
-
-import (
-	"context"
-
-	"rangefill/internal/rpc/pb"
-)
-
-func (*fakeCluster) PersistPosition(context.Context, *pb.PersistPositionRequest) error { return nil }

@@ -1,0 +1,157 @@
+// Package entries computes the entries of all indexes of a job from one projection of the rows, and
+// the memory that they need. The owner plans with it and the workers scan with it.
+//
+// Invariant: an error of Encoder is a *pb.JobFailure, because the same row always fails again. That
+// does not hold once its context has ended.
+package entries
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/sortrun"
+	"rangefill/internal/rpc/pb"
+)
+
+// Encoder encodes the entries of several indexes. It is not safe for concurrent use.
+type Encoder struct {
+	encoders     []*rowcodec.IndexEncoder
+	fieldIndexes []uint32
+	// view aliases the columns that one index needs.
+	view block.Rows
+}
+
+// NewEncoder returns the encoder of the indexes on table.
+func NewEncoder(ctx context.Context, table *pb.Table, indexes []*pb.Index) (*Encoder, error) {
+	codec, err := rowcodec.NewTable(table)
+	if err != nil {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "table %s: %v", table.Name, err)
+	}
+	encoder := &Encoder{}
+	for _, index := range indexes {
+		indexEncoder, err := codec.NewIndexEncoder(index)
+		if err != nil {
+			return nil, makeFailure(index, err)
+		}
+		encoder.encoders = append(encoder.encoders, indexEncoder.WithMemoryLimit(ctx))
+		encoder.fieldIndexes = append(encoder.fieldIndexes, indexEncoder.GetFieldIndexes()...)
+	}
+	slices.Sort(encoder.fieldIndexes)
+	encoder.fieldIndexes = slices.Compact(encoder.fieldIndexes)
+	return encoder, nil
+}
+
+func makeFailure(index *pb.Index, err error) *pb.JobFailure {
+	kind := pb.FailureKind_FAILURE_KIND_INVALID_ENTRY
+	if errors.Is(err, rowcodec.ErrIgnorablePrefix) {
+		kind = pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE
+	}
+	return pb.NewJobFailure(kind, "index %q: %v", index.Name, err)
+}
+
+// GetFieldIndexes returns the projection that AppendEntries expects.
+func (encoder *Encoder) GetFieldIndexes() []uint32 { return encoder.fieldIndexes }
+
+// GetIndexCount returns the number of indexes.
+func (encoder *Encoder) GetIndexCount() int { return len(encoder.encoders) }
+
+// GetIndexEncoder returns the encoder of the index at position.
+func (encoder *Encoder) GetIndexEncoder(position int) *rowcodec.IndexEncoder {
+	return encoder.encoders[position]
+}
+
+// SplitRows yields rows in batches, each valid until the next. An expression can turn a row of a few bytes into an
+// entry of keys.MaxKeyBytes, so its entries for a whole block may not fit in memory.
+func (encoder *Encoder) SplitRows(rows *block.Rows) iter.Seq[*block.Rows] {
+	const maxBatchEntryCount = 64
+	if !slices.ContainsFunc(encoder.encoders, (*rowcodec.IndexEncoder).HasExpression) {
+		return slices.Values([]*block.Rows{rows})
+	}
+	return func(yield func(*block.Rows) bool) {
+		batch, rowCount := &block.Rows{Fields: make([]block.Vector, len(rows.Fields))}, max(maxBatchEntryCount/len(encoder.encoders), 1)
+		for from := 0; from < rows.Len(); from += rowCount {
+			copyRange := func(destination, source *block.Vector) {
+				destination.Reset()
+				destination.AppendRange(source, from, min(from+rowCount, rows.Len()))
+			}
+			copyRange(&batch.Keys, &rows.Keys)
+			for field := range rows.Fields {
+				copyRange(&batch.Fields[field], &rows.Fields[field])
+			}
+			if !yield(batch) {
+				return
+			}
+		}
+	}
+}
+
+// AppendEntries appends one entry per row and index, in no particular order.
+func (encoder *Encoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
+	for position := range encoder.encoders {
+		if err := encoder.AppendIndexEntries(position, entries, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AppendIndexEntries appends one entry per row for the index at position.
+func (encoder *Encoder) AppendIndexEntries(position int, entries *block.Vector, rows *block.Rows) error {
+	if rows.Len() == 0 {
+		return nil
+	}
+	indexEncoder := encoder.encoders[position]
+	encoder.view = block.Rows{Keys: rows.Keys, Fields: encoder.view.Fields[:0]}
+	for _, fieldIndex := range indexEncoder.GetFieldIndexes() {
+		field, _ := slices.BinarySearch(encoder.fieldIndexes, fieldIndex)
+		encoder.view.Fields = append(encoder.view.Fields, rows.Fields[field])
+	}
+	if err := indexEncoder.AppendEntries(entries, &encoder.view); err != nil {
+		return makeFailure(indexEncoder.Descriptor, err)
+	}
+	return nil
+}
+
+// DecodeRowBlock replaces the contents of rows with the visible rows of a scanned block.
+func DecodeRowBlock(rows *block.Rows, rowBlock *pb.RowBlock) error {
+	if err := block.Decode(rows, rowBlock.Data); err != nil {
+		return fmt.Errorf("decode a scanned block: %w", err)
+	}
+	if len(rowBlock.ExcludedRows) > 0 {
+		rows.RemoveRows(rowBlock.ExcludedRows)
+	}
+	return nil
+}
+
+// GetMaxSlotBytes returns the most memory that a worker gives one subtask, by using half its slots.
+func GetMaxSlotBytes(worker *pb.WorkerRegistration) uint64 {
+	if worker.IsSlotCountFixed || worker.SlotCount < 4 {
+		return worker.SlotBytes
+	}
+	return 2 * worker.SlotBytes
+}
+
+// GetSlotCount returns how many subtasks a worker runs at once if they ask for slotBytes each.
+func GetSlotCount(worker *pb.WorkerRegistration, slotBytes uint64) uint64 {
+	if slotBytes = min(slotBytes, GetMaxSlotBytes(worker)); slotBytes > worker.SlotBytes {
+		return uint64(worker.SlotCount) * worker.SlotBytes / slotBytes
+	}
+	return uint64(worker.SlotCount)
+}
+
+// GetRunCapacity returns how many rows, at least 1, a slot can sort and encode as one run, and the
+// memory for them. A quarter of the slot is left for scanned blocks and for the batch being sorted.
+func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan) (rowCount, sortBytes uint64) {
+	sortBytes = slotBytes / 4 * 3
+	bytesPerRow := sortrun.EstimateMemoryBytes(int(plan.EntryBytesPerRow), int(plan.RunBytesPerRow))
+	return max(sortBytes/uint64(max(bytesPerRow, 1)), 1), sortBytes
+}
+
+// GetMergeBytes returns the part of a slot's memory that holds the input of a merge. The output may
+// take as much again, and the merger's decoded blocks take the other half.
+func GetMergeBytes(slotBytes uint64) uint64 { return slotBytes / 4 }

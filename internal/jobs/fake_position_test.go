@@ -1,0 +1,9 @@
+package jobs
+
+import (
+	"context"
+
+	"rangefill/internal/rpc/pb"
+)
+
+func (*fakeCluster) PersistPosition(context.Context, *pb.PersistPositionRequest) error { return nil }

@@ -1,0 +1,105 @@
+package jobs
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"time"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+// revokeTimeout limits a graceful stop. If the revocation fails, the lease expires instead.
+const revokeTimeout = 2 * time.Second
+
+// Cluster is the meta leader as a worker node uses it.
+type Cluster interface {
+	owner.Cluster
+	PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error)
+}
+
+// NodeConfig holds everything that a worker node needs, so that a simulation can run one.
+type NodeConfig struct {
+	Runtime      concurrency.Runtime
+	Metadata     metakv.Store
+	KV           *kvclient.Client
+	Cluster      Cluster
+	Logger       *slog.Logger
+	Registration *pb.WorkerRegistration
+	Sizing       owner.Sizing
+	LeaseTTL     time.Duration
+	// LimitCPU is worker.Config.LimitCPU.
+	LimitCPU func(share float64) (computeCount int)
+	// OnReady, if set, is called whenever the worker has registered under a new lease.
+	OnReady func()
+}
+
+// RunNode executes subtasks and campaigns for ownership until ctx ends, and then hands over its claims
+// and ownership at once. After a lease expiry it continues under a new lease.
+func RunNode(ctx context.Context, config NodeConfig) {
+	mirror := queue.NewMirror(config.Runtime, config.Metadata, config.Logger)
+	group, _ := concurrency.NewGroup(ctx, config.Runtime, 0)
+	group.Go(func() error { mirror.Run(ctx); return nil })
+	defer func() { _ = group.Wait() }()
+
+	// The claims of a crashed process with this name need not wait for its lease to expire.
+	if previous, err := config.Metadata.Get(ctx, queue.MakeWorkerKey(config.Registration.Name)); err == nil && previous.Exists() {
+		revokeLease(ctx, config, previous.Lease)
+	}
+	var backoff concurrency.Backoff
+	// A worker that is merely slow doubles its limit until it keeps its lease.
+	for missedLimit := uint64(minMissedHeartbeatLimit); ctx.Err() == nil; missedLimit = min(2*missedLimit, math.MaxUint32) {
+		startTime := config.Runtime.GetUptime()
+		if err := runSession(ctx, config, mirror, missedLimit); ctx.Err() == nil {
+			config.Logger.Warn("the worker's lease has ended; its claims are void", "error", err)
+		}
+		if config.Runtime.GetUptime()-startTime > toleranceDuration {
+			missedLimit = minMissedHeartbeatLimit
+		}
+		_ = backoff.Wait(ctx, config.Runtime)
+	}
+}
+
+func revokeLease(ctx context.Context, config NodeConfig, lease metakv.LeaseID) {
+	ctx, cancel := config.Runtime.WithTimeout(context.WithoutCancel(ctx), revokeTimeout)
+	defer cancel()
+	_ = config.Metadata.RevokeLease(ctx, lease)
+}
+
+func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, missedLimit uint64) error {
+	if err := mirror.WaitForState(ctx, func(*queue.State) bool { return true }); err != nil {
+		return err
+	}
+	sessionContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	session, err := metakv.NewSession(sessionContext, config.Runtime, config.Metadata, config.LeaseTTL)
+	if err != nil {
+		return err
+	}
+	group, ctx := concurrency.NewGroup(session.GetContext(), config.Runtime, 0)
+	detector := &failureDetector{NodeConfig: config, mirror: mirror, lease: session.GetLease(), missedLimit: missedLimit}
+	group.Go(func() error { return detector.run(ctx) })
+	group.Go(func() error {
+		return worker.Run(ctx, worker.Config{
+			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
+			Stores: config.Cluster, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
+			LimitCPU: config.LimitCPU, PollBudget: config.Cluster.PollBudget,
+		}, session.GetLease())
+	})
+	group.Go(func() error {
+		return owner.Run(ctx, owner.Config{
+			Name: config.Registration.Name, Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
+			Cluster: config.Cluster, Logger: config.Logger, Sizing: config.Sizing,
+		}, session.GetLease())
+	})
+	// The revocation does not wait for the subtasks to stop: fencing rejects whatever they still send.
+	_ = config.Runtime.NewEvent().Wait(ctx)
+	revokeLease(ctx, config, session.GetLease())
+	return group.Wait()
+}

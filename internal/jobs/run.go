@@ -1,0 +1,193 @@
+// Package jobs is the worker role: it runs a worker and an owner candidate under one lease.
+//
+// Package queue holds the durable state of builds, package owner their state machine, package worker
+// their data path, and package sortrun the format of their runs.
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/cluster/verify"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	minMemoryBytes        = 64 << 20
+	maxDefaultMemoryBytes = 1 << 30
+	// The program's code and the idle process take about this much of the budget.
+	codeBytes, idleHeapBytes = 40 << 20, 24 << 20
+	// A subtask waits for stores and etcd about half of the time, so a core needs several.
+	slotsPerCore        = 3
+	minDefaultSlotCount = 4
+	minDefaultSlotBytes = 32 << 20
+	maxSlotBytes        = 256 << 20
+	// The heap is mostly reused buffers without pointers, so a collection costs less than the page
+	// faults of letting the heap double.
+	garbageCollectionPercent = 50
+	// A heap reserve of this part of the budget avoids the many collections of a small
+	// heap at the start of a build, each of which also empties the pools of buffers.
+	heapReserveDivisor = 6
+	// This part of the budget may hold parsed JSON documents. Rows that large leave the sort buffers nearly empty.
+	documentBudgetDivisor = 2
+
+	storeListRefreshAge = 200 * time.Millisecond
+	storeListMaxAge     = 3 * time.Second
+)
+
+// Options are the settings of the worker role. The zero value selects the defaults. The sizes of a
+// build come from the owner that plans it.
+type Options struct {
+	// MemoryBytes is the memory budget of the process. 0 = 1 GiB, or three quarters of the available memory if that is less.
+	MemoryBytes uint64
+	// SlotCount is the number of subtasks that run at once. 0 = derived from cores, memory and the row limit.
+	SlotCount int
+	// CheckpointRowLimit bounds the uncommitted rows of a subtask. 0 = 4 million.
+	CheckpointRowLimit uint64
+	// SubtaskRowCount is the approximate number of rows per subtask. 0 = derived from the table and the slots.
+	SubtaskRowCount uint64
+	// MaxMergeWidth is the number of runs above which runs are combined. 0 = derived from memory.
+	MaxMergeWidth int
+	// RunCopyCount is 2 or 0 for two synced copies of each run. 1 keeps one unsynced copy, which builds 3% faster
+	// and needs less space, but a store's death then repeats its share of the scan (journal/run-copies.md).
+	RunCopyCount int
+}
+
+// makeRegistration divides four fifths of the free memory among the slots. The rest is for network
+// buffers and garbage.
+func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, error) {
+	if options.MemoryBytes < minMemoryBytes || options.SlotCount < 0 {
+		return nil, fmt.Errorf("memory_bytes=%d (expected at least %d), slots=%d (expected at least 0)", options.MemoryBytes, minMemoryBytes, options.SlotCount)
+	}
+	if options.RunCopyCount < 0 || options.RunCopyCount > 2 {
+		return nil, fmt.Errorf("run_copies=%d (expected 0, 1 or 2)", options.RunCopyCount)
+	}
+	bufferBytes := max((options.MemoryBytes-codeBytes-idleHeapBytes)/5*4, options.MemoryBytes/8)
+	slotCount := uint64(options.SlotCount)
+	if slotCount == 0 {
+		slotCount = max(min(uint64(slotsPerCore*runtime.GOMAXPROCS(0)), bufferBytes/minDefaultSlotBytes), minDefaultSlotCount)
+	}
+	return &pb.WorkerRegistration{
+		Name: name, SlotCount: uint32(slotCount), IsSlotCountFixed: options.SlotCount > 0,
+		SlotBytes:    min(bufferBytes/slotCount, maxSlotBytes),
+		RunCopyCount: uint32(options.RunCopyCount), CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount,
+		MaxMergeWidth: uint32(options.MaxMergeWidth),
+	}, nil
+}
+
+// Run serves the worker role until ctx ends.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, uint64(min(max(node.GetAvailableMemoryBytes()/4*3, minMemoryBytes), maxDefaultMemoryBytes)))
+	registration, err := options.makeRegistration(environment.Config.Name)
+	if err != nil {
+		return err
+	}
+	rowcodec.SetDocumentBudget(int64(options.MemoryBytes / documentBudgetDivisor))
+	reserveBytes := int64(options.MemoryBytes / heapReserveDivisor)
+	defer node.ReserveHeap(reserveBytes)()
+	debug.SetMemoryLimit(int64(options.MemoryBytes-codeBytes) + reserveBytes)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
+	cpu := &cpuLimiter{maxThreadCount: runtime.GOMAXPROCS(0)}
+	if err := cpu.priority.lowerPriority(); err != nil {
+		environment.Logger.Warn("the worker runs at normal CPU priority", "error", err)
+	}
+	listener, err := net.Listen("tcp", environment.Config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen=%q: %w", environment.Config.ListenAddress, err)
+	}
+	client := kvclient.Connect(environment.Meta)
+	server := rpc.NewServer(environment.Credentials)
+	verify.RegisterService(server, client)
+	defer server.Stop()
+	go func() {
+		if err := server.Serve(listener); err != nil && ctx.Err() == nil {
+			environment.Logger.Error("the worker's gRPC server has stopped", "error", err)
+		}
+	}()
+	RunNode(ctx, NodeConfig{
+		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
+		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
+		LimitCPU: cpu.limitCores,
+		Sizing: owner.Sizing{
+			CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth, RunCopyCount: options.RunCopyCount,
+		},
+	})
+	return nil
+}
+
+// EstimateBuild predicts the duration and the space of building the indexes on table.
+func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table, indexes []*pb.Index) (*owner.Estimate, error) {
+	jobs := queue.NewClient(concurrency.System, meta.KV)
+	var resources owner.Resources
+	var err error
+	if resources.Workers, err = jobs.ListWorkers(ctx); err != nil {
+		return nil, err
+	}
+	if resources.RowLimit, err = jobs.GetRowLimit(ctx); err != nil {
+		return nil, err
+	}
+	if resources.PendingSpace, err = jobs.GetPendingSpace(ctx); err != nil {
+		return nil, err
+	}
+	if resources.Stores, err = (&cluster{Client: meta}).ListStores(ctx); err != nil {
+		return nil, err
+	}
+	return owner.EstimateBuild(ctx, kvclient.Connect(meta), table, indexes, resources)
+}
+
+// cluster implements owner.Cluster with a cached store list.
+type cluster struct {
+	*metaclient.Client
+	mutex    sync.Mutex
+	stores   []*pb.StoreStatus
+	listTime time.Time
+}
+
+// ListStores implements owner.Cluster. A list in steady use is refreshed in the background, so that
+// no subtask waits for the meta leader.
+func (cluster *cluster) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
+	cluster.mutex.Lock()
+	stores, age := cluster.stores, time.Since(cluster.listTime)
+	if age >= storeListRefreshAge && age < storeListMaxAge {
+		cluster.listTime = time.Now()
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeListMaxAge)
+			defer cancel()
+			// After a failure, a later call tries again.
+			_, _ = cluster.refreshStores(ctx)
+		}()
+	}
+	cluster.mutex.Unlock()
+	if age < storeListMaxAge {
+		return stores, nil
+	}
+	return cluster.refreshStores(ctx)
+}
+
+func (cluster *cluster) refreshStores(ctx context.Context) ([]*pb.StoreStatus, error) {
+	response, err := cluster.Client.ListStores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	cluster.stores, cluster.listTime = response.Stores, time.Now()
+	return cluster.stores, nil
+}

@@ -1,0 +1,43 @@
+package jobs
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/rpc/pb"
+)
+
+func TestSurplusRunCopiesAreDeletedAfterAnOutage(t *testing.T) {
+	runWithCluster(t, 20_000, func(t *testing.T, cluster *fakeCluster) {
+		countFiles := func() (fileCount int) {
+			cluster.runLocked(func() {
+				for _, files := range cluster.runFiles {
+					fileCount += len(files)
+				}
+			})
+			return fileCount
+		}
+		cluster.writeDelay = 100 * time.Millisecond
+		cluster.startWorker(1, owner.Sizing{CheckpointRowLimit: 500})
+		jobID := cluster.submitBuild("by_value")
+		cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.RowsScanned >= 18_000 })
+		require.NoError(t, cluster.jobs.Pause(t.Context(), jobID))
+		time.Sleep(time.Second)
+		expectedCount := countFiles()
+		for storeID := uint64(2); storeID <= fakeStoreCount; storeID++ {
+			cluster.updateStore(storeID, func(status *pb.StoreStatus) { status.Store.IsAlive = false })
+			time.Sleep(20 * time.Second)
+			require.Greater(t, countFiles(), expectedCount)
+			cluster.updateStore(storeID, func(status *pb.StoreStatus) { status.Store.IsAlive = true })
+			time.Sleep(5 * time.Second)
+			require.Equal(t, expectedCount, countFiles())
+		}
+		cluster.updateStore(2, removeStore)
+		require.NoError(t, cluster.jobs.Resume(t.Context(), jobID))
+		require.Zero(t, cluster.waitForPublic(jobID).RowsRescanned)
+	})
+}

@@ -1,0 +1,268 @@
+package worker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"rangefill/internal/jobs/entries"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	kindCount = int(pb.SubtaskKind_SUBTASK_KIND_VALIDATE) + 1
+	// assignmentTimeout is how long a subtask is left to the worker that it is assigned to, which may
+	// have died without its lease expiring yet.
+	assignmentTimeout = 200 * time.Millisecond
+	// reclaimTimeout is how long a worker leaves a subtask that was revoked from it to workers with a free slot.
+	reclaimTimeout = 30 * time.Second
+	// Under a row limit, a worker uses one slot per this many rows per second. More would only make
+	// runs smaller.
+	rowsPerSecondPerSlot = 50_000
+	maxClaimsPerRequest  = 128
+	// A subtask's record holds up to five keys, and a request must fit in metakv.MaxTransactionBytes.
+	maxClaimRequestBytes = 1 << 20
+
+	// The checkpoint interval grows with the number of claims, which bounds the write rate in etcd.
+	checkpointIntervalPerClaim = 100 * time.Millisecond
+	minCheckpointInterval      = time.Second
+	maxCheckpointInterval      = 8 * time.Second
+)
+
+// clusterLoad summarizes the claims of all workers.
+type clusterLoad struct {
+	workers  []*pb.WorkerRegistration
+	rowLimit uint64
+	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
+	pacedShare float64
+	// slotBytes is the most memory that a claimed or claimable subtask asks for.
+	slotBytes      uint64
+	subtaskCount   int
+	claimCount     int
+	claimsByWorker map[string]int
+	// jobs holds the running jobs, oldest first.
+	jobs []*jobLoad
+}
+
+type jobLoad struct {
+	job        *queue.Job
+	claimCount int
+	// claimable holds the pending subtasks whose inputs are ready.
+	claimable []queue.Subtask
+}
+
+func isRowLimited(kind pb.SubtaskKind) bool {
+	return kind == pb.SubtaskKind_SUBTASK_KIND_SCAN || kind == pb.SubtaskKind_SUBTASK_KIND_INGEST
+}
+
+// getSlotCount returns how many claims a worker may hold when it claims a subtask of the kind.
+func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind pb.SubtaskKind) int {
+	slotCount := entries.GetSlotCount(registration, load.slotBytes)
+	if registration.IsSlotCountFixed {
+		return int(slotCount)
+	}
+	workerCount := uint64(max(len(load.workers), 1))
+	if load.pacedShare > 0 {
+		slotCount = min(uint64(math.Ceil(load.pacedShare*float64(registration.SlotCount))), slotCount)
+	}
+	if load.rowLimit > 0 && isRowLimited(kind) {
+		slotCount = min(load.rowLimit/workerCount/rowsPerSecondPerSlot+1, slotCount)
+	}
+	return int(slotCount)
+}
+
+func (load *clusterLoad) getCheckpointInterval() time.Duration {
+	return min(max(time.Duration(load.claimCount)*checkpointIntervalPerClaim, minCheckpointInterval), maxCheckpointInterval)
+}
+
+// updateLoad recomputes the load and this worker's share of the row limit.
+func (worker *worker) updateLoad(state *queue.State) {
+	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, pacedShare: worker.pacedShare, claimsByWorker: map[string]int{}}
+	var ownClaimCounts, claimCounts [kindCount]int
+	for _, job := range state.ListJobs() {
+		if job.Record.State != pb.JobState_JOB_STATE_RUNNING || job.Record.SubtaskCount == 0 {
+			continue
+		}
+		current, isReadyToIngest := &jobLoad{job: job}, job.IsReadyToIngest()
+		for _, subtask := range job.GetSubtasks() {
+			kind := subtask.Kind
+			if subtask.FencingToken != 0 {
+				current.claimCount++
+				claimCounts[kind]++
+				load.claimsByWorker[subtask.Holder]++
+				if subtask.Lease == worker.lease {
+					ownClaimCounts[kind]++
+				}
+			} else if subtask.IsPending() && kind == pb.SubtaskKind_SUBTASK_KIND_COMBINE {
+				// A combine precedes the pending scans, so that it overlaps the running ones.
+				current.claimable = slices.Insert(current.claimable, 0, subtask)
+			} else if subtask.IsPending() && (kind != pb.SubtaskKind_SUBTASK_KIND_INGEST || isReadyToIngest) {
+				current.claimable = append(current.claimable, subtask)
+			} else {
+				continue
+			}
+			load.slotBytes = max(load.slotBytes, job.Record.Plan.GetSlotBytes(kind))
+		}
+		load.subtaskCount += len(job.GetSubtasks())
+		load.claimCount += current.claimCount
+		load.jobs = append(load.jobs, current)
+	}
+	worker.load = load
+	for kind := range worker.limiters {
+		if isRowLimited(pb.SubtaskKind(kind)) {
+			worker.limiters[kind].setShare(worker.Runtime.Now(), load.rowLimit, ownClaimCounts[kind], claimCounts[kind])
+		}
+	}
+}
+
+// selectClaims fills the free slots, each from the job with the fewest claims. hasDeferredSubtask
+// is true if a slot stays free only because the subtasks are assigned to other workers.
+func (worker *worker) selectClaims(state *queue.State) (requests []*claimRequest, hasDeferredSubtask bool) {
+	usedSlotCount := len(worker.executions)
+	for id := range worker.requestedClaims {
+		if state.GetJob(id.jobID).GetSubtask(id.subtaskID).Lease != worker.lease {
+			usedSlotCount++
+		}
+	}
+	if usedSlotCount >= int(worker.Registration.SlotCount) {
+		return nil, false
+	}
+	type candidateJob struct {
+		*jobLoad
+		candidates []queue.Subtask
+		request    *claimRequest
+	}
+	var jobs []*candidateJob
+	pendingSince := map[subtaskID]time.Time{}
+	for _, job := range worker.load.jobs {
+		candidates, hasDeferred := worker.listCandidates(job, usedSlotCount, pendingSince)
+		hasDeferredSubtask = hasDeferredSubtask || hasDeferred
+		request := &claimRequest{jobID: job.job.Record.Id, jobModRevision: job.job.ModRevision, stateRevision: state.Revision}
+		jobs = append(jobs, &candidateJob{jobLoad: job, candidates: candidates, request: request})
+	}
+	worker.pendingSince = pendingSince
+	for {
+		jobs = slices.DeleteFunc(jobs, func(job *candidateJob) bool {
+			return len(job.candidates) == 0 || len(job.request.subtasks) == maxClaimsPerRequest || job.request.recordBytes >= maxClaimRequestBytes ||
+				usedSlotCount >= worker.load.getSlotCount(worker.Registration, job.candidates[0].Record.Kind)
+		})
+		if len(jobs) == 0 {
+			return requests, hasDeferredSubtask
+		}
+		preferredJobs := slices.DeleteFunc(slices.Clone(jobs), func(job *candidateJob) bool { return worker.isJobDelayed(job.request.jobID) })
+		if len(preferredJobs) == 0 {
+			preferredJobs = jobs
+		}
+		// Jobs with equal claim counts take turns: the subtraction wraps around for earlier ids.
+		job := slices.MinFunc(preferredJobs, func(left, right *candidateJob) int {
+			return cmp.Or(cmp.Compare(left.claimCount, right.claimCount),
+				cmp.Compare(left.request.jobID-worker.lastJobID-1, right.request.jobID-worker.lastJobID-1))
+		})
+		if len(job.request.subtasks) == 0 {
+			requests = append(requests, job.request)
+		}
+		job.request.subtasks = append(job.request.subtasks, job.candidates[0])
+		job.request.recordBytes += job.candidates[0].Record.SizeVT()
+		worker.requestedClaims[subtaskID{job.request.jobID, job.candidates[0].Record.Id}] = true
+		job.candidates, worker.lastJobID = job.candidates[1:], job.request.jobID
+		job.claimCount++
+		usedSlotCount++
+	}
+}
+
+// listCandidates returns the subtasks of a job that this worker may claim, best first.
+//
+// All workers derive the same assignment from the queue, so they rarely request the same subtask. A
+// subtask is assigned to worker (id mod worker count) if that one has a free slot, and otherwise to
+// one of those that have.
+func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSince map[subtaskID]time.Time) (candidates []queue.Subtask, hasDeferred bool) {
+	load, name, now := &worker.load, worker.Registration.Name, worker.Runtime.Now()
+	if len(job.claimable) == 0 || len(load.workers) == 0 {
+		return nil, false
+	}
+	kind := job.claimable[0].Record.Kind
+	if usedSlotCount >= load.getSlotCount(worker.Registration, kind) {
+		return nil, false
+	}
+	hasFreeSlot := func(other *pb.WorkerRegistration) bool {
+		return other.Name == name || load.claimsByWorker[other.Name] < load.getSlotCount(other, kind)
+	}
+	idleWorkers := slices.DeleteFunc(slices.Clone(load.workers), func(other *pb.WorkerRegistration) bool { return !hasFreeSlot(other) })
+	var foreign []queue.Subtask
+	for _, subtask := range job.claimable {
+		record := subtask.Record
+		id := subtaskID{job.job.Record.Id, record.Id}
+		if worker.requestedClaims[id] {
+			continue
+		}
+		assignee := load.workers[record.Id%uint64(len(load.workers))]
+		isOwn := assignee.Name == name
+		if !hasFreeSlot(assignee) && len(idleWorkers) > 0 {
+			assignee = idleWorkers[record.Id/uint64(len(load.workers))%uint64(len(idleWorkers))]
+		}
+		var delay time.Duration
+		// A worker whose claim was interrupted gives the others the first chance.
+		if assignee.Name != name || (record.Worker == name && len(idleWorkers) > 1) {
+			delay = assignmentTimeout
+		}
+		if slices.Contains(record.RevokedWorkers, name) {
+			if preferred := queue.ListPreferredWorkers(record, load.workers); preferred[0].Name != name {
+				if !slices.ContainsFunc(preferred, hasFreeSlot) {
+					continue
+				}
+				delay = reclaimTimeout
+			}
+		}
+		if delay > 0 {
+			since, isKnown := worker.pendingSince[id]
+			if !isKnown || since.After(now) {
+				since = now
+			}
+			if pendingSince[id] = since; now.Sub(since) < delay {
+				hasDeferred = true
+				continue
+			}
+		}
+		if isOwn {
+			candidates = append(candidates, subtask)
+		} else {
+			foreign = append(foreign, subtask)
+		}
+	}
+	if len(foreign) > 0 {
+		// Workers that become idle together do not yet see each other, so each starts elsewhere.
+		start := worker.Runtime.Uint64() % uint64(len(foreign))
+		candidates = slices.Concat(candidates, foreign[start:], foreign[:start])
+	}
+	return candidates, hasDeferred
+}
+
+// shouldYield reports whether an execution should release its claim at its next checkpoint. It
+// counts the claim as released if so. Only a checkpoint with progress yields to another subtask, because
+// two jobs could otherwise exchange a slot without end.
+func (worker *worker) shouldYield(task *execution, hasProgress bool) bool {
+	worker.Mirror.Lock()
+	defer worker.Mirror.Unlock()
+	load, usedSlotCount := &worker.load, 0
+	for _, other := range worker.executions {
+		if !other.isYielding {
+			usedSlotCount++
+		}
+	}
+	position := slices.IndexFunc(load.jobs, func(job *jobLoad) bool { return job.job.Record.Id == task.id.jobID })
+	if hasProgress {
+		delete(worker.blockedUptimes, task.id.jobID)
+	}
+	if task.isYielding || position < 0 {
+		return task.isYielding
+	}
+	own, slotCount := load.jobs[position], load.getSlotCount(worker.Registration, task.kind)
+	isOtherJobStarved := slices.ContainsFunc(load.jobs, func(other *jobLoad) bool {
+		return other != own && len(other.claimable) > 0 && !worker.isJobDelayed(other.job.Record.Id) && (other.claimCount == 0 || other.claimCount+1 < own.claimCount)
+	})
+	isRescanWaiting := task.kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && len(own.claimable) > 0 && own.claimable[0].Record.Kind != task.kind
+	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && hasProgress && (isOtherJobStarved || isRescanWaiting))
+	return task.isYielding
+}

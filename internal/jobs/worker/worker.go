@@ -1,0 +1,290 @@
+// Package worker claims and executes the subtasks of index builds.
+//
+// Invariants:
+//   - A worker keeps no durable state, and executes only claims that the queue shows under its lease.
+//   - A subtask has at most one checkpoint of uncommitted work: nothing is read or written for the
+//     next checkpoint until the previous one has committed.
+//   - A checkpoint commits only after its output is stored, and only while its claim is live.
+//   - An ingest replaces its whole span, so a successor erases what a predecessor left uncommitted.
+//   - A subtask uses a bounded share of the worker's memory, whatever the table or key size.
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/jobs/entries"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// A scheduling pass visits every subtask, and every worker's checkpoints change the queue. The
+// changes of other workers are therefore collected for an interval, unless it is below the minimum.
+const (
+	passIntervalPerSubtask = 10 * time.Microsecond
+	minPassInterval        = 10 * time.Millisecond
+)
+
+// StoreLister reports the stores of the cluster. Its answer is shared and may be slightly out of date.
+type StoreLister interface {
+	ListStores(ctx context.Context) ([]*pb.StoreStatus, error)
+}
+
+// Config holds the dependencies and settings of a worker.
+type Config struct {
+	Runtime      concurrency.Runtime
+	Metadata     metakv.Store
+	Mirror       *queue.Mirror
+	KV           *kvclient.Client
+	Stores       StoreLister
+	Logger       *slog.Logger
+	Registration *pb.WorkerRegistration
+	PollBudget   pacing.PollFunction
+	// LimitCPU restricts the process to a share of its cores, from 0 to 1, but at least to one. It
+	// returns how many subtasks may sort or merge at once, at least 1. Calls are not concurrent.
+	LimitCPU func(share float64) (computeCount int)
+	// OnRegistered, if set, is called once the owner can plan with this worker.
+	OnRegistered func()
+}
+
+type worker struct {
+	Config
+	lease metakv.LeaseID
+	jobs  *queue.Client
+	// The semaphores limit the subtasks that fetch runs, that sort or merge, and that write.
+	fetchLimit, computeLimit, writeLimit stageLimit
+
+	// The mirror's mutex guards the fields below.
+	executions  []*execution
+	freeBuffers []*slotBuffers
+	// requestedClaims holds the subtasks of unfinished claim requests.
+	requestedClaims map[subtaskID]bool
+	// pendingSince holds when a subtask that is assigned to another worker was first seen pending.
+	pendingSince map[subtaskID]time.Time
+	lastJobID    uint64
+	// blockedUptimes holds, by job id, when a claim was last blocked, unless the job has since progressed on this worker.
+	blockedUptimes map[uint64]time.Duration
+	// isChanged is set when the fields above need another scheduling pass.
+	isChanged bool
+	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
+	pacedShare float64
+	load       clusterLoad
+	limiters   [kindCount]rateLimiter
+}
+
+type subtaskID struct{ jobID, subtaskID uint64 }
+
+// Run registers a worker under lease and executes subtasks until ctx ends. The claims end when the
+// caller revokes the lease.
+func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
+	transferCount := max(int(config.Registration.SlotCount)/slotsPerTransfer, minTransferCount)
+	worker := &worker{
+		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
+		fetchLimit:      newStageLimit(config.Runtime, transferCount),
+		computeLimit:    newStageLimit(config.Runtime, config.LimitCPU(0)),
+		writeLimit:      newStageLimit(config.Runtime, transferCount),
+		requestedClaims: map[subtaskID]bool{}, blockedUptimes: map[uint64]time.Duration{}, isChanged: true,
+	}
+	revision, err := worker.writeRegistration(ctx)
+	if err != nil {
+		return err
+	}
+	if config.OnRegistered != nil {
+		config.OnRegistered()
+	}
+	group, ctx := concurrency.NewGroup(ctx, config.Runtime, 0)
+	group.Go(func() error { return worker.maintainRegistration(ctx, revision) })
+	group.Go(func() error { worker.followBudget(ctx); return nil })
+	worker.scheduleUntilDone(ctx, group)
+	return group.Wait()
+}
+
+// writeRegistration replaces the registration of an earlier process with the same name.
+func (worker *worker) writeRegistration(ctx context.Context) (revision int64, err error) {
+	registration := metakv.PutWithLease(queue.MakeWorkerKey(worker.Registration.Name), queue.Encode(worker.Registration), worker.lease)
+	result, err := queue.CommitUntilKnown(ctx, worker.Runtime, worker.Metadata, nil, registration)
+	return result.Revision, err
+}
+
+// maintainRegistration registers again whenever the key is deleted after revision. A delayed
+// request of an earlier process attaches the key to a lease that then expires.
+func (worker *worker) maintainRegistration(ctx context.Context, revision int64) (err error) {
+	isDeleted := func(state *queue.State) bool {
+		return state.Revision > revision && !state.HasWorker(worker.Registration.Name)
+	}
+	for err == nil && worker.Mirror.WaitForState(ctx, isDeleted) == nil {
+		revision, err = worker.writeRegistration(ctx)
+	}
+	return err
+}
+
+func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.Group) {
+	mirror := worker.Mirror
+	for ctx.Err() == nil {
+		mirror.Lock()
+		state := mirror.GetState()
+		worker.isChanged = false
+		worker.updateLoad(state)
+		tasks := worker.reconcileExecutions(ctx, state)
+		requests, hasDeferredSubtask := worker.selectClaims(state)
+		version, passInterval := state.Version, time.Duration(worker.load.subtaskCount)*passIntervalPerSubtask
+		mirror.Unlock()
+
+		for _, task := range tasks {
+			group.Go(func() error { worker.executeSubtask(task); return nil })
+			group.Go(func() error { task.reportActivity(); return nil })
+			group.Go(func() error { task.revokeClaimIfUnsupervised(); return nil })
+		}
+		for _, request := range requests {
+			group.Go(func() error { worker.requestClaims(ctx, request); return nil })
+		}
+
+		waitContext, cancel := ctx, context.CancelFunc(func() {})
+		if hasDeferredSubtask {
+			waitContext, cancel = worker.Runtime.WithTimeout(ctx, assignmentTimeout/2)
+		}
+		mirror.Lock()
+		if passInterval >= minPassInterval {
+			pauseContext, cancelPause := worker.Runtime.WithTimeout(waitContext, passInterval)
+			_ = mirror.WaitUntil(pauseContext, func() bool { return worker.isChanged })
+			cancelPause()
+		}
+		_ = mirror.WaitUntil(waitContext, func() bool { return worker.isChanged || mirror.GetState().Version != version })
+		mirror.Unlock()
+		cancel()
+	}
+}
+
+// reconcileExecutions cancels the executions whose claims have ended, and returns new executions for
+// the claims under this worker's lease. Starting from the mirror makes the outcome of a claim
+// request irrelevant.
+func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.State) (started []*execution) {
+	for _, task := range worker.executions {
+		if !task.isClaimedIn(state) {
+			task.cancel()
+		}
+	}
+	jobs := state.ListJobs()
+	if len(jobs) == 0 {
+		worker.freeBuffers = nil
+		clear(worker.blockedUptimes)
+	}
+	for _, job := range jobs {
+		for _, subtask := range job.GetSubtasks() {
+			if subtask.Lease != worker.lease || len(worker.executions) >= int(worker.Registration.SlotCount) {
+				continue
+			}
+			id := subtaskID{job.Record.Id, subtask.Record.Id}
+			isStarted := func(task *execution) bool { return task.id == id && task.claim.FencingToken == subtask.FencingToken }
+			if !slices.ContainsFunc(worker.executions, isStarted) {
+				started = append(started, worker.newExecution(ctx, job, subtask))
+			}
+		}
+	}
+	activeSubtasksGauge.Set(float64(len(worker.executions)))
+	return started
+}
+
+func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask queue.Subtask) *execution {
+	task := &execution{
+		worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
+		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision,
+		claim:   &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
+		buffers: &slotBuffers{}, sessionContext: ctx, slotBytes: min(job.Record.Plan.GetSlotBytes(subtask.Record.Kind), entries.GetMaxSlotBytes(worker.Registration)),
+	}
+	task.context, task.cancel = context.WithCancel(kvclient.WithCounters(ctx, &task.retryCounters))
+	// Buffers that have grown for a larger slot would break the budget.
+	for _, buffers := range worker.freeBuffers {
+		if buffers.slotBytes > task.slotBytes {
+			*buffers = slotBuffers{}
+		}
+	}
+	if count := len(worker.freeBuffers); count > 0 {
+		task.buffers, worker.freeBuffers = worker.freeBuffers[count-1], worker.freeBuffers[:count-1]
+	}
+	task.buffers.slotBytes = task.slotBytes
+	spareCount := max(int(entries.GetSlotCount(worker.Registration, task.slotBytes))-len(worker.executions)-1, 0)
+	worker.freeBuffers = slices.Delete(worker.freeBuffers, min(spareCount, len(worker.freeBuffers)), len(worker.freeBuffers))
+	worker.executions = append(worker.executions, task)
+	return task
+}
+
+// executeSubtask runs one claim, and frees its slot once the mirror shows that the claim has ended.
+func (worker *worker) executeSubtask(task *execution) {
+	task.run()
+	mirror := worker.Mirror
+	mirror.Lock()
+	defer mirror.Unlock()
+	_ = mirror.WaitUntil(task.context, func() bool { return !task.isClaimedIn(mirror.GetState()) })
+	task.cancel()
+	worker.executions = slices.DeleteFunc(worker.executions, func(other *execution) bool { return other == task })
+	worker.freeBuffers = append(worker.freeBuffers, task.buffers)
+	worker.isChanged = true
+	mirror.Broadcast()
+}
+
+// claimRequest claims subtasks of one job in one transaction.
+type claimRequest struct {
+	jobID          uint64
+	jobModRevision int64
+	// stateRevision is the revision at which the subtasks were pending.
+	stateRevision int64
+	subtasks      []queue.Subtask
+	recordBytes   int
+}
+
+func (worker *worker) requestClaims(ctx context.Context, request *claimRequest) {
+	name, now := worker.Registration.Name, worker.Runtime.Now()
+	conditions := []metakv.Condition{metakv.RequireModifiedAt(queue.MakeJobKey(request.jobID), request.jobModRevision)}
+	var operations []metakv.Operation
+	for _, subtask := range request.subtasks {
+		record := subtask.Record.CloneVT()
+		if record.Worker != "" {
+			record.Counters.InterruptedClaimCount++
+			queue.AddSubtaskEvent(record, now, "expiry", "the claim of %s on %s subtask %d ended by expiry, revocation or a pause; %s redoes the work since the last checkpoint",
+				record.Worker, queue.FormatKind(record.Kind), record.Id, name)
+		} else {
+			queue.AddSubtaskEvent(record, now, queue.ClaimEventKind, "%s claimed %s subtask %d", name, queue.FormatKind(record.Kind), record.Id)
+		}
+		record.Worker = name
+		claimKey, subtaskKey := queue.MakeClaimKey(request.jobID, record.Id), queue.MakeSubtaskKey(request.jobID, record.Id)
+		conditions = append(conditions, metakv.RequireAbsent(claimKey), metakv.RequireModifiedAt(subtaskKey, subtask.ModRevision))
+		operations = append(operations, metakv.PutWithLease(claimKey, []byte(name), worker.lease), metakv.Put(subtaskKey, queue.Encode(record)))
+	}
+	var result metakv.CommitResult
+	err := faults.Reach(ctx, "worker.before_claim")
+	if err == nil {
+		result, err = queue.CommitUntilKnown(ctx, worker.Runtime, worker.Metadata, conditions, operations...)
+	}
+	if err != nil {
+		if concurrency.Sleep(ctx, worker.Runtime, assignmentTimeout) == nil {
+			worker.Logger.Warn("a claim request failed", "job_id", request.jobID, "subtask_count", len(request.subtasks), "error", err)
+		}
+	} else if !result.IsApplied {
+		claimConflictsCounter.Inc()
+	}
+
+	mirror := worker.Mirror
+	mirror.Lock()
+	defer mirror.Unlock()
+	if err == nil {
+		// A failed condition means that the queue changed after stateRevision.
+		awaitedRevision := request.stateRevision + 1
+		if result.IsApplied {
+			awaitedRevision = result.Revision
+		}
+		_ = mirror.WaitUntil(ctx, func() bool { return mirror.GetState().Revision >= awaitedRevision })
+	}
+	for _, subtask := range request.subtasks {
+		delete(worker.requestedClaims, subtaskID{request.jobID, subtask.Record.Id})
+	}
+	worker.isChanged = true
+	mirror.Broadcast()
+}
