@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/gateway/sqlexec"
+	"rangefill/internal/gateway/ddl"
 	"rangefill/internal/jobs"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/rpc/pb"
@@ -29,7 +29,7 @@ The exit status is 1 if the build would not fit.`,
 		if err != nil {
 			return err
 		}
-		index, err := sqlexec.ParseIndex(command.Context(), table.Table, strings.ReplaceAll(strings.Join(arguments[1:], "\n,"), ",\n,", ","))
+		index, err := ddl.ParseIndex(command.Context(), table.Table, strings.ReplaceAll(strings.Join(arguments[1:], "\n,"), ",\n,", ","))
 		if err != nil {
 			return err
 		}

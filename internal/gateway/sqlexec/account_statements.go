@@ -253,8 +253,8 @@ func checkAccountNames(change sql.Node, draft *mysql_db.MySQLDb) error {
 		}
 	}
 	for _, name := range newNames {
-		if utf8.RuneCountInString(name.Name) > maxIdentifierLength {
-			return checkIdentifier(name.Name)
+		if utf8.RuneCountInString(name.Name) > sqlparse.MaxIdentifierLength {
+			return sqlparse.CheckIdentifier(name.Name)
 		}
 		if strings.Contains(name.Host, "/") && !parseNetwork(name.Host).IsValid() {
 			return sqlerror.NewNotSupported("the host %q; write a network as 10.0.0.0/8 or 10.0.0.0/255.0.0.0", name.Host)
@@ -364,7 +364,7 @@ func revokePrivileges(ctx *sql.Context, draft *mysql_db.MySQLDb, revoke *plan.Re
 			err = revoke.HandleTablePrivileges(user, database, object)
 		}
 		if err == nil && !hasLostPrivileges(previous, user.PrivilegeSet, database, object) {
-			err = downgradeError(ctx, syntax.IfExists, missingCode, missingCode.New("There is no such grant defined for %s on %s.%s", name.String("'"), database, object))
+			err = sqlerror.DowngradeError(ctx, syntax.IfExists, missingCode, missingCode.New("There is no such grant defined for %s on %s.%s", name.String("'"), database, object))
 		}
 		if err != nil {
 			return err

@@ -1,5 +1,5 @@
 // Package sqlexec executes statements for sessions: package query runs those that read or write rows,
-// the SQL engine SHOW and SET, and this package transaction control, schema changes, settings and account changes.
+// package ddl schema changes, the SQL engine SHOW and SET, and this package transaction control, settings and account changes.
 //
 // The engine sees no transactions. Its own handling commits after some errors and drops the errors
 // of some commits.
@@ -105,7 +105,7 @@ func newProvider(executor *Executor) *provider {
 		Cluster: executor.cluster, ExternalStoredProcedureRegistry: sql.NewExternalStoredProcedureRegistry(),
 		system: &systemDatabase{jobs: newJobsTable(executor.jobs)},
 	}
-	created.system.indexes = sqltable.NewIndexesTable(systemDatabaseName, indexesTableName, created.AllDatabases)
+	created.system.indexes = sqltable.NewIndexesTable(sqltable.SystemDatabaseName, indexesTableName, created.AllDatabases)
 	for _, procedure := range makeJobProcedures(executor) {
 		created.Register(procedure)
 	}
@@ -120,7 +120,7 @@ func (provider *provider) Database(ctx *sql.Context, name string) (database sql.
 	if err = (authorizer{}).CheckDatabase(ctx, nil, name); err != nil {
 		return nil, err
 	}
-	if strings.EqualFold(name, systemDatabaseName) {
+	if strings.EqualFold(name, sqltable.SystemDatabaseName) {
 		database = provider.system
 	} else if database, err = provider.Cluster.Database(ctx, name); err != nil {
 		return nil, err

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	systemDatabaseName = "rangefill"
-	jobsTableName      = "jobs"
-	indexesTableName   = "indexes"
+	jobsTableName    = "jobs"
+	indexesTableName = "indexes"
 )
 
 // systemDatabase is the read-only database that holds the jobs and indexes tables.
@@ -23,7 +22,7 @@ type systemDatabase struct {
 	jobs, indexes sql.Table
 }
 
-func (*systemDatabase) Name() string     { return systemDatabaseName }
+func (*systemDatabase) Name() string     { return sqltable.SystemDatabaseName }
 func (*systemDatabase) IsReadOnly() bool { return true }
 
 func (*systemDatabase) GetTableNames(*sql.Context) ([]string, error) {
@@ -44,7 +43,7 @@ func newJobsTable(jobs *queue.Client) sql.Table {
 		{Name: "elapsed_seconds", Type: types.Float64}, {Name: "wait_reason", Type: types.Text}, {Name: "error", Type: types.Text},
 		{Name: "created_at", Type: types.DatetimeMaxPrecision},
 	}
-	return sqltable.NewVirtualTable(systemDatabaseName, jobsTableName, columns, func(ctx *sql.Context) ([]sql.Row, error) {
+	return sqltable.NewVirtualTable(sqltable.SystemDatabaseName, jobsTableName, columns, func(ctx *sql.Context) ([]sql.Row, error) {
 		statuses, err := jobs.ListStatuses(ctx)
 		rows := make([]sql.Row, len(statuses))
 		for position, job := range statuses {

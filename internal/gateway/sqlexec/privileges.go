@@ -2,7 +2,6 @@ package sqlexec
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 
@@ -10,7 +9,6 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -154,14 +152,4 @@ func (authorizer) CheckTable(ctx *sql.Context, _ sql.AuthorizationQueryState, da
 		return sql.ErrTableAccessDeniedForUser.New(account.UserHostToString("'"), table)
 	}
 	return nil
-}
-
-// hideFurtherDuplicates leaves one duplicate value in the error of a build, as MySQL does, unless the account may read the table.
-func (account *account) hideFurtherDuplicates(table *pb.Table, err error) error {
-	failure, isFailure := errors.AsType[*pb.JobFailure](err)
-	if !isFailure || account.hasPrivilege(sql.PrivilegeCheckSubject{Database: table.Database, Table: table.Name}, sql.PrivilegeType_Select) {
-		return err
-	}
-	message, _, _ := strings.Cut(failure.Message, "; also duplicated: ")
-	return pb.NewJobFailure(failure.Kind, "%s", message)
 }

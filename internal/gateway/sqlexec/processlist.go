@@ -2,7 +2,6 @@ package sqlexec
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,10 +14,6 @@ import (
 
 // slowQueryDuration is the value of long_query_time, which cannot be changed.
 const slowQueryDuration = 10 * time.Second
-
-// ErrKilled is the context.Cause of a statement that KILL QUERY or KILL CONNECTION has interrupted.
-// After a disconnection or a shutdown the cause is context.Canceled.
-var ErrKilled = errors.New("the statement was killed")
 
 // processList serves SHOW PROCESSLIST and KILL. It replaces the engine's list, in which every
 // statement takes one global mutex twice and creates a context.
@@ -89,7 +84,7 @@ func (view visibleProcesses) Processes() (descriptions []sql.Process) {
 
 // Kill implements sql.ProcessList. authorizeKill has allowed it.
 func (view visibleProcesses) Kill(connectionID uint32) {
-	view.session.executor.InterruptStatement(connectionID, ErrKilled)
+	view.session.executor.InterruptStatement(connectionID, sqlerror.ErrKilled)
 }
 
 // IsAwaitingBuild reports whether a connection only waits for a job or for the stores' syncs, which continue without it.

@@ -300,7 +300,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		session.executeRollback()
 		return nil
 	case *ast.Savepoint:
-		if err := checkIdentifier(tree.Identifier); err != nil {
+		if err := sqlparse.CheckIdentifier(tree.Identifier); err != nil {
 			return err
 		}
 		session.getSavepointTarget().CreateSavepoint(tree.Identifier)

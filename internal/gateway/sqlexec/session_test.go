@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 func TestKillAndTimeoutEndTheWaitForAdmission(t *testing.T) {
@@ -25,7 +26,7 @@ func TestKillAndTimeoutEndTheWaitForAdmission(t *testing.T) {
 		})
 	}
 	require.ErrorIs(t, waitForAdmission("SELECT /*+ MAX_EXECUTION_TIME(1) */ 1", func() {}), errExecutionTimeout)
-	require.ErrorContains(t, waitForAdmission("DELETE FROM t", func() { harness.executor.InterruptStatement(session.ID(), ErrKilled) }), "errno 1317")
+	require.ErrorContains(t, waitForAdmission("DELETE FROM t", func() { harness.executor.InterruptStatement(session.ID(), sqlerror.ErrKilled) }), "errno 1317")
 }
 
 // Version 22dcf4d accepted SOUNDEX in defaults and CHECK constraints.

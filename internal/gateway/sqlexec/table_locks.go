@@ -3,7 +3,6 @@ package sqlexec
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -57,16 +56,4 @@ func (session *Session) removeExpiredTableLocks(ctx context.Context, cause error
 		// After an error, the next attempt repeats this.
 		_, _ = session.executor.cluster.Catalog.RemoveExpiredLocks(ctx, conflict)
 	}
-}
-
-// checkCreationUnderLocks rejects CREATE TABLE under LOCK TABLES unless it names a locked table, as MySQL does.
-func (session *Session) checkCreationUnderLocks(ctx *sql.Context, database, name string) error {
-	if session.tableLocks == nil {
-		return nil
-	}
-	_, err := session.getUnlockedTable(ctx, database, name, false)
-	if errors.Is(err, catalog.ErrTableNotFound) {
-		return fmt.Errorf("table '%s' %w", name, catalog.ErrTableNotLocked)
-	}
-	return err
 }

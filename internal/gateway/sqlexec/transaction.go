@@ -163,7 +163,7 @@ func (session *Session) resolveTableLocks(ctx *sql.Context, lock *ast.LockTables
 		if !isNamed {
 			return nil, sqlerror.NewNotSupported("locking a derived table")
 		}
-		database, err := session.checkTablePrivilege(ctx, name, ast.AuthType_LOCK)
+		database, err := session.newResolver().CheckTablePrivilege(ctx, name, ast.AuthType_LOCK)
 		if err != nil {
 			return nil, err
 		}

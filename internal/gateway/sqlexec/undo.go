@@ -8,6 +8,7 @@ import (
 
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"
+	"rangefill/internal/sqlengine/sqlparse"
 
 	"github.com/dolthub/go-mysql-server/sql"
 )
@@ -60,8 +61,8 @@ func (session *Session) SetUserVariable(ctx *sql.Context, name string, value any
 	if err != nil {
 		return err
 	}
-	if utf8.RuneCountInString(name) > maxIdentifierLength {
-		return checkIdentifier(name)
+	if utf8.RuneCountInString(name) > sqlparse.MaxIdentifierLength {
+		return sqlparse.CheckIdentifier(name)
 	}
 	// A substring would keep its whole source in memory.
 	switch typed := value.(type) {

@@ -23,6 +23,9 @@ type Session interface {
 
 func getStatement(ctx *sql.Context) *Statement { return ctx.Session.(Session).GetStatement() }
 
+// SystemDatabaseName is the read-only database that describes the cluster.
+const SystemDatabaseName = "rangefill"
+
 var _ sql.DatabaseProvider = (*Cluster)(nil)
 
 // Database implements sql.DatabaseProvider.

@@ -1,4 +1,4 @@
-package sqlexec
+package ddl
 
 import (
 	"cmp"
@@ -59,9 +59,9 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 	for index, constraint := range extracted.checks {
 		details := constraint.Details.(*ast.CheckConstraintDefinition)
 		suffix := fmt.Sprintf("_chk_%d", index+1)
-		name := cmp.Or(constraint.Name, fmt.Sprintf("%.*s%s", maxIdentifierLength-len(suffix), definition.Name, suffix))
+		name := cmp.Or(constraint.Name, fmt.Sprintf("%.*s%s", sqlparse.MaxIdentifierLength-len(suffix), definition.Name, suffix))
 		text, err := scalar.FormatCheck(ctx, details.Expr, columns)
-		if err = cmp.Or(err, checkQualifiers(definition, details.Expr), checkIdentifier(name)); err != nil {
+		if err = cmp.Or(err, checkQualifiers(definition, details.Expr), sqlparse.CheckIdentifier(name)); err != nil {
 			return err
 		}
 		definition.Checks = append(definition.Checks, &pb.Check{Name: name, Expression: text, IsEnforced: details.Enforced})
@@ -121,23 +121,24 @@ func formatDefinition(ctx *sql.Context, definition *pb.Table) (string, error) {
 }
 
 // checkTableRoundTrip rejects a new table unless its SHOW CREATE TABLE creates the same table.
-func (session *Session) checkTableRoundTrip(ctx *sql.Context, definition *pb.Table, database *pb.Database) error {
+func checkTableRoundTrip(ctx *sql.Context, planStatement Planner, definition *pb.Table, database *pb.Database) error {
 	text, err := formatDefinition(ctx, definition)
 	if err != nil {
 		return err
 	}
-	defer session.EnterDatabase(database.Name)()
+	defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
+	ctx.SetCurrentDatabase(database.Name)
 	var restored *pb.Table
 	var restoredText string
 	statement, _, err := sqlparse.Parse(ctx, text, ast.ParserOptions{})
 	if err == nil {
-		restored, _, err = session.makeDefinition(scalar.WithExistingDefinition(ctx), statement, database)
+		restored, _, err = makeDefinition(scalar.WithExistingDefinition(ctx), planStatement, statement, database)
 	}
 	if err == nil {
 		restoredText, err = formatDefinition(ctx, restored)
 	}
 	if err != nil {
-		return cmp.Or(ctx.Err(), session.GetStatement().GetStorageError(),
+		return cmp.Or(ctx.Err(), ctx.Session.(sqltable.Session).GetStatement().GetStorageError(),
 			sqlerror.NewNotSupported("the definition of table %s, whose SHOW CREATE TABLE would fail in a restore: %v", definition.Name, err))
 	}
 	if restoredText != text || !omitExpressionTexts(restored).EqualVT(omitExpressionTexts(definition)) {

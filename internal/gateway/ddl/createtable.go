@@ -1,4 +1,4 @@
-package sqlexec
+package ddl
 
 import (
 	"cmp"
@@ -37,46 +37,45 @@ const (
 	columnKeyBare
 )
 
-func (session *Session) createTable(ctx *sql.Context, statement *sqlparse.Statement, create *ast.DDL) error {
-	cluster := session.executor.cluster
-	databaseName, err := session.checkTablePrivilege(ctx, create.Table, ast.AuthType_CREATE)
+func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statement, create *ast.DDL) error {
+	databaseName, err := change.CheckTablePrivilege(ctx, create.Table, ast.AuthType_CREATE)
 	if err != nil {
 		return err
 	}
-	database, err := cluster.Catalog.GetDatabase(ctx, databaseName)
+	database, err := change.Catalog.GetDatabase(ctx, databaseName)
 	if err != nil {
 		return err
 	}
-	if err := session.checkCreationUnderLocks(ctx, databaseName, create.Table.Name.String()); err != nil {
+	if err := change.checkCreationUnderLocks(ctx, databaseName, create.Table.Name.String()); err != nil {
 		return err
 	}
 	var definition *pb.Table
 	var firstValue uint64
 	if create.OptLike != nil {
-		definition, err = session.copyDefinition(ctx, create.OptLike)
+		definition, err = change.copyDefinition(ctx, create.OptLike)
 	} else {
-		definition, firstValue, err = session.makeDefinition(ctx, statement, database)
+		definition, firstValue, err = makeDefinition(ctx, change.PlanStatement, statement, database)
 	}
 	if err != nil {
 		return err
 	}
 	definition.Database, definition.Name = database.Name, create.Table.Name.String()
-	if err := cmp.Or(checkIdentifier(definition.Name), checkDefinition(definition)); err != nil {
+	if err := cmp.Or(sqlparse.CheckIdentifier(definition.Name), checkDefinition(definition)); err != nil {
 		return err
 	}
-	if err := session.checkTableRoundTrip(ctx, definition, database); err != nil {
+	if err := checkTableRoundTrip(ctx, change.PlanStatement, definition, database); err != nil {
 		return err
 	}
 	warnAboutRedundantIndexes(ctx, definition, 0)
-	_, err = cluster.Catalog.CreateTableWithCounter(ctx, definition, firstValue)
-	return downgradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
+	_, err = change.Catalog.CreateTableWithCounter(ctx, definition, firstValue)
+	return sqlerror.DowngradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
 }
 
-func (session *Session) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb.Table, error) {
+func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb.Table, error) {
 	if len(like.LikeTables) != 1 {
 		return nil, sqlerror.NewNotSupported("LIKE with several tables")
 	}
-	source, err := session.getAuthorizedTable(ctx, like.LikeTables[0], ast.AuthType_SELECT)
+	source, err := change.getAuthorizedTable(ctx, like.LikeTables[0], ast.AuthType_SELECT)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +88,7 @@ func (session *Session) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb
 
 // makeDefinition has the engine resolve the types of the columns. It takes the expressions from the
 // syntax tree, and the keys too because the engine drops their order and visibility.
-func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Statement, database *pb.Database) (_ *pb.Table, firstValue uint64, err error) {
+func makeDefinition(ctx *sql.Context, planStatement Planner, statement *sqlparse.Statement, database *pb.Database) (_ *pb.Table, firstValue uint64, err error) {
 	// The tree is changed below, and a prepared statement may run again.
 	statement = &sqlparse.Statement{Text: statement.Text, ParserOptions: statement.ParserOptions}
 	if statement.Tree, err = ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions); err != nil {
@@ -113,7 +112,7 @@ func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 	// timeTypes has the TIME columns by their indexes. The engine knows only TIME(6).
 	timeTypes := map[int]sql.Type{}
 	for columnIndex, column := range spec.Columns {
-		if err := checkIdentifier(column.Name.String()); err != nil {
+		if err := sqlparse.CheckIdentifier(column.Name.String()); err != nil {
 			return nil, 0, err
 		}
 		if strings.EqualFold(column.Type.Type, "serial") {
@@ -127,7 +126,7 @@ func (session *Session) makeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 			column.Type.Autoincrement, generatedColumns = false, append(generatedColumns, columnIndex)
 		}
 	}
-	node, _, err := session.planStatement(ctx, statement, nil)
+	node, err := planStatement(ctx, statement)
 	if err != nil {
 		return nil, 0, err
 	}

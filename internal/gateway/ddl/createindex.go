@@ -1,4 +1,4 @@
-package sqlexec
+package ddl
 
 import (
 	"context"
@@ -15,31 +15,30 @@ import (
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
-	"rangefill/internal/sqlengine/sqlparse"
 )
 
 const cancelJobTimeout = time.Minute
 
 // addIndexes waits for a job, which continues if the client or this gateway goes away. A statement
 // that repeats an active job returns that job's outcome.
-func (session *Session) addIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL) error {
+func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL) error {
 	for {
 		// The jobs are read first, so that none can finish unseen between the two reads.
-		jobs, err := session.executor.jobs.ListActiveJobs(ctx, table.TableId)
+		jobs, err := change.Jobs.ListActiveJobs(ctx, table.TableId)
 		if err != nil {
 			return err
 		}
 		for _, job := range jobs {
-			if clauses, err = session.joinJob(ctx, table, job, clauses); err != nil {
+			if clauses, err = change.joinJob(ctx, table, job, clauses); err != nil {
 				return err
 			}
 		}
-		if table, err = session.executor.cluster.Catalog.GetTableByID(ctx, table.TableId); err != nil {
+		if table, err = change.Catalog.GetTableByID(ctx, table.TableId); err != nil {
 			return err
 		}
-		err = session.buildIndexes(ctx, table, clauses)
+		err = change.buildIndexes(ctx, table, clauses)
 		if err == nil {
-			return session.waitForGateways(ctx.WithContext(session.process.parent), table.TableId)
+			return change.waitForGateways(ctx.WithContext(change.ConnectionContext), table.TableId)
 		}
 		// A job that started after the first read has taken a name.
 		if failure, ok := errors.AsType[*pb.JobFailure](err); !ok || failure.Kind != pb.FailureKind_FAILURE_KIND_INDEX_EXISTS || ctx.Err() != nil {
@@ -50,7 +49,7 @@ func (session *Session) addIndexes(ctx *sql.Context, table catalog.Table, clause
 
 // joinJob waits for an active job if a clause names one of its indexes. It returns the clauses that
 // the job has not carried out.
-func (session *Session) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job, clauses []*ast.DDL) ([]*ast.DDL, error) {
+func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job, clauses []*ast.DDL) ([]*ast.DDL, error) {
 	isRemoving, mustWait := job.State == pb.JobState_JOB_STATE_ROLLING_BACK, false
 	var remaining []*ast.DDL
 	for _, clause := range clauses {
@@ -70,7 +69,7 @@ func (session *Session) joinJob(ctx *sql.Context, table catalog.Table, job *pb.J
 	if !mustWait {
 		return remaining, nil
 	}
-	err := session.executor.jobs.Wait(ctx, job.Id)
+	err := change.Jobs.Wait(ctx, job.Id)
 	if _, isFinished := errors.AsType[*pb.JobFailure](err); isFinished && isRemoving {
 		return remaining, nil
 	}
@@ -80,14 +79,14 @@ func (session *Session) joinJob(ctx *sql.Context, table catalog.Table, job *pb.J
 	return remaining, err
 }
 
-func (session *Session) buildIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL) error {
+func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL) error {
 	definition := table.CloneVT()
 	for _, clause := range clauses {
 		if existing := table.FindIndex(clause.IndexSpec.ToName.String()); existing != nil && clause.IfNotExists {
 			if existing.State != pb.IndexState_INDEX_STATE_PUBLIC {
 				return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_EXISTS, "Duplicate key name '%s'", existing.Name)
 			}
-			_ = downgradeError(ctx, true, sqlerror.DuplicateKeyName, fmt.Errorf("index %s exists", existing.Name))
+			_ = sqlerror.DowngradeError(ctx, true, sqlerror.DuplicateKeyName, fmt.Errorf("index %s exists", existing.Name))
 			continue
 		}
 		index, err := makeIndex(ctx, definition, clause.IndexSpec)
@@ -106,16 +105,16 @@ func (session *Session) buildIndexes(ctx *sql.Context, table catalog.Table, clau
 		return err
 	}
 	warnAboutRedundantIndexes(ctx, definition, len(table.Indexes))
-	jobs := session.executor.jobs
+	jobs := change.Jobs
 	// KILL QUERY ends ctx but not the connection's context, so the job's id and outcome stay known.
-	connectionContext := session.process.parent
+	connectionContext := change.ConnectionContext
 	jobID, err := jobs.Submit(connectionContext, table.Table, added)
 	if err != nil {
 		return err
 	}
-	session.process.isAwaitingBuild.Store(true)
-	defer session.process.isAwaitingBuild.Store(false)
-	if err = jobs.Wait(ctx, jobID); err == nil || !errors.Is(context.Cause(ctx), ErrKilled) {
+	change.IsAwaitingJob.Store(true)
+	defer change.IsAwaitingJob.Store(false)
+	if err = jobs.Wait(ctx, jobID); err == nil || !errors.Is(context.Cause(ctx), sqlerror.ErrKilled) {
 		return err
 	}
 	// KILL CONNECTION also ends the connection's context.
@@ -127,22 +126,12 @@ func (session *Session) buildIndexes(ctx *sql.Context, table catalog.Table, clau
 	return jobs.Wait(connectionContext, jobID)
 }
 
-// ParseIndex returns the index that CREATE INDEX would build for a list of key parts, such as
-// "a DESC, b(10), (LOWER(c))".
-func ParseIndex(ctx context.Context, table *pb.Table, keyParts string) (*pb.Index, error) {
-	statement, remainder, err := sqlparse.Parse(ctx, "ALTER TABLE t ADD INDEX ("+keyParts+")", ast.ParserOptions{})
-	if err != nil {
-		return nil, fmt.Errorf("key parts %q: %w", keyParts, err)
+// hideFurtherDuplicates leaves one duplicate value in the error of a build, as MySQL does, unless the account may read the table.
+func (change *Change) hideFurtherDuplicates(ctx *sql.Context, table *pb.Table, err error) error {
+	failure, isFailure := errors.AsType[*pb.JobFailure](err)
+	if !isFailure || change.checkPrivilege(ctx, makeTableRequirement(table.Database, table.Name, ast.AuthType_SELECT)) == nil {
+		return err
 	}
-	alter, ok := statement.Tree.(*ast.AlterTable)
-	if !ok || len(alter.Statements) != 1 || remainder != "" {
-		return nil, fmt.Errorf("%q is not a list of key parts", keyParts)
-	}
-	index, err := makeIndex(sql.NewContext(ctx), table, alter.Statements[0].IndexSpec)
-	if err != nil {
-		return nil, err
-	}
-	definition := table.CloneVT()
-	index.State, definition.Indexes = pb.IndexState_INDEX_STATE_WRITE_ONLY, append(definition.Indexes, index)
-	return index, checkDefinition(definition)
+	message, _, _ := strings.Cut(failure.Message, "; also duplicated: ")
+	return pb.NewJobFailure(failure.Kind, "%s", message)
 }

@@ -1,0 +1,67 @@
+// Package ddl executes the statements that change the schema. It translates their syntax into descriptors, and
+// publishes those through the catalog or submits them as jobs. It knows no sessions and no transactions.
+//
+// Invariants:
+//   - A statement changes nothing before its privileges and the table locks have been checked.
+//   - A clause is implemented or rejected, never ignored.
+//   - A table or an index is stored only if its SHOW CREATE TABLE creates the same descriptor.
+package ddl
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
+)
+
+// ErrNotStarted means that the statement was interrupted while it waited for a table lock, and has changed nothing.
+var ErrNotStarted = errors.New("the schema change was not started")
+
+// Change is the execution of one statement. Its connection must have no open transaction, for whose schema leases
+// it would wait.
+type Change struct {
+	Resolver
+	Jobs *queue.Client
+	// ConnectionContext ends with the connection, and outlasts KILL QUERY.
+	ConnectionContext context.Context
+	// IsAwaitingJob is set while the statement only waits for a job, which would continue without it.
+	IsAwaitingJob *atomic.Bool
+	PlanStatement Planner
+}
+
+// Planner has the SQL engine bind and analyze a statement.
+type Planner func(*sql.Context, *sqlparse.Statement) (sql.Node, error)
+
+// ExecuteStatement returns once the change is complete.
+func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Statement) error {
+	switch tree := statement.Tree.(type) {
+	case *ast.AlterTable:
+		return change.alterTable(ctx, tree, statement.VisibilityChanges)
+	case *ast.DBDDL:
+		return change.changeDatabase(ctx, tree)
+	case *ast.DDL:
+		switch strings.ToLower(tree.Action) {
+		case ast.CreateStr:
+			return change.createTable(ctx, statement, tree)
+		case ast.DropStr:
+			return change.dropTables(ctx, tree)
+		case ast.RenameStr:
+			return change.renameTable(ctx, tree)
+		case ast.TruncateStr:
+			table, err := change.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
+			if err == nil {
+				_, err = change.Catalog.TruncateTable(ctx, table)
+			}
+			return err
+		}
+		return sqlerror.NewNotSupported("%s TABLE", strings.ToUpper(tree.Action))
+	}
+	return sqlerror.NewNotSupported("this schema change")
+}

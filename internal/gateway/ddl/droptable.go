@@ -1,0 +1,58 @@
+package ddl
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// dropTables drops nothing unless it may drop every table.
+func (change *Change) dropTables(ctx *sql.Context, drop *ast.DDL) error {
+	tables, err := change.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return change.resolveDroppedTables(ctx, drop) })
+	if err != nil {
+		return err
+	}
+	for index, table := range tables {
+		err := change.Catalog.DropTable(ctx, table.Database, table.Name)
+		if errors.Is(err, catalog.ErrTableNotFound) {
+			// An error would deny that the other tables were dropped.
+			err = sqlerror.DowngradeError(ctx, drop.IfExists || len(tables) > 1, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", table.Name))
+		}
+		if err != nil && index > 0 {
+			return fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resolveDroppedTables replaces the notes of its previous call.
+func (change *Change) resolveDroppedTables(ctx *sql.Context, drop *ast.DDL) (tables []catalog.Table, err error) {
+	ctx.ClearWarnings()
+	for _, name := range drop.FromTables {
+		var table catalog.Table
+		database, err := change.CheckTablePrivilege(ctx, name, ast.AuthType_DROP)
+		if err == nil {
+			table, err = change.Catalog.GetTable(ctx, database, name.Name.String())
+		}
+		if errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, catalog.ErrDatabaseNotFound) {
+			if err := change.Catalog.FinishPendingDrop(ctx, database, name.Name.String()); err != nil {
+				return nil, err
+			}
+			err = sqlerror.DowngradeError(ctx, drop.IfExists, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", name.Name))
+		} else if err == nil {
+			tables = append(tables, table)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return tables, nil
+}
