@@ -30,6 +30,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [old-disks](old-disks.md): a replica that restarts from an old disk.
 - [pebble-inventory](pebble-inventory.md): detecting a lost or damaged file of Pebble.
 - [restart-proofs](restart-proofs.md): serving after a restart beside a dead peer.
+- [cluster-version](cluster-version.md): one gate for new formats, and the two stages of a finalization.
 - [format-versions](format-versions.md): opening older data, and keeping versions apart.
 - [meta-membership](meta-membership.md): meta members with empty or old disks.
 - [last-copy](last-copy.md): what a timer may give up, and detecting an old copy of meta.

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta/events"
 	"rangefill/internal/operator/admin"
@@ -22,7 +23,7 @@ func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterEventsCommand(), newClusterStopCommand(), newAddNodeCommand(),
 		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newWaitUntilStoppableCommand(),
-		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newDeleteOrphanedDataCommand(), newRecoverMetaCommand())
+		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newDeleteOrphanedDataCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
 }
 
 // addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.
@@ -118,6 +119,10 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 		printRangeProblem(output, problem)
 	}
 	printUnverifiedIndexes(output, status.UnverifiedIndexes)
+	if status.ClusterVersion != 0 && status.ClusterVersion < clusterversion.Current {
+		fmt.Fprintf(output, "\nThe upgrade is not finalized: cluster_version=%d, so the features of version %d are disabled\n"+
+			"  Next step: once every node runs this binary, run `rangefill cluster finalize-upgrade`\n", status.ClusterVersion, clusterversion.Current)
+	}
 	if status.Warning != "" {
 		fmt.Fprintf(output, "\nWarning: %s\n", status.Warning)
 		return

@@ -90,11 +90,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer listener.Close()
 
 	connections.connectionIDs.store = cluster.Metadata
-	if err := cmp.Or(executor.WaitUntilReady(ctx), connections.connectionIDs.reserveBlock(ctx)); err != nil {
+	if err := cmp.Or(executor.WaitUntilReady(ctx), environment.Meta.LoadVersion(ctx), connections.connectionIDs.reserveBlock(ctx)); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
-		return fmt.Errorf("load the SQL accounts and reserve connection ids: %w", err)
+		return fmt.Errorf("load the SQL accounts and the cluster version, and reserve connection ids: %w", err)
 	}
 	background.Go(func() { rpc.AcceptConnections(listener, connections.serveSocket) })
 	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded, cluster.Transactions.HasCommittedWithin)

@@ -21,7 +21,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 )
 
@@ -48,8 +47,7 @@ type Credentials struct {
 	Directory   string
 	certificate tls.Certificate
 	authorities *x509.CertPool
-	// versionedChain is the chain of certificate, followed by the version certificate.
-	versionedChain [][]byte
+	versions    versionState
 }
 
 // CreateCertificates writes a new authority certificate, node certificate and node key to
@@ -134,12 +132,8 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if !authorities.AppendCertsFromPEM(authority) {
 		return nil, wrapError(fmt.Errorf("%s holds no PEM certificate", AuthorityFileName))
 	}
-	versionCertificate, err := issueVersionCertificate()
-	if err != nil {
-		return nil, err
-	}
-	versionedChain := append(slices.Clip(certificate.Certificate), versionCertificate)
-	return &Credentials{Directory: directory, certificate: certificate, authorities: authorities, versionedChain: versionedChain}, nil
+	credentials := &Credentials{Directory: directory, certificate: certificate, authorities: authorities}
+	return credentials, credentials.setMinVersion(previousProtocolVersion)
 }
 
 // MakeTLSConfig returns a mutual TLS configuration for either end of a connection.

@@ -40,6 +40,8 @@ func (connection *SecureConn) moveToPoller(target *poller.Poller) {
 	if target == nil || original == nil || faults.IsEnabled && original.address != "" {
 		return
 	}
+	connection.records.socketMutex.Lock()
+	defer connection.records.socketMutex.Unlock()
 	if socket, err := target.AdoptSocket(original.Conn.(*net.TCPConn)); err == nil {
 		connection.socket, connection.records.Conn = socket, socket
 	}

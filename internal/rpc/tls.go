@@ -58,7 +58,7 @@ func runClientHandshake(ctx context.Context, credentials *Credentials, connectio
 	if err != nil {
 		return nil, err
 	}
-	if err := compareVersions(ProtocolVersion, getPeerVersion(new(secure.ConnectionState())), connection.RemoteAddr().String()); err != nil {
+	if err := credentials.versions.checkPeer(describePeer(secure.Conn, false)); err != nil {
 		_ = secure.Close()
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func AcceptTLS(credentials *Credentials, connection net.Conn, protocols ...strin
 	connection = wrapSocket(connection, "")
 	socket, _ := connection.(*tcpSocket)
 	secure, err := runHandshake(ctx, credentials, tls.Server, connection, socket, protocols)
-	if err == nil && secure.GetProtocol() != "" && !AdmitClient(secure.Conn) {
+	if err == nil && secure.GetProtocol() != "" && !credentials.AdmitClient(secure.Conn) {
 		return nil, grpccredentials.ErrConnDispatched
 	}
 	return secure, err
@@ -82,8 +82,7 @@ func AcceptTLS(credentials *Credentials, connection net.Conn, protocols ...strin
 func runHandshake(ctx context.Context, credentials *Credentials, newConn func(net.Conn, *tls.Config) *tls.Conn,
 	connection net.Conn, socket *tcpSocket, protocols []string,
 ) (*SecureConn, error) {
-	config := credentials.MakePeerTLSConfig()
-	config.NextProtos = protocols
+	config := credentials.MakePeerTLSConfig(protocols...)
 	records := &recordWriter{Conn: connection}
 	secure := newConn(records, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
@@ -143,6 +142,14 @@ type recordWriter struct {
 	batch *[]byte
 	// beforeRead, if set, is called when TLS has no complete record left. It belongs to the reader.
 	beforeRead func()
+	// socketMutex orders Close with the replacement of Conn by a poller's socket.
+	socketMutex sync.Mutex
+}
+
+func (writer *recordWriter) Close() error {
+	writer.socketMutex.Lock()
+	defer writer.socketMutex.Unlock()
+	return writer.Conn.Close()
 }
 
 func (writer *recordWriter) Read(buffer []byte) (int, error) {

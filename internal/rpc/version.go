@@ -1,6 +1,6 @@
 package rpc
 
-// Each end of a connection states its protocol version in a self-signed certificate that follows its
+// Each end of a connection states its protocol versions in a self-signed certificate that follows its
 // own in the TLS handshake. That costs no round trip, and a peer that does not know the convention
 // ignores the certificate, as it does any unneeded intermediate.
 
@@ -11,87 +11,152 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
-// ProtocolVersion is raised by every release whose messages or replicated commands an earlier one
-// could misread. Only peers with equal versions talk to each other.
-const ProtocolVersion = 4
-
 const (
+	// ProtocolVersion is raised by every release whose messages or replicated commands an earlier one could misread.
+	ProtocolVersion = 5
+	// previousProtocolVersion is also accepted, until RefusePreviousProtocol.
+	previousProtocolVersion = 4
 	// implicitProtocolVersion is that of a peer without a version certificate.
 	implicitProtocolVersion = 2
-	versionSubjectFormat    = "rangefill protocol %d"
-	mismatchLogInterval     = 10 * time.Second
+	// Versions 3 and 4 write and read only the first number of versionSubjectFormat.
+	versionSubjectFormat = "rangefill protocol %d to %d"
+	mismatchLogInterval  = 10 * time.Second
 	// rejectionDuration is the time for which a gRPC client of another version receives the reason.
 	rejectionDuration = 5 * time.Second
 )
 
-// VersionError means that the two ends of a connection have different protocol versions.
-type VersionError struct{ ClientVersion, ServerVersion int }
+// VersionInterval holds the protocol versions that a process accepts. Both bounds are inclusive.
+type VersionInterval struct{ Min, Max int }
+
+func (interval VersionInterval) String() string {
+	if interval.Min == interval.Max {
+		return fmt.Sprint(interval.Min)
+	}
+	return fmt.Sprintf("%d-%d", interval.Min, interval.Max)
+}
+
+// VersionError means that the two ends of a connection have no protocol version in common.
+type VersionError struct{ ClientVersions, ServerVersions VersionInterval }
 
 func (err *VersionError) Error() string {
-	return fmt.Sprintf("incompatible rangefill versions: the client has protocol_version=%d and the server has protocol_version=%d; "+
-		"stop all nodes, then run the same rangefill binary for every node and command", err.ClientVersion, err.ServerVersion)
+	return fmt.Sprintf("incompatible rangefill versions: the client has protocol_version=%s and the server has protocol_version=%s; "+
+		"run the newer rangefill binary for every node and command", err.ClientVersions, err.ServerVersions)
 }
 
-func issueVersionCertificate() ([]byte, error) {
-	certificate, _, err := issueCertificate(&x509.Certificate{Subject: pkix.Name{CommonName: fmt.Sprintf(versionSubjectFormat, ProtocolVersion)}}, nil, nil)
+// versionState is the part of Credentials that changes when an upgrade is finalized.
+type versionState struct {
+	mutex    sync.Mutex
+	accepted VersionInterval
+	// chain is the process's certificate chain, followed by the certificate that states accepted.
+	chain [][]byte
+	// previousConnections have a peer that lacks ProtocolVersion.
+	previousConnections []weak.Pointer[tls.Conn]
+}
+
+// RefusePreviousProtocol closes the connections with processes of the previous release, and refuses new ones.
+func (credentials *Credentials) RefusePreviousProtocol() error {
+	return credentials.setMinVersion(ProtocolVersion)
+}
+
+func (credentials *Credentials) setMinVersion(minVersion int) error {
+	subject := pkix.Name{CommonName: fmt.Sprintf(versionSubjectFormat, minVersion, ProtocolVersion)}
+	certificate, _, err := issueCertificate(&x509.Certificate{Subject: subject}, nil, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return certificate.Raw, nil
+	state := &credentials.versions
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.accepted = VersionInterval{minVersion, ProtocolVersion}
+	state.chain = append(slices.Clip(credentials.certificate.Certificate), certificate.Raw)
+	for _, pointer := range state.previousConnections {
+		if connection := pointer.Value(); connection != nil {
+			_ = connection.NetConn().Close() // Closing the TLS layer could block on a paused peer.
+		}
+	}
+	state.previousConnections = nil
+	return nil
 }
 
-// MakePeerTLSConfig is MakeTLSConfig for a connection between two rangefill processes.
-func (credentials *Credentials) MakePeerTLSConfig() *tls.Config {
+// MakePeerTLSConfig is MakeTLSConfig for one connection between two rangefill processes.
+func (credentials *Credentials) MakePeerTLSConfig(protocols ...string) *tls.Config {
 	config := credentials.MakeTLSConfig()
-	config.Certificates[0].Certificate = credentials.versionedChain
+	config.NextProtos = protocols
+	credentials.versions.mutex.Lock()
+	defer credentials.versions.mutex.Unlock()
+	config.Certificates[0].Certificate = credentials.versions.chain
 	return config
 }
 
-func getPeerVersion(state *tls.ConnectionState) (version int) {
+func getPeerVersions(state *tls.ConnectionState) (interval VersionInterval) {
 	for _, certificate := range state.PeerCertificates {
-		if _, err := fmt.Sscanf(certificate.Subject.CommonName, versionSubjectFormat, &version); err == nil {
-			return version
+		if numberCount, _ := fmt.Sscanf(certificate.Subject.CommonName, versionSubjectFormat, &interval.Min, &interval.Max); numberCount > 0 {
+			return VersionInterval{interval.Min, max(interval.Min, interval.Max)}
 		}
 	}
-	return implicitProtocolVersion
+	return VersionInterval{implicitProtocolVersion, implicitProtocolVersion}
 }
 
-// CheckClientVersion returns a *VersionError if the client of an accepted connection has another version.
-func CheckClientVersion(state *tls.ConnectionState, clientAddress string) error {
-	return compareVersions(getPeerVersion(state), ProtocolVersion, clientAddress)
+// peerHandshake describes the other end of a connection.
+type peerHandshake struct {
+	versions VersionInterval
+	address  string
+	isClient bool
+	// connection, unless nil, is closed by RefusePreviousProtocol if the peer would then be refused.
+	connection *tls.Conn
+}
+
+func describePeer(connection *tls.Conn, isClient bool) peerHandshake {
+	return peerHandshake{getPeerVersions(new(connection.ConnectionState())), connection.RemoteAddr().String(), isClient, connection}
 }
 
 var lastMismatchLogTime atomic.Pointer[time.Time]
 
-// compareVersions also logs a mismatch, because most callers retry a failed connection silently.
-func compareVersions(clientVersion, serverVersion int, peerAddress string) error {
-	if clientVersion == serverVersion {
+// checkPeer also logs a mismatch, because most callers retry a failed connection silently.
+func (state *versionState) checkPeer(peer peerHandshake) error {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if peer.versions.Min <= state.accepted.Max && state.accepted.Min <= peer.versions.Max {
+		if peer.versions.Max < ProtocolVersion && peer.connection != nil {
+			isCollected := func(pointer weak.Pointer[tls.Conn]) bool { return pointer.Value() == nil }
+			state.previousConnections = append(slices.DeleteFunc(state.previousConnections, isCollected), weak.Make(peer.connection))
+		}
 		return nil
 	}
-	err := &VersionError{ClientVersion: clientVersion, ServerVersion: serverVersion}
+	err := &VersionError{ClientVersions: state.accepted, ServerVersions: peer.versions}
+	if peer.isClient {
+		err.ClientVersions, err.ServerVersions = err.ServerVersions, err.ClientVersions
+	}
 	if last := lastMismatchLogTime.Load(); (last == nil || time.Since(*last) > mismatchLogInterval) && lastMismatchLogTime.CompareAndSwap(last, new(time.Now())) {
-		slog.Error("refusing a connection", "peer_address", peerAddress, "error", err)
+		slog.Error("refusing a connection", "peer_address", peer.address, "error", err)
 	}
 	return err
 }
 
-// AdmitClient reports whether the client of an accepted connection has this version. Otherwise it
+// CheckClientVersion returns a *VersionError if the client of an HTTP request has no accepted version.
+func (credentials *Credentials) CheckClientVersion(state *tls.ConnectionState, clientAddress string) error {
+	return credentials.versions.checkPeer(peerHandshake{versions: getPeerVersions(state), address: clientAddress, isClient: true})
+}
+
+// AdmitClient reports whether the client of an accepted connection has an accepted version. Otherwise it
 // takes over the connection, and answers any gRPC call with the reason.
-func AdmitClient(connection *tls.Conn) (isAdmitted bool) {
-	state := connection.ConnectionState()
-	err := CheckClientVersion(&state, connection.RemoteAddr().String())
+func (credentials *Credentials) AdmitClient(connection *tls.Conn) (isAdmitted bool) {
+	err := credentials.versions.checkPeer(describePeer(connection, true))
 	switch {
 	case err == nil:
 		return true
-	case state.NegotiatedProtocol == GRPCProtocol:
+	case connection.ConnectionState().NegotiatedProtocol == GRPCProtocol:
 		go rejectCalls(connection, err)
 	default:
 		_ = connection.Close()

@@ -14,6 +14,11 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+var (
+	implicitVersions = rpc.VersionInterval{Min: 2, Max: 2}
+	initialVersions  = rpc.VersionInterval{Min: rpc.ProtocolVersion - 1, Max: rpc.ProtocolVersion}
+)
+
 func serveEcho(t *testing.T, server *grpc.Server) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -30,13 +35,13 @@ func TestServerExplainsRefusalToClientWithoutVersion(t *testing.T) {
 	defer connection.Close()
 	_, err = echoBytes(t.Context(), connection, nil)
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
-	require.ErrorContains(t, err, (&rpc.VersionError{ClientVersion: 2, ServerVersion: rpc.ProtocolVersion}).Error())
+	require.ErrorContains(t, err, (&rpc.VersionError{ClientVersions: implicitVersions, ServerVersions: initialVersions}).Error())
 }
 
 func TestClientRefusesServerWithoutVersion(t *testing.T) {
 	credentials := createCredentials(t)
 	address := serveEcho(t, grpc.NewServer(grpc.Creds(grpccredentials.NewTLS(credentials.MakeTLSConfig()))))
-	expected := &rpc.VersionError{ClientVersion: rpc.ProtocolVersion, ServerVersion: 2}
+	expected := &rpc.VersionError{ClientVersions: initialVersions, ServerVersions: implicitVersions}
 	_, err := rpc.DialTLS(t.Context(), credentials, address, rpc.GRPCProtocol)
 	require.Equal(t, expected, err)
 	pool := rpc.NewPool(credentials)

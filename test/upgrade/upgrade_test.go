@@ -232,6 +232,8 @@ func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedClust
 	t.Run("interrupted builds", cluster.waitForInterruptedBuilds)
 	t.Run("automatic verification of interrupted builds", cluster.waitForVerification)
 	t.Run("answers after a second SIGKILL", cluster.checkAnswersOfRelease)
+	cluster.runCommand(t, "cluster", "finalize-upgrade")
+	t.Run("answers after the finalization", cluster.checkAnswersOfRelease)
 	t.Run("accounts", cluster.checkAccounts)
 	t.Run("indexes", cluster.verifyIndexes)
 	t.Run("writes", cluster.writeRows)

@@ -2,6 +2,8 @@
 //
 // Invariants:
 //   - The cluster version never decreases.
+//   - A version becomes active only after every registered node has adopted it: the node's data directory
+//     and its connections then refuse older binaries.
 //   - A Gate never reports a version above the cluster's, but it may lag behind it.
 //   - A gate guards only the creation of data: a proposal, a request, a record or a file. Reading and applying
 //     never consult it, so replicas whose gates differ still reach the same state.

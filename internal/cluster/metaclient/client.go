@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
@@ -39,6 +40,9 @@ type Client struct {
 	KV metakv.Store
 	// Pool holds the connections to all nodes. It is nil in a client from New.
 	Pool *rpc.Pool
+	// Gate tells which features the cluster version permits. A node keeps it current; a command calls LoadVersion or
+	// RequireFeature. In a client from New, it starts at clusterversion.Current.
+	Gate *clusterversion.Gate
 
 	transport Transport
 	// members is shared by etcd and Meta calls, so that etcd calls also go to the leader.
@@ -60,7 +64,7 @@ type Client struct {
 
 // New returns a client that works until ctx ends, and needs no Close. It cannot list or change the meta nodes.
 func New(ctx context.Context, runtime concurrency.Runtime, kv metakv.Store, transport Transport) *Client {
-	client := &Client{Runtime: runtime, KV: kv, transport: transport, ctx: ctx}
+	client := &Client{Runtime: runtime, KV: kv, Gate: clusterversion.NewGate(clusterversion.Current), transport: transport, ctx: ctx}
 	client.RenewProcessID()
 	client.stores.condition = concurrency.NewCondition(runtime)
 	return client
@@ -80,6 +84,7 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 	ctx, cancel := context.WithCancel(context.Background())
 	client := New(ctx, concurrency.System, nil, nil)
 	client.Pool, client.transport, client.cancel = rpc.NewPool(credentials), networkTransport{client}, cancel
+	client.Gate = clusterversion.NewGate(clusterversion.Previous)
 	client.members = rpc.NewFailover(client.Pool, joinAddresses)
 	client.Pool.SetPeerLister(client.listPeers)
 	client.KV = metakv.NewEtcd(client.members)

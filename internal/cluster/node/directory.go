@@ -9,14 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"rangefill/internal/cluster/clusterversion"
 )
 
 const (
 	// LockFileName is the file in a data directory that its running node keeps locked.
 	LockFileName  = "node.lock"
 	stampFileName = "node.json"
-	// formatVersion is raised by every release that stores something which an earlier one could misread.
-	formatVersion = 5
 	// minFormatVersion is the oldest version that migrateDirectory accepts.
 	minFormatVersion = 2
 )
@@ -26,9 +26,12 @@ var ErrLocked = errors.New("locked by another process")
 
 // stamp identifies the contents of a data directory.
 type stamp struct {
-	FormatVersion int    `json:"format_version"`
-	Role          Role   `json:"role"`
-	Name          string `json:"name"`
+	// FormatVersion is the newest cluster version whose data the directory may hold.
+	FormatVersion clusterversion.Version `json:"format_version"`
+	Role          Role                   `json:"role"`
+	Name          string                 `json:"name"`
+	// AdoptedVersion is the cluster version below which the node refuses peers.
+	AdoptedVersion clusterversion.Version `json:"adopted_version,omitempty"`
 }
 
 // LockFile takes an exclusive lock on path, which lasts until the file is closed or the process
@@ -95,24 +98,21 @@ func openDataDirectory(config *Config) (*os.File, error) {
 
 func checkStamp(config *Config) error {
 	path := filepath.Join(config.DataDirectory, stampFileName)
-	contents, err := os.ReadFile(path)
+	existing, err := readStamp(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if config.Name == "" {
 			config.Name = config.generateName()
 		}
-		return writeStamp(path, stamp{FormatVersion: formatVersion, Role: config.Role, Name: config.Name})
+		// A new node can receive data before it has learned the cluster version.
+		return writeStamp(path, stamp{FormatVersion: clusterversion.Current, Role: config.Role, Name: config.Name})
 	}
 	if err != nil {
 		return err
 	}
-	var existing stamp
-	if err := json.Unmarshal(contents, &existing); err != nil {
-		return fmt.Errorf("%s is corrupt; move the data directory aside to rejoin with a new copy of the data: %w", path, err)
-	}
 	switch {
-	case existing.FormatVersion > formatVersion:
+	case existing.FormatVersion > clusterversion.Current:
 		return fmt.Errorf("data directory %s has format_version=%d, but this binary supports at most %d; run a newer rangefill",
-			config.DataDirectory, existing.FormatVersion, formatVersion)
+			config.DataDirectory, existing.FormatVersion, clusterversion.Current)
 	case existing.FormatVersion < minFormatVersion:
 		return fmt.Errorf("data directory %s has format_version=%d (expected at least %d), which this binary cannot convert; dump the tables with the older rangefill and load them into a new cluster",
 			config.DataDirectory, existing.FormatVersion, minFormatVersion)
@@ -124,6 +124,17 @@ func checkStamp(config *Config) error {
 	return migrateDirectory(path, existing)
 }
 
+func readStamp(path string) (value stamp, err error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	if err := json.Unmarshal(contents, &value); err != nil {
+		return value, fmt.Errorf("%s is corrupt; move the data directory aside to rejoin with a new copy of the data: %w", path, err)
+	}
+	return value, nil
+}
+
 func writeStamp(path string, value stamp) error {
 	contents, err := json.Marshal(value)
 	if err != nil {
@@ -132,14 +143,14 @@ func writeStamp(path string, value stamp) error {
 	return WriteFileAtomically(path, append(contents, '\n'))
 }
 
-// migrateDirectory converts a directory to formatVersion before its role opens it. Every record and
+// migrateDirectory converts an older directory to clusterversion.Previous before its role opens it. Every record and
 // file of versions 2 to 4 is valid in version 5, so the conversion is the atomic replacement of the stamp,
 // which keeps older binaries out from then on. A crash leaves a complete directory of either version.
 func migrateDirectory(stampPath string, existing stamp) error {
-	if existing.FormatVersion == formatVersion {
+	if existing.FormatVersion >= clusterversion.Previous {
 		return nil
 	}
-	slog.Info("converting the data directory", "directory", filepath.Dir(stampPath), "old_format_version", existing.FormatVersion, "format_version", formatVersion)
-	existing.FormatVersion = formatVersion
+	slog.Info("converting the data directory", "directory", filepath.Dir(stampPath), "old_format_version", existing.FormatVersion, "format_version", clusterversion.Previous)
+	existing.FormatVersion = clusterversion.Previous
 	return writeStamp(stampPath, existing)
 }

@@ -67,11 +67,9 @@ func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
 	}
 	httpsListener := rpc.NewChannelListener(listener.Addr())
 	environment.PeerListener = rpc.NewChannelListener(listener.Addr())
-	peerConfig := environment.Credentials.MakePeerTLSConfig()
-	peerConfig.NextProtos = []string{rpc.GRPCProtocol}
 	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if environment.Config.Role == RoleGateway && slices.Equal(hello.SupportedProtos, peerConfig.NextProtos) {
-			return peerConfig, nil
+		if environment.Config.Role == RoleGateway && slices.Equal(hello.SupportedProtos, []string{rpc.GRPCProtocol}) {
+			return environment.Credentials.MakePeerTLSConfig(rpc.GRPCProtocol), nil
 		}
 		return tlsConfig, nil
 	}
@@ -96,7 +94,7 @@ func (environment *Environment) startHTTPServer(tlsConfig *tls.Config) error {
 		case connection.HandshakeContext(ctx) != nil:
 			socket.Close()
 		case connection.ConnectionState().NegotiatedProtocol == rpc.GRPCProtocol:
-			if rpc.AdmitClient(connection) {
+			if environment.Credentials.AdmitClient(connection) {
 				environment.PeerListener.DeliverConnection(connection)
 			}
 		default:

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/rpc"
 )
@@ -60,6 +61,7 @@ func Start(ctx context.Context, config Config) (*Environment, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var registration sync.WaitGroup
 	registration.Go(func() { environment.registerNode(ctx) })
+	registration.Go(func() { environment.followClusterVersion(ctx) })
 	environment.addCleanup(func() {
 		cancel()
 		registration.Wait()
@@ -92,6 +94,9 @@ func (environment *Environment) openResources() (err error) {
 			return err
 		}
 		environment.addCleanup(func() { lock.Close() })
+		if err := environment.restoreAdoptedVersion(); err != nil {
+			return err
+		}
 	} else if config.Name == "" {
 		config.Name = config.generateName()
 	}
@@ -136,7 +141,7 @@ func (environment *Environment) registerNode(ctx context.Context) {
 	record := Record{
 		Name: config.Name, Role: config.Role, Zone: config.Zone, Address: config.AdvertiseAddress,
 		HTTPAddress: environment.HTTPAddress, PID: os.Getpid(), DataDirectory: config.DataDirectory,
-		Version: GetVersion(), StartedAt: time.Now().UTC(),
+		Version: GetVersion(), MaxClusterVersion: clusterversion.Current, StartedAt: time.Now().UTC(),
 	}
 	environment.Logger.Info("starting", "role", config.Role, "version", record.Version, "address", record.Address, "http_address", record.HTTPAddress)
 	if !environment.waitUntilReady(ctx) {

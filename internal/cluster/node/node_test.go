@@ -60,7 +60,7 @@ func TestOpenedDirectoryExcludesBinariesWithoutKeyDigest(t *testing.T) {
 	require.NoError(t, err)
 	var converted stamp
 	require.NoError(t, json.Unmarshal(contents, &converted))
-	require.Greater(t, converted.FormatVersion, 4)
+	require.EqualValues(t, 5, converted.FormatVersion)
 }
 
 func TestInvalidConfigNamesTheFlag(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 )
@@ -33,6 +34,8 @@ type Record struct {
 	DataDirectory string    `json:"data_directory"`
 	Version       string    `json:"version"`
 	StartedAt     time.Time `json:"started_at"`
+	// MaxClusterVersion is the newest version that the node's binary understands, or 0 for version 5 and older.
+	MaxClusterVersion clusterversion.Version `json:"max_cluster_version"`
 	// IsAlive is true while the node renews its liveness lease.
 	IsAlive bool `json:"is_alive"`
 }

@@ -137,7 +137,7 @@ func (member *Member) probePeers(ctx context.Context, addresses []string, query 
 func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	// etcd's own requests state no version. A member starts etcd only after its peers have answered these.
 	if request.URL.Path == statusPath || request.URL.Path == rejoinPath {
-		if err := rpc.CheckClientVersion(request.TLS, request.RemoteAddr); err != nil {
+		if err := member.config.Credentials.CheckClientVersion(request.TLS, request.RemoteAddr); err != nil {
 			http.Error(writer, err.Error(), http.StatusPreconditionFailed)
 			return
 		}

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -201,10 +202,14 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 		return nil, fmt.Errorf("load the store registry: %w", err)
 	}
 	registry.reserveLostStoreIDs()
+	operations := []metakv.Operation{metakv.Put(votersKey, encodeJSON(registry.voters))}
+	if isNewCluster := registry.clusterID == "" && len(registry.stores) == 0; isNewCluster {
+		operations = append(operations, clusterversion.PutInitialVersion()...)
+	}
 	if registry.clusterID == "" {
 		registry.clusterID = fmt.Sprintf("%016X%016X", config.Runtime.Uint64(), config.Runtime.Uint64())
 	}
-	return registry, registry.commitOperations(metakv.Put(clusterIDKey, []byte(registry.clusterID)), metakv.Put(votersKey, encodeJSON(registry.voters)))
+	return registry, registry.commitOperations(append(operations, metakv.Put(clusterIDKey, []byte(registry.clusterID)))...)
 }
 
 func (registry *Registry) readRecords(ctx context.Context, store metakv.Store) error {

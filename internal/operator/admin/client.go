@@ -104,7 +104,7 @@ func (client *Client) CheckConnection(ctx context.Context, timeout time.Duration
 	if _, err := client.Meta.GetTimestamp(requestContext); err != nil {
 		return client.explainConnectionError(ctx, err)
 	}
-	return nil
+	return client.Meta.LoadVersion(requestContext)
 }
 
 // GetSQLAddresses returns the addresses of the gateways, live ones first.

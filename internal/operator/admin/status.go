@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
@@ -33,6 +34,8 @@ type Status struct {
 	// RangeProblems holds the causes that affect the most ranges.
 	RangeProblems []RangeProblem `json:"range_problems"`
 	Nodes         []NodeStatus   `json:"nodes"`
+	// ClusterVersion is 0 if the meta nodes did not answer.
+	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// UnverifiedIndexes serve no query.
 	UnverifiedIndexes []UnverifiedIndex `json:"unverified_indexes"`
 	// MajorityProblem says why schema and account changes wait, or is empty.
@@ -108,6 +111,7 @@ type metaView struct {
 	stores    *pb.ListStoresResponse
 	ownerName string
 	tables    []catalog.Table
+	version   clusterversion.Version
 }
 
 func (client *Client) readMetaView(ctx context.Context) (view metaView, err error) {
@@ -136,6 +140,10 @@ func (client *Client) readMetaView(ctx context.Context) (view metaView, err erro
 	})
 	group.Go(func() (err error) {
 		view.tables, err = client.Catalog.ListTables(requestContext, "")
+		return err
+	})
+	group.Go(func() (err error) {
+		view.version, err = clusterversion.ReadVersion(requestContext, client.Meta.KV)
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -169,7 +177,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 		return cmp.Or(slices.Index(node.Roles, left.Role)-slices.Index(node.Roles, right.Role), len(left.Name)-len(right.Name), cmp.Compare(left.Name, right.Name))
 	})
 	status.RangeCount, status.MajorityProblem = view.stores.GetRangeCount(), view.stores.GetMajorityProblem()
-	status.UnverifiedIndexes = listUnverifiedIndexes(view.tables)
+	status.ClusterVersion, status.UnverifiedIndexes = view.version, listUnverifiedIndexes(view.tables)
 	status.addRangeHealth(view.stores.GetHealth())
 	for index := range status.Nodes {
 		member := &status.Nodes[index]

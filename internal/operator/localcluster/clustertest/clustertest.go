@@ -39,7 +39,7 @@ func BuildBinary(t testing.TB, tags ...string) string {
 	if path := os.Getenv(BinaryVariable); path != "" && len(tags) == 0 {
 		return path
 	}
-	tagList := strings.Join(append([]string{"gms_pure_go"}, tags...), ",")
+	tagList := joinTags(tags)
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
 	if binaryPaths[tagList] == "" {
@@ -50,12 +50,23 @@ func BuildBinary(t testing.TB, tags ...string) string {
 	return binaryPaths[tagList]
 }
 
-func buildBinary(tagList string) (string, error) {
+func joinTags(tags []string) string {
+	return strings.Join(append([]string{"gms_pure_go"}, tags...), ",")
+}
+
+func findModuleDirectory() (string, error) {
 	output, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
 	}
-	moduleDirectory := filepath.Dir(strings.TrimSpace(string(output)))
+	return filepath.Dir(strings.TrimSpace(string(output))), nil
+}
+
+func buildBinary(tagList string) (string, error) {
+	moduleDirectory, err := findModuleDirectory()
+	if err != nil {
+		return "", err
+	}
 	workingDirectory, err := os.Getwd()
 	if err != nil {
 		return "", err
@@ -63,13 +74,17 @@ func buildBinary(tagList string) (string, error) {
 	// One path per package, because the tests of different packages run at once.
 	name := fmt.Sprintf("rangefill-%.6x", sha256.Sum256([]byte(workingDirectory+" "+tagList)))
 	path := filepath.Join(moduleDirectory, ".tools", "test", name)
+	return path, compileCommand(moduleDirectory, tagList, path)
+}
+
+func compileCommand(moduleDirectory, tagList, path string) error {
 	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", tagList, "-o", path, "./cmd/rangefill")
 	command.Dir = moduleDirectory
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%s: %w\n%s", command, err, output)
+		return fmt.Errorf("%s: %w\n%s", command, err, output)
 	}
-	return path, nil
+	return nil
 }
 
 // Start starts a cluster that ends with the test. Zero fields of config select a temporary

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rangefill/internal/operator/admin"
+)
+
+func newFinalizeUpgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "finalize-upgrade",
+		Short: "Enable the formats and features of this version",
+		Long: `Enable the formats and features of this version, once every node runs it.
+
+This cannot be undone: binaries of the previous release can then neither open a data directory nor connect.`,
+		Example: "  rangefill cluster finalize-upgrade --dir /tmp/shop",
+	}
+	timeout := command.Flags().Duration("timeout", time.Minute, "how long to wait for the nodes")
+	return makeClientCommand(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		if err := client.FinalizeUpgrade(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "The cluster version is %d.\n", client.Meta.Gate.GetVersion())
+		return nil
+	})
+}

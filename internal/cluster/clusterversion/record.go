@@ -1,0 +1,140 @@
+package clusterversion
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
+)
+
+// The values are decimal versions. A missing key means Previous.
+const (
+	recordPrefix = "cluster-version/"
+	// targetKey holds the version that nodes must adopt.
+	targetKey = recordPrefix + "target"
+	// activeKey holds the version that gates report. It never exceeds the target.
+	activeKey = recordPrefix + "active"
+	// adoptionPrefix holds, by node name, the target that a node has adopted while it was not active.
+	adoptionPrefix = "adopted-versions/"
+)
+
+func putVersion(key string, version Version) metakv.Operation {
+	return metakv.Put(key, metakv.EncodeNumber(uint64(version)))
+}
+
+func decodeVersion(entry metakv.Entry) (Version, error) {
+	number, err := metakv.DecodeNumber(entry)
+	return max(Version(number), Previous), err
+}
+
+// PutInitialVersion returns the operations that start a new cluster at Current.
+func PutInitialVersion() []metakv.Operation {
+	return []metakv.Operation{putVersion(targetKey, Current), putVersion(activeKey, Current)}
+}
+
+// ReadVersion returns the active version.
+func ReadVersion(ctx context.Context, store metakv.Store) (Version, error) {
+	entry, err := store.Get(ctx, activeKey)
+	if err != nil {
+		return 0, fmt.Errorf("read the cluster version: %w", err)
+	}
+	return decodeVersion(entry)
+}
+
+// RequestAdoption makes the nodes adopt Current. It cannot be undone.
+func RequestAdoption(ctx context.Context, runtime concurrency.Runtime, store metakv.Store) error {
+	return raiseVersion(ctx, runtime, store, targetKey)
+}
+
+// ListAdoptions returns the names of the nodes that have adopted Current since RequestAdoption.
+func ListAdoptions(ctx context.Context, store metakv.Store) (hasAdopted map[string]bool, err error) {
+	entries, _, err := store.List(ctx, adoptionPrefix)
+	hasAdopted = map[string]bool{}
+	for _, entry := range entries {
+		version, err := decodeVersion(entry)
+		if err != nil {
+			return nil, err
+		}
+		hasAdopted[strings.TrimPrefix(entry.Key, adoptionPrefix)] = version >= Current
+	}
+	return hasAdopted, err
+}
+
+// ActivateVersion enables the features of Current. ListAdoptions must have named every registered node.
+func ActivateVersion(ctx context.Context, runtime concurrency.Runtime, store metakv.Store) error {
+	return raiseVersion(ctx, runtime, store, activeKey, metakv.DeletePrefix(adoptionPrefix))
+}
+
+// raiseVersion retries until key holds at least Current. Its condition keeps a delayed attempt from lowering the key.
+func raiseVersion(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, key string, operations ...metakv.Operation) error {
+	operations = append(operations, putVersion(key, Current))
+	for backoff := (concurrency.Backoff{}); ; {
+		entry, err := store.Get(ctx, key)
+		if err != nil {
+			return err
+		}
+		if version, err := decodeVersion(entry); err != nil || version >= Current {
+			return err
+		}
+		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, entry.ModRevision)}, operations...)
+		if err == nil && result.IsApplied {
+			return nil
+		}
+		if err := backoff.Wait(ctx, runtime); err != nil {
+			return fmt.Errorf("write etcd key %q: %w", key, err)
+		}
+	}
+}
+
+// Follower performs one node's part of a finalization.
+type Follower struct {
+	Runtime  concurrency.Runtime
+	Store    metakv.Store
+	Gate     *Gate
+	NodeName string
+	// AdoptVersion durably makes the node refuse binaries that lack Current. It is repeated until it succeeds.
+	AdoptVersion func() error
+}
+
+// Run returns once the gate has reached Current, or when ctx ends.
+func (follower Follower) Run(ctx context.Context) {
+	tasks := concurrency.NewWaitGroup(follower.Runtime)
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mirror := metakv.NewMirror(follower.Runtime, follower.Store, recordPrefix, nil)
+	tasks.Go(func() { mirror.Run(ctx) })
+	waitForKey := func(key string) error {
+		return mirror.WaitUntil(ctx, func(entries map[string]metakv.Entry) bool { return isCurrent(entries[key]) })
+	}
+	if waitForKey(targetKey) != nil || follower.retryAdoption(ctx) != nil {
+		return
+	}
+	if !isCurrent(mirror.Get(activeKey)) && raiseVersion(ctx, follower.Runtime, follower.Store, adoptionPrefix+follower.NodeName) != nil {
+		return
+	}
+	if waitForKey(activeKey) == nil {
+		follower.Gate.AdvanceVersion(Current)
+	}
+}
+
+func isCurrent(entry metakv.Entry) bool {
+	version, err := decodeVersion(entry)
+	return err == nil && version >= Current
+}
+
+func (follower Follower) retryAdoption(ctx context.Context) error {
+	for backoff := (concurrency.Backoff{}); ; {
+		err := follower.AdoptVersion()
+		if err == nil {
+			return nil
+		}
+		slog.Error("cannot adopt the cluster version", "cluster_version", Current, "error", err)
+		if err := backoff.Wait(ctx, follower.Runtime); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package clustertest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// previousRelease is the commit of the release that has clusterversion.Previous.
+const previousRelease = "3983302"
+
+// BuildPreviousRelease is BuildBinary for the previous release. It builds once per checkout, from
+// the repository's history, and skips the test if that lacks the release.
+func BuildPreviousRelease(t testing.TB, tags ...string) string {
+	t.Helper()
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
+	moduleDirectory, err := findModuleDirectory()
+	require.NoError(t, err)
+	tagList := joinTags(tags)
+	path := filepath.Join(moduleDirectory, ".tools", "releases", previousRelease+","+tagList, "rangefill")
+	if _, err := os.Stat(path); err == nil {
+		return path
+	}
+	sourceDirectory := t.TempDir()
+	archivePath := filepath.Join(sourceDirectory, "source.tar")
+	if output, err := exec.Command("git", "-C", moduleDirectory, "archive", "--output", archivePath, previousRelease).CombinedOutput(); err != nil {
+		t.Skipf("cannot read commit %s from the repository's history: %v: %s", previousRelease, err, output)
+	}
+	output, err := exec.Command("tar", "-x", "-f", archivePath, "-C", sourceDirectory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, compileCommand(sourceDirectory, tagList, path))
+	return path
+}

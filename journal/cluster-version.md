@@ -1,0 +1,56 @@
+# The cluster version
+
+## Problem
+
+In 3983302 both ends of a connection require equal protocol versions, and a binary raises a directory's format stamp at its first start.
+A new release therefore stops every node, and cannot be undone. Merely relaxing the check would be worse: a replica ignores a field
+of a Raft command that it does not know, and diverges without an error.
+
+## Design
+
+etcd holds a *target* and an *active* version. A missing key means 5, the version of 3983302. The transaction that gives a
+new cluster its id sets both to 6. Each process has one `clusterversion.Gate`, which follows the active version.
+
+The gate guards only the creation of data. Reading and applying never consult it, because gates advance at different
+moments, and two replicas must not apply one entry differently. A lagging gate is therefore harmless, and no request waits for one.
+
+`finalize-upgrade` has two stages:
+
+1. It raises the target. Each node then *adopts* it: it stamps its directory, closes its connections with older processes,
+   refuses new ones, and records that in etcd.
+2. Once every registered node has done so, it raises the active version.
+
+So when the first new command is created, no old process has a connection to a registered node, and none can obtain one.
+That includes processes that no registry lists, such as a running `import` or `churn`. The argument uses no clock: a paused
+node delays stage 2 until it resumes or an operator removes it. A restarted store or meta node reads its adoption from
+its stamp before it listens.
+
+## Options
+
+None of these has a cost on the data path, so none was timed.
+
+| Option | Why it lost |
+|---|---|
+| One stage: check the registry, then raise the version | An old binary that starts between the check and the write, or any old command, stays connected. |
+| Finalize automatically once all nodes are new | The last restart would end the possibility of going back, just when the new version first carries all traffic. |
+| Negotiate features per connection | Raft entries and files outlive the connection, and reach other nodes later. |
+| A version per feature | No release lies between the features, so the intermediate states would exist only to be tested. |
+| State the newest protocol in the node registry | Commands and nodes that are not yet ready have no record. |
+
+3983302 parses its peer's certificate with `rangefill protocol %d` and ignores what follows. `rangefill protocol 4 to 5` thus reads as 4 there
+and as an interval here. After adoption it is `5 to 5`, and the old binary's own check prints the reason.
+
+## Traps
+
+- **Adoption waits until the node is ready.** A store with a wrong `--join` can read another cluster's etcd, and would otherwise
+  stamp its directory for good.
+- **A new directory has format 6 at once,** also in an unfinalized cluster. A new store can receive a snapshot before its watch has
+  delivered the version. The price is that such a node needs an empty directory to go back.
+- **Closing the TLS connection's original socket is not enough.** The poller replaces it with a duplicate descriptor, so the close goes through the
+  record layer, under a lock that it shares with the replacement.
+- **A refusal asks etcd first.** Otherwise a statement just after `finalize-upgrade` could fail on a gateway whose watch lags.
+
+## Not covered
+
+etcd's own peer connections state no version. A meta node starts etcd only after its peers have answered a request that does.
+A finalized cluster whose meta nodes are restored from an earlier copy reports version 5, still refuses the old binary, and must be finalized again.
