@@ -3,13 +3,13 @@ package jobs
 import (
 	"context"
 	"log/slog"
-	"math"
 	"time"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -53,15 +53,12 @@ func RunNode(ctx context.Context, config NodeConfig) {
 		revokeLease(ctx, config, previous.Lease)
 	}
 	var backoff concurrency.Backoff
-	// A worker that is merely slow doubles its limit until it keeps its lease.
-	for missedLimit := uint64(minMissedHeartbeatLimit); ctx.Err() == nil; missedLimit = min(2*missedLimit, math.MaxUint32) {
+	for missedLimit := uint64(takeover.MinMissedLimit); ctx.Err() == nil; {
 		startTime := config.Runtime.GetUptime()
 		if err := runSession(ctx, config, mirror, missedLimit); ctx.Err() == nil {
 			config.Logger.Warn("the worker's lease has ended; its claims are void", "error", err)
 		}
-		if config.Runtime.GetUptime()-startTime > toleranceDuration {
-			missedLimit = minMissedHeartbeatLimit
-		}
+		missedLimit = takeover.GetNextMissedLimit(missedLimit, config.Runtime.GetUptime()-startTime)
 		_ = backoff.Wait(ctx, config.Runtime)
 	}
 }

@@ -13,12 +13,12 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -54,7 +54,7 @@ type term struct {
 // Run campaigns under lease, and acts as the owner while elected, until ctx ends. The ownership ends
 // when the caller revokes the lease.
 func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
-	for unreachableTimeout := initialUnreachableTimeout; ; {
+	for reachability := new(takeover.ReachabilityMonitor); ; {
 		var election metakv.Entry
 		var revision int64
 		err := config.Mirror.WaitForState(ctx, func(state *queue.State) bool {
@@ -71,11 +71,10 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 				Config: config, catalog: catalog.New(config.Runtime, config.Metadata, config.Cluster),
 				claim: &pb.Claim{Key: metakv.OwnerKey, FencingToken: election.CreateRevision},
 			}
-			hasResigned := current.driveJobs(ctx, unreachableTimeout)
+			hasResigned := current.driveJobs(ctx, reachability)
 			isOwnerGauge.Set(0)
 			if hasResigned {
-				unreachableTimeout = min(2*unreachableTimeout, maxUnreachableTimeout)
-				_ = concurrency.Sleep(ctx, config.Runtime, campaignDelay)
+				_ = concurrency.Sleep(ctx, config.Runtime, takeover.CampaignDelay)
 			}
 			if ctx.Err() != nil {
 				return ctx.Err()
@@ -95,11 +94,11 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 }
 
 // driveJobs runs one driver per active job until the term ends.
-func (term *term) driveJobs(ctx context.Context, unreachableTimeout time.Duration) (hasResigned bool) {
+func (term *term) driveJobs(ctx context.Context, reachability *takeover.ReachabilityMonitor) (hasResigned bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	group, _ := concurrency.NewGroup(ctx, term.Runtime, 0)
 	group.Go(func() error { term.repairRuns(ctx); return nil })
-	group.Go(func() error { hasResigned = term.resignIfStoreIsUnreachable(ctx, unreachableTimeout); return nil })
+	group.Go(func() error { hasResigned = term.resignIfStoreIsUnreachable(ctx, reachability); return nil })
 	for isElected := true; isElected; {
 		var started []*driver
 		err := term.Mirror.WaitForState(ctx, func(state *queue.State) bool {

@@ -3,36 +3,23 @@ package owner
 import (
 	"context"
 	"slices"
-	"time"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
-const (
-	storeProbeInterval = 5 * time.Second
-	// initialUnreachableTimeout doubles with each resignation of a worker, since a store may be unreachable for all.
-	initialUnreachableTimeout = 30 * time.Second
-	maxUnreachableTimeout     = 10 * time.Minute
-	// campaignDelay lets another worker win the election after a resignation.
-	campaignDelay = 5 * time.Second
-)
-
-// resignIfStoreIsUnreachable ends the term once the owner has failed for timeout to reach a store that meta
-// considers alive, which would block its own requests, such as a sample or a seal. It returns false if ctx ends first.
-func (term *term) resignIfStoreIsUnreachable(ctx context.Context, timeout time.Duration) (hasResigned bool) {
-	var failedStoreID uint64
-	var failureUptime time.Duration
-	for concurrency.Sleep(ctx, term.Runtime, storeProbeInterval) == nil {
-		if storeID := term.probeStore(ctx, failedStoreID); storeID != failedStoreID {
-			failedStoreID, failureUptime = storeID, term.Runtime.GetUptime()
-		}
+// resignIfStoreIsUnreachable probes the stores, and ends the term once monitor decides so. It returns false if ctx ends first.
+func (term *term) resignIfStoreIsUnreachable(ctx context.Context, monitor *takeover.ReachabilityMonitor) (hasResigned bool) {
+	monitor.StartTerm()
+	for concurrency.Sleep(ctx, term.Runtime, takeover.StoreProbeInterval) == nil {
+		failedStoreID := term.probeStore(ctx, monitor.FailedStoreID)
 		var workerCount int
 		term.Mirror.ReadState(func(state *queue.State) { workerCount = len(state.ListWorkers()) })
-		if failedStoreID != 0 && term.Runtime.GetUptime()-failureUptime >= timeout && workerCount > 1 {
-			term.Logger.Warn("resigning as the owner, since a live store is unreachable", "store_id", failedStoreID, "timeout", timeout)
+		if monitor.ObserveProbe(failedStoreID, workerCount, term.Runtime.GetUptime()) {
+			term.Logger.Warn("resigning as the owner, since a live store is unreachable", "store_id", failedStoreID)
 			// An error means that the term has ended.
 			_, _ = queue.CommitUntilKnown(ctx, term.Runtime, term.Metadata,
 				[]metakv.Condition{metakv.RequireCreatedAt(term.claim.Key, term.claim.FencingToken)}, metakv.Delete(term.claim.Key))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,14 +11,13 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
 	supervisionInterval = time.Second
-	// An active claim is revoked only if its checkpoint takes this many times as long as those of another worker.
-	minSlowdownFactor = 3
 	// A job that a full disk paused is resumed once no disk is full, and otherwise tried again
 	// periodically, because the replicas may have moved.
 	minDiskPause       = 2 * time.Second
@@ -31,31 +29,7 @@ const (
 type supervisionTimers struct {
 	nextInspection time.Time
 	scanEndTime    time.Time
-	// lastWrites holds, per claimed subtask, when the owner first saw its current revision.
-	lastWrites map[uint64]observedWrite
-	// lastCheckpoints is the same without the reports of activity.
-	lastCheckpoints map[uint64]observedWrite
-	// slowestCheckpoints is keyed by the worker's name.
-	slowestCheckpoints map[string]observedCheckpoint
-}
-
-// observedCheckpoint is retained for minSlowdownFactor times its duration, so that a slow worker does not
-// count as fast directly after a commit.
-type observedCheckpoint struct {
-	duration   time.Duration
-	expiryTime time.Time
-}
-
-type observedWrite struct {
-	modRevision int64
-	time        time.Time
-}
-
-func (write observedWrite) observeRevision(modRevision int64, now time.Time) observedWrite {
-	if write.modRevision != modRevision || write.time.After(now) {
-		return observedWrite{modRevision: modRevision, time: now}
-	}
-	return write
+	stalls         takeover.StallMonitor
 }
 
 // snapshot is a copy of a job's part of the queue.
@@ -269,53 +243,19 @@ func (driver *driver) deleteObsoleteRuns(ctx context.Context, obsoleteRuns []que
 	return driver.writeJob(ctx, driver.job.CloneVT(), nil, operations...)
 }
 
-func (timers *supervisionTimers) observeClaims(current *snapshot, now time.Time) {
-	maps.DeleteFunc(timers.slowestCheckpoints, func(_ string, checkpoint observedCheckpoint) bool {
-		return now.After(checkpoint.expiryTime)
-	})
-	if timers.slowestCheckpoints == nil {
-		timers.slowestCheckpoints = map[string]observedCheckpoint{}
-	}
-	lastWrites, lastCheckpoints := map[uint64]observedWrite{}, map[uint64]observedWrite{}
-	for _, subtask := range current.subtasks {
-		if id := subtask.Record.Id; subtask.FencingToken != 0 {
-			lastWrites[id] = timers.lastWrites[id].observeRevision(max(subtask.ModRevision, subtask.ClaimModRevision), now)
-			lastCheckpoints[id] = timers.lastCheckpoints[id].observeRevision(subtask.ModRevision, now)
-			duration := now.Sub(lastCheckpoints[id].time)
-			if expiryTime := now.Add(minSlowdownFactor * duration); expiryTime.After(timers.slowestCheckpoints[subtask.Holder].expiryTime) {
-				timers.slowestCheckpoints[subtask.Holder] = observedCheckpoint{duration: duration, expiryTime: expiryTime}
-			}
-		}
-	}
-	timers.lastWrites, timers.lastCheckpoints = lastWrites, lastCheckpoints
-}
-
-// revokeStalledClaims ends the claims whose holders renew their leases but commit no checkpoint. Reports of
-// activity keep a claim unless a faster worker could take it over.
 func (driver *driver) revokeStalledClaims(ctx context.Context, current *snapshot) error {
-	now, timers := driver.Runtime.Now(), &driver.supervision
-	timers.observeClaims(current, now)
+	now := driver.Runtime.Now()
 	var conditions []metakv.Condition
 	var operations []metakv.Operation
 	var example queue.Subtask
 	var revokedCount, recordBytes int
-	for _, subtask := range current.subtasks {
-		if subtask.FencingToken == 0 {
-			continue
+	for _, subtask := range driver.supervision.stalls.FindStalledClaims(current.subtasks, current.workers, now) {
+		if len(operations) >= maxPageOperationCount || recordBytes >= maxPageBytes {
+			break
 		}
-		id := subtask.Record.Id
-		checkpointAge, timeout := now.Sub(timers.lastCheckpoints[id].time), queue.GetStallTimeout(subtask.Record)
-		if checkpointAge < timeout || len(operations) >= maxPageOperationCount || recordBytes >= maxPageBytes {
-			continue
-		}
-		subtaskKey, claimKey, record := queue.MakeSubtaskKey(driver.jobID, id), queue.MakeClaimKey(driver.jobID, id), subtask.Record.CloneVT()
-		queue.RecordRevocation(record, subtask.Holder)
-		isFaster := func(worker *pb.WorkerRegistration) bool {
-			return minSlowdownFactor*timers.slowestCheckpoints[worker.Name].duration < checkpointAge
-		}
-		if now.Sub(timers.lastWrites[id].time) < timeout && !slices.ContainsFunc(queue.ListPreferredWorkers(record, current.workers), isFaster) {
-			continue
-		}
+		record := subtask.Record.CloneVT()
+		takeover.RecordRevocation(record, subtask.Holder)
+		subtaskKey, claimKey := queue.MakeSubtaskKey(driver.jobID, record.Id), queue.MakeClaimKey(driver.jobID, record.Id)
 		conditions = append(conditions, metakv.RequireModifiedAt(subtaskKey, subtask.ModRevision), metakv.RequireCreatedAt(claimKey, subtask.FencingToken))
 		operations = append(operations, metakv.Delete(claimKey), metakv.Put(subtaskKey, queue.Encode(record)))
 		example, revokedCount, recordBytes = subtask, revokedCount+1, recordBytes+record.SizeVT()
@@ -325,7 +265,7 @@ func (driver *driver) revokeStalledClaims(ctx context.Context, current *snapshot
 	}
 	next := driver.job.CloneVT()
 	queue.AddJobEvent(next, now, "revocation", "revoked %d claims without progress for %s, such as that of %s on subtask %d",
-		revokedCount, queue.GetStallTimeout(example.Record), example.Holder, example.Record.Id)
+		revokedCount, takeover.GetStallTimeout(example.Record), example.Holder, example.Record.Id)
 	if err := driver.writeJob(ctx, next, conditions, operations...); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -16,8 +17,6 @@ const (
 	// assignmentTimeout is how long a subtask is left to the worker that it is assigned to, which may
 	// have died without its lease expiring yet.
 	assignmentTimeout = 200 * time.Millisecond
-	// reclaimTimeout is how long a worker leaves a subtask that was revoked from it to workers with a free slot.
-	reclaimTimeout = 30 * time.Second
 	// Under a row limit, a worker uses one slot per this many rows per second. More would only make
 	// runs smaller.
 	rowsPerSecondPerSlot = 50_000
@@ -202,18 +201,13 @@ func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSin
 		if !hasFreeSlot(assignee) && len(idleWorkers) > 0 {
 			assignee = idleWorkers[record.Id/uint64(len(load.workers))%uint64(len(idleWorkers))]
 		}
-		var delay time.Duration
+		delay, isAllowed := takeover.GetReclaimDelay(record, name, load.workers, hasFreeSlot)
+		if !isAllowed {
+			continue
+		}
 		// A worker whose claim was interrupted gives the others the first chance.
 		if assignee.Name != name || (record.Worker == name && len(idleWorkers) > 1) {
-			delay = assignmentTimeout
-		}
-		if slices.Contains(record.RevokedWorkers, name) {
-			if preferred := queue.ListPreferredWorkers(record, load.workers); preferred[0].Name != name {
-				if !slices.ContainsFunc(preferred, hasFreeSlot) {
-					continue
-				}
-				delay = reclaimTimeout
-			}
+			delay = max(delay, assignmentTimeout)
 		}
 		if delay > 0 {
 			since, isKnown := worker.pendingSince[id]
@@ -253,7 +247,7 @@ func (worker *worker) shouldYield(task *execution, hasProgress bool) bool {
 	}
 	position := slices.IndexFunc(load.jobs, func(job *jobLoad) bool { return job.job.Record.Id == task.id.jobID })
 	if hasProgress {
-		delete(worker.blockedUptimes, task.id.jobID)
+		worker.blockedJobs.RecordProgress(task.id.jobID)
 	}
 	if task.isYielding || position < 0 {
 		return task.isYielding
@@ -265,4 +259,9 @@ func (worker *worker) shouldYield(task *execution, hasProgress bool) bool {
 	isRescanWaiting := task.kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && len(own.claimable) > 0 && own.claimable[0].Record.Kind != task.kind
 	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && hasProgress && (isOtherJobStarved || isRescanWaiting))
 	return task.isYielding
+}
+
+// isJobDelayed requires the mirror's mutex.
+func (worker *worker) isJobDelayed(jobID uint64) bool {
+	return worker.blockedJobs.IsDelayed(jobID, worker.Runtime.GetUptime())
 }

@@ -20,6 +20,7 @@ import (
 	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -69,8 +70,7 @@ type worker struct {
 	// pendingSince holds when a subtask that is assigned to another worker was first seen pending.
 	pendingSince map[subtaskID]time.Time
 	lastJobID    uint64
-	// blockedUptimes holds, by job id, when a claim was last blocked, unless the job has since progressed on this worker.
-	blockedUptimes map[uint64]time.Duration
+	blockedJobs  takeover.BlockedJobs
 	// isChanged is set when the fields above need another scheduling pass.
 	isChanged bool
 	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 		fetchLimit:      newStageLimit(config.Runtime, transferCount),
 		computeLimit:    newStageLimit(config.Runtime, config.LimitCPU(0)),
 		writeLimit:      newStageLimit(config.Runtime, transferCount),
-		requestedClaims: map[subtaskID]bool{}, blockedUptimes: map[uint64]time.Duration{}, isChanged: true,
+		requestedClaims: map[subtaskID]bool{}, blockedJobs: takeover.BlockedJobs{}, isChanged: true,
 	}
 	revision, err := worker.writeRegistration(ctx)
 	if err != nil {
@@ -139,8 +139,7 @@ func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.
 
 		for _, task := range tasks {
 			group.Go(func() error { worker.executeSubtask(task); return nil })
-			group.Go(func() error { task.reportActivity(); return nil })
-			group.Go(func() error { task.revokeClaimIfUnsupervised(); return nil })
+			group.Go(func() error { task.monitorClaim(); return nil })
 		}
 		for _, request := range requests {
 			group.Go(func() error { worker.requestClaims(ctx, request); return nil })
@@ -174,7 +173,7 @@ func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.Stat
 	jobs := state.ListJobs()
 	if len(jobs) == 0 {
 		worker.freeBuffers = nil
-		clear(worker.blockedUptimes)
+		clear(worker.blockedJobs)
 	}
 	for _, job := range jobs {
 		for _, subtask := range job.GetSubtasks() {

@@ -1,4 +1,4 @@
-package queue
+package takeover
 
 import (
 	"cmp"
@@ -15,6 +15,8 @@ const (
 	maxStallTimeoutDoublingCount = 16
 	// maxRevokedWorkerCount bounds the size of a subtask's record.
 	maxRevokedWorkerCount = 16
+	// reclaimTimeout is how long a worker leaves a subtask that was revoked from it to workers with a free slot.
+	reclaimTimeout = 30 * time.Second
 )
 
 // GetStallTimeout returns how long a claim on subtask may last without a checkpoint.
@@ -29,9 +31,9 @@ func RecordRevocation(subtask *pb.Subtask, workerName string) {
 	subtask.RevocationCount++
 }
 
-// ListPreferredWorkers returns the workers that never had a claim on subtask revoked. If there are none, it
+// listPreferredWorkers returns the workers that never had a claim on subtask revoked. If there are none, it
 // returns the one with the oldest revocation, so that faulty workers cannot exclude a healthy one.
-func ListPreferredWorkers(subtask *pb.Subtask, workers []*pb.WorkerRegistration) []*pb.WorkerRegistration {
+func listPreferredWorkers(subtask *pb.Subtask, workers []*pb.WorkerRegistration) []*pb.WorkerRegistration {
 	findRevocation := func(worker *pb.WorkerRegistration) int { return slices.Index(subtask.RevokedWorkers, worker.Name) }
 	preferred := slices.DeleteFunc(slices.Clone(workers), func(worker *pb.WorkerRegistration) bool { return findRevocation(worker) >= 0 })
 	if len(preferred) > 0 || len(workers) == 0 {
@@ -40,4 +42,17 @@ func ListPreferredWorkers(subtask *pb.Subtask, workers []*pb.WorkerRegistration)
 	return append(preferred, slices.MinFunc(workers, func(left, right *pb.WorkerRegistration) int {
 		return cmp.Compare(findRevocation(left), findRevocation(right))
 	}))
+}
+
+// GetReclaimDelay returns how long subtask must be pending before workerName may claim it, which is 0 unless a
+// claim of that worker was revoked. isAllowed is false while all preferred workers are busy.
+func GetReclaimDelay(subtask *pb.Subtask, workerName string, workers []*pb.WorkerRegistration, hasFreeSlot func(*pb.WorkerRegistration) bool) (delay time.Duration, isAllowed bool) {
+	if !slices.Contains(subtask.RevokedWorkers, workerName) {
+		return 0, true
+	}
+	preferred := listPreferredWorkers(subtask, workers)
+	if preferred[0].Name == workerName {
+		return 0, true
+	}
+	return reclaimTimeout, slices.ContainsFunc(preferred, hasFreeSlot)
 }
