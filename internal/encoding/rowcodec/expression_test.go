@@ -52,7 +52,7 @@ func TestOutdatedCaseAffectsNoLetterThatEqualsASCIIText(t *testing.T) {
 		sql.Collation_utf8mb4_0900_ai_ci, sql.Collation_utf8mb4_0900_bin, sql.Collation_utf8mb4_bin,
 		sql.Collation_utf8mb4_general_ci, sql.Collation_utf8mb4_unicode_ci, sql.Collation_utf8mb4_unicode_520_ci,
 	} {
-		rules, isASCIIWeight, differingCount := collation.GetCollation(id), map[uint32]bool{}, 0
+		rules, isASCIIWeight, differingCount := collation.GetCollation(collation.ID(id)), map[uint32]bool{}, 0
 		for character := ' '; character <= '~'; character++ {
 			isASCIIWeight[rules.AppendWeights(nil, string(character))[0]] = true
 		}
@@ -62,7 +62,7 @@ func TestOutdatedCaseAffectsNoLetterThatEqualsASCIIText(t *testing.T) {
 		for character := range rune(firstUnlistedCharacter) {
 			for _, targetCase := range []int{unicode.LowerCase, unicode.UpperCase} {
 				stored := rules.AppendWeights(nil, string(unicode.To(targetCase, character)))
-				if computed := rules.AppendWeights(nil, string(collation.MapCase(id, targetCase, character))); !slices.Equal(stored, computed) {
+				if computed := rules.AppendWeights(nil, string(collation.MapCase(collation.ID(id), targetCase, character))); !slices.Equal(stored, computed) {
 					differingCount++
 					// An entry that matches only as stored is removed by the query's filter.
 					require.True(t, hasOtherWeight(computed), "%s: %U", id, character)

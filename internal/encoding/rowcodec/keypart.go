@@ -11,6 +11,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -86,15 +87,15 @@ func removeQualifiers(text string) string {
 }
 
 func (part *KeyPart) loadWeights() error {
-	collation := part.Column.Type.(sql.StringType).Collation()
-	if collation == sql.Collation_utf8mb4_0900_bin {
+	id := collation.ID(part.Column.Type.(sql.StringType).Collation())
+	if id == collation.UTF8MB4CodePoints {
 		// UTF-8 bytes are ordered by code point, as this collation is.
 		return nil
 	}
-	if collation.Sorter() == nil {
-		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, collation)
+	if !collation.IsDefined(id) {
+		return fmt.Errorf("column %s: collation %s is not supported", part.Column.Descriptor.Name, part.Column.Descriptor.Collation)
 	}
-	part.weights = getWeightEncoder(collation, part.key.Encoding)
+	part.weights = getWeightEncoder(id, part.key.Encoding)
 	if part.key.Encoding >= pb.KeyEncoding_KEY_ENCODING_V2 && part.IsWholeColumn() && part.Column.Type.(sql.StringType).MaxCharacterLength() == uuidLength {
 		part.uuids = newUUIDEncoder(part.weights)
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
@@ -122,33 +121,11 @@ func compareValues(t require.TestingT, column *Column, left, right any) int {
 		return cmp.Compare(isPresent[left != nil], isPresent[right != nil])
 	}
 	if id := scalar.GetTextCollation(column.Type); id != sql.Collation_binary {
-		return collation.GetCollation(id).CompareTexts(left.(string), right.(string))
+		return collation.GetCollation(collation.ID(id)).CompareTexts(left.(string), right.(string))
 	}
 	order, err := column.Type.Compare(sql.NewEmptyContext(), left, right)
 	require.NoError(t, err)
 	return order
-}
-
-func TestCollationsMeetTheEncodingAssumptions(t *testing.T) {
-	for _, collation := range []sql.CollationID{sql.Collation_utf8mb4_0900_bin} {
-		previous := int32(-1)
-		for character := range rune(utf8.MaxRune + 1) {
-			if weight := collation.Sorter()(character); utf8.ValidRune(character) {
-				if weight <= previous {
-					t.Fatalf("%s: weight of U+%04X is %d, expected > %d", collation, character, weight, previous)
-				}
-				previous = weight
-			}
-		}
-	}
-	collations := sql.NewCollationsIterator()
-	for collation, ok := collations.Next(); ok; collation, ok = collations.Next() {
-		for character := rune(0); collation.Sorter != nil && character < 0x800; character++ {
-			if weight := collation.Sorter(character); weight < 0 {
-				t.Fatalf("%s: weight of U+%04X is %d, expected >= 0", collation.Name, character, weight)
-			}
-		}
-	}
 }
 
 func TestNegativeZeroEqualsZero(t *testing.T) {

@@ -8,12 +8,9 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/scalar"
-	"rangefill/internal/sqlengine/scalarv1"
 )
 
 // In KEY_ENCODING_V1, a text has one stored weight for each character of its normalized form. That
@@ -36,8 +33,7 @@ const (
 
 // version1Weights holds the stored weights of one collation.
 type version1Weights struct {
-	id     sql.CollationID
-	sorter sql.CollationSorter
+	rules *collation.Collation
 	// getClasses returns all classes, ordered by firstWeight and then by storedWeight.
 	getClasses func() []characterClass
 }
@@ -49,21 +45,21 @@ type characterClass struct {
 	character                 rune
 }
 
-func newVersion1Weights(id sql.CollationID) *version1Weights {
-	stored := &version1Weights{id: id, sorter: id.Sorter()}
+func newVersion1Weights(rules *collation.Collation) *version1Weights {
+	stored := &version1Weights{rules: rules}
 	stored.getClasses = sync.OnceValue(stored.listClasses)
 	return stored
 }
 
 func (stored *version1Weights) getWeight(character rune) uint32 {
-	return uint32(stored.sorter(character))
+	return stored.rules.GetVersion1Weight(character)
 }
 
 func (stored *version1Weights) listClasses() (classes []characterClass) {
-	rules := collation.GetCollation(stored.id)
+	rules := stored.rules
 	for character := range rune(firstUnlistedCharacter) {
 		// The suffix keeps a space from being trimmed.
-		if text := string(character); utf8.ValidRune(character) && scalarv1.NormalizeText(stored.id, text+".") == text+"." {
+		if text := string(character); utf8.ValidRune(character) && normalizeText(stored.rules, text+".") == text+"." {
 			scanner := rules.NewScanner(text)
 			classes = append(classes, characterClass{scanner.ReadWeight(), stored.getWeight(character), character})
 		}
@@ -85,7 +81,7 @@ func (stored *version1Weights) findClasses(firstWeight uint32) []characterClass 
 }
 
 func (encoder *weightEncoder) appendVersion1Text(destination []byte, text string, maxWeightCount int) []byte {
-	for _, character := range scalarv1.NormalizeText(encoder.version1.id, text) {
+	for _, character := range normalizeText(encoder.version1.rules, text) {
 		if maxWeightCount--; maxWeightCount < 0 {
 			break
 		}
@@ -127,7 +123,7 @@ func EncodeExactValue(keyspaceID uint32, parts []*KeyPart, fields [][]byte) []by
 		case part.HasExactEquality():
 			value = part.Append(value, field)
 		default:
-			value = append(value, part.completeEncoding(AppendWeights(nil, part.weights.version1.id, string(part.truncateField(field))))...)
+			value = append(value, part.completeEncoding(AppendWeights(nil, part.weights.collation.ID, string(part.truncateField(field))))...)
 		}
 	}
 	return value
@@ -162,7 +158,7 @@ func (part *KeyPart) SearchDuplicates(field []byte) []Interval {
 
 func (part *KeyPart) searchTrie(field []byte, search intervalSearch) (intervals []Interval) {
 	search.weightEncoder, search.prefixLength = part.weights, part.getPrefixWeightCount()
-	search.operand = []rune(scalarv1.NormalizeText(search.version1.id, string(field)))
+	search.operand = []rune(normalizeText(search.version1.rules, string(field)))
 	search.visitNode(trieNode{remainingWeights: search.collation.TrimPadding(search.collation.AppendWeights(nil, string(field)))})
 	// The branch of the characters without weights is also that of the space, so it is visited out of order.
 	for index := 0; index < len(search.innerNodes); index++ {

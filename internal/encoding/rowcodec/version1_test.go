@@ -8,12 +8,12 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
-	"rangefill/internal/sqlengine/scalarv1"
 )
 
 var weightedCollations = []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "utf8mb4_unicode_520_ci", "utf8mb4_general_ci", "utf8mb4_bin"}
@@ -41,7 +41,7 @@ func TestVersion1WeightsMeetTheSearchAssumptions(t *testing.T) {
 					t.Errorf("%+v and %+v: expected stored weights to ascend with first weights", previous, class)
 				}
 			}
-			characterSet := stored.id.CharacterSet()
+			characterSet := sql.CollationID(rules.ID).CharacterSet()
 			for character := range rune(utf8.MaxRune + 1) {
 				text := string(character) + "."
 				if character > 0xffff && characterSet.MaxLength() < 4 {
@@ -49,7 +49,7 @@ func TestVersion1WeightsMeetTheSearchAssumptions(t *testing.T) {
 				} else if _, isEncodable := characterSet.Encoder().EncodeRune([]byte(string(character))); !isEncodable {
 					continue
 				}
-				if normalized := scalarv1.NormalizeText(stored.id, text); rules.CompareTexts(text, normalized) != 0 {
+				if normalized := normalizeText(rules, text); rules.CompareTexts(text, normalized) != 0 {
 					t.Errorf("%+q is normalized to %+q, expected an equal text", text, normalized)
 				}
 				if character != ' ' && !rules.HasExpansions() && rules.CompareTexts(string(character), "") == 0 {

@@ -8,8 +8,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/collation"
 )
@@ -56,11 +54,11 @@ type weightEncoder struct {
 	symbols, canonicalSymbols [utf8.RuneSelf]byte
 }
 
-func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncoder {
+func newWeightEncoder(id collation.ID, encoding pb.KeyEncoding) *weightEncoder {
 	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator}
 	getWeight := func(character rune) uint32 { return encoder.collation.AppendWeights(nil, string(character))[0] }
 	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
-		encoder.version1 = newVersion1Weights(id)
+		encoder.version1 = newVersion1Weights(encoder.collation)
 		getWeight = encoder.version1.getWeight
 	} else if encoder.collation.PadWeight != 0 {
 		encoder.firstSymbol, encoder.terminator = paddedTerminator+1, paddedTerminator
@@ -89,14 +87,14 @@ func newWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncode
 }
 
 type weightEncoderKey struct {
-	collation sql.CollationID
+	collation collation.ID
 	encoding  pb.KeyEncoding
 }
 
 // weightEncoders maps a weightEncoderKey to its *weightEncoder.
 var weightEncoders sync.Map
 
-func getWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncoder {
+func getWeightEncoder(id collation.ID, encoding pb.KeyEncoding) *weightEncoder {
 	encoder, isKnown := weightEncoders.Load(weightEncoderKey{id, encoding})
 	if !isKnown {
 		encoder, _ = weightEncoders.LoadOrStore(weightEncoderKey{id, encoding}, newWeightEncoder(id, encoding))
@@ -105,7 +103,7 @@ func getWeightEncoder(id sql.CollationID, encoding pb.KeyEncoding) *weightEncode
 }
 
 // AppendWeights appends bytes that are prefix-free, and ordered as the collation id orders text.
-func AppendWeights(destination []byte, id sql.CollationID, text string) []byte {
+func AppendWeights(destination []byte, id collation.ID, text string) []byte {
 	encoder := getWeightEncoder(id, pb.CurrentKeyEncoding)
 	if appended, flags := encoder.appendPrintableText(destination, []byte(text)); flags&flagNotPrintable == 0 {
 		return appended

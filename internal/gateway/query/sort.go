@@ -12,6 +12,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlmemory"
@@ -66,7 +67,7 @@ func appendKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row) (
 		if value == nil {
 			encoded, hasNull = append(encoded, 0), true
 		} else if text, isText := value.(string); isText && key.collation != sql.Collation_binary {
-			encoded = rowcodec.AppendWeights(append(encoded, 1), key.collation, text)
+			encoded = rowcodec.AppendWeights(append(encoded, 1), collation.ID(key.collation), text)
 		} else if err == nil {
 			encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
 		}

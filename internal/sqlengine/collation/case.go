@@ -2,9 +2,8 @@ package collation
 
 import (
 	"slices"
+	"strings"
 	"unicode"
-
-	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // These inclusive intervals hold the characters that have a case mapping in package unicode, but none in a
@@ -30,15 +29,15 @@ var (
 )
 
 // MapCase returns character in targetCase, which is unicode.LowerCase or unicode.UpperCase, under the collation id.
-func MapCase(id sql.CollationID, targetCase int, character rune) rune {
+func MapCase(id ID, targetCase int, character rune) rune {
 	var caseless [][2]rune
 	switch {
 	case character <= unicode.MaxASCII:
-	case id == sql.Collation_utf8mb4_0900_ai_ci || id == sql.Collation_utf8mb4_0900_bin:
+	case id == UTF8MB4Unicode900CI || id == UTF8MB4CodePoints:
 		caseless = caselessInUnicode900
-	case id == sql.Collation_utf8mb4_unicode_520_ci:
+	case id == UTF8MB4Unicode520CI:
 		caseless = caselessInUnicode520
-	case id.CharacterSet() == sql.CharacterSet_latin1:
+	case strings.HasPrefix(getDefinitions()[id].name, "latin1_"):
 		caseless = caselessInLatin1
 	case character == 'ϲ' && targetCase == unicode.UpperCase:
 		return 'Σ'

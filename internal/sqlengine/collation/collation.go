@@ -14,26 +14,25 @@ import (
 	"strings"
 	"sync"
 	"unicode/utf8"
-
-	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // Collation holds the weights of one collation.
 type Collation struct {
+	ID ID
 	// PadWeight is the weight of a space under PAD SPACE, and 0 under NO PAD.
 	PadWeight uint32
-	// table is nil if each character has one weight, which the engine's getWeight orders.
-	table            *weightTable
-	getWeight        sql.CollationSorter
-	isOrderedByBytes bool
-	asciiWeights     [utf8.RuneSelf]uint32
+	table     *weightTable
+	// getCharacterTable returns table, unless hasExpansions is set.
+	getCharacterTable               func() *weightTable
+	hasExpansions, isOrderedByBytes bool
+	asciiWeights                    [utf8.RuneSelf]uint32
 }
 
-// collations maps a sql.CollationID to its *Collation.
+// collations maps a ID to its *Collation.
 var collations sync.Map
 
 // GetCollation returns the weights of id. They are MySQL's only if scalar.CheckCollation accepts id.
-func GetCollation(id sql.CollationID) *Collation {
+func GetCollation(id ID) *Collation {
 	loaded, isLoaded := collations.Load(id)
 	if !isLoaded {
 		loaded, _ = collations.LoadOrStore(id, newCollation(id))
@@ -41,31 +40,41 @@ func GetCollation(id sql.CollationID) *Collation {
 	return loaded.(*Collation)
 }
 
-func newCollation(id sql.CollationID) *Collation {
-	collation := &Collation{getWeight: id.Sorter(), isOrderedByBytes: id == sql.Collation_binary || id == sql.Collation_utf8mb4_0900_bin}
-	if collation.isOrderedByBytes || collation.getWeight == nil {
-		collation.getWeight = func(character rune) int32 { return character }
+// IsDefined reports whether id has weights. GetCollation orders any other collation by code points.
+func IsDefined(id ID) bool { return getDefinitions()[id].name != "" }
+
+func newCollation(id ID) *Collation {
+	collation := &Collation{ID: id, isOrderedByBytes: id == Binary || id == UTF8MB4CodePoints, hasExpansions: tableLoaders[id] != nil}
+	defined := getDefinitions()[id]
+	collation.getCharacterTable = sync.OnceValue(defined.loadCharacterTable)
+	if collation.isOrderedByBytes || !IsDefined(id) {
+		collation.getCharacterTable = func() *weightTable { return codePointTable }
 	}
-	if loadTable := tableLoaders[id]; loadTable != nil {
-		collation.table = loadTable()
+	if collation.hasExpansions {
+		collation.table = tableLoaders[id]()
+	} else {
+		collation.table = collation.getCharacterTable()
 	}
 	for character := range collation.asciiWeights {
 		_, collation.asciiWeights[character] = collation.findWeights(rune(character))
 	}
-	if id.PadAttribute() == "PAD SPACE" {
+	if defined.isPadSpace {
 		collation.PadWeight = collation.asciiWeights[' ']
 	}
 	return collation
 }
 
+// GetVersion1Weight returns the one weight of character that keys of the first encoding hold.
+func (collation *Collation) GetVersion1Weight(character rune) uint32 {
+	_, weight := collation.getCharacterTable().findRun(character).getWeights(character)
+	return weight - 1
+}
+
 // HasExpansions reports whether some characters have several weights or none.
-func (collation *Collation) HasExpansions() bool { return collation.table != nil }
+func (collation *Collation) HasExpansions() bool { return collation.hasExpansions }
 
 // findWeights returns the weights of character. last is 0 if it has none.
 func (collation *Collation) findWeights(character rune) (leading []uint32, last uint32) {
-	if collation.table == nil {
-		return nil, uint32(collation.getWeight(character)) + 1
-	}
 	return collation.table.findRun(character).getWeights(character)
 }
 
@@ -153,8 +162,6 @@ func (collation *Collation) MatchCharacters(left, right rune) bool {
 		return true
 	case left < utf8.RuneSelf && right < utf8.RuneSelf:
 		return collation.asciiWeights[left] == collation.asciiWeights[right]
-	case collation.table == nil:
-		return collation.getWeight(left) == collation.getWeight(right)
 	}
 	leftRun, rightRun := collation.table.findRun(left), collation.table.findRun(right)
 	leftLeading, leftLast := leftRun.getWeights(left)

@@ -178,7 +178,7 @@ func extendRun(run *weightRun, next weightRun) bool {
 
 // checkCharacterOrder compares each character with its successor in MySQL's order.
 func (mysql *reference) checkCharacterOrder(t *testing.T) {
-	collation, sorted := GetCollation(mysql.id), mysql.sortCharacters()
+	collation, sorted := GetCollation(ID(mysql.id)), mysql.sortCharacters()
 	var left, right []uint32
 	for index, current := range sorted[1:] {
 		previous := sorted[index]
@@ -194,7 +194,7 @@ func (mysql *reference) checkCaseMappings(t *testing.T) {
 	for targetCase, function := range map[int]string{unicode.LowerCase: "LOWER", unicode.UpperCase: "UPPER"} {
 		var pairs [][2]string
 		for _, current := range mysql.characters {
-			pair := [2]string{string(current.character), string(MapCase(mysql.id, targetCase, current.character))}
+			pair := [2]string{string(current.character), string(MapCase(ID(mysql.id), targetCase, current.character))}
 			if len(pair[1]) <= len(pair[0]) && (current.character < 0x3000 || unicode.To(targetCase, current.character) != current.character) {
 				pairs = append(pairs, pair)
 			}
@@ -207,7 +207,7 @@ func (mysql *reference) checkCaseMappings(t *testing.T) {
 
 // makeRandomPairs returns texts that mostly differ in a few characters, or in the spelling of equal weights.
 func (mysql *reference) makeRandomPairs(random *rand.Rand, pairCount int) (pairs [][2]string) {
-	collation, charactersByWeight, expanding := GetCollation(mysql.id), map[uint32]rune{}, []rune{' '}
+	collation, charactersByWeight, expanding := GetCollation(ID(mysql.id)), map[uint32]rune{}, []rune{' '}
 	for _, current := range mysql.characters[:min(len(mysql.characters), 1<<17)] {
 		if weights := collation.AppendWeights(nil, string(current.character)); len(weights) == 1 {
 			charactersByWeight[weights[0]] = current.character
@@ -267,7 +267,7 @@ func TestTablesMatchMySQL(t *testing.T) {
 			}
 			mysql.checkCharacterOrder(t)
 			mysql.checkCaseMappings(t)
-			collation := GetCollation(mysql.id)
+			collation := GetCollation(ID(mysql.id))
 			pairs, results := mysql.matchEqualCharacters(t)
 			for index, pair := range pairs {
 				require.Equal(t, results[index] == 1, collation.MatchCharacters([]rune(pair[0])[0], []rune(pair[1])[1]), "LIKE of %+q", pair)

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-
-	"github.com/dolthub/go-mysql-server/sql"
 )
 
-// tableFiles holds the primary weights of the Unicode Collation Algorithm, versions 4.0.0, 5.2.0 and 9.0.0,
+// The .bin files of tableFiles hold the primary weights of the Unicode Collation Algorithm, versions 4.0.0, 5.2.0 and 9.0.0,
 // each replaced with its rank. TestTablesMatchMySQL generates them from WEIGHT_STRING. A file is a
 // sequence of runs, each of which is these unsigned varints:
 //
@@ -40,23 +38,25 @@ type weightTable struct {
 	runs            []weightRun
 }
 
-var tableLoaders = map[sql.CollationID]func() *weightTable{
-	sql.Collation_utf8mb4_0900_ai_ci:     makeTableLoader("utf8mb4_0900_ai_ci"),
-	sql.Collation_utf8mb4_unicode_520_ci: makeTableLoader("utf8mb4_unicode_520_ci"),
-	sql.Collation_utf8mb4_unicode_ci:     makeTableLoader("utf8mb4_unicode_ci"),
-	sql.Collation_utf8mb3_unicode_ci:     makeTableLoader("utf8mb4_unicode_ci"),
+var tableLoaders = map[ID]func() *weightTable{
+	UTF8MB4Unicode900CI: makeTableLoader("utf8mb4_0900_ai_ci"),
+	UTF8MB4Unicode520CI: makeTableLoader("utf8mb4_unicode_520_ci"),
+	UTF8MB4UnicodeCI:    makeTableLoader("utf8mb4_unicode_ci"),
+	UTF8MB3UnicodeCI:    makeTableLoader("utf8mb4_unicode_ci"),
 }
 
 func getTablePath(collationName string) string { return "tables/" + collationName + ".bin" }
 
 func makeTableLoader(collationName string) func() *weightTable {
-	return sync.OnceValue(func() *weightTable {
-		data, err := tableFiles.ReadFile(getTablePath(collationName))
-		if err != nil {
-			panic(fmt.Sprintf("collation %s has no embedded table: %v", collationName, err))
-		}
-		return parseTable(data)
-	})
+	return sync.OnceValue(func() *weightTable { return parseTable(readTableFile(getTablePath(collationName))) })
+}
+
+func readTableFile(path string) []byte {
+	data, err := tableFiles.ReadFile(path)
+	if err != nil {
+		panic(fmt.Sprintf("%s is not embedded: %v", path, err))
+	}
+	return data
 }
 
 func parseTable(data []byte) *weightTable {
@@ -72,10 +72,14 @@ func parseTable(data []byte) *weightTable {
 		for range readInteger() {
 			run.weights = append(run.weights, readInteger())
 		}
-		table.firstCharacters, table.runs = append(table.firstCharacters, character), append(table.runs, run)
+		table.appendRun(run)
 		character += rune(characterCount)
 	}
 	return table
+}
+
+func (table *weightTable) appendRun(run weightRun) {
+	table.firstCharacters, table.runs = append(table.firstCharacters, run.firstCharacter), append(table.runs, run)
 }
 
 func (table *weightTable) findRun(character rune) *weightRun {

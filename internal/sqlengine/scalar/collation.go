@@ -142,13 +142,18 @@ func IsPrintableASCII[Text string | []byte](text Text) bool {
 	return true
 }
 
+// getCollationRules relies on the engine's use of MySQL's collation ids.
+func getCollationRules(id sql.CollationID) *collation.Collation {
+	return collation.GetCollation(collation.ID(id))
+}
+
 func compareText(id sql.CollationID, left, right string) int {
-	return collation.GetCollation(id).CompareTexts(left, right)
+	return getCollationRules(id).CompareTexts(left, right)
 }
 
 // compareText sets the error of a statement that is cancelled meanwhile.
 func (state *evaluation) compareText(id sql.CollationID, left, right string) int {
-	order, err := collation.GetCollation(id).CompareTextsContext(state.ctx, left, right)
+	order, err := getCollationRules(id).CompareTextsContext(state.ctx, left, right)
 	state.setError(err)
 	return order
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
-	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -95,7 +94,7 @@ func DifferOnlyInSpelling(ctx *sql.Context, left, right sql.Expression) (hasDiff
 		leftText, isLeftText := evaluateConstant(ctx, &first, classAny).(string)
 		if rightText, isRightText := evaluateConstant(ctx, &second, classAny).(string); isLeftText && isRightText {
 			hasDifference = hasDifference || leftText != rightText
-			return collation.GetCollation(ctx.GetCollation()).CompareTexts(leftText, rightText) == 0
+			return getCollationRules(ctx.GetCollation()).CompareTexts(leftText, rightText) == 0
 		}
 		return left.String() == right.String()
 	}

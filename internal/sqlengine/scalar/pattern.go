@@ -9,8 +9,6 @@ import (
 
 	"golang.org/x/text/cases"
 
-	"rangefill/internal/sqlengine/collation"
-
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -62,7 +60,7 @@ func computeLike(in *invocation) any {
 			pattern = append(pattern, selectValue(character == '_', anyCharacter, character))
 		}
 	}
-	text, rules := []rune(in.getText(0)), collation.GetCollation(in.shared.collation)
+	text, rules := []rune(in.getText(0)), getCollationRules(in.shared.collation)
 	// After a mismatch, the last % takes one more character.
 	patternIndex, retryPatternIndex, retryTextIndex := 0, -1, 0
 	for textIndex := 0; textIndex < len(text); {

@@ -146,7 +146,9 @@ func defineCaseMapping(targetCase int) *definition {
 		if in.shared.collation == sql.Collation_binary {
 			return in.values[0]
 		}
-		return strings.Map(func(character rune) rune { return collation.MapCase(in.shared.collation, targetCase, character) }, in.getText(0))
+		return strings.Map(func(character rune) rune {
+			return collation.MapCase(collation.ID(in.shared.collation), targetCase, character)
+		}, in.getText(0))
 	})
 }
 
@@ -251,7 +253,7 @@ func (in *invocation) findSubstring(text, pattern string, position int) int {
 			return 0
 		}
 		// The Unicode collations ignore an incomplete last character.
-		for length > 0 && length < len(text) && !utf8.RuneStart(text[length]) && collation.GetCollation(id).HasExpansions() {
+		for length > 0 && length < len(text) && !utf8.RuneStart(text[length]) && getCollationRules(id).HasExpansions() {
 			length--
 		}
 		if utf8.ValidString(text[:length]) && in.equalsWithoutPadding(id, text[:length], pattern) {

@@ -1,4 +1,4 @@
-package scalarv1
+package rowcodec
 
 import (
 	"strings"
@@ -6,17 +6,18 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/dolthub/go-mysql-server/sql"
+	"rangefill/internal/sqlengine/collation"
+
 	"golang.org/x/text/unicode/norm"
 )
 
-// NormalizeText returns the text whose characters' weights, as the engine defines them, a key holds.
+// normalizeText returns the text whose characters' weights a key of KEY_ENCODING_V1 holds.
 // It has no trailing spaces under PAD SPACE, and ß is ss, but ㎏ is not kg.
-func NormalizeText(collation sql.CollationID, text string) string {
-	if getExpansions := expansionsByCollation[collation]; getExpansions != nil {
-		text = expandText(text, collation.Sorter(), getExpansions())
+func normalizeText(rules *collation.Collation, text string) string {
+	if getExpansions := expansionsByCollation[rules.ID]; getExpansions != nil {
+		text = expandText(text, rules.GetVersion1Weight, getExpansions())
 	}
-	if collation.PadAttribute() == "PAD SPACE" {
+	if rules.PadWeight != 0 {
 		return strings.TrimRight(text, " ")
 	}
 	return text
@@ -24,11 +25,11 @@ func NormalizeText(collation sql.CollationID, text string) string {
 
 // expansionsByCollation gives the replacements of characters by their weight. Characters that LIKE
 // considers equal therefore have the same replacement, and a pattern's prefix is a prefix of the key.
-var expansionsByCollation = map[sql.CollationID]func() map[int32]string{
-	sql.Collation_utf8mb4_0900_ai_ci:     defineExpansions(sql.Collation_utf8mb4_0900_ai_ci, "ß", "ss", "œ", "oe", "æ", "ae"),
-	sql.Collation_utf8mb4_unicode_520_ci: defineExpansions(sql.Collation_utf8mb4_unicode_520_ci, "ß", "ss", "œ", "oe", "æ", "ae"),
-	sql.Collation_utf8mb4_unicode_ci:     defineExpansions(sql.Collation_utf8mb4_unicode_ci, "ß", "ss", "œ", "oe"),
-	sql.Collation_utf8mb3_unicode_ci:     defineExpansions(sql.Collation_utf8mb3_unicode_ci, "ß", "ss", "œ", "oe"),
+var expansionsByCollation = map[collation.ID]func() map[uint32]string{
+	collation.UTF8MB4Unicode900CI: defineExpansions(collation.UTF8MB4Unicode900CI, "ß", "ss", "œ", "oe", "æ", "ae"),
+	collation.UTF8MB4Unicode520CI: defineExpansions(collation.UTF8MB4Unicode520CI, "ß", "ss", "œ", "oe", "æ", "ae"),
+	collation.UTF8MB4UnicodeCI:    defineExpansions(collation.UTF8MB4UnicodeCI, "ß", "ss", "œ", "oe"),
+	collation.UTF8MB3UnicodeCI:    defineExpansions(collation.UTF8MB3UnicodeCI, "ß", "ss", "œ", "oe"),
 }
 
 // expandedCharacters are the blocks whose compatibility decompositions the collations follow: Latin
@@ -38,10 +39,10 @@ var expandedCharacters = &unicode.RangeTable{R16: []unicode.Range16{
 }}
 
 // defineExpansions is given pairs of a letter and its replacement, which Unicode does not decompose.
-func defineExpansions(collation sql.CollationID, letterPairs ...string) func() map[int32]string {
-	return sync.OnceValue(func() map[int32]string {
-		getWeight, expansions := collation.Sorter(), map[int32]string{}
-		// The engine's tables for the older collations give ignorable characters the weight of a space.
+func defineExpansions(id collation.ID, letterPairs ...string) func() map[uint32]string {
+	return sync.OnceValue(func() map[uint32]string {
+		getWeight, expansions := collation.GetCollation(id).GetVersion1Weight, map[uint32]string{}
+		// The tables for the older collations give ignorable characters the weight of a space.
 		if ignorableWeight := getWeight(0); ignorableWeight != getWeight(' ') {
 			expansions[ignorableWeight] = ""
 		}
@@ -72,7 +73,7 @@ func removeMark(character rune) rune {
 	return character
 }
 
-func expandText(text string, getWeight sql.CollationSorter, expansions map[int32]string) string {
+func expandText(text string, getWeight func(rune) uint32, expansions map[uint32]string) string {
 	var expanded []byte
 	copiedLength := 0
 	for offset, character := range text {
