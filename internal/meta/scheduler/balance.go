@@ -6,6 +6,7 @@ import (
 
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/health"
+	"rangefill/internal/meta/placement"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/rpc/pb"
 )
@@ -47,18 +48,36 @@ func (planner *planner) planBalancing(entry *directory.Entry) *operation {
 	return operation
 }
 
+// moveSource is a store from which a replica could move.
+type moveSource struct {
+	store *plannedStore
+	// zoneCount is the number of the range's other replicas in the store's zone.
+	zoneCount int
+}
+
+// planReplicaMove tries every replica, since the zone of the fullest store may have no emptier one.
 func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor, sizeBytes uint64) *operation {
-	var source *plannedStore
-	var sourceZoneCount int
+	sources := make([]moveSource, 0, placement.ReplicaCount)
 	for _, replica := range descriptor.Replicas {
-		store, zoneCount := planner.stores[replica.StoreId], 0
+		source := moveSource{store: planner.stores[replica.StoreId]}
 		for _, other := range descriptor.Replicas {
-			zoneCount += countTrue(other != replica && planner.stores[other.StoreId].zone == store.zone)
+			source.zoneCount += countTrue(other != replica && planner.stores[other.StoreId].zone == source.store.zone)
 		}
-		if source == nil || cmp.Or(zoneCount-sourceZoneCount, store.inKeyspace.ReplicaCount-source.inKeyspace.ReplicaCount, store.total.ReplicaCount-source.total.ReplicaCount) > 0 {
-			source, sourceZoneCount = store, zoneCount
+		sources = append(sources, source)
+	}
+	slices.SortStableFunc(sources, func(left, right moveSource) int {
+		return cmp.Or(right.zoneCount-left.zoneCount, right.store.inKeyspace.ReplicaCount-left.store.inKeyspace.ReplicaCount,
+			right.store.total.ReplicaCount-left.store.total.ReplicaCount)
+	})
+	for _, source := range sources {
+		if operation := planner.planMoveFromSource(descriptor, sizeBytes, source.store, source.zoneCount); operation != nil {
+			return operation
 		}
 	}
+	return nil
+}
+
+func (planner *planner) planMoveFromSource(descriptor *pb.RangeDescriptor, sizeBytes uint64, source *plannedStore, sourceZoneCount int) *operation {
 	mayImproveZones := sourceZoneCount > 0 && planner.hasSeveralZones
 	if !mayImproveZones && !isImbalanced(source.inKeyspace.ReplicaCount, planner.minKeyspaceReplicaCount, source.total.ReplicaCount, planner.minReplicaCount) {
 		return nil

@@ -105,6 +105,17 @@ func TestNewStoresReceiveTheirShareWithFewMoves(t *testing.T) {
 	}
 }
 
+func TestStoreThatIsAddedToOneZoneReceivesItsShare(t *testing.T) {
+	model := newModel(4, 3) // Stores 1 and 4 share a zone.
+	for range 200 {
+		model.addRange(1, 1, 2, 3)
+	}
+	require.LessOrEqual(t, model.applyUntilConverged(t), 100)
+	for storeID, expectedCount := range map[uint64]int{1: 100, 2: 200, 3: 200, 4: 100} {
+		require.InDelta(t, expectedCount, model.directory.GetLoads()[storeID].ReplicaCount, 10, "store_id=%d", storeID)
+	}
+}
+
 func TestAnyLayoutConvergesToRepairedAndZoneDiverse(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		zoneCount := rapid.IntRange(1, 4).Draw(t, "zone_count")
