@@ -16,9 +16,22 @@ the abandoned recovery, which ends that wait.
 
 Yielding to any confirmed leader of the old cluster lost. There is none while all nodes start together, and one behind a partition may have been confirmed long before the recovery.
 
-**What remains.** The two times come from different clocks. If the survivor's is ahead by more than their distance, it prevails and the stores refuse it, as before. If it is behind, the
-survivor may abandon a recovery that was needed. Repeating `recover-meta` on the node with the current data ends either without loss.
+**Clocks.** At first the two times came from the wall clocks of different machines. A survivor whose clock was ahead stopped a resumed cluster, and one whose
+clock was behind abandoned a needed recovery. They are now values of a hybrid logical clock, in the same fields of `member.json`.
+
+| Order of events | Decided by |
+|---|---|
+| Admission while the survivor was a member, then the recovery | Members adopt each other's admission times, and a recovery starts at or above its own. |
+| Recovery, then the admission of a process that still runs | The survivor has not seen that admission, and the command requires all members to be stopped. The process raises its time above the recovery at their first contact. |
+| A recovery that is repeated after the survivor has met the other side | It starts above what it has observed. |
+| The survivor has missed the admission, and that process has ended; or two survivors that never met | Wall clocks |
+
+No rule can order the last row. "P and Q run without S, Q is destroyed, S is recovered" and "S is recovered, P and Q run, Q is down" leave equal disks apart from
+the times, and the first needs S to prevail. Always yielding to an unseen admission was considered. It needs no clock, but abandons every recovery from an old copy beside a peer with its own disk,
+also with correct clocks.
+
+The order affects only which side must rejoin. The stores admit one history whichever prevails, and a member keeps its disk until they have, so a wrong order costs a repeated `recover-meta`.
 
 **Cost.** One more write of `member.json` per start, which has three new fields.
 
-**Tests.** `TestSurvivorRejoinsClusterThatResumedWithoutIt`, `TestResumedPeerDoesNotReachEtcdOfSurvivor`, `TestMemberStopsWaitingForAbandonedRecovery`.
+**Tests.** `TestSurvivorRejoinsClusterThatResumedWithoutIt`, `TestResumedPeerDoesNotReachEtcdOfSurvivor`, `TestMemberStopsWaitingForAbandonedRecovery`, `Test*DespiteClockSkew`.

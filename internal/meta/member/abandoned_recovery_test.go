@@ -44,3 +44,49 @@ func TestAbandonedSurvivorReportsNoRemoval(t *testing.T) {
 	require.NoError(t, member.abandonRecovery([]peerStatus{{Identity: resumed}}))
 	require.False(t, resumed.isRemovedBy(member.makeStatus(t.Context(), true)))
 }
+
+// recoverFromIdentity returns the result of `recover-meta` on a disk with stopped.
+func recoverFromIdentity(t *testing.T, stopped identity) identity {
+	file := &identityFile{directory: t.TempDir()}
+	require.NoError(t, file.updateIdentity(func(next *identity) { *next = stopped }))
+	require.NoError(t, MarkAsSoleSurvivor(file.directory))
+	file, err := openIdentityFile(file.directory)
+	require.NoError(t, err)
+	return file.getIdentity()
+}
+
+func TestRecoveryFollowsKnownAdmissionDespiteClockSkew(t *testing.T) {
+	peer := identity{IsInitialized: true, AdmissionTime: uint64(time.Now().Add(time.Hour).UnixMilli())}
+	member := &Member{identity: &identityFile{directory: t.TempDir(), current: identity{IsInitialized: true}}}
+	member.recordPeers([]peerStatus{{Identity: peer}})
+	survivor := recoverFromIdentity(t, member.identity.getIdentity())
+	require.False(t, peer.hasResumedAfter(survivor))
+	peer.AdmissionTime++
+	require.True(t, peer.hasResumedAfter(survivor))
+}
+
+func TestAdmittedProcessFollowsRecoveryDespiteClockSkew(t *testing.T) {
+	for name, testCase := range map[string]struct{ isAdmitted, isKnownToSurvivor, isResumptionExpected bool }{
+		"admission after the survivor's stop":  {true, false, true},
+		"admission before the survivor's stop": {true, true, false},
+		"admission of an earlier process":      {false, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			member := &Member{
+				config:   Config{Name: "local", AdvertiseAddress: "local:1", IsHistoryAdmitted: func() bool { return testCase.isAdmitted }},
+				identity: &identityFile{directory: t.TempDir(), current: identity{IsInitialized: true, AdmissionTime: 2}},
+			}
+			require.NoError(t, member.recordAdmission())
+			survivor := peerStatus{Name: "survivor", Address: "survivor:1", Identity: identity{
+				IsInitialized: true, AdmissionTime: 1, PreviousRecoveryCount: new(uint64), RecoveryCount: uint64(time.Now().Add(time.Hour).UnixMilli()),
+			}}
+			if testCase.isKnownToSurvivor {
+				survivor.Identity.AdmissionTime = member.identity.getIdentity().AdmissionTime
+			}
+			member.peerClient = &http.Client{Transport: statusTransport(func() peerStatus { return survivor })}
+			peers, _ := member.probePeers(t.Context(), []string{survivor.Address}, "")
+			require.Equal(t, testCase.isResumptionExpected, member.identity.getIdentity().hasResumedAfter(survivor.Identity))
+			require.Equal(t, testCase.isResumptionExpected, member.identity.getIdentity().checkRecoveries(peers) == nil)
+		})
+	}
+}

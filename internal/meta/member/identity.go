@@ -51,7 +51,8 @@ type identity struct {
 	ObservedRecoveryCount uint64 `json:"observed_recovery_count,omitempty"`
 	// PreviousRecoveryCount is set while a recovery from this disk is tentative.
 	PreviousRecoveryCount *uint64 `json:"previous_recovery_count,omitempty"`
-	// AdmissionTime is the Unix time in milliseconds at which the stores last admitted a process of this member.
+	// AdmissionTime rises, to at least the Unix time in milliseconds, whenever the stores admit a process of this member.
+	// It also adopts the values of the other members.
 	AdmissionTime uint64 `json:"admission_time,omitempty"`
 	// ResumptionTime is the AdmissionTime of a peer for which a recovery was abandoned. Unless 0, it makes the next start rejoin.
 	ResumptionTime uint64 `json:"resumption_time,omitempty"`

@@ -84,6 +84,8 @@ type Member struct {
 	hasDamagedRecord atomic.Bool
 	// admissionOnce writes identity.AdmissionTime.
 	admissionOnce sync.Once
+	// hasRecordedAdmission is true once that write has succeeded.
+	hasRecordedAdmission atomic.Bool
 
 	start      atomic.Pointer[startState]
 	isAdmitted atomic.Bool

@@ -113,6 +113,7 @@ func (member *Member) probePeers(ctx context.Context, addresses []string, query 
 		probes.Go(func() {
 			var peer peerStatus
 			err := member.callPeer(ctx, url.URL{Host: address, Path: statusPath, RawQuery: query}, statusTimeout, member.makeStatus(ctx, false), &peer)
+			member.orderAdmissionAfterRecovery(peer.Identity)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
@@ -145,9 +146,7 @@ func (member *Member) serveHTTP(writer http.ResponseWriter, request *http.Reques
 	running := member.running.Load()
 	switch {
 	case request.URL.Path == statusPath:
-		if request.URL.Query().Has(recordParameter) {
-			member.recordRequester(request)
-		}
+		member.recordRequester(request)
 		_ = json.NewEncoder(writer).Encode(member.makeStatus(request.Context(), request.URL.Query().Has(confirmParameter)))
 	case running == nil:
 		http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
@@ -185,7 +184,10 @@ func (member *Member) recordRequester(request *http.Request) {
 	if json.NewDecoder(request.Body).Decode(&peer) != nil || !member.identity.getIdentity().IsInitialized {
 		return
 	}
-	member.recordPeers([]peerStatus{peer})
+	member.orderAdmissionAfterRecovery(peer.Identity)
+	if request.URL.Query().Has(recordParameter) {
+		member.recordPeers([]peerStatus{peer})
+	}
 }
 
 func (member *Member) recordPeers(peers []peerStatus) {

@@ -28,7 +28,9 @@ func MarkAsSoleSurvivor(directory string) error {
 	}
 	return file.updateIdentity(func(next *identity) {
 		next.PreviousRecoveryCount = cmp.Or(next.PreviousRecoveryCount, new(next.RecoveryCount))
-		next.IsSoleSurvivor, next.RecoveryCount = true, max(next.RecoveryCount+1, next.ObservedRecoveryCount+1, next.ResumptionTime+1, uint64(time.Now().UnixMilli()))
+		next.IsSoleSurvivor = true
+		next.RecoveryCount = max(next.RecoveryCount+1, next.ObservedRecoveryCount+1, next.ResumptionTime+1, next.AdmissionTime, uint64(time.Now().UnixMilli()))
+		next.AdmissionTime = max(next.AdmissionTime, next.ResumptionTime)
 		next.IsDamaged, next.IsRejoining, next.IsRemoved, next.ResumptionTime = false, false, false, 0
 	})
 }

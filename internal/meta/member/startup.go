@@ -187,6 +187,7 @@ func (member *Member) recordFoundingPeers(peers []peerStatus) error {
 // recordPeerSequences keeps the record that shows a peer to have diverged.
 func recordPeerSequences(next *identity, peers []peerStatus) {
 	for _, peer := range peers {
+		adoptAdmissionTime(next, peer.Identity)
 		if sequence := peer.Identity.Sequence; sequence >= next.PeerSequences[peer.Address] && !next.hasDivergedFrom(peer) {
 			next.PeerSequences[peer.Address], next.PeerRunIDs[peer.Address] = sequence, peer.Identity.findRunID(sequence)
 		}
