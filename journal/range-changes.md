@@ -71,9 +71,15 @@ A merge has no such window: every voter has synced the frozen right replica, whi
 neighbour needs it, and a snapshot of the merged range contains its rows. A split after an unapplied merge
 falls under the rule above. This was read, not tested.
 
-**Not covered**, each only while the child still has no second replica: B is itself damaged or blocked and
-cannot apply; the parent splits 16 more times; or the parent leaves B and is merged away, and B first learns
-of that from the merged range's snapshot or from a store that has no record of the split.
+That rule left three cases open, which [a later fix](bug-split-child-without-copy.md) and [its sequel](bug-blocked-follower-drops-split.md) closed.
+None reproduces at 3983302: their tests passed 10 of 10 runs, and each failed once its safeguard was removed with `go test -overlay`.
+
+| Case, while the child has no second replica | Removed safeguard | Failing test |
+|---|---|---|
+| The parent splits 16 more times | One split per term is recorded, without a limit | `TestUnappliedSplitSurvivesLossOfItsLeader/many_later_splits` |
+| B is damaged | A damaged replica applies the split | `.../damaged_follower` |
+| B is blocked | `awaitSplitChildren` | `TestBlockedReplicaKeepsAcknowledgedSplitUntilChildIsIndependent` |
+| The parent leaves B and is merged away | `awaitSplitOutcome` | `.../parent_merged_away` |
 
 ## Moves
 

@@ -93,10 +93,12 @@ func TestKnownBugs(t *testing.T) {
 	}
 }
 
-func TestReadmeNamesEveryReproduction(t *testing.T) {
+func TestDocsNameEveryReproduction(t *testing.T) {
 	readme, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
+	guarantees, err := os.ReadFile("../../docs/guarantees.md")
+	require.NoError(t, err)
 	for name := range reproductions {
-		assert.Contains(t, string(readme), "`"+name+"`")
+		assert.Contains(t, string(readme)+string(guarantees), "`"+name+"`")
 	}
 }
