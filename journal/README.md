@@ -277,6 +277,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A late survivor stopped the cluster that had resumed without it](bug-old-meta-members-miss-recovery.md)
 - [A paused node never found the meta nodes that had replaced its own](bug-paused-node-misses-replaced-meta.md)
 - [A restart of the third replica made a range wait for an operator](bug-restart-loses-relayed-status.md)
+- [Background reads stopped damaged stores, and the scrub omitted value blocks](bug-background-reads-stop-damaged-stores.md)
 - [A restart hid known damage from a removal](bug-restart-hides-damage.md)
 - [Damage to Pebble's tables was not found, and needed an operator](bug-database-damage-is-not-found.md)
 - [A damaged store retired in reliance on damaged peers](bug-retirement-trusts-unscrubbed-peers.md)

@@ -28,6 +28,7 @@ const (
 	fullDiskRetryRounds = 8
 )
 
+// runPeriodically is named in the store's handleCorruption, so that a damaged block of Pebble only fails the round.
 func (service *Service) runPeriodically(ctx context.Context, failureMessage string, runRound func(context.Context) error) {
 	for concurrency.SleepUntilTick(ctx, service.runtime, max(time.Duration(service.replicaCount.Load())*intervalPerReplica, minMaintenanceInterval).Truncate(minMaintenanceInterval)) == nil {
 		if err := runRound(ctx); err != nil && ctx.Err() == nil {

@@ -55,9 +55,9 @@ func ConfigurePebble(options *pebble.Options) {
 }
 
 // endTableAtPrefix keeps the groups out of the tables of records, so that read-ahead and the compactions
-// of records do not touch them.
+// of records do not touch them. It also keeps delta out of the tables that every start reads.
 func endTableAtPrefix(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
-	for _, boundary := range []byte{firstGroupPrefix, firstGroupPrefix + longGroup} {
+	for _, boundary := range []byte{markerPrefix, firstGroupPrefix, firstGroupPrefix + longGroup, endPrefix} {
 		if bytes.Compare(startKey, []byte{boundary}) < 0 {
 			return policy, []byte{boundary}, nil
 		}
