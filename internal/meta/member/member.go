@@ -19,6 +19,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -102,6 +103,10 @@ type runningEtcd struct {
 
 // New returns a member that is not running yet.
 func New(config Config) (*Member, error) {
+	// etcd's peer transport would use HTTPS_PROXY, and has no setting against that. Nodes always connect directly.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return nil, err
+	}
 	identity, err := openIdentityFile(config.Directory)
 	if err != nil {
 		return nil, err
