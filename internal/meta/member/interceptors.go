@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -42,7 +43,7 @@ func (member *Member) checkUnaryCall(ctx context.Context, request any, info *grp
 		}
 		padLog(ctx, server, transaction)
 	}
-	response, err := handle(ctx, request)
+	response, err := member.handleWithCurrentQuota(ctx, request, handle)
 	if err := member.recordAdmission(); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
@@ -53,6 +54,19 @@ func (member *Member) checkUnaryCall(ctx context.Context, request any, info *grp
 		err = member.checksums.checkRange(ctx, rangeRequest, response.(*etcdserverpb.RangeResponse))
 	}
 	return response, err
+}
+
+// handleWithCurrentQuota replaces etcd's handlers that check the quota. Those keep the backend from the start,
+// and would use its last size for ever once a snapshot has replaced it.
+func (member *Member) handleWithCurrentQuota(ctx context.Context, request any, handle grpc.UnaryHandler) (any, error) {
+	switch request := request.(type) {
+	case *etcdserverpb.TxnRequest:
+		return v3rpc.NewQuotaKVServer(member.running.Load().server).Txn(ctx, request)
+	case *etcdserverpb.LeaseGrantRequest:
+		return v3rpc.NewQuotaLeaseServer(member.running.Load().server).LeaseGrant(ctx, request)
+	default:
+		return handle(ctx, request)
+	}
 }
 
 func (member *Member) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
