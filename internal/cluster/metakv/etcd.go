@@ -164,6 +164,14 @@ func makeTransaction(conditions []Condition, operations []Operation) *etcdserver
 	return request
 }
 
+// ComputeTransferTimeout returns the time that a timeout of Commit must add for the size of operations.
+func ComputeTransferTimeout(operations []Operation) (timeout time.Duration) {
+	for _, operation := range operations {
+		timeout += time.Duration(len(operation.Value)) * commitTimeoutPerByte
+	}
+	return timeout
+}
+
 func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, operations ...Operation) (CommitResult, error) {
 	if err := ValidateTransaction(conditions, operations); err != nil {
 		return CommitResult{}, err
@@ -171,11 +179,7 @@ func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, oper
 	request := makeTransaction(conditions, operations)
 	var response *etcdserverpb.TxnResponse
 	var commitError error
-	timeout := commitTimeout
-	for _, operation := range operations {
-		timeout += time.Duration(len(operation.Value)) * commitTimeoutPerByte
-	}
-	err := store.callEtcd(ctx, timeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	err := store.callEtcd(ctx, commitTimeout+ComputeTransferTimeout(operations), func(ctx context.Context, connection *grpc.ClientConn) error {
 		connectContext, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		if err := rpc.WaitUntilConnected(connectContext, connection); err != nil {
