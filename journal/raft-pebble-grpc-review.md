@@ -102,3 +102,14 @@ the message limit is 256 MiB. Clients send no keepalive pings, so no enforcement
   keepalive. The largest single KV request was not derived.
 - etcd: the server's compaction of a lagging watcher, and the peer handler for forwarded renewals. On our
   side, `Mirror` lists again after any watch error.
+
+## Further mismatches with etcd and gRPC
+
+A model found these by comparing 3983302 with the libraries' source.
+
+| Mismatch | Effect | Fix |
+|---|---|---|
+| etcd's peer transport uses `HTTPS_PROXY`. | Behind a refusing proxy, meta never became ready and reported nothing. | A meta node sets `NO_PROXY=*` for itself. |
+| etcd's quota handlers keep the backend that a snapshot replaces. | A member that had stopped with a full database rejected 50 of 50 commits until its next restart. | Each request gets a handler with the current backend. |
+| The catalog ended each commit after 5 s, whatever its size. | At 1 MB/s, a definition of 6 MiB never committed. | Its timeout grows with the size. etcd's own limit of 7 s for replication has no setting, so the largest transaction needs 1.2 MB/s between meta nodes. |
+| gRPC's `Send` returns only `io.EOF` once the receiver has failed. | A snapshot that met a full disk was logged as "EOF". | The sender reads the status. |

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"rangefill/internal/encoding/keys"
@@ -70,7 +72,7 @@ func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multi
 	sendChunk := func(chunk *pb.SnapshotChunk) error {
 		idleTimer.Reset(idleTimeout)
 		snapshotBytesCounter.Add(float64(len(chunk.SegmentData) + len(chunk.Pairs)))
-		return stream.Send(chunk)
+		return sendSnapshotChunk(stream, chunk)
 	}
 	exchangeChunk := func(chunk *pb.SnapshotChunk) (isComplete bool, err error) {
 		if err := sendChunk(chunk); err != nil {
@@ -98,6 +100,16 @@ func (streams *snapshotStreams) sendSnapshot(ctx context.Context, replica *multi
 		err = fmt.Errorf("store_id=%d did not confirm the snapshot", target.StoreId)
 	}
 	return applied.Index, err
+}
+
+// sendSnapshotChunk returns the reason for which the receiver has ended the stream. Send only returns io.EOF then.
+func sendSnapshotChunk(stream SnapshotSender, chunk *pb.SnapshotChunk) error {
+	sendError := stream.Send(chunk)
+	if !errors.Is(sendError, io.EOF) {
+		return sendError
+	}
+	response, err := stream.Recv()
+	return cmp.Or(err, response.GetError().AsError(), sendError)
 }
 
 // confirmLearnerRole fails if target has been promoted before its process accepted the header. A learner
