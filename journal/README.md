@@ -409,4 +409,4 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Arithmetic on a rounded parameter was inexact](bug-rounded-parameter-sum-is-inexact.md)
 - [A second `DROP TABLE IF EXISTS` returned while the table could still be written](bug-second-drop-returns-early.md)
 - [DDL on an unrelated table failed a dump](bug-unrelated-ddl-fails-dump.md)
-- [A read after DROP DATABASE returned rows (open)](bug-read-after-drop-database-returns-rows.md)
+- [A read after DROP DATABASE returned rows](bug-read-after-drop-database-returns-rows.md)

@@ -38,4 +38,4 @@ commit now reports an unknown outcome.
 `TestRetriedRequestKeepsLaterRequest` covers the jobs.
 
 The original `drop_database_applies_twice` recognizes its request by a length of 2,300 to 2,900 bytes, which the request has outgrown, so it injects no fault.
-Its replacement in `test/knownbugs` has no upper bound, and also requires that the drop is still waiting when the new database exists. It fails on 3bddb47.
+Its replacement in `test/knownbugs` has no upper bound, and also requires that the drop is still waiting when the new database exists. It fails on 3bddb47, and on later code once the check of the creation revision is removed.

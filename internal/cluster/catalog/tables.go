@@ -276,8 +276,12 @@ func (catalog *Catalog) publishVersion(ctx context.Context, current Table, next 
 // UpdateTable publishes the result of update, which edits a copy of the current version and may be
 // called several times. It returns once every gateway uses the new version.
 func (catalog *Catalog) UpdateTable(ctx context.Context, tableID uint64, update func(next *pb.Table) error) (Table, error) {
+	return catalog.updateTable(ctx, func() (Table, error) { return catalog.waitUntilOnline(ctx, tableID) }, update)
+}
+
+func (catalog *Catalog) updateTable(ctx context.Context, getCurrent func() (Table, error), update func(next *pb.Table) error) (Table, error) {
 	for {
-		current, err := catalog.waitUntilOnline(ctx, tableID)
+		current, err := getCurrent()
 		if err != nil {
 			return Table{}, err
 		}
@@ -287,7 +291,7 @@ func (catalog *Catalog) UpdateTable(ctx context.Context, tableID uint64, update 
 		}
 		published, err := catalog.PublishTable(ctx, current, next, nil)
 		if err == nil {
-			return published, catalog.WaitForOlderLeases(ctx, tableID, published.Version)
+			return published, catalog.WaitForOlderLeases(ctx, published.TableId, published.Version)
 		}
 		if !isUnappliedConflict(err) {
 			return Table{}, err

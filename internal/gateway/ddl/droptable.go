@@ -40,12 +40,9 @@ func (change *Change) resolveDroppedTables(ctx *sql.Context, drop *ast.DDL) (tab
 		var table catalog.Table
 		database, err := change.CheckTablePrivilege(ctx, name, ast.AuthType_DROP)
 		if err == nil {
-			table, err = change.Catalog.GetTable(ctx, database, name.Name.String())
+			table, err = change.Catalog.GetTableForChange(ctx, database, name.Name.String())
 		}
 		if errors.Is(err, catalog.ErrTableNotFound) || errors.Is(err, catalog.ErrDatabaseNotFound) {
-			if err := change.Catalog.FinishPendingDrop(ctx, database, name.Name.String()); err != nil {
-				return nil, err
-			}
 			err = sqlerror.DowngradeError(ctx, drop.IfExists, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", name.Name))
 		} else if err == nil {
 			tables = append(tables, table)

@@ -72,7 +72,7 @@ func (resolver Resolver) waitForDatabaseUnlock(ctx *sql.Context, database string
 // getUnlockedTable returns a version whose table locks permit the session's access.
 func (resolver Resolver) getUnlockedTable(ctx *sql.Context, database, name string, isWrite bool) (catalog.Table, error) {
 	tables, err := resolver.listUnlockedTables(ctx, isWrite, func() ([]catalog.Table, error) {
-		table, err := resolver.Catalog.GetTable(ctx, database, name)
+		table, err := resolver.Catalog.GetTableForChange(ctx, database, name)
 		return []catalog.Table{table}, err
 	})
 	if err != nil {
