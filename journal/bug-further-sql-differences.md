@@ -13,8 +13,7 @@ Found by the independent model testers of clients and of SQL results, and by the
 | Since [the fix of date literals](bug-temporal-literals-match-other-rows.md), an indexed `DATE` matches a midnight with an offset in a list. MySQL matched it on one table and not on another. | None |
 | Fuzzer seed 21000119: in a `UNION` with `NULL * 999.99`, MySQL returns the `DECIMAL` -0.01 as -0.010000000000000009. Here it stays -0.01. | None |
 
-**Leads, from reading only.** A `BEGIN` or DDL whose account check fails leaves the transaction open, and so may a `COMMIT` with a comment outside ASCII under latin1.
-`KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.
+**A lead, from reading only.** `KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.
 
 `TIME = @v`, a zero `TIMESTAMP` and `GROUP_CONCAT(... ORDER BY RAND())` [differ too](../docs/expressions.md#known-differences-from-mysql), and have no test.
 

@@ -44,7 +44,19 @@ func TestTransactionEndsAlthoughAccountCheckFails(t *testing.T) {
 		require.Equal(t, "[[0]]", harness.run(client, "BEGIN", count), ending)
 	}
 
-	require.Equal(t, "[[1]]", harness.run(client, insert, count))
+	require.Empty(t, harness.run(client, "SET autocommit = 1"))
+	for _, ending := range []string{"BEGIN", "DROP TABLE ledger.t", "LOCK TABLES ledger.t READ", "ALTER USER app IDENTIFIED BY 'new'", "FLUSH PRIVILEGES"} {
+		require.Equal(t, "[[1]]", harness.run(client, "BEGIN", insert, count), ending)
+		resume := expireAccountLease(&harness.executor.accounts.lease)
+		result := harness.run(killed, ending)
+		resume()
+		require.False(t, session.IsInTransaction(), ending)
+		require.Equal(t, "error 1213", result, ending)
+		require.Equal(t, "error 1213", harness.run(client, insert), ending)
+		require.Equal(t, "[[0]]", harness.run(client, "ROLLBACK", count), ending)
+	}
+
+	require.Equal(t, "[[1]]", harness.run(client, "BEGIN", insert, count))
 	require.Empty(t, harness.run(root, "DROP USER app"))
 	require.Equal(t, "error 1045", harness.run(client, "COMMIT"))
 	require.False(t, session.IsInTransaction())

@@ -9,15 +9,21 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // checkClientCharacterSet rejects input that MySQL would convert from character_set_client. The gateway
 // takes all text for UTF-8, and would store other characters than the client meant.
-func (session *Session) checkClientCharacterSet(text string, bindings Bindings) error {
+func (session *Session) checkClientCharacterSet(text string, tree ast.Statement, bindings Bindings) error {
 	characterSet := session.settings.clientCharacterSet
 	if strings.HasPrefix(characterSet, "utf8") || characterSet == "binary" {
+		return nil
+	}
+	switch tree.(type) {
+	case *ast.Begin, *ast.Commit, *ast.Rollback, *ast.UnlockTables:
+		// These have no names and no literals, so such bytes are in a comment.
 		return nil
 	}
 	isASCII := func(text string) bool {

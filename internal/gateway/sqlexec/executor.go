@@ -6,6 +6,7 @@
 //
 // Invariants:
 //   - A statement that returns an error other than txn.ErrOutcomeUnknown has changed no rows.
+//   - A statement that ends a transaction in MySQL ends it here too, even if it fails.
 //   - A result is complete only after its statement has committed.
 //   - An autocommit statement is retried only while the client has received none of its rows.
 //   - Every plan is authorized when it is bound, and a change to any account invalidates cached plans.

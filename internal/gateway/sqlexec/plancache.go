@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -64,10 +65,13 @@ func (cache *planCache) clearPlans() {
 }
 
 // Parse is sqlparse.Parse, but it may turn the statement's literals into bindings, so that statements
-// that differ only in those share their syntax tree and their plan.
+// that differ only in those share their syntax tree and their plan. An unsupported statement has its implicit commit.
 func (session *Session) Parse(ctx context.Context, text string) (statement *sqlparse.Statement, bindings Bindings, remainder string, err error) {
 	if statement, bindings = session.parseTemplate(ctx, text); statement == nil {
 		statement, remainder, err = sqlparse.Parse(ctx, text, session.GetParserOptions())
+	}
+	if hasErrorCode(err, sqlerror.NotSupported) {
+		return nil, nil, "", session.finishFailedStatement(ctx, &sqlparse.Statement{Text: text, ParserOptions: session.GetParserOptions()}, err)
 	}
 	return statement, bindings, remainder, err
 }

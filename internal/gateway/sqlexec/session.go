@@ -135,28 +135,13 @@ func (session *Session) runCommand(parent context.Context, text string, tree ast
 	return run(ctx)
 }
 
-// checkAccount fails unless the session's account is known to exist. A client regards its transaction as ended whatever
-// COMMIT or ROLLBACK returns, so a rollback is exempt, and a failure for a statement that commits rolls back.
+// checkAccount fails unless the session's account is known to exist. A rollback needs no account.
 func (session *Session) checkAccount(ctx *sql.Context, tree ast.Statement) error {
 	switch tree.(type) {
 	case *ast.Rollback, *ast.RollbackSavepoint:
 		return nil
 	}
-	leaseError := session.executor.accounts.confirmAccounts(ctx, session.Client().User)
-	err := cmp.Or(leaseError, session.refreshAccount())
-	_, isCommit := tree.(*ast.Commit)
-	_, isUnlock := tree.(*ast.UnlockTables)
-	if err == nil || !isCommit && (!isUnlock || session.tableLocks == nil) {
-		return err
-	}
-	if leaseError != nil && session.transaction != nil {
-		// After error 1205, a client may repeat only the statement.
-		err = sqlerror.Conflict.New("The transaction was rolled back because its account could not be confirmed (%v); try restarting transaction", leaseError)
-	}
-	if session.executeRollback(); isUnlock {
-		session.releaseTableLocks()
-	}
-	return err
+	return cmp.Or(session.executor.accounts.confirmAccounts(ctx, session.Client().User), session.refreshAccount())
 }
 
 func (session *Session) executeRollback() {
@@ -227,15 +212,20 @@ func (session *Session) DescribeResult(parent context.Context, statement *sqlpar
 
 // Execute runs a statement. An error is a *mysql.SQLError, or wraps ErrOutcomeUnknown.
 func (session *Session) Execute(parent context.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
-	return session.runAsStatement(parent, statement, func(ctx *sql.Context) error {
+	resolved := session.ResolveNamed(statement)
+	err := session.runAsStatement(parent, statement, func(ctx *sql.Context) error {
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
 			session.resetDiagnostics()
 		}
-		if err := session.checkClientCharacterSet(statement.Text, bindings); err != nil {
+		if err := session.checkClientCharacterSet(statement.Text, resolved.Tree, bindings); err != nil {
 			return err
 		}
 		return session.dispatchStatement(ctx, statement, bindings, writer)
 	})
+	if err != nil {
+		return session.finishFailedStatement(parent, resolved, err)
+	}
+	return nil
 }
 
 func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {

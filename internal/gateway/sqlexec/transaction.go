@@ -31,10 +31,11 @@ var retryCount = promauto.NewCounter(prometheus.CounterOpts{
 })
 
 func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, statement *sqlparse.Statement) error {
-	if err := session.commitTransaction(ctx); err != nil {
+	session.aborted = abortedTransaction{}
+	err := session.commitImplicitly(ctx)
+	if session.releaseTableLocks(); err != nil {
 		return err
 	}
-	session.releaseTableLocks()
 	session.openTransaction()
 	if begin.TransactionCharacteristic != "" {
 		session.isReadOnly = begin.TransactionCharacteristic == ast.TxReadOnly
@@ -71,11 +72,12 @@ func (session *Session) takeReadOnlyMode() bool {
 
 // commitBeforeChange prepares a change of the schema or the accounts, which is a transaction of its own.
 func (session *Session) commitBeforeChange(ctx *sql.Context) error {
-	if session.transaction != nil && session.isReadOnly || session.takeReadOnlyMode() {
-		return errReadOnly
-	}
+	isReadOnly := session.transaction != nil && session.isReadOnly || session.takeReadOnlyMode()
 	session.nextIsolation = ""
-	return session.commitImplicitly(ctx)
+	if err := session.commitImplicitly(ctx); err != nil || !isReadOnly {
+		return err
+	}
+	return errReadOnly
 }
 
 // commitImplicitly is commitTransaction for a statement that the client may regard as a part of its transaction.

@@ -65,3 +65,13 @@ DELETE FROM currencies => error 1213
 DELETE FROM currencies => error 1213
 DELETE FROM currencies => error 1213
 DELETE FROM currencies
+
+-- After a BEGIN whose implicit commit fails, autocommit does not apply the writes of the next transaction.
+INSERT INTO currencies VALUES (1, 1)
+BEGIN
+UPDATE currencies SET code = 10
+b> UPDATE currencies SET code = 11
+BEGIN => error 1213
+DELETE FROM currencies => error 1213
+ROLLBACK
+SELECT code FROM currencies => 11

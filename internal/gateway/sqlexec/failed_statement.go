@@ -1,0 +1,60 @@
+package sqlexec
+
+// A client regards its transaction as ended after COMMIT, ROLLBACK or a statement that commits implicitly, whatever
+// that returns. If the transaction stayed open, later autocommit writes would join it and be lost at the disconnection.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/dolthub/vitess/go/mysql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
+)
+
+func hasErrorCode(err error, codes ...sqlerror.Code) bool {
+	sqlError, isSQLError := errors.AsType[*mysql.SQLError](err)
+	return isSQLError && slices.Contains(codes, sqlerror.Code(sqlError.Num))
+}
+
+// finishFailedStatement ends the transaction that statement would have ended, and returns the error for the client.
+// statement.Tree is nil if the parser has rejected the statement.
+func (session *Session) finishFailedStatement(parent context.Context, statement *sqlparse.Statement, cause error) error {
+	// MySQL too reports these before it ends the transaction.
+	if hasErrorCode(cause, sqlerror.Syntax, sqlerror.WrongArguments) {
+		return cause
+	}
+	wasOpen := session.IsInTransaction()
+	switch statement.Tree.(type) {
+	case *ast.Commit, *ast.Rollback:
+		session.executeRollback()
+	case *ast.UnlockTables:
+		if session.tableLocks != nil {
+			session.executeRollback()
+			session.releaseTableLocks()
+		}
+	default:
+		if !wasOpen || !sqlparse.CommitsImplicitly(statement.Text, statement.ParserOptions) {
+			return cause
+		}
+		if hasErrorCode(cause, sqlerror.NotSupported) {
+			// MySQL supports the statement, and has therefore committed.
+			err := session.runCommand(parent, "", nil, session.commitImplicitly)
+			if !session.IsInTransaction() {
+				return cmp.Or(err, cause)
+			}
+			cause = err
+		}
+		session.rollBackTransaction()
+		session.requireRollback()
+	}
+	if !wasOpen || session.IsInTransaction() || hasErrorCode(cause, sqlerror.AccessDenied) {
+		return cause
+	}
+	// After another error, such as 1205, a client may repeat only the statement.
+	return sqlerror.Conflict.New("The transaction was rolled back because the statement that ends it has failed (%v); try restarting transaction", cause)
+}

@@ -1,0 +1,67 @@
+-- The rows are those of MySQL 8.4, which also executes the statements that fail with 1235 here.
+CREATE TABLE t (id INT PRIMARY KEY)
+
+-- A comment outside ASCII does not keep a transaction from beginning or ending.
+SET NAMES latin1
+BEGIN
+INSERT INTO t VALUES (1)
+COMMIT /* é */
+b> SELECT id FROM t => 1
+BEGIN
+INSERT INTO t VALUES (2)
+BEGIN /* é */
+INSERT INTO t VALUES (3)
+ROLLBACK -- é
+INSERT INTO t VALUES (4)
+b> SELECT id FROM t => 1 | 2 | 4
+LOCK TABLES t WRITE
+/* é */ UNLOCK TABLES
+CREATE TABLE unlocked (id INT)
+DELETE FROM t
+
+-- A statement that commits implicitly does so wherever it is rejected.
+BEGIN
+INSERT INTO t VALUES (1)
+CREATE TABLE rejected (id INT COMMENT 'é') => error 1235
+ROLLBACK
+SET NAMES utf8mb4
+BEGIN
+INSERT INTO t VALUES (2)
+/*!50003 CREATE*/ TRIGGER rejected BEFORE INSERT ON t FOR EACH ROW SET @a = 1 => error 1235
+ROLLBACK
+BEGIN
+INSERT INTO t VALUES (3)
+CREATE USER rejected_limit WITH MAX_USER_CONNECTIONS 1 => error 1235
+ROLLBACK
+BEGIN
+INSERT INTO t VALUES (4)
+FLUSH LOGS => error 1235
+ROLLBACK
+BEGIN
+INSERT INTO t VALUES (5)
+CREATE TABLE t (id INT) => error 1050
+ROLLBACK
+b> SELECT id FROM t => 1 | 2 | 3 | 4 | 5
+DELETE FROM t
+
+-- These leave the transaction open.
+BEGIN
+INSERT INTO t VALUES (1)
+BEGIN invalid => error 1064
+COMMIT invalid => error 1064
+CREATE TABLE rejected (id INT invalid) => error 1064
+CREATE TEMPORARY TABLE scratch (id INT) => error 1235
+DROP PREPARE absent ~> error
+PREPARE ending FROM 'COMMIT'
+EXECUTE ending USING @a => error 1210
+SELECT id FROM t => 1
+ROLLBACK
+SELECT COUNT(*) FROM t => 0
+
+-- The implicit commit precedes the check of the access mode.
+SET SESSION TRANSACTION READ ONLY
+START TRANSACTION READ WRITE
+INSERT INTO t VALUES (1)
+DROP TABLE t => error 1792
+ROLLBACK
+b> SELECT id FROM t => 1
