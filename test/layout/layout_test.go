@@ -1,10 +1,11 @@
-// Package layout tests that the imports between the directories of internal/ point one way.
+// Package layout tests that the imports between the directories of internal/ point one way, and that stored encodings are self-contained.
 package layout
 
 import (
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -59,4 +60,19 @@ func TestImportsPointOneWay(t *testing.T) {
 		return nil
 	}))
 	require.NotZero(t, importCount)
+}
+
+// An upgrade of go-mysql-server or its parser must not be able to change stored bytes.
+func TestStoredEncodingsDoNotDependOnTheEngine(t *testing.T) {
+	encodings, err := filepath.Glob(sourceRoot + "encoding/*")
+	require.NoError(t, err)
+	// rowcodec converts the engine's values, but only two of its files define bytes.
+	const rowcodec = sourceRoot + "encoding/rowcodec"
+	packages := append(slices.DeleteFunc(encodings, func(path string) bool { return path == rowcodec }), sourceRoot+"sqlengine/collation")
+	for _, sources := range [][]string{packages, {rowcodec + "/field.go", rowcodec + "/decimal.go"}} {
+		dependencies, err := exec.CommandContext(t.Context(), "go", append([]string{"list", "-deps"}, sources...)...).CombinedOutput()
+		require.NoError(t, err, "%s", dependencies)
+		require.Contains(t, string(dependencies), "encoding/binary\n")
+		assert.NotContains(t, string(dependencies), "github.com/dolthub/", "sources=%v", sources)
+	}
 }

@@ -60,3 +60,13 @@ func MakeSpanEnd(prefix []byte) []byte {
 	}
 	return AppendPrefix(nil, GetKeyspaceID(prefix)+1)
 }
+
+// InvertBytes complements every bit, which reverses the order of prefix-free encodings.
+func InvertBytes(data []byte) {
+	for ; len(data) >= 8; data = data[8:] {
+		binary.LittleEndian.PutUint64(data, ^binary.LittleEndian.Uint64(data))
+	}
+	for index := range data {
+		data[index] = ^data[index]
+	}
+}

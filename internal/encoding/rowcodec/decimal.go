@@ -1,9 +1,10 @@
 package rowcodec
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"rangefill/internal/encoding/keys"
 
 	"github.com/cockroachdb/apd/v3"
 )
@@ -54,19 +55,10 @@ func decodeDecimal(field []byte, scale int32) *apd.Decimal {
 
 // negateInteger replaces a big-endian integer with its two's complement.
 func negateInteger(digits []byte) {
-	invertBytes(digits)
+	keys.InvertBytes(digits)
 	for index := len(digits) - 1; index >= 0; index-- {
 		if digits[index]++; digits[index] != 0 {
 			return
 		}
-	}
-}
-
-func invertBytes(data []byte) {
-	for ; len(data) >= 8; data = data[8:] {
-		binary.LittleEndian.PutUint64(data, ^binary.LittleEndian.Uint64(data))
-	}
-	for index := range data {
-		data[index] = ^data[index]
 	}
 }

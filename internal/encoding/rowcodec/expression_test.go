@@ -59,7 +59,7 @@ func TestOutdatedCaseAffectsNoLetterThatEqualsASCIIText(t *testing.T) {
 		hasOtherWeight := func(weights []uint32) bool {
 			return slices.ContainsFunc(weights, func(weight uint32) bool { return !isASCIIWeight[weight] })
 		}
-		for character := range rune(firstUnlistedCharacter) {
+		for character := range rune(0x30000) {
 			for _, targetCase := range []int{unicode.LowerCase, unicode.UpperCase} {
 				stored := rules.AppendWeights(nil, string(unicode.To(targetCase, character)))
 				if computed := rules.AppendWeights(nil, string(collation.MapCase(collation.ID(id), targetCase, character))); !slices.Equal(stored, computed) {
@@ -70,5 +70,13 @@ func TestOutdatedCaseAffectsNoLetterThatEqualsASCIIText(t *testing.T) {
 			}
 		}
 		require.Positive(t, differingCount, id)
+	}
+}
+
+func TestStoredQualifierOfAnotherTableIsIgnored(t *testing.T) {
+	for _, text := range []string{"lower(former.c1)", "cast(d.former.c1 as char(3))", "substr(former.c1, 2)", "trim(former.c1)",
+		"case when former.c0 > 1.5 then former.c1 end", "former.c1 collate utf8mb4_bin", "former.c2->>'$.a'"} {
+		encoder := makeEncoder(t, makeTable(t, "int", "varchar(9)", "json"), &pb.KeyPart{Expression: text})
+		require.NotContains(t, encoder.Parts[0].Descriptor.Expression, "former")
 	}
 }

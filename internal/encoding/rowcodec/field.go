@@ -1,16 +1,11 @@
-// Package rowcodec converts between SQL values and the bytes in the stores: fields, rows, row
-// keys and index entries.
+// Package rowcodec converts between the SQL engine's values and rows, and computes the keys of a row.
 //
-// A row is a tuple (keys.AppendField) with one field per column. A row key is the table's keyspace
-// id and the encoded primary key. An index entry has no value; its key is the index's keyspace id,
-// the encoded key parts, the encoded primary key, and a tuple with the original of every part whose
-// encoding is a collation weight string. An original is NULL if the weights give it, as they do for
-// lowercase ASCII, and empty for uppercase ASCII.
+// A row is a tuple (keys.AppendField) with one field per column. Package keycodec defines the bytes of keys.
 //
 // Invariants:
 //   - Integer, float, enum and time fields are FixedFieldBytes long, and ordered like their values.
-//   - A key part's encoding is prefix-free and ordered as MySQL orders the values, with NULL
-//     first. Equal values have equal encodings. version1.go describes the exceptions.
+//   - field.go and decimal.go define the bytes of fields, and do not import the SQL engine.
+//   - The stored bytes in testdata/ never change.
 //   - Table, Column, KeyPart and IndexEncoder are immutable and safe for concurrent use.
 package rowcodec
 

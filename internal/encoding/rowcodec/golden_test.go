@@ -97,7 +97,9 @@ func TestStoredBytesOfEveryCollation(t *testing.T) {
 		name := strings.Fields(line)[0]
 		actual.WriteString(name)
 		for _, encoding := range keyEncodings {
-			digest := sha256.Sum256(makeTextPart(t, name, &pb.Index{Encoding: encoding}, &pb.KeyPart{}).Append(nil, []byte(string(text)+" ")))
+			encoder, err := makeTable(t, "int", "varchar(20) collate "+name).NewIndexEncoder(&pb.Index{Encoding: encoding, Parts: []*pb.KeyPart{{ColumnIndex: 1}}})
+			require.NoError(t, err)
+			digest := sha256.Sum256(encoder.Parts[0].Append(nil, []byte(string(text)+" ")))
 			fmt.Fprintf(&actual, " %x", digest[:8])
 		}
 		actual.WriteByte('\n')

@@ -1,17 +1,19 @@
 package rowcodec
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 
 // IndexEncoder encodes and decodes the entries of one index.
 type IndexEncoder struct {
+	*keycodec.Keyspace
 	Descriptor *pb.Index
 	// Parts are the declared key parts.
 	Parts []*KeyPart
@@ -39,10 +41,11 @@ func (table *Table) NewIndexEncoder(index *pb.Index) (*IndexEncoder, error) {
 		return nil, fmt.Errorf("index %s: %w", index.Name, err)
 	}
 	encoder := &IndexEncoder{Descriptor: index, Parts: parts, table: table, entryParts: slices.Concat(parts, table.PrimaryKey)}
+	encoder.Keyspace = keycodec.NewKeyspace(index.KeyspaceId, listCodecs(parts), table.Keyspace)
 	for partIndex, part := range encoder.entryParts {
 		if part.expression != nil {
 			encoder.fieldIndexes = append(encoder.fieldIndexes, part.expression.columnIndexes...)
-		} else if partIndex < len(parts) || part.weights != nil {
+		} else if partIndex < len(parts) || !part.IsOrderedByBytes() {
 			encoder.fieldIndexes = append(encoder.fieldIndexes, part.Descriptor.ColumnIndex)
 		}
 	}
@@ -59,10 +62,8 @@ func (encoder *IndexEncoder) GetFieldIndexes() []uint32 { return encoder.fieldIn
 // GetFieldIndexes are read. An error is permanent for that row: the entry is too large
 // (*SizeError), an expression fails, or a field is corrupt.
 func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]byte) ([]byte, error) {
-	start := len(destination)
-	destination = keys.AppendPrefix(destination, encoder.Descriptor.KeyspaceId)
-	var originalBuffer [4][]byte
-	originals := originalBuffer[:0]
+	var buffer [stackPartCount][]byte
+	partFields := buffer[:0]
 	for _, part := range encoder.Parts {
 		field, err := part.computeField(encoder.limits, fields)
 		if err == nil {
@@ -71,22 +72,13 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 		if err != nil {
 			return nil, fmt.Errorf("index %s, row %s: %w", encoder.Descriptor.Name, encoder.table.FormatRowKey(rowKey), err)
 		}
-		var isDecodable bool
-		if destination, isDecodable = part.appendField(destination, field); isDecodable {
-			originals = append(originals, nil)
-		} else if part.weights != nil {
-			originals = append(originals, part.getOriginal(field))
-		}
-	}
-	destination = append(destination, rowKey[keys.PrefixLength:]...)
-	for _, original := range originals {
-		destination = keys.AppendField(destination, original)
+		partFields = append(partFields, field)
 	}
 	for _, part := range encoder.table.PrimaryKey {
-		if part.weights != nil {
-			destination = keys.AppendField(destination, part.getOriginal(fields[part.Descriptor.ColumnIndex]))
-		}
+		partFields = append(partFields, fields[part.Descriptor.ColumnIndex])
 	}
+	start := len(destination)
+	destination = encoder.AppendKey(destination, partFields, rowKey)
 	if size := len(destination) - start; size > keys.MaxKeyBytes {
 		subject := fmt.Sprintf("entry of index %s for row %.100s", encoder.Descriptor.Name, encoder.table.FormatRowKey(rowKey))
 		return nil, &SizeError{subject, size, keys.MaxKeyBytes}
@@ -94,42 +86,45 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 	return destination, nil
 }
 
-// skipParts returns the offset in entry that follows parts, the first of which starts at offset.
-func skipParts(entry []byte, offset int, parts []*KeyPart) (end int, hasNull bool, err error) {
-	if offset > len(entry) {
-		return 0, false, errTruncatedKey
+// AppendEntries appends the entry of each row, in row order. rows.Fields[i] holds column
+// GetFieldIndexes()[i]. Only expression parts allocate per row. Errors are those of AppendEntry.
+func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
+	if rows.Len() == 0 {
+		return nil
 	}
-	for _, part := range parts {
-		length, isNull, err := part.measureEncoding(entry[offset:])
-		if err != nil {
-			return 0, false, err
+	if len(rows.Fields) != len(encoder.fieldIndexes) {
+		return fmt.Errorf("index %s: field_count=%d, expected %d", encoder.Descriptor.Name, len(rows.Fields), len(encoder.fieldIndexes))
+	}
+	if !encoder.HasExpression() && encoder.appendColumnEntries(entries, rows) {
+		return nil
+	}
+	var entry []byte
+	fields := make([][]byte, len(encoder.table.Columns))
+	for row := range rows.Len() {
+		for position, columnIndex := range encoder.fieldIndexes {
+			fields[columnIndex] = rows.Fields[position].At(row)
 		}
-		offset, hasNull = offset+length, hasNull || isNull
+		var err error
+		if entry, err = encoder.AppendEntry(entry[:0], rows.Keys.At(row), fields); err != nil {
+			return err
+		}
+		entries.Append(entry)
 	}
-	return offset, hasNull, nil
+	return nil
 }
 
-// GetUniquePrefix returns the keyspace id and the declared parts of entry. Two entries violate
-// UNIQUE if their prefixes are equal and have no NULL. A malformed entry is its own prefix.
-func (encoder *IndexEncoder) GetUniquePrefix(entry []byte) (prefix []byte, hasNull bool) {
-	end, hasNull, err := skipParts(entry, keys.PrefixLength, encoder.Parts)
-	if err != nil {
-		return entry, false
+// appendColumnEntries appends nothing and reports false if AppendEntry fails for some row.
+func (encoder *IndexEncoder) appendColumnEntries(entries *block.Vector, rows *block.Rows) bool {
+	var buffer [stackPartCount]*block.Vector
+	partFields := buffer[:0]
+	for _, part := range encoder.entryParts {
+		var fields *block.Vector
+		if position, isRead := slices.BinarySearch(encoder.fieldIndexes, part.Descriptor.ColumnIndex); isRead {
+			fields = &rows.Fields[position]
+		}
+		partFields = append(partFields, fields)
 	}
-	return entry[:end:end], hasNull
-}
-
-// AppendRowKey appends the key of the row that entry refers to.
-func (encoder *IndexEncoder) AppendRowKey(destination, entry []byte) ([]byte, error) {
-	start, _, err := skipParts(entry, keys.PrefixLength, encoder.Parts)
-	if err != nil {
-		return nil, err
-	}
-	end, _, err := skipParts(entry, start, encoder.table.PrimaryKey)
-	if err != nil {
-		return nil, err
-	}
-	return append(keys.AppendPrefix(destination, encoder.table.Descriptor.KeyspaceId), entry[start:end]...), nil
+	return encoder.Keyspace.AppendEntries(entries, partFields, &rows.Keys)
 }
 
 // IsCovered reports whether entries hold the complete value of a column.
@@ -141,8 +136,8 @@ func (encoder *IndexEncoder) IsCovered(columnIndex int) bool {
 
 // DecodeEntry sets fields[i] for every covered column i. The fields may alias entry.
 func (encoder *IndexEncoder) DecodeEntry(fields [][]byte, entry []byte) error {
-	var buffer [8][]byte
-	partFields, err := encoder.decodeParts(buffer[:0], entry)
+	var buffer [stackPartCount][]byte
+	partFields, err := encoder.DecodeParts(buffer[:0], entry)
 	if err != nil {
 		return err
 	}
@@ -152,43 +147,6 @@ func (encoder *IndexEncoder) DecodeEntry(fields [][]byte, entry []byte) error {
 		}
 	}
 	return nil
-}
-
-// decodeParts appends the field of each of entryParts.
-func (encoder *IndexEncoder) decodeParts(partFields [][]byte, entry []byte) ([][]byte, error) {
-	if len(entry) < keys.PrefixLength {
-		return nil, errTruncatedKey
-	}
-	remainder := entry[keys.PrefixLength:]
-	for _, part := range encoder.entryParts {
-		length, isNull, err := part.measureEncoding(remainder)
-		if err != nil {
-			return nil, err
-		}
-		var field []byte
-		if !isNull {
-			field = part.decodeEncoding(remainder[:length])
-		}
-		partFields, remainder = append(partFields, field), remainder[length:]
-	}
-	originals, err := keys.SplitTuple(nil, remainder)
-	if err != nil {
-		return nil, err
-	}
-	for partIndex, part := range encoder.entryParts {
-		if part.weights != nil {
-			if len(originals) == 0 {
-				return nil, errTruncatedKey
-			}
-			if len(originals[0]) > 0 {
-				partFields[partIndex] = originals[0]
-			} else if originals[0] != nil {
-				partFields[partIndex] = bytes.ToUpper(partFields[partIndex])
-			}
-			originals = originals[1:]
-		}
-	}
-	return partFields, nil
 }
 
 // FormatEntry returns an entry for display, such as "(7, 2027-01-07 04:00:00) -> primary key (12)".
@@ -221,7 +179,7 @@ func FormatDuplicate(value, tableName, keyName string) string {
 }
 
 func (encoder *IndexEncoder) formatParts(entry []byte) ([]string, error) {
-	partFields, err := encoder.decodeParts(nil, entry)
+	partFields, err := encoder.DecodeParts(nil, entry)
 	values := make([]string, len(partFields))
 	for partIndex, field := range partFields {
 		values[partIndex] = encoder.entryParts[partIndex].Column.FormatField(field)

@@ -3,8 +3,8 @@ package rowcodec
 import (
 	"context"
 	"fmt"
-	"strings"
 
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
@@ -25,6 +25,7 @@ type Table struct {
 	Descriptor *pb.Table
 	Columns    []*Column
 	PrimaryKey []*KeyPart
+	Keyspace   *keycodec.Keyspace
 }
 
 // NewTable returns the codec of a table version.
@@ -39,21 +40,8 @@ func NewTable(descriptor *pb.Table) (*Table, error) {
 	}
 	var err error
 	table.PrimaryKey, err = table.makeKeyParts(&pb.Index{Parts: descriptor.PrimaryKey, IsUnique: true, Encoding: descriptor.PrimaryKeyEncoding})
+	table.Keyspace = keycodec.NewKeyspace(descriptor.KeyspaceId, listCodecs(table.PrimaryKey), nil)
 	return table, err
-}
-
-func (table *Table) makeKeyParts(key *pb.Index) ([]*KeyPart, error) {
-	if _, isKnown := pb.KeyEncoding_name[int32(key.Encoding)]; !isKnown {
-		return nil, fmt.Errorf("a newer or unreleased version wrote this key: encoding=%d, expected %d or %d", key.Encoding, pb.KeyEncoding_KEY_ENCODING_V1, pb.CurrentKeyEncoding)
-	}
-	parts := make([]*KeyPart, len(key.Parts))
-	for index, descriptor := range key.Parts {
-		var err error
-		if parts[index], err = newKeyPart(table, key, descriptor); err != nil {
-			return nil, err
-		}
-	}
-	return parts, nil
 }
 
 // EncodeFields converts one value per column to fields.
@@ -100,50 +88,4 @@ func (table *Table) SplitTuple(fields [][]byte, tuple []byte) ([][]byte, error) 
 		err = fmt.Errorf("corrupt row of table %s: field_count=%d, expected %d", table.Descriptor.Name, len(fields), len(table.Columns))
 	}
 	return fields, err
-}
-
-// AppendRowKey appends the key of the row with the given fields, one per column. It returns a
-// *SizeError if the key is too large.
-func (table *Table) AppendRowKey(destination []byte, fields [][]byte) ([]byte, error) {
-	start := len(destination)
-	destination = keys.AppendPrefix(destination, table.Descriptor.KeyspaceId)
-	for _, part := range table.PrimaryKey {
-		field := fields[part.Descriptor.ColumnIndex]
-		if err := part.checkField(field); err != nil {
-			return nil, err
-		}
-		destination = part.Append(destination, field)
-	}
-	if size := len(destination) - start; size > keys.MaxKeyBytes {
-		return nil, &SizeError{"primary key of table " + table.Descriptor.Name, size, keys.MaxKeyBytes}
-	}
-	return destination, nil
-}
-
-// FormatPrimaryKey returns a row's primary key as MySQL prints it in error 1062.
-func (table *Table) FormatPrimaryKey(fields [][]byte) string {
-	values := make([]string, len(table.PrimaryKey))
-	for index, part := range table.PrimaryKey {
-		values[index] = part.Column.FormatField(part.truncateField(fields[part.Descriptor.ColumnIndex]))
-	}
-	return strings.Join(values, "-")
-}
-
-// FormatRowKey returns a row key for display. A weight string is printed in hexadecimal.
-func (table *Table) FormatRowKey(rowKey []byte) string {
-	var values []string
-	remainder := rowKey[min(len(rowKey), keys.PrefixLength):]
-	for _, part := range table.PrimaryKey {
-		length, _, err := part.measureEncoding(remainder)
-		switch {
-		case err != nil:
-			return fmt.Sprintf("0x%x", rowKey)
-		case part.weights != nil:
-			values = append(values, fmt.Sprintf("0x%x", remainder[:length]))
-		default:
-			values = append(values, part.Column.FormatField(part.decodeEncoding(remainder[:length])))
-		}
-		remainder = remainder[length:]
-	}
-	return strings.Join(values, "-")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
@@ -25,6 +26,7 @@ const maxSpanProduct = 10_000
 // Key is the primary key or an index.
 type Key struct {
 	Descriptor *pb.Index
+	Keyspace   *keycodec.Keyspace
 	// Encoder is nil for the primary key.
 	Encoder *rowcodec.IndexEncoder
 	// Parts are the declared parts and, for an index, then those of the primary key.
@@ -37,7 +39,7 @@ func NewPrimaryKey(table *rowcodec.Table) *Key {
 		Name: PrimaryKeyName, KeyspaceId: table.Descriptor.KeyspaceId, Parts: table.Descriptor.PrimaryKey,
 		IsUnique: true, State: pb.IndexState_INDEX_STATE_PUBLIC,
 	}
-	return &Key{Descriptor: descriptor, Parts: table.PrimaryKey}
+	return &Key{Descriptor: descriptor, Keyspace: table.Keyspace, Parts: table.PrimaryKey}
 }
 
 // NewIndexKey returns the key of an index.
@@ -46,7 +48,7 @@ func NewIndexKey(table *rowcodec.Table, index *pb.Index) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Key{Descriptor: index, Encoder: encoder, Parts: slices.Concat(encoder.Parts, table.PrimaryKey)}, nil
+	return &Key{Descriptor: index, Keyspace: encoder.Keyspace, Encoder: encoder, Parts: slices.Concat(encoder.Parts, table.PrimaryKey)}, nil
 }
 
 // GetDeclaredParts returns the parts that the key's definition names.
@@ -169,7 +171,7 @@ func planPath(ctx *sql.Context, query *Query, key *Key) *Path {
 // makePath combines the restrictions of the leading parts into spans.
 func makePath(key *Key, restrictions []restriction) *Path {
 	path := &Path{Key: key}
-	prefixes := [][]byte{keys.AppendPrefix(nil, key.Descriptor.KeyspaceId)}
+	prefixes := [][]byte{key.Keyspace.AppendPrefix(nil)}
 	last, hasNull := []interval{{}}, false
 	for _, current := range restrictions {
 		if !current.isRestricted || len(prefixes) > 1 && len(prefixes)*len(current.intervals) > maxSpanProduct {

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/sqlengine/scalar"
@@ -191,10 +192,11 @@ func restrictToField(part *rowcodec.KeyPart, field []byte) restriction {
 }
 
 func searchIntervals(part *rowcodec.KeyPart, comparison scalar.Bound, field []byte) restriction {
-	return restrictToIntervals(part.SearchIntervals(field, comparison), !comparison.AllowsLess && !comparison.AllowsGreater)
+	bound := keycodec.Bound{AllowsLess: comparison.AllowsLess, AllowsEqual: comparison.AllowsEqual, AllowsGreater: comparison.AllowsGreater}
+	return restrictToIntervals(part.SearchIntervals(field, bound), !comparison.AllowsLess && !comparison.AllowsGreater)
 }
 
-func restrictToIntervals(searched []rowcodec.Interval, isRare bool) restriction {
+func restrictToIntervals(searched []keycodec.Interval, isRare bool) restriction {
 	var intervals []interval
 	for _, found := range searched {
 		intervals = append(intervals, interval{start: found.Start, end: found.End, isPoint: found.IsPoint, isRare: isRare})

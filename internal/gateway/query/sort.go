@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/sqlengine/collation"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -67,7 +67,7 @@ func appendKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row) (
 		if value == nil {
 			encoded, hasNull = append(encoded, 0), true
 		} else if text, isText := value.(string); isText && key.collation != sql.Collation_binary {
-			encoded = rowcodec.AppendWeights(append(encoded, 1), collation.ID(key.collation), text)
+			encoded = keycodec.AppendWeights(append(encoded, 1), collation.ID(key.collation), text)
 		} else if err == nil {
 			encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
 		}

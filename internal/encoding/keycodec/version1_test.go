@@ -1,4 +1,4 @@
-package rowcodec
+package keycodec
 
 import (
 	"bytes"
@@ -8,12 +8,11 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"rangefill/internal/sqlengine/collation"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 var weightedCollations = []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "utf8mb4_unicode_520_ci", "utf8mb4_general_ci", "utf8mb4_bin"}
@@ -21,11 +20,13 @@ var weightedCollations = []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "u
 // irregularCharacters have several weights, none, those of a space, or those that another one expands to.
 var irregularCharacters = []rune("\t\x01  \u00a0kKg㎏sSßeé\u0301가각\u1100\u1161\u11a8😀\U00030001")
 
-func makeTextPart(t require.TestingT, collation string, key *pb.Index, part *pb.KeyPart) *KeyPart {
-	part.ColumnIndex, key.Parts = 1, []*pb.KeyPart{part}
-	encoder, err := makeTable(t, "int", "varchar(20) collate "+collation).NewIndexEncoder(key)
+func makeTextPart(t require.TestingT, collationName string, format PartFormat) *Part {
+	id, err := sql.ParseCollation("", collationName, false)
 	require.NoError(t, err)
-	return encoder.Parts[0]
+	format.Collation, format.IsNullable = collation.ID(id), true
+	part, err := NewPart(format)
+	require.NoError(t, err)
+	return part
 }
 
 func TestVersion1WeightsMeetTheSearchAssumptions(t *testing.T) {
@@ -33,7 +34,7 @@ func TestVersion1WeightsMeetTheSearchAssumptions(t *testing.T) {
 		"latin1_general_ci", "latin1_general_cs", "ascii_bin", "ascii_general_ci"}, weightedCollations...) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			encoder := makeTextPart(t, name, &pb.Index{}, &pb.KeyPart{}).weights
+			encoder := makeTextPart(t, name, PartFormat{}).weights
 			stored, rules := encoder.version1, encoder.collation
 			classes := stored.getClasses()[len(stored.findClasses(0)):]
 			for index, class := range classes[1:] {
@@ -77,8 +78,8 @@ func TestVersion1IntervalsContainEveryMatchingValue(t *testing.T) {
 	texts := rapid.SliceOfN(rapid.StringOfN(rapid.SampledFrom(irregularCharacters), 0, 5, -1), 16, 16)
 	for _, name := range weightedCollations {
 		rapid.Check(t, func(t *rapid.T) {
-			part := makeTextPart(t, name, &pb.Index{}, &pb.KeyPart{PrefixLength: rapid.Uint32Range(0, 3).Draw(t, "length"), IsDescending: rapid.Bool().Draw(t, "isDescending")})
-			bound := rapid.SampledFrom([]scalar.Bound{{AllowsEqual: true}, {AllowsLess: true}, {AllowsGreater: true},
+			part := makeTextPart(t, name, PartFormat{PrefixLength: rapid.Uint32Range(0, 3).Draw(t, "length"), IsDescending: rapid.Bool().Draw(t, "isDescending")})
+			bound := rapid.SampledFrom([]Bound{{AllowsEqual: true}, {AllowsLess: true}, {AllowsGreater: true},
 				{AllowsLess: true, AllowsEqual: true}, {AllowsGreater: true, AllowsEqual: true}}).Draw(t, "bound")
 			values := texts.Draw(t, "values")
 			for _, spelling := range []string{"kg", "㎏", "k\x01g", "각", "가\u11a8", "\u1100\u1161\u11a8"} {
@@ -104,8 +105,8 @@ func TestVersion1IntervalsContainEveryMatchingValue(t *testing.T) {
 
 func TestVersion1LookupExcludesOtherValues(t *testing.T) {
 	for _, name := range weightedCollations {
-		part := makeTextPart(t, name, &pb.Index{}, &pb.KeyPart{})
-		intervals := part.SearchIntervals([]byte("pkg 김철수"), scalar.Bound{AllowsEqual: true})
+		part := makeTextPart(t, name, PartFormat{})
+		intervals := part.SearchIntervals([]byte("pkg 김철수"), Bound{AllowsEqual: true})
 		require.True(t, slices.ContainsFunc(intervals, func(found Interval) bool { return found.IsPoint }), name)
 		require.Equal(t, part.weights.collation.HasExpansions(), len(intervals) > 1, name)
 		for _, other := range []string{"pk", "pkg", "pkh", "pkg a", "pkg 기철수", "pkg 김철", "pkg 김철수a"} {
@@ -121,10 +122,9 @@ func TestVersion1LookupExcludesOtherValues(t *testing.T) {
 func TestVersion1EncodesEveryCharacterAsTheRelease(t *testing.T) {
 	digest := sha256.New()
 	for _, name := range []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "utf8mb4_unicode_520_ci", "utf8mb4_general_ci", "utf8mb4_bin", "utf8mb4_hungarian_ci"} {
-		encoder, err := makeTable(t, "int", "varchar(36) collate "+name).NewIndexEncoder(&pb.Index{Parts: []*pb.KeyPart{{ColumnIndex: 1}, {ColumnIndex: 1, PrefixLength: 2}}})
-		require.NoError(t, err)
+		parts := []*Part{makeTextPart(t, name, PartFormat{MaxCharacterCount: uuidLength}), makeTextPart(t, name, PartFormat{PrefixLength: 2})}
 		for character := range rune(0x20010) {
-			for _, part := range encoder.Parts {
+			for _, part := range parts {
 				digest.Write(part.Append(part.Append(nil, []byte("a"+string(character))), []byte(string(character)+" b ")))
 			}
 		}

@@ -1,9 +1,8 @@
-package rowcodec
+package keycodec
 
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -12,10 +11,11 @@ import (
 	"rangefill/internal/platform/simd"
 )
 
+// wordBytes is the width of most fixed-width fields.
+const wordBytes = 8
+
 // columnEncoder computes the entries of a block of rows one key part at a time.
 type columnEncoder struct {
-	index  *IndexEncoder
-	rows   *block.Rows
 	joined block.Concatenation
 	// The first usedCount of vectors hold encoded columns.
 	vectors   []*block.Vector
@@ -25,58 +25,27 @@ type columnEncoder struct {
 
 var columnEncoders = sync.Pool{New: func() any { return new(columnEncoder) }}
 
-// AppendEntries appends the entry of each row, in row order. rows.Fields[i] holds column
-// GetFieldIndexes()[i]. Only expression parts allocate per row. Errors are those of AppendEntry.
-func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
-	if rows.Len() == 0 {
-		return nil
-	}
-	if len(rows.Fields) != len(encoder.fieldIndexes) {
-		return fmt.Errorf("index %s: field_count=%d, expected %d", encoder.Descriptor.Name, len(rows.Fields), len(encoder.fieldIndexes))
-	}
+// AppendEntries is AppendKey for a block of rows, with one vector in partFields for each of AppendKey's fields.
+// It appends nothing and reports false if a field is not valid for its part, or an entry exceeds keys.MaxKeyBytes.
+func (keyspace *Keyspace) AppendEntries(entries *block.Vector, partFields []*block.Vector, rowKeys *block.Vector) bool {
 	columns := columnEncoders.Get().(*columnEncoder)
 	defer columnEncoders.Put(columns)
-	columns.index, columns.rows, columns.usedCount = encoder, rows, 0
-	if !encoder.HasExpression() && columns.appendEntries(entries) {
-		return nil
-	}
-	fields := make([][]byte, len(encoder.table.Columns))
-	for row := range rows.Len() {
-		for position, columnIndex := range encoder.fieldIndexes {
-			fields[columnIndex] = rows.Fields[position].At(row)
-		}
-		var err error
-		if columns.encoding, err = encoder.AppendEntry(columns.encoding[:0], rows.Keys.At(row), fields); err != nil {
-			return err
-		}
-		entries.Append(columns.encoding)
-	}
-	return nil
-}
-
-// appendEntries appends nothing and reports false if AppendEntry fails for some row.
-func (columns *columnEncoder) appendEntries(entries *block.Vector) bool {
-	index, joined := columns.index, &columns.joined
+	joined := &columns.joined
 	defer joined.Reset()
-	columns.encoding = keys.AppendPrefix(columns.encoding[:0], index.Descriptor.KeyspaceId)
+	columns.usedCount, columns.encoding = 0, keyspace.AppendPrefix(columns.encoding[:0])
 	joined.AddConstant(columns.encoding...)
-	for _, part := range index.Parts {
-		if !columns.addPart(part, columns.getFields(part)) {
+	for partIndex, part := range keyspace.parts {
+		if !columns.addPart(part, partFields[partIndex]) {
 			return false
 		}
 	}
-	joined.AddVector(&columns.rows.Keys, keys.PrefixLength)
-	for _, part := range index.entryParts {
+	joined.AddVector(rowKeys, keyspace.table.prefixLength)
+	for partIndex, part := range keyspace.storedParts {
 		if part.weights != nil {
-			columns.addOriginals(part, columns.getFields(part))
+			columns.addOriginals(part, partFields[partIndex])
 		}
 	}
-	return joined.AppendValues(entries, columns.rows.Len(), keys.MaxKeyBytes)
-}
-
-func (columns *columnEncoder) getFields(part *KeyPart) *block.Vector {
-	position, _ := slices.BinarySearch(columns.index.fieldIndexes, part.Descriptor.ColumnIndex)
-	return &columns.rows.Fields[position]
+	return joined.AppendValues(entries, rowKeys.Len(), keys.MaxKeyBytes)
 }
 
 func (columns *columnEncoder) takeVector() *block.Vector {
@@ -87,26 +56,26 @@ func (columns *columnEncoder) takeVector() *block.Vector {
 	return columns.vectors[columns.usedCount-1]
 }
 
-func (columns *columnEncoder) addPart(part *KeyPart, fields *block.Vector) (isValid bool) {
+func (columns *columnEncoder) addPart(part *Part, fields *block.Vector) (isValid bool) {
 	joined := &columns.joined
 	if values := columns.convertColumn(part, fields); values != nil {
-		if part.Column.Descriptor.IsNullable {
+		if part.format.IsNullable {
 			joined.AddConstant(valueMarker ^ part.getMask())
 		}
-		if joined.AddVector(values, 0); part.Column.width == 0 && part.uuids == nil {
+		if joined.AddVector(values, 0); part.format.Width == 0 && part.uuids == nil {
 			joined.AddConstant(part.getTerminator() ^ part.getMask())
 		}
 		return true
 	}
 	encodings := columns.takeVector()
-	if part.Column.width == FixedFieldBytes && part.Column.Descriptor.IsNullable {
-		isValid = encodeNullableWords(encodings.ExtendUniform(fields.Len(), 1+FixedFieldBytes), fields, part.getMask())
+	if part.format.Width == wordBytes && part.format.IsNullable {
+		isValid = encodeNullableWords(encodings.ExtendUniform(fields.Len(), 1+wordBytes), fields, part.getMask())
 		joined.AddVector(encodings, 0)
 		return isValid
 	}
 	for row := range fields.Len() {
 		field := fields.At(row)
-		if part.checkField(field) != nil {
+		if !part.IsValidField(field) {
 			return false
 		}
 		if columns.encoding = part.Append(columns.encoding[:0], field); len(columns.encoding) > keys.MaxKeyBytes {
@@ -119,13 +88,13 @@ func (columns *columnEncoder) addPart(part *KeyPart, fields *block.Vector) (isVa
 }
 
 // convertColumn returns the encodings without their markers and terminators, or nil unless one loop over all bytes gives them.
-func (columns *columnEncoder) convertColumn(part *KeyPart, fields *block.Vector) *block.Vector {
+func (columns *columnEncoder) convertColumn(part *Part, fields *block.Vector) *block.Vector {
 	data, width, isUniform := fields.GetUniform()
 	converted, isConverted := fields, false
 	switch {
-	case part.Column.width != 0:
-		isConverted = isUniform && width == part.Column.width
-	case part.Descriptor.PrefixLength != 0 || fields.HasNull():
+	case part.format.Width != 0:
+		isConverted = isUniform && width == part.format.Width
+	case part.format.PrefixLength != 0 || fields.HasNull():
 	case part.weights == nil:
 		isConverted = bytes.IndexByte(data, terminator) < 0 && bytes.IndexByte(data, escapeByte) < 0
 	case part.uuids != nil:
@@ -139,11 +108,11 @@ func (columns *columnEncoder) convertColumn(part *KeyPart, fields *block.Vector)
 	if !isConverted {
 		return nil
 	}
-	if part.Descriptor.IsDescending {
+	if part.format.IsDescending {
 		ascending, _, _ := converted.GetUniform()
 		inverted := columns.takeVector()
 		data = inverted.CopyLengths(converted)
-		invertBytes(data[:copy(data, ascending)])
+		keys.InvertBytes(data[:copy(data, ascending)])
 		return inverted
 	}
 	return converted
@@ -162,27 +131,27 @@ func hasAnyTrailingSpace(fields *block.Vector) bool {
 	return false
 }
 
-// encodeNullableWords reports false if a field is neither NULL nor FixedFieldBytes long.
+// encodeNullableWords reports false if a field is neither NULL nor wordBytes long.
 func encodeNullableWords(output []byte, fields *block.Vector, mask byte) bool {
 	wordMask := uint64(mask) * 0x0101010101010101
 	for row := range fields.Len() {
 		marker, word := byte(nullMarker), uint64(0)
-		if field := fields.At(row); len(field) == FixedFieldBytes {
+		if field := fields.At(row); len(field) == wordBytes {
 			marker, word = valueMarker, binary.LittleEndian.Uint64(field)
 		} else if field != nil {
 			return false
 		}
-		encoding := output[row*(1+FixedFieldBytes):][:1+FixedFieldBytes]
+		encoding := output[row*(1+wordBytes):][:1+wordBytes]
 		encoding[0] = marker ^ mask
 		binary.LittleEndian.PutUint64(encoding[1:], word^wordMask)
 	}
 	return true
 }
 
-func (columns *columnEncoder) addOriginals(part *KeyPart, fields *block.Vector) {
+func (columns *columnEncoder) addOriginals(part *Part, fields *block.Vector) {
 	data, _, _ := fields.GetUniform()
 	columns.encoding = slices.Grow(columns.encoding[:0], len(data))
-	if part.Descriptor.PrefixLength == 0 && !hasAnyTrailingSpace(fields) &&
+	if part.format.PrefixLength == 0 && !hasAnyTrailingSpace(fields) &&
 		(simd.TryTranslateASCII(columns.encoding, data, &part.weights.canonicalSymbols) || part.weights.findFlags(data)&flagNotCanonical == 0) {
 		columns.encoding = keys.AppendField(columns.encoding[:0], nil)
 		columns.joined.AddConstant(columns.encoding...)

@@ -1,4 +1,4 @@
-package rowcodec
+package keycodec
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/sqlengine/collation"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 // In KEY_ENCODING_V1, a text has one stored weight for each character of its normalized form. That
@@ -92,42 +91,23 @@ func (encoder *weightEncoder) appendVersion1Text(destination []byte, text string
 
 // HasExactOrder reports whether the part's encodings have the order and the equal values of MySQL.
 // If not, only SearchIntervals and GetPrefixBounds find all matching values.
-func (part *KeyPart) HasExactOrder() bool { return part.weights == nil || part.weights.version1 == nil }
+func (part *Part) HasExactOrder() bool { return part.weights == nil || part.weights.version1 == nil }
 
 // HasExactEquality reports whether two values have one encoding exactly if MySQL considers them duplicates.
-func (part *KeyPart) HasExactEquality() bool {
-	return part.HasExactOrder() || !part.weights.collation.HasExpansions() && part.Descriptor.PrefixLength == 0
+func (part *Part) HasExactEquality() bool {
+	return part.HasExactOrder() || !part.weights.collation.HasExpansions() && part.format.PrefixLength == 0
 }
 
-// HasOutdatedCase reports whether the part is a LOWER or UPPER of KEY_ENCODING_V1, which serves no range and no order.
-func (part *KeyPart) HasOutdatedCase() bool {
-	return part.expression != nil && part.expression.hasOutdatedCase
-}
-
-// IsSearchable is false for text that an expression may have stored in another case than MySQL gives it.
-func (part *KeyPart) IsSearchable(text string) bool {
-	return !part.HasOutdatedCase() || scalar.IsPrintableASCII(text)
-}
-
-// EncodeExactValue returns a key in the keyspace that is equal for two rows exactly if MySQL considers them
-// duplicates in parts. It returns nil if fields, which is indexed by column, is nil or has no value for a part.
-func EncodeExactValue(keyspaceID uint32, parts []*KeyPart, fields [][]byte) []byte {
-	if fields == nil {
-		return nil
+// AppendExactValue appends bytes that are equal for two non-NULL fields exactly if MySQL considers them duplicates.
+func (part *Part) AppendExactValue(destination, field []byte) []byte {
+	if part.HasExactEquality() {
+		return part.Append(destination, field)
 	}
-	value := keys.AppendPrefix(nil, keyspaceID)
-	for _, part := range parts {
-		switch field, err := part.GetField(fields); {
-		case field == nil || err != nil:
-			return nil
-		case part.HasExactEquality():
-			value = part.Append(value, field)
-		default:
-			value = append(value, part.completeEncoding(AppendWeights(nil, part.weights.collation.ID, string(part.truncateField(field))))...)
-		}
-	}
-	return value
+	return append(destination, part.completeEncoding(AppendWeights(nil, part.weights.collation.ID, string(part.TruncateField(field))))...)
 }
+
+// Bound is the orders that a value may have relative to an operand.
+type Bound struct{ AllowsLess, AllowsEqual, AllowsGreater bool }
 
 // Interval is the encodings of one key part in [Start, End). A nil End is unlimited.
 type Interval struct {
@@ -138,7 +118,7 @@ type Interval struct {
 
 // SearchIntervals returns intervals that hold every non-NULL value whose comparison with field satisfies
 // bound, for a part without an exact order. They are in no order, and may overlap.
-func (part *KeyPart) SearchIntervals(field []byte, bound scalar.Bound) []Interval {
+func (part *Part) SearchIntervals(field []byte, bound Bound) []Interval {
 	if !bound.AllowsLess && !bound.AllowsGreater && !part.weights.collation.HasExpansions() {
 		encoding := part.Append(nil, field)
 		return []Interval{{encoding, keys.MakePrefixEnd(encoding), true}}
@@ -148,15 +128,15 @@ func (part *KeyPart) SearchIntervals(field []byte, bound scalar.Bound) []Interva
 
 // SearchDuplicates is SearchIntervals for the values that are duplicates of field in a unique key. A stored prefix holds
 // inner spaces and omits ignorable characters, so the encoding of an equal prefix can continue beyond that of field.
-func (part *KeyPart) SearchDuplicates(field []byte) []Interval {
-	bound := scalar.Bound{AllowsEqual: true}
-	if part.Descriptor.PrefixLength == 0 {
+func (part *Part) SearchDuplicates(field []byte) []Interval {
+	bound := Bound{AllowsEqual: true}
+	if part.format.PrefixLength == 0 {
 		return part.SearchIntervals(field, bound)
 	}
-	return part.searchTrie(part.truncateField(field), intervalSearch{bound: bound, allowsSuffix: true})
+	return part.searchTrie(part.TruncateField(field), intervalSearch{bound: bound, allowsSuffix: true})
 }
 
-func (part *KeyPart) searchTrie(field []byte, search intervalSearch) (intervals []Interval) {
+func (part *Part) searchTrie(field []byte, search intervalSearch) (intervals []Interval) {
 	search.weightEncoder, search.prefixLength = part.weights, part.getPrefixWeightCount()
 	search.operand = []rune(normalizeText(search.version1.rules, string(field)))
 	search.visitNode(trieNode{remainingWeights: search.collation.TrimPadding(search.collation.AppendWeights(nil, string(field)))})
@@ -176,7 +156,7 @@ func (part *KeyPart) searchTrie(field []byte, search intervalSearch) (intervals 
 
 type intervalSearch struct {
 	*weightEncoder
-	bound        scalar.Bound
+	bound        Bound
 	operand      []rune
 	prefixLength int
 	intervals    []symbolInterval

@@ -1,10 +1,11 @@
-package rowcodec
+package keycodec
 
 import (
 	"cmp"
 	"math"
 	"slices"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/simd"
 )
 
@@ -124,7 +125,7 @@ func decrementBytes(integer []byte) bool {
 	for index, value := range slices.Backward(integer) {
 		if value != 0 {
 			integer[index]--
-			invertBytes(integer[index+1:])
+			keys.InvertBytes(integer[index+1:])
 			return true
 		}
 	}

@@ -1,4 +1,4 @@
-package rowcodec
+package keycodec
 
 import (
 	"encoding/binary"

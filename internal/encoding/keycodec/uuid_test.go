@@ -1,4 +1,4 @@
-package rowcodec
+package keycodec
 
 import (
 	"bytes"
@@ -10,7 +10,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-func requireWithinPrefixBounds(t require.TestingT, part *KeyPart, encoding []byte, prefix string) {
+func requireWithinPrefixBounds(t require.TestingT, part *Part, encoding []byte, prefix string) {
 	start, end := part.GetPrefixBounds([]byte(prefix))
 	require.True(t, bytes.Compare(start, encoding) <= 0 && (end == nil || bytes.Compare(encoding, end) < 0), "prefix=%q", prefix)
 }
@@ -34,18 +34,18 @@ func TestUUIDEncodingIsOrderedLikeWeightsAndDecodes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, collation := range []string{"utf8mb4_0900_ai_ci", "utf8mb4_general_ci", "utf8mb4_bin"} {
 		for _, isDescending := range []bool{false, true} {
-			descriptor := makeTable(t, "varchar(36) collate "+collation, "varchar(36) collate "+collation).Descriptor
-			descriptor.PrimaryKeyEncoding = pb.CurrentKeyEncoding
-			encoder, err := NewIndexEncoder(descriptor, &pb.Index{Encoding: pb.CurrentKeyEncoding, Parts: []*pb.KeyPart{{ColumnIndex: 1, IsDescending: isDescending}}})
-			require.NoError(t, err)
-			part, reference := encoder.Parts[0], makeEncoder(t, encoder.table, encoder.Descriptor.Parts...).Parts[0]
-			reference.uuids = nil
+			format := PartFormat{Encoding: pb.CurrentKeyEncoding, IsDescending: isDescending}
+			reference := makeTextPart(t, collation, format)
+			format.MaxCharacterCount = uuidLength
+			part := makeTextPart(t, collation, format)
+			table := NewKeyspace(1, []*Part{part}, nil)
+			index := NewKeyspace(2, []*Part{part}, table)
 			require.Len(t, part.Append(nil, []byte("a1000000-0f00-0000-0000-00000000000a")), 1+uuidEncodingBytes)
 			texts := makeNearUUIDs(random)
 			for _, text := range texts {
-				fields, _, entry := encodeRow(t, encoder, text, text)
-				decoded := make([][]byte, 2)
-				require.NoError(t, encoder.DecodeEntry(decoded, entry))
+				fields := [][]byte{[]byte(text), []byte(text)}
+				decoded, err := index.DecodeParts(nil, index.AppendKey(nil, fields, table.AppendKey(nil, fields[1:], nil)))
+				require.NoError(t, err)
 				require.Equal(t, fields, decoded)
 				encoding := part.Append(nil, fields[1])
 				for end := range text + "." {

@@ -1,4 +1,4 @@
-package rowcodec
+package keycodec
 
 import (
 	"bytes"
@@ -7,25 +7,16 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/dolthub/vitess/go/mysql"
-
 	"rangefill/internal/encoding/keys"
-	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 )
 
-// ErrIgnorablePrefix rejects a value whose unique prefix is shorter than that of an equal value
-// without ignorable characters. A lookup would have to read every shorter prefix to find it.
-var ErrIgnorablePrefix = mysql.NewSQLError(mysql.ERNotSupportedYet, mysql.SSClientError,
-	"a UNIQUE prefix does not support a longer value that has a combining or control character in the prefix; index the whole column, or store the text in NFC")
-
-// truncateField applies the prefix length, which counts characters for text and bytes otherwise.
-func (part *KeyPart) truncateField(field []byte) []byte {
-	prefixLength := int(part.Descriptor.PrefixLength)
+// TruncateField applies the prefix length, which counts characters for text and bytes otherwise.
+func (part *Part) TruncateField(field []byte) []byte {
+	prefixLength := int(part.format.PrefixLength)
 	if prefixLength == 0 || len(field) <= prefixLength {
 		return field
 	}
-	if part.Column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY {
+	if part.format.Collation == 0 {
 		return field[:prefixLength]
 	}
 	end := 0
@@ -38,34 +29,29 @@ func (part *KeyPart) truncateField(field []byte) []byte {
 
 // truncatesStoredText reports whether the prefix length counts characters, which is MySQL's rule
 // for duplicates. Equal values, such as ßa and ssa, can then have different encodings. Otherwise it counts weights.
-func (part *KeyPart) truncatesStoredText() bool {
-	return part.Descriptor.PrefixLength != 0 && part.key.IsUnique && part.weights != nil && part.weights.version1 == nil
+func (part *Part) truncatesStoredText() bool {
+	return part.format.PrefixLength != 0 && part.format.IsUnique && part.weights != nil && part.weights.version1 == nil
 }
 
 // getPrefixWeightCount returns how many weights of a longer value an encoding holds at least.
-func (part *KeyPart) getPrefixWeightCount() int {
-	return cmp.Or(int(part.Descriptor.PrefixLength), math.MaxInt)
+func (part *Part) getPrefixWeightCount() int {
+	return cmp.Or(int(part.format.PrefixLength), math.MaxInt)
 }
 
-// IsOutdated reports whether a rebuild would encode the part differently.
-func (part *KeyPart) IsOutdated() bool {
-	return !part.HasExactOrder() || part.HasOutdatedCase() || part.DependsOnCurrentDate() ||
-		part.expression != nil && (part.expression.reference == nil || part.expression.hasOutdatedSign)
-}
-
-func (part *KeyPart) checkPrefix(field []byte) error {
-	prefix, weightCount := part.truncateField(field), part.getPrefixWeightCount()
-	if len(prefix) == len(field) || scalar.IsPrintableASCII(prefix) ||
-		bytes.Equal(part.weights.appendText(nil, string(prefix), weightCount), part.weights.appendText(nil, string(field), weightCount)) {
-		return nil
+// HasIgnorablePrefix reports whether the unique prefix of field is shorter than that of an equal value without ignorable characters.
+func (part *Part) HasIgnorablePrefix(field []byte) bool {
+	if !part.truncatesStoredText() {
+		return false
 	}
-	return ErrIgnorablePrefix
+	prefix, weightCount := part.TruncateField(field), part.getPrefixWeightCount()
+	return len(prefix) < len(field) && part.weights.findFlags(prefix)&flagNotPrintable != 0 &&
+		!bytes.Equal(part.weights.appendText(nil, string(prefix), weightCount), part.weights.appendText(nil, string(field), weightCount))
 }
 
 // GetBounds returns, in key order, two encodings for a non-NULL field of a part that HasExactOrder. No value at or
 // after field in the part's direction has an encoding before first, and none at or before it has one after
 // last. They differ only for a prefix of a unique key.
-func (part *KeyPart) GetBounds(field []byte) (first, last []byte) {
+func (part *Part) GetBounds(field []byte) (first, last []byte) {
 	if !part.truncatesStoredText() || !part.weights.collation.HasExpansions() {
 		encoding := part.Append(nil, field)
 		return encoding, encoding
@@ -80,7 +66,7 @@ func (part *KeyPart) GetBounds(field []byte) (first, last []byte) {
 		}
 		return part.completeEncoding(part.weights.appendText(nil, string(field), weightCount))
 	}
-	if part.Descriptor.IsDescending {
+	if part.format.IsDescending {
 		return encodeTruncation(1), encodeTruncation(-1)
 	}
 	return encodeTruncation(-1), encodeTruncation(1)
@@ -88,7 +74,7 @@ func (part *KeyPart) GetBounds(field []byte) (first, last []byte) {
 
 // GetPrefixBounds returns an interval that holds the encoding of every text that starts with field.
 // A nil end is unlimited.
-func (part *KeyPart) GetPrefixBounds(field []byte) (start, end []byte) {
+func (part *Part) GetPrefixBounds(field []byte) (start, end []byte) {
 	if part.weights == nil {
 		encoding := part.Append(nil, field)
 		return encoding[:len(encoding)-1], keys.MakePrefixEnd(encoding[:len(encoding)-1])
@@ -106,20 +92,20 @@ func (part *KeyPart) GetPrefixBounds(field []byte) (start, end []byte) {
 }
 
 // completeInterval returns the encodings whose ascending form is at least first, and at most one that starts with last.
-func (part *KeyPart) completeInterval(first, last []byte) (start, end []byte) {
-	if part.Descriptor.IsDescending {
+func (part *Part) completeInterval(first, last []byte) (start, end []byte) {
+	if part.format.IsDescending {
 		first, last = last, first
 	}
 	return part.completeEncoding(slices.Clone(first)), keys.MakePrefixEnd(part.completeEncoding(slices.Clone(last)))
 }
 
 // completeEncoding adds the marker and the direction to the ascending encoding of a value.
-func (part *KeyPart) completeEncoding(encoding []byte) []byte {
-	if part.Column.Descriptor.IsNullable {
+func (part *Part) completeEncoding(encoding []byte) []byte {
+	if part.format.IsNullable {
 		encoding = slices.Insert(encoding, 0, valueMarker)
 	}
-	if part.Descriptor.IsDescending {
-		invertBytes(encoding)
+	if part.format.IsDescending {
+		keys.InvertBytes(encoding)
 	}
 	return encoding
 }

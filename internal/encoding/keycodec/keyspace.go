@@ -1,0 +1,166 @@
+// Package keycodec converts between fields and the keys in the stores: row keys and index entries.
+//
+// A row key is the table's keyspace id and the encoded primary key. An index entry has no value; its key is the
+// index's keyspace id, the encoded key parts, the encoded primary key, and a tuple with the original of every part
+// whose encoding is a collation weight string. An original is NULL if the weights give it, as they do for lowercase
+// ASCII, and empty for uppercase ASCII.
+//
+// Invariants:
+//   - A key part's encoding is prefix-free and ordered as MySQL orders the values, with NULL
+//     first. Equal values have equal encodings. version1.go describes the exceptions.
+//   - No byte depends on the SQL engine, which the package does not import.
+//   - Part and Keyspace are immutable and safe for concurrent use.
+package keycodec
+
+import (
+	"bytes"
+	"slices"
+
+	"rangefill/internal/encoding/keys"
+)
+
+// Keyspace builds and parses the keys of one table or index.
+type Keyspace struct {
+	id uint32
+	// prefixLength is the offset of the first part in a key.
+	prefixLength int
+	// parts are the declared ones. In storedParts, those of table follow them.
+	parts, storedParts []*Part
+	// table is nil unless the keys are index entries.
+	table *Keyspace
+}
+
+// NewKeyspace returns the codec of an index on table or, if table is nil, of a table's row keys.
+func NewKeyspace(id uint32, parts []*Part, table *Keyspace) *Keyspace {
+	keyspace := &Keyspace{id: id, prefixLength: keys.PrefixLength, parts: parts, storedParts: parts, table: table}
+	if table != nil {
+		keyspace.storedParts = slices.Concat(parts, table.parts)
+	}
+	return keyspace
+}
+
+// AppendPrefix appends the bytes that precede the first part.
+func (keyspace *Keyspace) AppendPrefix(destination []byte) []byte {
+	return keys.AppendPrefix(destination, keyspace.id)
+}
+
+// AppendKey appends a row key, or the entry of the row with rowKey. partFields has a valid field for each declared
+// part. For an entry, those of the primary key follow, of which the parts that are ordered by bytes are not read.
+func (keyspace *Keyspace) AppendKey(destination []byte, partFields [][]byte, rowKey []byte) []byte {
+	destination = keyspace.AppendPrefix(destination)
+	var originalBuffer [4][]byte
+	originals := originalBuffer[:0]
+	for partIndex, part := range keyspace.parts {
+		var isDecodable bool
+		if destination, isDecodable = part.appendField(destination, partFields[partIndex]); isDecodable {
+			originals = append(originals, nil)
+		} else if part.weights != nil && keyspace.table != nil {
+			originals = append(originals, part.getOriginal(partFields[partIndex]))
+		}
+	}
+	if keyspace.table != nil {
+		destination = append(destination, rowKey[keyspace.table.prefixLength:]...)
+		for partIndex, part := range keyspace.table.parts {
+			if part.weights != nil {
+				originals = append(originals, part.getOriginal(partFields[len(keyspace.parts)+partIndex]))
+			}
+		}
+		for _, original := range originals {
+			destination = keys.AppendField(destination, original)
+		}
+	}
+	return destination
+}
+
+// DecodeRowKey returns the field of each part of a row key. For a part that is not ordered by bytes, whose
+// original the key lacks, it returns the encoding.
+func (keyspace *Keyspace) DecodeRowKey(rowKey []byte) (partFields [][]byte, err error) {
+	remainder := rowKey[min(len(rowKey), keyspace.prefixLength):]
+	for _, part := range keyspace.parts {
+		length, _, err := part.measureEncoding(remainder)
+		if err != nil {
+			return nil, err
+		}
+		field := remainder[:length]
+		if part.weights == nil {
+			field = part.decodeEncoding(field)
+		}
+		partFields, remainder = append(partFields, field), remainder[length:]
+	}
+	return partFields, nil
+}
+
+// skipParts returns the offset in entry that follows parts, the first of which starts at offset.
+func skipParts(entry []byte, offset int, parts []*Part) (end int, hasNull bool, err error) {
+	if offset > len(entry) {
+		return 0, false, errTruncatedKey
+	}
+	for _, part := range parts {
+		length, isNull, err := part.measureEncoding(entry[offset:])
+		if err != nil {
+			return 0, false, err
+		}
+		offset, hasNull = offset+length, hasNull || isNull
+	}
+	return offset, hasNull, nil
+}
+
+// GetUniquePrefix returns the keyspace id and the declared parts of entry. Two entries violate
+// UNIQUE if their prefixes are equal and have no NULL. A malformed entry is its own prefix.
+func (keyspace *Keyspace) GetUniquePrefix(entry []byte) (prefix []byte, hasNull bool) {
+	end, hasNull, err := skipParts(entry, keyspace.prefixLength, keyspace.parts)
+	if err != nil {
+		return entry, false
+	}
+	return entry[:end:end], hasNull
+}
+
+// AppendRowKey appends the key of the row that entry refers to.
+func (keyspace *Keyspace) AppendRowKey(destination, entry []byte) ([]byte, error) {
+	start, _, err := skipParts(entry, keyspace.prefixLength, keyspace.parts)
+	if err != nil {
+		return nil, err
+	}
+	end, _, err := skipParts(entry, start, keyspace.table.parts)
+	if err != nil {
+		return nil, err
+	}
+	return append(keyspace.table.AppendPrefix(destination), entry[start:end]...), nil
+}
+
+// DecodeParts appends the field of each of an entry's declared parts, and then those of the primary key.
+func (keyspace *Keyspace) DecodeParts(partFields [][]byte, entry []byte) ([][]byte, error) {
+	if len(entry) < keyspace.prefixLength {
+		return nil, errTruncatedKey
+	}
+	remainder := entry[keyspace.prefixLength:]
+	for _, part := range keyspace.storedParts {
+		length, isNull, err := part.measureEncoding(remainder)
+		if err != nil {
+			return nil, err
+		}
+		var field []byte
+		if !isNull {
+			field = part.decodeEncoding(remainder[:length])
+		}
+		partFields, remainder = append(partFields, field), remainder[length:]
+	}
+	originals, err := keys.SplitTuple(nil, remainder)
+	if err != nil {
+		return nil, err
+	}
+	for partIndex, part := range keyspace.storedParts {
+		if part.weights != nil {
+			if len(originals) == 0 {
+				return nil, errTruncatedKey
+			}
+			if len(originals[0]) > 0 {
+				partFields[partIndex] = originals[0]
+			} else if originals[0] != nil {
+				partFields[partIndex] = bytes.ToUpper(partFields[partIndex])
+			}
+			originals = originals[1:]
+		}
+	}
+	return partFields, nil
+}
