@@ -164,7 +164,9 @@ func (connection *connection) authenticateClient(login wire.Login) error {
 	if connection.server.options.RequiresTLS && connection.protocol.GetCipherSuite() == "" {
 		return sqlerror.InsecureTransport.New("Connections without TLS are prohibited: the gateway has --require-tls")
 	}
-	client, err := connection.server.executor.AuthenticateClient(connection.ctx, connection.protocol, login, connection.getClientHost())
+	ctx, cancel := context.WithTimeout(connection.ctx, sqlexec.LoginTimeout)
+	defer cancel()
+	client, err := connection.server.executor.Accounts.AuthenticateClient(ctx, connection.protocol, login, connection.getClientHost())
 	if err != nil {
 		return err
 	}

@@ -5,27 +5,41 @@ import (
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// expireAccountLease blocks the renewal of the lease until resume is called.
-func expireAccountLease(lease *accountLease) (resume func()) {
-	// This waits for a running renewal.
-	_, _, _ = lease.renewals.Do("", func() (any, error) { return nil, nil })
-	resumed := make(chan struct{})
-	lease.renewals.DoChan("", func() (any, error) { return <-resumed, nil })
-	lease.expiryUptime.Store(0)
-	return func() { close(resumed) }
+// blockedStore delays every Get until resumed is closed.
+type blockedStore struct {
+	metakv.Store
+	resumed chan struct{}
+}
+
+func (store blockedStore) Get(ctx context.Context, key string) (metakv.Entry, error) {
+	<-store.resumed
+	return store.Store.Get(ctx, key)
+}
+
+// expireAccountLease gives executor a registry that cannot get a lease, until resume is called.
+func expireAccountLease(executor *Executor) (resume func()) {
+	previous, store := executor.Accounts, blockedStore{executor.cluster.Metadata, make(chan struct{})}
+	executor.Accounts = accounts.NewRegistry(mysql_db.CreateEmptyMySQLDb(), store, "unused")
+	return func() {
+		executor.Accounts = previous
+		close(store.resumed)
+	}
 }
 
 func TestTransactionEndsAlthoughAccountCheckFails(t *testing.T) {
 	harness := newHarness(t)
 	root := harness.NewSession()
 	require.NotContains(t, harness.run(root, "CREATE DATABASE ledger", "CREATE TABLE ledger.t (id INT PRIMARY KEY)", "CREATE USER app", "GRANT ALL ON ledger.* TO app"), "error")
-	session := harness.executor.NewSession(1000, sql.Client{User: "app", Address: anyHost}, sql.Services{})
+	session := harness.executor.NewSession(1000, sql.Client{User: "app", Address: accounts.AnyHost}, sql.Services{})
 	defer session.Close()
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -37,7 +51,7 @@ func TestTransactionEndsAlthoughAccountCheckFails(t *testing.T) {
 		"COMMIT": "BEGIN", "EXECUTE ending": "BEGIN", "ROLLBACK": "BEGIN", "ROLLBACK TO SAVEPOINT a": "SAVEPOINT a", "UNLOCK TABLES": "LOCK TABLES ledger.t WRITE",
 	} {
 		require.Equal(t, "[[1]]", harness.run(client, beginning, insert, count), ending)
-		resume := expireAccountLease(&harness.executor.accounts.lease)
+		resume := expireAccountLease(harness.executor)
 		harness.run(killed, ending)
 		resume()
 		require.Nil(t, session.tableLocks, ending)
@@ -47,7 +61,7 @@ func TestTransactionEndsAlthoughAccountCheckFails(t *testing.T) {
 	require.Empty(t, harness.run(client, "SET autocommit = 1"))
 	for _, ending := range []string{"BEGIN", "DROP TABLE ledger.t", "LOCK TABLES ledger.t READ", "ALTER USER app IDENTIFIED BY 'new'", "FLUSH PRIVILEGES"} {
 		require.Equal(t, "[[1]]", harness.run(client, "BEGIN", insert, count), ending)
-		resume := expireAccountLease(&harness.executor.accounts.lease)
+		resume := expireAccountLease(harness.executor)
 		result := harness.run(killed, ending)
 		resume()
 		require.False(t, session.IsInTransaction(), ending)
@@ -65,7 +79,7 @@ func TestTransactionEndsAlthoughAccountCheckFails(t *testing.T) {
 func TestFailedPreparationKeepsTransactionAndTableLocks(t *testing.T) {
 	harness := newHarness(t)
 	require.NotContains(t, harness.run(harness.NewSession(), "CREATE DATABASE seats", "CREATE TABLE seats.t (id INT PRIMARY KEY)", "CREATE USER clerk", "GRANT ALL ON seats.* TO clerk"), "error")
-	session := harness.executor.NewSession(1000, sql.Client{User: "clerk", Address: anyHost}, sql.Services{})
+	session := harness.executor.NewSession(1000, sql.Client{User: "clerk", Address: accounts.AnyHost}, sql.Services{})
 	defer session.Close()
 	client := sql.NewContext(t.Context(), sql.WithSession(session))
 	require.NotContains(t, harness.run(client, "SET autocommit = 0", "LOCK TABLES seats.t WRITE", "INSERT INTO seats.t VALUES (1)"), "error")
@@ -74,7 +88,7 @@ func TestFailedPreparationKeepsTransactionAndTableLocks(t *testing.T) {
 	for _, text := range []string{"UNLOCK TABLES", "COMMIT"} {
 		statement, _, err := sqlparse.Parse(client, text, ast.ParserOptions{})
 		require.NoError(t, err)
-		resume := expireAccountLease(&harness.executor.accounts.lease)
+		resume := expireAccountLease(harness.executor)
 		err = session.DescribeResult(cancelled, statement, nil)
 		resume()
 		require.Error(t, err, text)

@@ -3,6 +3,8 @@ package sqlexec
 import (
 	"testing"
 
+	"rangefill/internal/gateway/accounts"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 )
@@ -15,7 +17,7 @@ func TestRevocationAppliesToGatewayWithStalledWatch(t *testing.T) {
 	stalled, err := NewExecutor(harness.executor.cluster, "unused")
 	require.NoError(t, err)
 	require.NoError(t, stalled.WaitUntilReady(t.Context()))
-	reader := sql.NewContext(t.Context(), sql.WithSession(stalled.NewSession(1, sql.Client{User: "reader", Address: anyHost}, sql.Services{})))
+	reader := sql.NewContext(t.Context(), sql.WithSession(stalled.NewSession(1, sql.Client{User: "reader", Address: accounts.AnyHost}, sql.Services{})))
 	const query = "SELECT COUNT(*) FROM mysql.user"
 	require.Equal(t, "[[2]]", harness.run(reader, query))
 

@@ -10,25 +10,42 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/gateway/accounts"
 )
+
+type bufferPersister []byte
+
+func (buffer *bufferPersister) Persist(_ *sql.Context, value []byte) error {
+	*buffer = value
+	return nil
+}
+
+// serializeAccounts returns the single value in which formats 2 and 3 store users.
+func serializeAccounts(t *testing.T, users *mysql_db.MySQLDb) []byte {
+	var value bufferPersister
+	users.SetPersister(&value)
+	editor := users.Editor()
+	defer editor.Close()
+	require.NoError(t, users.Persist(sql.NewEmptyContext(), editor))
+	return value
+}
 
 func TestAccountMigration(t *testing.T) {
 	harness := newHarness(t)
 	root := harness.NewSession()
 	encodeAccounts := func(userCount, paddingBytes int, database string) []byte {
-		draft := newAccountDraft()
-		editor := draft.database.Editor()
-		defer editor.Close()
+		users := mysql_db.CreateEmptyMySQLDb()
+		editor := users.Editor()
 		for index := range userCount {
-			user := &mysql_db.User{User: fmt.Sprint("u", index), Host: anyHost, PrivilegeSet: mysql_db.NewPrivilegeSet(), AuthString: strings.Repeat("x", paddingBytes)}
+			user := &mysql_db.User{User: fmt.Sprint("u", index), Host: accounts.AnyHost, PrivilegeSet: mysql_db.NewPrivilegeSet(), AuthString: strings.Repeat("x", paddingBytes)}
 			user.PrivilegeSet.AddDatabase(database, sql.PrivilegeType_Select)
 			editor.PutUser(user)
 		}
-		require.NoError(t, draft.database.Persist(root, editor))
-		return draft.changedValue
+		editor.Close()
+		return serializeAccounts(t, users)
 	}
 	storeUnsharded := func(t *testing.T, value []byte) {
-		_, err := harness.executor.cluster.Metadata.Commit(t.Context(), nil, metakv.DeletePrefix(accountsKey+"/"), metakv.Put(accountsKey, value))
+		_, err := harness.executor.cluster.Metadata.Commit(t.Context(), nil, metakv.DeletePrefix(accounts.StorageKey+"/"), metakv.Put(accounts.StorageKey, value))
 		require.NoError(t, err)
 	}
 	t.Run("escaped_grant", func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/gateway/accounts"
 )
 
 func makeCreateUsers(prefix string, userCount int) string {
@@ -24,10 +25,10 @@ func TestAccountStorage(t *testing.T) {
 	require.Empty(t, harness.run(root, makeCreateUsers("tenant", 2000), "CREATE ROLE auditor", "GRANT auditor TO tenant_1"))
 
 	t.Run("grant_writes_one_shard", func(t *testing.T) {
-		_, revision, err := store.List(t.Context(), accountsKey)
+		_, revision, err := store.List(t.Context(), accounts.StorageKey)
 		require.NoError(t, err)
 		require.Empty(t, harness.run(root, "GRANT SELECT ON d.* TO tenant_1"))
-		entries, _, err := store.List(t.Context(), accountsKey)
+		entries, _, err := store.List(t.Context(), accounts.StorageKey)
 		require.NoError(t, err)
 		writtenBytes := 0
 		for _, entry := range entries {
@@ -39,12 +40,8 @@ func TestAccountStorage(t *testing.T) {
 		require.Less(t, writtenBytes, 4<<10)
 	})
 	t.Run("single_value_of_format_3", func(t *testing.T) {
-		draft, err := readAccountDraft(t.Context(), store)
-		require.NoError(t, err)
-		editor := draft.database.Editor()
-		defer editor.Close()
-		require.NoError(t, draft.database.Persist(root, editor))
-		_, err = store.Commit(t.Context(), nil, metakv.DeletePrefix(accountsKey+"/"), metakv.Put(accountsKey, draft.changedValue))
+		value := serializeAccounts(t, harness.executor.engine.Analyzer.Catalog.MySQLDb)
+		_, err := store.Commit(t.Context(), nil, metakv.DeletePrefix(accounts.StorageKey+"/"), metakv.Put(accounts.StorageKey, value))
 		require.NoError(t, err)
 		require.Empty(t, harness.run(root, "DROP USER tenant_2", "DROP USER tenant_3"))
 		require.Equal(t, "[[2000]]", harness.run(root, "SELECT COUNT(*) FROM mysql.user"))

@@ -1,5 +1,6 @@
 // Package sqlexec executes statements for sessions: package query runs those that read or write rows,
-// package ddl schema changes, the SQL engine SHOW and SET, and this package transaction control, settings and account changes.
+// package ddl schema changes, package accounts its statements, the SQL engine SHOW and SET, and this package
+// transaction control and settings.
 //
 // The engine sees no transactions. Its own handling commits after some errors and drops the errors
 // of some commits.
@@ -25,6 +26,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/jobs/queue"
@@ -39,11 +41,11 @@ type Executor struct {
 	Memory sqlmemory.Budget
 	// CacheMemory is the budget of the syntax trees and plans that sessions keep for reuse.
 	CacheMemory sqlmemory.Budget
+	Accounts    *accounts.Registry
 
 	cluster     *sqltable.Cluster
 	jobs        *queue.Client
 	engine      *sqle.Engine
-	accounts    *accounts
 	processList processList
 	// processID numbers statements.
 	processID atomic.Uint64
@@ -64,9 +66,9 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	databases.accounts = engineAnalyzer.Catalog.MySQLDb
 	engineAnalyzer.Catalog.InfoSchema = sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
-	engineAnalyzer.Catalog.AuthHandler = authorizer{}
-	executor.accounts = newAccounts(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
-	databases.waitForAccounts = executor.accounts.waitForLease
+	engineAnalyzer.Catalog.AuthHandler = accounts.Authorizer{}
+	executor.Accounts = accounts.NewRegistry(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
+	databases.waitForAccounts = executor.Accounts.WaitForLease
 	if err := defineVariables(executor.jobs); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)
 	}
@@ -76,7 +78,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 // Run renews leases and follows the catalog and the accounts until ctx ends.
 func (executor *Executor) Run(ctx context.Context) {
 	var group errgroup.Group
-	for _, run := range []func(context.Context){executor.cluster.Leases.Run, executor.cluster.Transactions.Run, executor.cluster.RecordKeyUsage, executor.accounts.mirror.Run} {
+	for _, run := range []func(context.Context){executor.cluster.Leases.Run, executor.cluster.Transactions.Run, executor.cluster.RecordKeyUsage, executor.Accounts.Run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -87,7 +89,7 @@ func (executor *Executor) Run(ctx context.Context) {
 
 // WaitUntilReady returns once the cluster's accounts are loaded.
 func (executor *Executor) WaitUntilReady(ctx context.Context) error {
-	return executor.accounts.reloadAccounts(ctx)
+	return executor.Accounts.ReloadAccounts(ctx)
 }
 
 // provider adds the system database and its procedures to the cluster's databases, and hides what the
@@ -114,11 +116,11 @@ func newProvider(executor *Executor) *provider {
 }
 
 func (provider *provider) Database(ctx *sql.Context, name string) (database sql.Database, err error) {
-	if strings.EqualFold(name, accountsDatabaseName) {
-		// Every account statement resolves this database. recordTable protects its tables.
+	if strings.EqualFold(name, accounts.DatabaseName) {
+		// Every account statement resolves this database. accounts.Binder protects its tables.
 		return provider.accounts, provider.waitForAccounts(ctx)
 	}
-	if err = (authorizer{}).CheckDatabase(ctx, nil, name); err != nil {
+	if err = (accounts.Authorizer{}).CheckDatabase(ctx, nil, name); err != nil {
 		return nil, err
 	}
 	if strings.EqualFold(name, sqltable.SystemDatabaseName) {
@@ -126,7 +128,7 @@ func (provider *provider) Database(ctx *sql.Context, name string) (database sql.
 	} else if database, err = provider.Cluster.Database(ctx, name); err != nil {
 		return nil, err
 	}
-	return mysql_db.NewPrivilegedDatabase(provider.accounts, database, authorizer{}), nil
+	return mysql_db.NewPrivilegedDatabase(provider.accounts, database, accounts.Authorizer{}), nil
 }
 
 func (provider *provider) HasDatabase(ctx *sql.Context, name string) bool {
@@ -135,10 +137,10 @@ func (provider *provider) HasDatabase(ctx *sql.Context, name string) bool {
 }
 
 func (provider *provider) AllDatabases(ctx *sql.Context) (visible []sql.Database) {
-	account := getAccount(ctx)
+	account := accounts.GetAccount(ctx)
 	for _, database := range append(provider.Cluster.AllDatabases(ctx), provider.system) {
-		if account.privileges.Has(sql.PrivilegeType_ShowDB) || account.canSee(sql.PrivilegeCheckSubject{Database: database.Name()}) {
-			visible = append(visible, mysql_db.NewPrivilegedDatabase(provider.accounts, database, authorizer{}))
+		if account.GetPrivileges().Has(sql.PrivilegeType_ShowDB) || account.CanSee(sql.PrivilegeCheckSubject{Database: database.Name()}) {
+			visible = append(visible, mysql_db.NewPrivilegedDatabase(provider.accounts, database, accounts.Authorizer{}))
 		}
 	}
 	return visible

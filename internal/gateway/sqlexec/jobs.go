@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/jobs/queue"
 )
@@ -66,7 +67,7 @@ func makeJobProcedures(executor *Executor) []sql.ExternalStoredProcedureDetails 
 		procedures = append(procedures, sql.ExternalStoredProcedureDetails{
 			Name: name, ReadOnly: true, Schema: sql.Schema{{Name: "id", Type: types.Uint64}, {Name: "state", Type: types.Text}},
 			Function: func(ctx *sql.Context, jobID uint64) (sql.RowIter, error) {
-				if err := requireSuper(ctx); err != nil {
+				if err := accounts.RequireSuper(ctx); err != nil {
 					return nil, err
 				}
 				if err := control(ctx, jobID); err != nil {

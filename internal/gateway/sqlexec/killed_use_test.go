@@ -8,11 +8,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/sqltable"
 )
 
 func TestUseThatIsKilledAtItsEndKeepsDatabase(t *testing.T) {
-	session := newHarness(t).executor.NewSession(1000, sql.Client{User: "root", Address: anyHost}, sql.Services{})
+	session := newHarness(t).executor.NewSession(1000, sql.Client{User: "root", Address: accounts.AnyHost}, sql.Services{})
 	defer session.Close()
 	session.SetCurrentDatabase("previous")
 	parent, kill := context.WithCancel(t.Context())

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -23,13 +24,16 @@ func (session *Session) bindStatement(ctx *sql.Context, statement *sqlparse.Stat
 	if err != nil {
 		return nil, nil, err
 	}
-	binder := session.newBinder(ctx, statement.Tree)
+	binder := accounts.NewBinder(ctx, session.executor.engine.Analyzer.Catalog, statement.Tree)
 	if len(bindings) > 0 {
 		binder.SetBindingsWithExpr(bindings)
 	}
 	node, flags, err := binder.BindOnly(scalar.Lower(tree), statement.Text, nil)
 	if err == nil {
-		err = session.authorizePlan(statement.Tree, node)
+		err = binder.AuthorizePlan(node)
+	}
+	if kill, isKill := node.(*plan.Kill); isKill && err == nil {
+		err = session.authorizeKill(kill.ConnID)
 	}
 	if err == nil && tree == statement.Tree && len(bindings) > 0 && len(binder.BindCtx().UnusedBindings()) > 0 {
 		err = sqlerror.WrongArguments.New("Incorrect arguments to EXECUTE: the statement has fewer than %d parameters", len(bindings))
@@ -62,7 +66,7 @@ func (session *Session) planStatement(ctx *sql.Context, statement *sqlparse.Stat
 		node, _, err = transform.Node(ctx, node, replaceShowVariables)
 	}
 	if _, isShow := statement.Tree.(*ast.ShowGrants); isShow && err == nil {
-		if err = session.executor.accounts.waitForLease(ctx); err == nil {
+		if err = session.executor.Accounts.WaitForLease(ctx); err == nil {
 			node, _, err = transform.Node(ctx, node, replaceShowGrants)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
@@ -73,7 +74,7 @@ type visibleProcesses struct {
 func (view visibleProcesses) Processes() (descriptions []sql.Process) {
 	account := view.session.account
 	for _, value := range view.session.executor.processList.processes.Range {
-		if current := value.(*process); current.belongsTo(account) || account.privileges.Has(sql.PrivilegeType_Process) {
+		if current := value.(*process); current.belongsTo(account) || account.GetPrivileges().Has(sql.PrivilegeType_Process) {
 			current.mutex.Lock()
 			descriptions = append(descriptions, current.description)
 			current.mutex.Unlock()
@@ -94,7 +95,7 @@ func (executor *Executor) IsAwaitingBuild(connectionID uint32) bool {
 }
 
 // belongsTo reads only fields that never change.
-func (current *process) belongsTo(account *account) bool {
+func (current *process) belongsTo(account *accounts.Account) bool {
 	return current.description.User == account.User.User && current.description.Host == account.Host
 }
 
@@ -103,7 +104,7 @@ func (session *Session) authorizeKill(connectionID uint32) error {
 	if !exists {
 		return sqlerror.UnknownConnection.New("Unknown thread id: %d; KILL reaches only the connections of its own gateway", connectionID)
 	}
-	if !target.(*process).belongsTo(session.account) && !session.account.privileges.Has(sql.PrivilegeType_Super) {
+	if !target.(*process).belongsTo(session.account) && !session.account.GetPrivileges().Has(sql.PrivilegeType_Super) {
 		return sqlerror.KillDenied.New("You are not owner of thread %d", connectionID)
 	}
 	return nil

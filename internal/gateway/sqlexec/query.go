@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
@@ -31,7 +32,7 @@ type environment struct {
 // bindWithEngine has the engine bind a SELECT without clauses.
 func (names environment) bindWithEngine(ctx *sql.Context, selected ast.SelectExpr, tables ...ast.TableExpr) (sql.Node, *sql.QueryFlags, error) {
 	tree := &ast.Select{SelectExprs: ast.SelectExprs{selected}, From: tables}
-	return names.session.newBinder(ctx, tree).BindOnly(tree, "", nil)
+	return accounts.NewBinder(ctx, names.session.executor.engine.Analyzer.Catalog, tree).BindOnly(tree, "", nil)
 }
 
 func (names environment) BindTable(ctx *sql.Context, syntax *ast.AliasedTableExpr) (bound query.Table, err error) {
@@ -57,7 +58,7 @@ func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 		return bound, sql.ErrNoDatabaseSelected.New()
 	}
 	database, err := catalog.Database(ctx, bound.Database)
-	if err = cmp.Or(err, authorizer{}.CheckTable(ctx, nil, bound.Database, "", bound.Name)); err != nil {
+	if err = cmp.Or(err, accounts.Authorizer{}.CheckTable(ctx, nil, bound.Database, "", bound.Name)); err != nil {
 		return bound, err
 	}
 	var table sql.Table
@@ -66,7 +67,7 @@ func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 	} else {
 		options := string(syntax.AsOf.Time.(*ast.SQLVal).Val)
 		table, _, err = catalog.DatabaseTableAsOf(ctx, database, bound.Name, options)
-		err = cmp.Or(err, names.session.account.authorizeLockingClause(sql.PrivilegeCheckSubject{Database: bound.Database, Table: bound.Name}, options))
+		err = cmp.Or(err, names.session.account.AuthorizeLockingClause(sql.PrivilegeCheckSubject{Database: bound.Database, Table: bound.Name}, options))
 	}
 	if bound.Stored, _ = table.(*sqltable.Table); bound.Stored != nil {
 		bound.Columns = table.Schema(ctx)
@@ -113,7 +114,7 @@ func (session *Session) bindQuery(ctx *sql.Context, tree ast.Statement, bindings
 		return nil, err
 	}
 	for _, access := range bound.ListAccesses() {
-		if err := session.account.requirePrivileges(access.PrivilegeCheckSubject, access.Privileges...); err != nil {
+		if err := session.account.RequirePrivileges(access.PrivilegeCheckSubject, access.Privileges...); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/ddl"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -14,7 +15,7 @@ import (
 // executeDDL commits the open transaction first, as MySQL does. That also releases the session's
 // schema leases, for which the schema change would wait.
 func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Statement) error {
-	if hasPassword(statement.Tree) {
+	if accounts.HasPassword(statement.Tree) {
 		return session.changeAccounts(ctx, statement)
 	}
 	if err := session.commitBeforeChange(ctx); err != nil {
@@ -56,7 +57,7 @@ func (session *Session) newSchemaChange() *ddl.Change {
 // newResolver returns a resolver that is valid until the session's table locks change.
 func (session *Session) newResolver() ddl.Resolver {
 	return ddl.Resolver{
-		Catalog: session.executor.cluster.Catalog, Authorizer: authorizer{},
+		Catalog: session.executor.cluster.Catalog, Authorizer: accounts.Authorizer{},
 		HeldLocks: session.tableLocks, LockTimeout: retryTimeout, WaitForUnlock: session.waitForUnlock,
 	}
 }

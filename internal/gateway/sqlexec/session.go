@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -45,7 +46,7 @@ type Session struct {
 	process  *process
 	settings settings
 	// account is the session's account as of the start of the running statement.
-	account *account
+	account *accounts.Account
 	// boundTables lists the table references of the plan that is being bound.
 	boundTables []sql.PrivilegeCheckSubject
 
@@ -135,33 +136,9 @@ func (session *Session) runCommand(parent context.Context, text string, tree ast
 	return run(ctx)
 }
 
-// checkAccount fails unless the session's account is known to exist. A rollback needs no account.
-func (session *Session) checkAccount(ctx *sql.Context, tree ast.Statement) error {
-	switch tree.(type) {
-	case *ast.Rollback, *ast.RollbackSavepoint:
-		return nil
-	}
-	return cmp.Or(session.executor.accounts.confirmAccounts(ctx, session.Client().User), session.refreshAccount())
-}
-
 func (session *Session) executeRollback() {
 	session.nextIsolation, session.nextTransactionIsReadOnly, session.aborted = "", nil, abortedTransaction{}
 	session.rollBackTransaction()
-}
-
-// refreshAccount makes the latest grants apply to the session.
-func (session *Session) refreshAccount() error {
-	current := session.executor.accounts.findAccount(session.Client())
-	if current == nil {
-		return sqlerror.AccessDenied.New("Access denied for user '%s': the account no longer exists", session.Client().User)
-	}
-	if current != session.account {
-		session.account = current
-		// information_schema filters by this set, and takes version 0 for none.
-		session.SetPrivilegeSet(current.privileges, 1)
-		clear(session.plans)
-	}
-	return nil
 }
 
 // GetMemoryAccount implements sqlmemory.Session.
@@ -318,7 +295,7 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 			if err := session.commitImplicitly(ctx); err != nil {
 				return err
 			}
-			return session.executor.accounts.reloadAccounts(ctx)
+			return session.executor.Accounts.ReloadAccounts(ctx)
 		}
 	case *ast.UnlockTables:
 		return session.unlockTables(ctx)

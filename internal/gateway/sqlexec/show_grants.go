@@ -1,8 +1,11 @@
 package sqlexec
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+
+	"rangefill/internal/gateway/accounts"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -27,7 +30,7 @@ func (listing grantListing) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter,
 		return nil, err
 	}
 	// Build has set For.
-	listed := executor.accounts.findAccount(sql.Client{User: listing.For.Name, Address: getAccountName(*listing.For).Host})
+	listed := executor.Accounts.FindAccount(sql.Client{User: listing.For.Name, Address: cmp.Or(listing.For.Host, accounts.AnyHost)})
 	if listed == nil {
 		return iterator, nil
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -40,7 +41,7 @@ func (session *Session) runAsStatement(parent context.Context, statement *sqlpar
 	text := statement.Text
 	if statement == session.lastTemplate {
 		text = session.lastText
-	} else if hasPassword(statement.Tree) {
+	} else if accounts.HasPassword(statement.Tree) {
 		text = "CREATE USER or ALTER USER <secret>"
 	}
 	resolved := session.ResolveNamed(statement)

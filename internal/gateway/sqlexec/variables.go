@@ -17,6 +17,7 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/sqlengine/scalar"
@@ -232,7 +233,7 @@ func (session *Session) setGlobal(ctx *sql.Context, set *plan.Set) (isGlobal boo
 		if !ok || variable.Scope.IsSessionOnly() {
 			continue
 		}
-		if err := requireSuper(ctx); err != nil {
+		if err := accounts.RequireSuper(ctx); err != nil {
 			return true, err
 		}
 		if !strings.EqualFold(variable.Name, queue.RowLimitSetting) {

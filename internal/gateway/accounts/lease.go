@@ -1,4 +1,4 @@
-package sqlexec
+package accounts
 
 import (
 	"context"
@@ -25,22 +25,22 @@ type accountLease struct {
 	renewals     singleflight.Group
 }
 
-// confirmAccounts returns once the accounts include every revocation that has returned before the call.
-func (accounts *accounts) confirmAccounts(ctx context.Context, user string) error {
+// ConfirmAccounts returns once the accounts include every revocation that has returned before the call.
+func (registry *Registry) ConfirmAccounts(ctx context.Context, user string) error {
 	if user == node.RootUser {
 		return nil
 	}
-	return accounts.waitForLease(ctx)
+	return registry.WaitForLease(ctx)
 }
 
-// waitForLease is confirmAccounts for a statement that shows the accounts, also to root.
-func (accounts *accounts) waitForLease(ctx context.Context) error {
+// WaitForLease is ConfirmAccounts for a statement that shows the accounts, also to root.
+func (registry *Registry) WaitForLease(ctx context.Context) error {
 	for callUptime := concurrency.System.GetUptime(); ; {
-		remaining := time.Duration(accounts.lease.expiryUptime.Load()) - callUptime
+		remaining := time.Duration(registry.lease.expiryUptime.Load()) - callUptime
 		if remaining > accountLeaseDuration/2 {
 			return nil
 		}
-		renewal := accounts.lease.renewals.DoChan("", accounts.renewLease)
+		renewal := registry.lease.renewals.DoChan("", registry.renewLease)
 		if remaining > 0 {
 			return nil
 		}
@@ -55,13 +55,13 @@ func (accounts *accounts) waitForLease(ctx context.Context) error {
 	}
 }
 
-func (accounts *accounts) renewLease() (any, error) {
+func (registry *Registry) renewLease() (any, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), accountRenewalTimeout)
 	defer cancel()
 	expiryUptime := concurrency.System.GetUptime() + accountLeaseDuration
-	err := accounts.reloadAccounts(ctx)
+	err := registry.ReloadAccounts(ctx)
 	if err == nil {
-		accounts.lease.expiryUptime.Store(int64(expiryUptime))
+		registry.lease.expiryUptime.Store(int64(expiryUptime))
 	}
 	return nil, err
 }

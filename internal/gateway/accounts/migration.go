@@ -1,4 +1,4 @@
-package sqlexec
+package accounts
 
 import (
 	"slices"
@@ -19,7 +19,7 @@ func migrateAccounts(ctx *sql.Context, store metakv.Store, draft *accountDraft) 
 		return err
 	}
 	for batch := range slices.Chunk(operations, migrationBatchLength) {
-		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(accountsKey, draft.revision)}, batch...)
+		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(StorageKey, draft.revision)}, batch...)
 		if err != nil || !result.IsApplied {
 			return err
 		}

@@ -1,4 +1,4 @@
-package sqlexec
+package accounts
 
 // The accounts are stored in shards, because etcd keeps thousands of recent writes in memory whatever their size.
 
@@ -64,7 +64,7 @@ func (set accountSet) splitIntoShards() []accountSet {
 // accountDraft is a private copy of the stored accounts.
 type accountDraft struct {
 	database *mysql_db.MySQLDb
-	// revision is that of accountsKey, and storedValues holds the values at that revision by key.
+	// revision is that of StorageKey, and storedValues holds the values at that revision by key.
 	revision     int64
 	storedValues map[string][]byte
 	// changedValue is the serialized form after a change, or nil.
@@ -92,7 +92,7 @@ func (draft *accountDraft) getAccounts() accountSet {
 }
 
 func readAccountDraft(ctx context.Context, store metakv.Store) (*accountDraft, error) {
-	entries, _, err := store.List(ctx, accountsKey)
+	entries, _, err := store.List(ctx, StorageKey)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func readAccountDraft(ctx context.Context, store metakv.Store) (*accountDraft, e
 	return draft, nil
 }
 
-// makeOperations returns the writes of the shards that have changed, and last that of accountsKey.
+// makeOperations returns the writes of the shards that have changed, and last that of StorageKey.
 func (draft *accountDraft) makeOperations(ctx *sql.Context) ([]metakv.Operation, error) {
 	var operations []metakv.Operation
 	encoder := newAccountDraft()
@@ -130,9 +130,9 @@ func (draft *accountDraft) makeOperations(ctx *sql.Context) ([]metakv.Operation,
 			}
 			shard.removeFrom(editor)
 		}
-		if key := fmt.Sprintf("%s/%d", accountsKey, index); !bytes.Equal(encoder.changedValue, draft.storedValues[key]) {
+		if key := fmt.Sprintf("%s/%d", StorageKey, index); !bytes.Equal(encoder.changedValue, draft.storedValues[key]) {
 			operations = append(operations, metakv.Put(key, encoder.changedValue))
 		}
 	}
-	return append(operations, metakv.Put(accountsKey, nil)), nil
+	return append(operations, metakv.Put(StorageKey, nil)), nil
 }

@@ -1,4 +1,4 @@
-package sqlexec
+package accounts
 
 import (
 	"cmp"
@@ -6,13 +6,15 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
-const accountsDatabaseName = "mysql"
+// DatabaseName is the database whose tables list the accounts.
+const DatabaseName = "mysql"
 
 // tablePrivileges are those of which any one reveals a table's name and definition.
 var tablePrivileges = []sql.PrivilegeType{
@@ -28,12 +30,21 @@ var privilegesByAuthType = map[string][]sql.PrivilegeType{
 	ast.AuthType_REPLICATION_CLIENT: {sql.PrivilegeType_ReplicationClient},
 }
 
-// getAccount returns the account of the running statement.
-func getAccount(ctx *sql.Context) *account { return ctx.Session.(*Session).account }
+// Session is implemented by the sql.Session of every context that this package receives.
+type Session interface {
+	// GetAccount returns the session's account as of the start of the running statement.
+	GetAccount() *Account
+}
+
+// GetAccount returns the account of the running statement.
+func GetAccount(ctx *sql.Context) *Account { return ctx.Session.(Session).GetAccount() }
+
+// GetPrivileges includes those of the account's roles. The caller must not modify them.
+func (account *Account) GetPrivileges() mysql_db.PrivilegeSet { return account.privileges }
 
 // hasPrivilege differs from the engine's check in two ways: SUPER implies no other privilege, and an
 // empty subject is the global level, not the current database.
-func (account *account) hasPrivilege(subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {
+func (account *Account) hasPrivilege(subject sql.PrivilegeCheckSubject, privilege sql.PrivilegeType) bool {
 	if isGlobal := account.privileges.Has(privilege); isGlobal || subject.Database == "" {
 		return isGlobal
 	}
@@ -43,7 +54,8 @@ func (account *account) hasPrivilege(subject sql.PrivilegeCheckSubject, privileg
 		privilege == sql.PrivilegeType_Select && strings.EqualFold(subject.Database, sql.InformationSchemaDatabaseName)
 }
 
-func (account *account) requirePrivileges(subject sql.PrivilegeCheckSubject, privileges ...sql.PrivilegeType) error {
+// RequirePrivileges returns error 1142 unless the account has all of privileges on subject.
+func (account *Account) RequirePrivileges(subject sql.PrivilegeCheckSubject, privileges ...sql.PrivilegeType) error {
 	for _, privilege := range privileges {
 		if !account.hasPrivilege(subject, privilege) {
 			return sqlerror.TableAccessDenied.New("%s command denied to user %s on %s.%s",
@@ -53,15 +65,16 @@ func (account *account) requirePrivileges(subject sql.PrivilegeCheckSubject, pri
 	return nil
 }
 
-func requireSuper(ctx *sql.Context) error {
-	if !getAccount(ctx).privileges.Has(sql.PrivilegeType_Super) {
+// RequireSuper returns error 1227 unless the statement's account has SUPER.
+func RequireSuper(ctx *sql.Context) error {
+	if !GetAccount(ctx).privileges.Has(sql.PrivilegeType_Super) {
 		return sqlerror.PrivilegeRequired.New("Access denied; you need the SUPER privilege for this operation")
 	}
 	return nil
 }
 
 // UserHasPrivileges implements sql.PrivilegedOperationChecker, for GRANT and REVOKE.
-func (account *account) UserHasPrivileges(ctx *sql.Context, operations ...sql.PrivilegedOperation) bool {
+func (account *Account) UserHasPrivileges(ctx *sql.Context, operations ...sql.PrivilegedOperation) bool {
 	return account.User.User == node.RootUser || !slices.ContainsFunc(operations, func(operation sql.PrivilegedOperation) bool {
 		subject := sql.PrivilegeCheckSubject{Database: operation.Database, Table: operation.Table, Routine: operation.Routine, IsProcedure: operation.IsProcedure}
 		if subject.Table != "" || subject.Routine != "" {
@@ -73,23 +86,23 @@ func (account *account) UserHasPrivileges(ctx *sql.Context, operations ...sql.Pr
 			privileges = append(slices.Clip(privileges), sql.PrivilegeType_Execute)
 		}
 		return len(operation.DynamicPrivileges) > 0 || slices.Equal(privileges, []sql.PrivilegeType{sql.PrivilegeType_Update}) ||
-			account.requirePrivileges(subject, privileges...) != nil
+			account.RequirePrivileges(subject, privileges...) != nil
 	})
 }
 
 // RoutineAdminCheck implements sql.PrivilegedOperationChecker.
-func (account *account) RoutineAdminCheck(ctx *sql.Context, operations ...sql.PrivilegedOperation) bool {
+func (account *Account) RoutineAdminCheck(ctx *sql.Context, operations ...sql.PrivilegedOperation) bool {
 	return account.UserHasPrivileges(ctx, operations...)
 }
 
-// authorizer implements sql.AuthorizationHandler for everything but the tables of a plan, which
+// Authorizer implements sql.AuthorizationHandler for everything but the tables of a plan, which
 // plan_privileges.go checks. It denies what it does not list.
-type authorizer struct{}
+type Authorizer struct{}
 
-func (authorizer) NewQueryState(*sql.Context) sql.AuthorizationQueryState { return nil }
+func (Authorizer) NewQueryState(*sql.Context) sql.AuthorizationQueryState { return nil }
 
-func (authorizer authorizer) HandleAuth(ctx *sql.Context, _ sql.AuthorizationQueryState, required ast.AuthInformation) error {
-	account, names := getAccount(ctx), required.TargetNames
+func (authorizer Authorizer) HandleAuth(ctx *sql.Context, _ sql.AuthorizationQueryState, required ast.AuthInformation) error {
+	account, names := GetAccount(ctx), required.TargetNames
 	var subject sql.PrivilegeCheckSubject
 	privileges := privilegesByAuthType[required.AuthType]
 	switch required.AuthType {
@@ -100,14 +113,14 @@ func (authorizer authorizer) HandleAuth(ctx *sql.Context, _ sql.AuthorizationQue
 		return authorizer.CheckDatabase(ctx, nil, cmp.Or(names[0], ctx.GetCurrentDatabase()))
 	case ast.AuthType_CALL:
 		subject = sql.PrivilegeCheckSubject{Database: cmp.Or(names[0], ctx.GetCurrentDatabase()), Routine: names[1], IsProcedure: true}
-		return account.requirePrivileges(subject, sql.PrivilegeType_Execute)
+		return account.RequirePrivileges(subject, sql.PrivilegeType_Execute)
 	case ast.AuthType_ALTER_USER, ast.AuthType_CREATE_ROLE, ast.AuthType_DROP_ROLE:
-		if required.AuthType == ast.AuthType_ALTER_USER && names[0] == account.User.User && cmp.Or(names[1], anyHost) == account.Host ||
+		if required.AuthType == ast.AuthType_ALTER_USER && names[0] == account.User.User && cmp.Or(names[1], AnyHost) == account.Host ||
 			required.AuthType == ast.AuthType_CREATE_ROLE && account.privileges.Has(sql.PrivilegeType_CreateRole) ||
 			required.AuthType == ast.AuthType_DROP_ROLE && account.privileges.Has(sql.PrivilegeType_DropRole) {
 			return nil
 		}
-		return account.requirePrivileges(subject, sql.PrivilegeType_CreateUser)
+		return account.RequirePrivileges(subject, sql.PrivilegeType_CreateUser)
 	}
 	if grant, isGrant := required.Extra.(sql.AuthorizationCheckerNode); isGrant {
 		return authorizer.HandleAuthNode(ctx, nil, grant)
@@ -121,34 +134,35 @@ func (authorizer authorizer) HandleAuth(ctx *sql.Context, _ sql.AuthorizationQue
 	if privileges == nil {
 		return sql.ErrPrivilegeCheckFailed.New(account.UserHostToString("'"))
 	}
-	return account.requirePrivileges(subject, privileges...)
+	return account.RequirePrivileges(subject, privileges...)
 }
 
-func (authorizer) HandleAuthNode(ctx *sql.Context, _ sql.AuthorizationQueryState, checker sql.AuthorizationCheckerNode) error {
-	if account := getAccount(ctx); !checker.CheckAuth(ctx, account) {
+func (Authorizer) HandleAuthNode(ctx *sql.Context, _ sql.AuthorizationQueryState, checker sql.AuthorizationCheckerNode) error {
+	if account := GetAccount(ctx); !checker.CheckAuth(ctx, account) {
 		return sql.ErrPrivilegeCheckFailed.New(account.UserHostToString("'"))
 	}
 	return nil
 }
 
-func (account *account) canSee(subject sql.PrivilegeCheckSubject) bool {
+// CanSee reports whether the account may learn the name and the definition of subject.
+func (account *Account) CanSee(subject sql.PrivilegeCheckSubject) bool {
 	return slices.ContainsFunc(tablePrivileges, func(privilege sql.PrivilegeType) bool { return account.hasPrivilege(subject, privilege) }) ||
 		subject.Table == "" && account.privileges.Database(subject.Database).HasPrivileges()
 }
 
-func (authorizer) CheckDatabase(ctx *sql.Context, _ sql.AuthorizationQueryState, database string) error {
-	if account := getAccount(ctx); !account.canSee(sql.PrivilegeCheckSubject{Database: database}) {
+func (Authorizer) CheckDatabase(ctx *sql.Context, _ sql.AuthorizationQueryState, database string) error {
+	if account := GetAccount(ctx); !account.CanSee(sql.PrivilegeCheckSubject{Database: database}) {
 		return sql.ErrDatabaseAccessDeniedForUser.New(account.UserHostToString("'"), database)
 	}
 	return nil
 }
 
-func (authorizer authorizer) CheckSchema(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _ string) error {
+func (authorizer Authorizer) CheckSchema(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _ string) error {
 	return authorizer.CheckDatabase(ctx, nil, database)
 }
 
-func (authorizer) CheckTable(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _, table string) error {
-	if account := getAccount(ctx); table == "" || !account.canSee(sql.PrivilegeCheckSubject{Database: database, Table: table}) {
+func (Authorizer) CheckTable(ctx *sql.Context, _ sql.AuthorizationQueryState, database, _, table string) error {
+	if account := GetAccount(ctx); table == "" || !account.CanSee(sql.PrivilegeCheckSubject{Database: database, Table: table}) {
 		return sql.ErrTableAccessDeniedForUser.New(account.UserHostToString("'"), table)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package sqlexec
+package accounts
 
 import (
 	"cmp"
@@ -19,13 +19,11 @@ import (
 )
 
 // AuthenticateClient completes a login from the IP address host, and returns the account's name.
-func (executor *Executor) AuthenticateClient(ctx context.Context, conn *wire.Conn, login wire.Login, host string) (sql.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, LoginTimeout)
-	defer cancel()
-	if err := executor.accounts.confirmAccounts(ctx, login.User); err != nil {
+func (registry *Registry) AuthenticateClient(ctx context.Context, conn *wire.Conn, login wire.Login, host string) (sql.Client, error) {
+	if err := registry.ConfirmAccounts(ctx, login.User); err != nil {
 		return sql.Client{}, err
 	}
-	matched, plugin := executor.accounts.matchAccount(login.User, host), string(mysql.MysqlNativePassword)
+	matched, plugin := registry.matchAccount(login.User, host), string(mysql.MysqlNativePassword)
 	if matched != nil {
 		plugin = matched.Plugin
 	}
@@ -41,9 +39,9 @@ func (executor *Executor) AuthenticateClient(ctx context.Context, conn *wire.Con
 }
 
 // matchAccount returns the account of user with the most specific host pattern that matches host, or nil.
-func (accounts *accounts) matchAccount(user, host string) *account {
-	var matches []*account
-	for name, candidate := range *accounts.byName.Load() {
+func (registry *Registry) matchAccount(user, host string) *Account {
+	var matches []*Account
+	for name, candidate := range *registry.byName.Load() {
 		if name.User == user && (matchHost(name.Host, host) || net.ParseIP(host).IsLoopback() && matchHost(name.Host, "localhost")) {
 			matches = append(matches, candidate)
 		}
@@ -51,7 +49,7 @@ func (accounts *accounts) matchAccount(user, host string) *account {
 	if len(matches) == 0 {
 		return nil
 	}
-	return slices.MaxFunc(matches, func(left, right *account) int {
+	return slices.MaxFunc(matches, func(left, right *Account) int {
 		// Without a wildcard or a netmask, the result is -1 and converts to the maximum.
 		return cmp.Or(cmp.Compare(uint(strings.IndexAny(left.Host, "%_")), uint(strings.IndexAny(right.Host, "%_"))),
 			cmp.Compare(uint(parseNetwork(left.Host).Bits()), uint(parseNetwork(right.Host).Bits())), cmp.Compare(left.Host, right.Host))
@@ -61,7 +59,7 @@ func (accounts *accounts) matchAccount(user, host string) *account {
 var hostWildcards = strings.NewReplacer("%", ".*", "_", ".")
 
 func matchHost(pattern, host string) bool {
-	if pattern == anyHost {
+	if pattern == AnyHost {
 		return true
 	}
 	if network := parseNetwork(pattern); network.IsValid() {
@@ -85,7 +83,7 @@ func parseNetwork(pattern string) netip.Prefix {
 }
 
 // allowsTransport applies the account's REQUIRE clause. cipherSuite is "" without TLS.
-func (account *account) allowsTransport(cipherSuite string) bool {
+func (account *Account) allowsTransport(cipherSuite string) bool {
 	switch account.SslType {
 	case "":
 		return true
@@ -95,7 +93,7 @@ func (account *account) allowsTransport(cipherSuite string) bool {
 	return cipherSuite != "" && cipherSuite == account.SslCipher && account.X509Issuer == "" && account.X509Subject == ""
 }
 
-func (account *account) verifyPassword(conn *wire.Conn, salt, response []byte) bool {
+func (account *Account) verifyPassword(conn *wire.Conn, salt, response []byte) bool {
 	switch {
 	case account.AuthString == "":
 		// A stored account with IDENTIFIED ... AS 'hash' has only an Identity, and must not count as passwordless.
