@@ -24,33 +24,40 @@ const watchInterval = 500 * time.Millisecond
 const recentEventCount = 10
 
 func newJobCommand() *cobra.Command {
-	command := newParentCommand("job", "Observe and control index builds",
+	command := newParentCommand("job", "Observe and control index builds and other jobs",
 		newJobListCommand(), newJobShowCommand(), newJobWatchCommand(),
-		newJobControlCommand("pause", "Pause a build; its checkpoints are kept", (*queue.Client).Pause),
-		newJobControlCommand("resume", "Resume a paused build", (*queue.Client).Resume),
-		newJobControlCommand("cancel", "Start the rollback of a build", (*queue.Client).Cancel))
-	command.Long = "Observe and control index builds. Without an ID, a command applies to the only unfinished job.\n" +
+		newJobControlCommand("pause", "Pause a job; its checkpoints are kept", (*queue.Client).Pause),
+		newJobControlCommand("resume", "Resume a paused job", (*queue.Client).Resume),
+		newJobControlCommand("cancel", "Start the rollback of a job", (*queue.Client).Cancel))
+	command.Long = "Observe and control index builds and other jobs. Without an ID, a command applies to the only unfinished job.\n" +
 		"If there is none, show and watch report the latest job."
 	return command
 }
 
 func newJobListCommand() *cobra.Command {
-	return addJSONFlag(makeClientCommand(&cobra.Command{
+	var isAllRequested bool
+	command := addJSONFlag(makeClientCommand(&cobra.Command{
 		Use:     "list",
-		Short:   "List the builds, oldest first",
+		Short:   "List the jobs, oldest first",
 		Example: "  rangefill job list --dir /tmp/shop --json",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
-		jobs, err := client.Jobs.ListStatuses(command.Context())
+		listStatuses := client.Jobs.ListStatuses
+		if isAllRequested {
+			listStatuses = client.Jobs.ListAllStatuses
+		}
+		jobs, err := listStatuses(command.Context())
 		if err != nil {
 			return err
 		}
 		return printReport(command, jobs, func(output io.Writer) {
-			printRow(output, "ID", "TABLE", "INDEXES", "STATE", "ROWS", "PROGRESS", "DETAILS")
+			printRow(output, "ID", "KIND", "TABLE", "INDEXES", "STATE", "ROWS", "PROGRESS", "DETAILS")
 			for _, job := range jobs {
-				printRow(output, job.ID, job.Table, strings.Join(job.Indexes, ","), formatJobState(job), formatCount(job.RowsTotal), formatJobForecast(job), job.WaitReason+job.Error)
+				printRow(output, job.ID, job.Kind, job.Table, strings.Join(job.Indexes, ","), formatJobState(job), formatCount(job.RowsTotal), formatJobForecast(job), job.WaitReason+job.Error)
 			}
 		})
 	}))
+	command.Flags().BoolVar(&isAllRequested, "all", false, "also list finished drops and verifications of indexes")
+	return command
 }
 
 // makeJobCommand completes a command that takes an optional job id.
@@ -99,7 +106,7 @@ func findDefaultJob(ctx context.Context, client *queue.Client) (*queue.JobStatus
 func newJobShowCommand() *cobra.Command {
 	return makeJobCommand(&cobra.Command{
 		Use:   "show [ID]",
-		Short: "Show a build's progress, subtasks and events",
+		Short: "Show a job's progress, subtasks and events",
 	}, func(command *cobra.Command, _ *queue.Client, job *queue.JobStatus) error {
 		return printReport(command, job, func(output io.Writer) { printJob(output, job) })
 	})
@@ -135,9 +142,9 @@ func printJob(output io.Writer, job *queue.JobStatus) {
 func newJobWatchCommand() *cobra.Command {
 	return makeJobCommand(&cobra.Command{
 		Use:   "watch [ID]",
-		Short: "Follow a build until it ends",
-		Long: `Follow a build until it ends: progress per phase, rate, ETA and the reason for any wait.
-With --json, print one object per line. The exit status is 1 if the build rolls back.`,
+		Short: "Follow a job until it ends",
+		Long: `Follow a job until it ends: progress per phase, rate, ETA and the reason for any wait.
+With --json, print one object per line. The exit status is 1 if the job rolls back.`,
 	}, func(command *cobra.Command, client *queue.Client, job *queue.JobStatus) (err error) {
 		display := newProgressDisplay(command.OutOrStdout())
 		for {

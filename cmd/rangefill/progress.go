@@ -109,7 +109,7 @@ func formatJobLine(job *queue.JobStatus) string {
 
 func formatJobProgress(job *queue.JobStatus) []string {
 	lines := []string{
-		escapeText(fmt.Sprintf("Job %d: %s on %s, %s", job.ID, strings.Join(job.Indexes, ", "), job.Table, formatJobState(job))),
+		escapeText(fmt.Sprintf("Job %d: %s %s on %s, %s", job.ID, job.Kind, strings.Join(job.Indexes, ", "), job.Table, formatJobState(job))),
 		formatProgressBar("scan", job.RowsScanned, job.RowsTotal),
 		formatProgressBar("ingest", job.RowsIngested, job.RowsTotal),
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -32,7 +32,7 @@ func TestBlockedBuildYieldsItsSlot(t *testing.T) {
 	runWithCluster(t, 10_000, func(t *testing.T, cluster *fakeCluster) {
 		transport := &blockedColumnTransport{fakeCluster: cluster}
 		require.NoError(t, cluster.jobs.SetRowLimit(t.Context(), 200))
-		cluster.startNamedWorker("worker", transport, 1, owner.Sizing{})
+		cluster.startNamedWorker("worker", transport, 1, sizing.Options{})
 		blockedJobID := cluster.submitIndex(&pb.Index{Name: "blocked", Parts: []*pb.KeyPart{{ColumnIndex: 1}, {ColumnIndex: 0}}})
 		time.Sleep(20 * time.Minute)
 		require.Equal(t, "scan", cluster.getStatus(blockedJobID).Phase)

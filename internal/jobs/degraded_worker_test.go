@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -46,10 +46,10 @@ func TestHealthyWorkerTakesOverFromDegradedWorkers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 12_000, func(t *testing.T, cluster *fakeCluster) {
 				transport.fakeCluster = cluster
-				sizing := owner.Sizing{SubtaskRowCount: 1000}
-				cluster.startNamedWorker("healthy", cluster, 12, sizing)
+				options := sizing.Options{SubtaskRowCount: 1000}
+				cluster.startNamedWorker("healthy", cluster, 12, options)
 				for index := range 2 {
-					cluster.startNamedWorker(fmt.Sprint("degraded-", index), transport, 12, sizing)
+					cluster.startNamedWorker(fmt.Sprint("degraded-", index), transport, 12, options)
 				}
 				time.Sleep(time.Second)
 				status := cluster.waitForPublic(cluster.submitBuild("by_value"))
@@ -65,7 +65,7 @@ func TestEquallySlowWorkersKeepTheirClaims(t *testing.T) {
 	runWithCluster(t, 100_000, func(t *testing.T, cluster *fakeCluster) {
 		cluster.readDelay = 4 * time.Second
 		for _, name := range []string{"first", "second"} {
-			cluster.startNamedWorker(name, cluster, 1, owner.Sizing{SubtaskRowCount: 50_000})
+			cluster.startNamedWorker(name, cluster, 1, sizing.Options{SubtaskRowCount: 50_000})
 		}
 		time.Sleep(time.Second)
 		status := cluster.waitForPublic(cluster.submitBuild("by_value"))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -27,8 +28,8 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/jobs/sortrun"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -68,6 +69,8 @@ type fakeCluster struct {
 	// the entries that were received, by claim key. Both include repeated work.
 	readCounts, writeCounts      map[string]float64
 	maxSampleBytes, segmentBytes int
+	// extraKinds are added to those of each worker.
+	extraKinds map[pb.JobKind]Kind
 }
 
 // runWithCluster calls test in virtual time.
@@ -101,17 +104,19 @@ func runWithCluster(t *testing.T, rowCount int, test func(t *testing.T, cluster 
 }
 
 // startWorker returns a function that stops the worker without a further checkpoint.
-func (cluster *fakeCluster) startWorker(slotCount uint32, sizing owner.Sizing) (stopWorker func()) {
-	return cluster.startNamedWorker("worker", cluster, slotCount, sizing)
+func (cluster *fakeCluster) startWorker(slotCount uint32, options sizing.Options) (stopWorker func()) {
+	return cluster.startNamedWorker("worker", cluster, slotCount, options)
 }
 
-func (cluster *fakeCluster) startNamedWorker(name string, transport kvclient.Transport, slotCount uint32, sizing owner.Sizing) (stopWorker func()) {
+func (cluster *fakeCluster) startNamedWorker(name string, transport kvclient.Transport, slotCount uint32, options sizing.Options) (stopWorker func()) {
 	ctx, cancel := context.WithCancel(cluster.t.Context())
+	kinds := MakeKinds(options)
+	maps.Copy(kinds, cluster.extraKinds)
 	var group sync.WaitGroup
 	group.Go(func() {
 		RunNode(ctx, NodeConfig{
 			Runtime: concurrency.System, Metadata: cluster.metadata, KV: kvclient.New(concurrency.System, transport), Cluster: cluster,
-			Logger: slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})), Sizing: sizing, LeaseTTL: 30 * time.Second,
+			Logger: slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})), Kinds: kinds, LeaseTTL: 30 * time.Second,
 			Registration: &pb.WorkerRegistration{Name: name, SlotCount: slotCount, SlotBytes: 32 << 20, IsSlotCountFixed: true},
 			LimitCPU:     func(float64) int { return 2 },
 		})

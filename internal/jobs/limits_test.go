@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -20,7 +20,7 @@ import (
 func TestSampleOfLargeValuesFitsInTheMemoryBudget(t *testing.T) {
 	runWithCluster(t, 100, func(t *testing.T, cluster *fakeCluster) {
 		cluster.getValue = func(id int) []byte { return bytes.Repeat([]byte{byte(id)}, 128<<10) }
-		cluster.startWorker(1, owner.Sizing{})
+		cluster.startWorker(1, sizing.Options{})
 		cluster.waitForPublic(cluster.submitIndex(&pb.Index{Name: "by_prefix", Parts: []*pb.KeyPart{{ColumnIndex: 1, PrefixLength: 20}}}))
 		require.Less(t, cluster.maxSampleBytes, 5<<20)
 	})
@@ -39,7 +39,7 @@ func TestLargeIntermediateValuesRollABuildBack(t *testing.T) {
 		"LENGTH(" + strings.Repeat("CONCAT('a', ", 20) + operand + strings.Repeat(")", 21): "public",
 	} {
 		runWithCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-			cluster.startWorker(1, owner.Sizing{})
+			cluster.startWorker(1, sizing.Options{})
 			status := cluster.waitForStatus(cluster.submitIndex(makeExpressionIndex(expression)), (*queue.JobStatus).IsFinished)
 			require.Equal(t, expectedState, status.State, expression)
 			require.Equal(t, expectedState != "public", strings.Contains(status.Error, "intermediate values"), status.Error)
@@ -56,7 +56,7 @@ func TestRunOfUnexpectedlyLongEntriesFitsInItsSlot(t *testing.T) {
 			_, _ = rand.NewChaCha8([32]byte{byte(id), byte(id >> 8)}).Read(value)
 			return value
 		}
-		cluster.startWorker(1, owner.Sizing{})
+		cluster.startWorker(1, sizing.Options{})
 		cluster.waitForPublic(cluster.submitIndex(makeExpressionIndex("COALESCE(`value`, x'00')")))
 		copyCount := 0
 		for _, files := range cluster.runFiles {
@@ -68,7 +68,7 @@ func TestRunOfUnexpectedlyLongEntriesFitsInItsSlot(t *testing.T) {
 
 func TestLargeDefinitionEndsABuildAndAllowsADrop(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, cluster *fakeCluster) {
-		cluster.startWorker(1, owner.Sizing{})
+		cluster.startWorker(1, sizing.Options{})
 		cluster.waitForPublic(cluster.submitBuild("commented"))
 		tables := catalog.New(concurrency.System, cluster.metadata, cluster)
 		table, err := tables.GetTableByID(t.Context(), cluster.table.TableId)
@@ -87,7 +87,7 @@ func TestLargeDefinitionEndsABuildAndAllowsADrop(t *testing.T) {
 
 func TestWaitingDropSparesARenamedTable(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, cluster *fakeCluster) {
-		cluster.startWorker(1, owner.Sizing{})
+		cluster.startWorker(1, sizing.Options{})
 		cluster.waitForPublic(cluster.submitBuild("by_value"))
 		table, err := catalog.New(concurrency.System, cluster.metadata, cluster).GetTableByID(t.Context(), cluster.table.TableId)
 		require.NoError(t, err)

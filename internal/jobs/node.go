@@ -9,6 +9,7 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/runcopies"
 	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/platform/concurrency"
@@ -32,7 +33,7 @@ type NodeConfig struct {
 	Cluster      Cluster
 	Logger       *slog.Logger
 	Registration *pb.WorkerRegistration
-	Sizing       owner.Sizing
+	Kinds        map[pb.JobKind]Kind
 	LeaseTTL     time.Duration
 	// LimitCPU is worker.Config.LimitCPU.
 	LimitCPU func(share float64) (computeCount int)
@@ -79,6 +80,10 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, mi
 	if err != nil {
 		return err
 	}
+	ownerKinds, workerKinds := map[pb.JobKind]owner.Kind{}, map[pb.JobKind]worker.Kind{}
+	for jobKind, kind := range config.Kinds {
+		ownerKinds[jobKind], workerKinds[jobKind] = kind, kind
+	}
 	group, ctx := concurrency.NewGroup(session.GetContext(), config.Runtime, 0)
 	detector := &failureDetector{NodeConfig: config, mirror: mirror, lease: session.GetLease(), missedLimit: missedLimit}
 	group.Go(func() error { return detector.run(ctx) })
@@ -86,13 +91,14 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, mi
 		return worker.Run(ctx, worker.Config{
 			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
 			Stores: config.Cluster, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
-			LimitCPU: config.LimitCPU, PollBudget: config.Cluster.PollBudget,
+			LimitCPU: config.LimitCPU, PollBudget: config.Cluster.PollBudget, Kinds: workerKinds,
 		}, session.GetLease())
 	})
 	group.Go(func() error {
 		return owner.Run(ctx, owner.Config{
 			Name: config.Registration.Name, Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
-			Cluster: config.Cluster, Logger: config.Logger, Sizing: config.Sizing,
+			Cluster: config.Cluster, Logger: config.Logger, Kinds: ownerKinds,
+			Services: []func(context.Context, *owner.Term){runcopies.RepairRuns, runcopies.DeleteObsoleteRuns},
 		}, session.GetLease())
 	})
 	// The revocation does not wait for the subtasks to stop: fencing rejects whatever they still send.

@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"rangefill/internal/jobs/sizing"
 
-	"rangefill/internal/jobs/owner"
+	"github.com/stretchr/testify/require"
 )
 
 func TestClaimIsKeptDuringSlowTransfer(t *testing.T) {
 	runWithCluster(t, 50_000, func(t *testing.T, cluster *fakeCluster) {
 		cluster.readDelay = 4 * time.Second
-		cluster.startWorker(1, owner.Sizing{})
+		cluster.startWorker(1, sizing.Options{})
 		status := cluster.waitForPublic(cluster.submitBuild("by_value"))
 		require.Greater(t, status.ElapsedSeconds, 90.0)
 		require.Zero(t, status.InterruptedClaimCount)
@@ -23,7 +23,7 @@ func TestClaimIsKeptDuringSlowTransfer(t *testing.T) {
 func TestBuildFinishesIfOneMessageExceedsAllTimeouts(t *testing.T) {
 	runWithCluster(t, 100, func(_ *testing.T, cluster *fakeCluster) {
 		cluster.readDelay, cluster.writeDelay = 70*time.Second, 70*time.Second
-		cluster.startWorker(1, owner.Sizing{})
+		cluster.startWorker(1, sizing.Options{})
 		cluster.waitForPublic(cluster.submitBuild("by_value"))
 	})
 }
@@ -33,7 +33,7 @@ func TestBuildsShareOneSlotDespiteSlowFetches(t *testing.T) {
 		cluster.readDelay = 2 * time.Second
 		require.NoError(t, cluster.jobs.SetRowLimit(t.Context(), 300))
 		jobIDs := []uint64{cluster.submitBuild("first"), cluster.submitBuild("second")}
-		cluster.startWorker(1, owner.Sizing{})
+		cluster.startWorker(1, sizing.Options{})
 		for _, jobID := range jobIDs {
 			cluster.waitForPublic(jobID)
 		}
@@ -43,7 +43,7 @@ func TestBuildsShareOneSlotDespiteSlowFetches(t *testing.T) {
 func TestManySubtasksWithLongKeysAreClaimed(t *testing.T) {
 	runWithCluster(t, 128, func(_ *testing.T, cluster *fakeCluster) {
 		cluster.getValue = func(id int) []byte { return fmt.Appendf(nil, "%031000d", id) }
-		cluster.startWorker(128, owner.Sizing{SubtaskRowCount: 1})
+		cluster.startWorker(128, sizing.Options{SubtaskRowCount: 1})
 		cluster.waitForPublic(cluster.submitBuild("by_value"))
 	})
 }

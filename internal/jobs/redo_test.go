@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -16,17 +16,17 @@ func TestEachSubtaskRedoesAtMostOneCheckpointPerCrash(t *testing.T) {
 	const rowCount, checkpointRowCount = 60_000, 2000
 	runWithCluster(t, rowCount, func(t *testing.T, cluster *fakeCluster) {
 		cluster.readDelay, cluster.writeDelay = 30*time.Millisecond, 500*time.Millisecond
-		sizing := owner.Sizing{CheckpointRowLimit: checkpointRowCount, SubtaskRowCount: rowCount / 4}
+		options := sizing.Options{CheckpointRowLimit: checkpointRowCount, SubtaskRowCount: rowCount / 4}
 		jobID, crashCounts := cluster.submitBuild("by_value"), map[uint64]int{}
 		for _, progress := range []float64{0.15, 0.3, 0.6, 0.75, 0.85} {
-			stopWorker := cluster.startWorker(4, sizing)
+			stopWorker := cluster.startWorker(4, options)
 			status := cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.Progress >= progress })
 			stopWorker()
 			for _, subtask := range status.ActiveSubtasks {
 				crashCounts[subtask.ID]++
 			}
 		}
-		cluster.startWorker(4, sizing)
+		cluster.startWorker(4, options)
 		status := cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.RowsIngested == rowCount })
 		cluster.waitForPublic(jobID)
 		require.Len(t, crashCounts, 8)
@@ -54,7 +54,7 @@ func removeStore(status *pb.StoreStatus) { status.Store.IsAlive, status.Store.Is
 func TestStoreDeathRepeatsNoScan(t *testing.T) {
 	runWithCluster(t, 20_000, func(t *testing.T, cluster *fakeCluster) {
 		cluster.writeDelay = 100 * time.Millisecond
-		cluster.startWorker(1, owner.Sizing{CheckpointRowLimit: 1000})
+		cluster.startWorker(1, sizing.Options{CheckpointRowLimit: 1000})
 		jobID := cluster.submitBuild("by_value")
 		cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.RowsScanned >= 18_000 })
 		cluster.updateStore(2, removeStore)
@@ -72,7 +72,7 @@ func TestRunCopiesAreRestoredBetweenStoreLosses(t *testing.T) {
 			t.Run(name+" during "+phase, func(t *testing.T) {
 				runWithCluster(t, 20_000, func(t *testing.T, cluster *fakeCluster) {
 					cluster.writeDelay = 100 * time.Millisecond
-					cluster.startWorker(1, owner.Sizing{CheckpointRowLimit: 1000, SubtaskRowCount: 10_000, MaxMergeWidth: 4, RunCopyCount: 2})
+					cluster.startWorker(1, sizing.Options{CheckpointRowLimit: 1000, SubtaskRowCount: 10_000, MaxMergeWidth: 4, RunCopyCount: 2})
 					jobID := cluster.submitBuild("by_value")
 					cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool {
 						return len(status.ActiveSubtasks) > 0 && status.ActiveSubtasks[0].Phase == phase && status.ActiveSubtasks[0].CheckpointCount > 1

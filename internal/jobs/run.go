@@ -1,7 +1,7 @@
 // Package jobs is the worker role: it runs a worker and an owner candidate under one lease.
 //
-// Package queue holds the durable state of builds, package owner their state machine, package worker
-// their data path, and package sortrun the format of their runs.
+// The engine is the packages queue, owner, worker and takeover. Each kind of job is a package that MakeKinds
+// lists. Kinds that fill keyspaces share package pipeline.
 package jobs
 
 import (
@@ -20,8 +20,8 @@ import (
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/cluster/verify"
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -125,17 +125,17 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
 		LimitCPU: cpu.limitCores,
-		Sizing: owner.Sizing{
+		Kinds: MakeKinds(sizing.Options{
 			CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth, RunCopyCount: options.RunCopyCount,
-		},
+		}),
 	})
 	return nil
 }
 
 // EstimateBuild predicts the duration and the space of building the indexes on table.
-func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table, indexes []*pb.Index) (*owner.Estimate, error) {
+func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table, indexes []*pb.Index) (*sizing.Estimate, error) {
 	jobs := queue.NewClient(concurrency.System, meta.KV)
-	var resources owner.Resources
+	var resources sizing.Resources
 	var err error
 	if resources.Workers, err = jobs.ListWorkers(ctx); err != nil {
 		return nil, err
@@ -149,7 +149,7 @@ func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table
 	if resources.Stores, err = (&cluster{Client: meta}).ListStores(ctx); err != nil {
 		return nil, err
 	}
-	return owner.EstimateBuild(ctx, kvclient.Connect(meta), table, indexes, resources)
+	return sizing.EstimateBuild(ctx, kvclient.Connect(meta), table, indexes, resources)
 }
 
 // cluster implements owner.Cluster with a cached store list.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -24,7 +24,7 @@ func (cluster *fakeCluster) countRunFiles(storeIDs ...uint64) (fileCount int) {
 // startPausedBuild returns a job that has written most of its runs.
 func (cluster *fakeCluster) startPausedBuild() (jobID uint64) {
 	cluster.writeDelay = 100 * time.Millisecond
-	cluster.startWorker(1, owner.Sizing{CheckpointRowLimit: 500})
+	cluster.startWorker(1, sizing.Options{CheckpointRowLimit: 500})
 	jobID = cluster.submitBuild("by_value")
 	cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.RowsScanned >= 18_000 })
 	require.NoError(cluster.t, cluster.jobs.Pause(cluster.t.Context(), jobID))
@@ -73,7 +73,7 @@ func TestInputsOfCombineAreDeletedDuringPause(t *testing.T) {
 			return len(entries)
 		}
 		cluster.writeDelay = 100 * time.Millisecond
-		cluster.startWorker(1, owner.Sizing{CheckpointRowLimit: 1000, MaxMergeWidth: 4})
+		cluster.startWorker(1, sizing.Options{CheckpointRowLimit: 1000, MaxMergeWidth: 4})
 		jobID := cluster.submitBuild("by_value")
 		cluster.waitForStatus(jobID, func(*queue.JobStatus) bool { return countObsoleteRuns(jobID) > 0 })
 		require.NoError(t, cluster.jobs.Pause(t.Context(), jobID))
@@ -95,7 +95,7 @@ func (transport fullDiskTransport) PutFile(ctx context.Context, storeID uint64, 
 
 func TestRetriesOfPausedBuildLeaveNoRunFiles(t *testing.T) {
 	runWithCluster(t, 1000, func(t *testing.T, cluster *fakeCluster) {
-		cluster.startNamedWorker("worker", fullDiskTransport{cluster}, 1, owner.Sizing{})
+		cluster.startNamedWorker("worker", fullDiskTransport{cluster}, 1, sizing.Options{})
 		jobID := cluster.submitBuild("by_value")
 		time.Sleep(time.Minute)
 		cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.State == "paused" })

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -54,7 +54,7 @@ func TestSpaceCheckAccountsForOtherBuilds(t *testing.T) {
 				}
 				cluster.writeDelay = time.Second
 				jobIDs := []uint64{cluster.submitBuild("first")}
-				cluster.startWorker(1, owner.Sizing{CheckpointRowLimit: 1000})
+				cluster.startWorker(1, sizing.Options{CheckpointRowLimit: 1000})
 				cluster.waitForStatus(jobIDs[0], func(status *queue.JobStatus) bool { return status.Progress >= testCase.progress })
 				var states []string
 				for _, jobID := range append(jobIDs, cluster.submitBuild("second")) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -33,9 +33,9 @@ func (partitionedTransport) ReadFiles(context.Context, uint64, *pb.ReadFilesRequ
 
 func TestStalledClaimEndsDespiteFrequentOwnerChanges(t *testing.T) {
 	runWithCluster(t, 12_000, func(t *testing.T, cluster *fakeCluster) {
-		sizing := owner.Sizing{SubtaskRowCount: 1000}
-		cluster.startNamedWorker("healthy", cluster, 12, sizing)
-		cluster.startNamedWorker("blocked", blockedScanTransport{cluster}, 12, sizing)
+		options := sizing.Options{SubtaskRowCount: 1000}
+		cluster.startNamedWorker("healthy", cluster, 12, options)
+		cluster.startNamedWorker("blocked", blockedScanTransport{cluster}, 12, options)
 		time.Sleep(time.Second)
 		go func() {
 			for concurrency.Sleep(t.Context(), concurrency.System, 20*time.Second) == nil {
@@ -50,9 +50,9 @@ func TestStalledClaimEndsDespiteFrequentOwnerChanges(t *testing.T) {
 
 func TestOwnerResignsIfItCannotReachLiveStores(t *testing.T) {
 	runWithCluster(t, 12_000, func(t *testing.T, cluster *fakeCluster) {
-		cluster.startNamedWorker("partitioned", partitionedTransport{blockedScanTransport{cluster}}, 1, owner.Sizing{})
+		cluster.startNamedWorker("partitioned", partitionedTransport{blockedScanTransport{cluster}}, 1, sizing.Options{})
 		time.Sleep(time.Second)
-		cluster.startNamedWorker("healthy", cluster, 1, owner.Sizing{})
+		cluster.startNamedWorker("healthy", cluster, 1, sizing.Options{})
 		require.Less(t, cluster.waitForPublic(cluster.submitBuild("by_value")).ElapsedSeconds, 150.0)
 		election, err := cluster.metadata.Get(t.Context(), metakv.OwnerKey)
 		require.NoError(t, err)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -22,7 +22,7 @@ func TestSurplusRunCopiesAreDeletedAfterAnOutage(t *testing.T) {
 			return fileCount
 		}
 		cluster.writeDelay = 100 * time.Millisecond
-		cluster.startWorker(1, owner.Sizing{CheckpointRowLimit: 500})
+		cluster.startWorker(1, sizing.Options{CheckpointRowLimit: 500})
 		jobID := cluster.submitBuild("by_value")
 		cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return status.RowsScanned >= 18_000 })
 		require.NoError(t, cluster.jobs.Pause(t.Context(), jobID))

@@ -194,7 +194,7 @@ func (world *world) checkFinalRecord(job *pb.Job) {
 	if job.Counters.RescannedRowCount > 0 && !world.mayLoseRuns {
 		world.reportViolation("G4: job %d scanned %d rows again, although no store failed", job.Id, job.Counters.RescannedRowCount)
 	}
-	if job.State == pb.JobState_JOB_STATE_PUBLIC {
+	if job.State == pb.JobState_JOB_STATE_SUCCEEDED {
 		world.statistics.PublicCount++
 		if world.drawFault(world.config.PublicationPowerLossProbability) {
 			world.cutPowerOfAllStores()

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"time"
 
-	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/meta"
 	"rangefill/internal/store"
 )
@@ -28,7 +28,7 @@ type Config struct {
 	BuildCount int
 	SlotCount  uint32
 	SlotBytes  uint64
-	Sizing     owner.Sizing
+	Sizing     sizing.Options
 
 	Workload
 	// FaultDuration is also the least duration of the workload.
@@ -105,7 +105,7 @@ func NewConfig(seed uint64) Config {
 		},
 		MaxSyncDuration: chooseMilliseconds(1, 10), MaxFlushInterval: 20 * time.Second,
 		BuildCount: chooseCount(1, 1, 1, 2), SlotCount: uint32(chooseCount(1, 2, 3)), SlotBytes: uint64(chooseCount(1<<10, 4<<10, 1<<20)),
-		Sizing: owner.Sizing{
+		Sizing: sizing.Options{
 			CheckpointRowLimit: uint64(chooseCount(5, 10, 20, 1000)), SubtaskRowCount: uint64(chooseCount(0, 15, 40)), MaxMergeWidth: chooseCount(3, 8, 100, 100),
 		},
 		Workload: Workload{

@@ -50,7 +50,11 @@ func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses 
 // joinJob waits for an active job if a clause names one of its indexes. It returns the clauses that
 // the job has not carried out.
 func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job, clauses []*ast.DDL) ([]*ast.DDL, error) {
-	isRemoving, mustWait := job.State == pb.JobState_JOB_STATE_ROLLING_BACK, false
+	isDrop := job.Kind == pb.JobKind_JOB_KIND_INDEX_DROP
+	if !isDrop && job.Kind != pb.JobKind_JOB_KIND_INDEX_BUILD {
+		return clauses, nil
+	}
+	isRemoving, mustWait := isDrop || job.State == pb.JobState_JOB_STATE_ROLLING_BACK, false
 	var remaining []*ast.DDL
 	for _, clause := range clauses {
 		name, requested := clause.IndexSpec.ToName.String(), &pb.Index{IsUnique: strings.EqualFold(clause.IndexSpec.Type, ast.UniqueStr)}

@@ -1,5 +1,5 @@
-// Package entries computes the entries of all indexes of a job from one projection of the rows, and
-// the memory that they need. The owner plans with it and the workers scan with it.
+// Package entries computes the entries of all indexes of a job from one projection of the rows.
+// The owner plans with it and the workers scan with it.
 //
 // Invariant: an error of Encoder is a *pb.JobFailure, because the same row always fails again. That
 // does not hold once its context has ended.
@@ -14,7 +14,6 @@ import (
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/jobs/sortrun"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -127,31 +126,3 @@ func DecodeRowBlock(rows *block.Rows, rowBlock *pb.RowBlock) error {
 	}
 	return nil
 }
-
-// GetMaxSlotBytes returns the most memory that a worker gives one subtask, by using half its slots.
-func GetMaxSlotBytes(worker *pb.WorkerRegistration) uint64 {
-	if worker.IsSlotCountFixed || worker.SlotCount < 4 {
-		return worker.SlotBytes
-	}
-	return 2 * worker.SlotBytes
-}
-
-// GetSlotCount returns how many subtasks a worker runs at once if they ask for slotBytes each.
-func GetSlotCount(worker *pb.WorkerRegistration, slotBytes uint64) uint64 {
-	if slotBytes = min(slotBytes, GetMaxSlotBytes(worker)); slotBytes > worker.SlotBytes {
-		return uint64(worker.SlotCount) * worker.SlotBytes / slotBytes
-	}
-	return uint64(worker.SlotCount)
-}
-
-// GetRunCapacity returns how many rows, at least 1, a slot can sort and encode as one run, and the
-// memory for them. A quarter of the slot is left for scanned blocks and for the batch being sorted.
-func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan) (rowCount, sortBytes uint64) {
-	sortBytes = slotBytes / 4 * 3
-	bytesPerRow := sortrun.EstimateMemoryBytes(int(plan.EntryBytesPerRow), int(plan.RunBytesPerRow))
-	return max(sortBytes/uint64(max(bytesPerRow, 1)), 1), sortBytes
-}
-
-// GetMergeBytes returns the part of a slot's memory that holds the input of a merge. The output may
-// take as much again, and the merger's decoded blocks take the other half.
-func GetMergeBytes(slotBytes uint64) uint64 { return slotBytes / 4 }

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -26,30 +26,34 @@ const (
 	maxPanicCount         = 8
 )
 
-// errConflict means that the job or the election changed after the step read it.
-var errConflict = errors.New("the job changed concurrently")
+// ErrConflict means that the job or the election changed after the step read it.
+var ErrConflict = errors.New("the job changed concurrently")
 
-// driver advances one job, one step at a time.
-type driver struct {
-	*term
-	jobID  uint64
-	logger *slog.Logger
+// errUnknownStep means that this binary does not implement a job's kind or step. The job waits for an owner that does.
+var errUnknownStep = errors.New("unknown job kind or step")
 
-	// The mirror's mutex guards stepState, cancelStep and acceptedPlan.
+// Driver advances one job, one step at a time. It is not safe for concurrent use.
+type Driver struct {
+	*Term
+	JobID  uint64
+	Logger *slog.Logger
+
+	// The mirror's mutex guards stepState and cancelStep.
 	stepState  pb.JobState
 	cancelStep context.CancelFunc
-	// acceptedPlan has passed the space check, but may not be in the job's record yet.
-	acceptedPlan *pb.JobPlan
 
-	// job is the record at modRevision: read at the start of a step, or written during it.
-	job         *pb.Job
+	// Job is the immutable record at modRevision: read at the start of a step, or written during it.
+	Job         *pb.Job
 	modRevision int64
-	plan        *queue.Plan
-	supervision supervisionTimers
-	panicCount  int
+	// Plan is nil until a step starts with Job.Plan set.
+	Plan *queue.Plan
+	// A new owner lacks the fields below, which only delays a decision.
+	nextInspection time.Time
+	stalls         takeover.StallMonitor
+	panicCount     int
 }
 
-func (driver *driver) runJob(ctx context.Context) {
+func (driver *Driver) runJob(ctx context.Context) {
 	var backoff concurrency.Backoff
 	stepStart := driver.Runtime.Now()
 	for {
@@ -58,27 +62,27 @@ func (driver *driver) runJob(ctx context.Context) {
 			cancel()
 			return
 		}
-		previous := driver.job
+		previous := driver.Job
 		err := driver.runStep(stepContext)
 		if failure := driver.convertToFailure(err); failure != nil && previous.State != pb.JobState_JOB_STATE_ROLLING_BACK {
-			next := driver.job.CloneVT()
+			next := driver.Job.CloneVT()
 			queue.StartRollback(next, driver.Runtime.Now(), failure)
-			driver.logger.Warn("rolling back", "cause", failure.Message)
-			err = driver.writeJob(stepContext, next, nil)
+			driver.Logger.Warn("rolling back", "cause", failure.Message)
+			err = driver.WriteJob(stepContext, next, nil)
 		}
 		isInterrupted := stepContext.Err() != nil
 		cancel()
-		if driver.job.Step != previous.Step || driver.job.IsFinished() {
+		if driver.Job.Step != previous.Step || driver.Job.IsFinished() {
 			now := driver.Runtime.Now()
-			driver.logger.Info("step finished", "step", previous.Step, "state", driver.job.State, "duration", now.Sub(stepStart))
+			driver.Logger.Info("step finished", "step", previous.Step, "state", driver.Job.State, "duration", now.Sub(stepStart))
 			stepStart = now
 		}
 		if err == nil || isInterrupted {
 			backoff.Reset()
 			continue
 		}
-		if !errors.Is(err, errConflict) && !errors.Is(err, catalog.ErrConflict) {
-			driver.logger.Warn("retrying step", "step", previous.Step, "error", err)
+		if !errors.Is(err, ErrConflict) && !errors.Is(err, catalog.ErrConflict) {
+			driver.Logger.Warn("retrying step", "step", previous.Step, "error", err)
 		}
 		_ = backoff.Wait(ctx, driver.Runtime)
 	}
@@ -86,72 +90,71 @@ func (driver *driver) runJob(ctx context.Context) {
 
 // startStep reads the job once the mirror includes the driver's last write. It returns false if the
 // job has finished or the term has ended.
-func (driver *driver) startStep(ctx context.Context, cancelStep context.CancelFunc) (isActive bool) {
+func (driver *Driver) startStep(ctx context.Context, cancelStep context.CancelFunc) (isActive bool) {
 	err := driver.Mirror.WaitForState(ctx, func(state *queue.State) bool {
-		job := state.GetJob(driver.jobID)
+		job := state.GetJob(driver.JobID)
 		if isActive = job != nil; !isActive {
 			return true
 		}
 		if job.ModRevision < driver.modRevision {
 			return false
 		}
-		driver.job, driver.modRevision = job.Record, job.ModRevision
+		driver.Job, driver.modRevision = job.Record, job.ModRevision
 		driver.stepState, driver.cancelStep = getEffectiveState(job.Record), cancelStep
 		if job.Record.Plan != nil {
-			driver.plan = job.GetPlan()
+			driver.Plan = job.GetPlan()
 		}
 		return true
 	})
 	return isActive && err == nil && ctx.Err() == nil
 }
 
-func (driver *driver) runStep(ctx context.Context) (err error) {
+func (driver *Driver) runStep(ctx context.Context) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			driver.logger.Error("panic in step", "value", value, "stack", string(debug.Stack()))
+			driver.Logger.Error("panic in step", "value", value, "stack", string(debug.Stack()))
 			err = driver.countDefect(fmt.Errorf("panic: %v", value))
 		}
 	}()
-	switch driver.job.State {
-	case pb.JobState_JOB_STATE_ROLLING_BACK:
-		return driver.rollBack(ctx)
-	case pb.JobState_JOB_STATE_PAUSED:
-		return driver.supervisePause(ctx)
-	}
-	switch driver.job.Step {
-	case pb.JobStep_JOB_STEP_PLAN:
-		return driver.planJob(ctx)
-	case pb.JobStep_JOB_STEP_PUBLISH_WRITE_ONLY:
-		return driver.publishWriteOnly(ctx)
-	case pb.JobStep_JOB_STEP_CREATE_SUBTASKS:
-		return driver.createBackfillSubtasks(ctx)
-	case pb.JobStep_JOB_STEP_SEAL:
-		return driver.sealIndexes(ctx)
-	case pb.JobStep_JOB_STEP_CREATE_VALIDATION:
-		return driver.createValidationSubtasks(ctx)
+	switch kind, isKnown := driver.Kinds[driver.Job.Kind]; {
+	case driver.Job.State == pb.JobState_JOB_STATE_PAUSED:
+		err = driver.supervisePause(ctx)
+	case !isKnown:
+		err = driver.RejectStep()
+	case driver.Job.State == pb.JobState_JOB_STATE_ROLLING_BACK:
+		err = kind.RollBackJob(ctx, driver)
 	default:
-		return driver.superviseSubtasks(ctx)
+		err = kind.AdvanceJob(ctx, driver)
 	}
+	if errors.Is(err, errUnknownStep) {
+		return errors.Join(err, driver.SetWaitReason(ctx, err.Error()))
+	}
+	return err
+}
+
+// RejectStep returns the error for a step that the job's kind does not have.
+func (driver *Driver) RejectStep() error {
+	return fmt.Errorf("%w: kind=%s step=%s; upgrade %s", errUnknownStep, queue.FormatJobKind(driver.Job.Kind), driver.Job.Step, driver.Name)
 }
 
 // countDefect returns err, or the cause of a rollback once the job has had too many defects.
-func (driver *driver) countDefect(err error) error {
+func (driver *Driver) countDefect(err error) error {
 	if driver.panicCount++; driver.panicCount >= maxPanicCount {
-		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "step %s failed %d times: %v", driver.job.Step, maxPanicCount, err)
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "step %s failed %d times: %v", driver.Job.Step, maxPanicCount, err)
 	}
 	return err
 }
 
 // convertToFailure returns the cause of a rollback, or nil if err is transient.
-func (driver *driver) convertToFailure(err error) *pb.JobFailure {
+func (driver *Driver) convertToFailure(err error) *pb.JobFailure {
 	// A keyspace that vanishes while planning is retried: TRUNCATE may have replaced it.
-	isDropped := pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED && driver.job.Step != pb.JobStep_JOB_STEP_PLAN
+	isDropped := pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED && driver.Job.Step != pb.JobStep_JOB_STEP_PLAN
 	if isDropped || errors.Is(err, catalog.ErrTableNotFound) {
-		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "table %s was dropped", driver.job.TableName)
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "table %s was dropped", driver.Job.TableName)
 	}
 	if errors.Is(err, metakv.ErrInvalidTransaction) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE,
-			"the definition of table %s is too large for an index build; shorten its comments and ENUM lists to 3 MiB (%v)", driver.job.TableName, err)
+			"the definition of table %s is too large for an index build; shorten its comments and ENUM lists to 3 MiB (%v)", driver.Job.TableName, err)
 	}
 	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST {
 		err = driver.countDefect(err)
@@ -161,18 +164,19 @@ func (driver *driver) convertToFailure(err error) *pb.JobFailure {
 }
 
 // prepareWrite completes next and returns the transaction that stores it.
-func (driver *driver) prepareWrite(ctx context.Context, next *pb.Job) ([]metakv.Condition, []metakv.Operation, error) {
+func (driver *Driver) prepareWrite(ctx context.Context, next *pb.Job) ([]metakv.Condition, []metakv.Operation, error) {
 	now := driver.Runtime.Now()
-	if next.OwnerTerm != driver.claim.FencingToken {
-		next.OwnerTerm = driver.claim.FencingToken
+	if next.OwnerTerm != driver.Claim.FencingToken {
+		next.OwnerTerm = driver.Claim.FencingToken
 		queue.AddJobEvent(next, now, "owner", "%s is the owner in term %d", driver.Name, next.OwnerTerm)
 	}
 	next.State = getEffectiveState(next)
-	if next.Step != driver.job.Step {
+	if next.Step != driver.Job.Step {
 		next.WaitReason = ""
 	}
 	if next.IsFinished() {
 		next.FinishedUnixMilliseconds, next.WaitReason = now.UnixMilli(), ""
+		countFinishedJob(next)
 	}
 	// A rollback must fit in a transaction beside a table definition of any size.
 	if next.IsFinished() || next.State == pb.JobState_JOB_STATE_ROLLING_BACK {
@@ -187,14 +191,14 @@ func (driver *driver) prepareWrite(ctx context.Context, next *pb.Job) ([]metakv.
 		}
 	}
 	conditions := []metakv.Condition{
-		metakv.RequireCreatedAt(driver.claim.Key, driver.claim.FencingToken),
-		metakv.RequireModifiedAt(queue.MakeJobKey(driver.jobID), driver.modRevision),
+		metakv.RequireCreatedAt(driver.Claim.Key, driver.Claim.FencingToken),
+		metakv.RequireModifiedAt(queue.MakeJobKey(driver.JobID), driver.modRevision),
 	}
 	return conditions, queue.MakeJobOperations(next), faults.Reach(ctx, "owner.before_write")
 }
 
-// writeJob stores next together with the operations.
-func (driver *driver) writeJob(ctx context.Context, next *pb.Job, conditions []metakv.Condition, operations ...metakv.Operation) error {
+// WriteJob stores next together with the operations.
+func (driver *Driver) WriteJob(ctx context.Context, next *pb.Job, conditions []metakv.Condition, operations ...metakv.Operation) error {
 	jobConditions, jobOperations, err := driver.prepareWrite(ctx, next)
 	if err != nil {
 		return err
@@ -205,15 +209,15 @@ func (driver *driver) writeJob(ctx context.Context, next *pb.Job, conditions []m
 		return err
 	}
 	if !result.IsApplied {
-		return errConflict
+		return ErrConflict
 	}
-	driver.job, driver.modRevision = next, result.Revision
+	driver.Job, driver.modRevision = next, result.Revision
 	return nil
 }
 
-// writePages stores the operations in as many transactions as they need, and returns those that fit
+// WritePages stores the operations in as many transactions as they need, and returns those that fit
 // in the transaction that activates them all.
-func (driver *driver) writePages(ctx context.Context, operations []metakv.Operation) (lastPage []metakv.Operation, err error) {
+func (driver *Driver) WritePages(ctx context.Context, operations []metakv.Operation) (lastPage []metakv.Operation, err error) {
 	for {
 		count, sizeBytes := 0, 0
 		for count < min(len(operations), maxPageOperationCount) && sizeBytes < maxPageBytes {
@@ -223,77 +227,34 @@ func (driver *driver) writePages(ctx context.Context, operations []metakv.Operat
 		if count == len(operations) {
 			return operations, nil
 		}
-		if err := driver.writeJob(ctx, driver.job.CloneVT(), nil, operations[:count]...); err != nil {
+		if err := driver.WriteJob(ctx, driver.Job.CloneVT(), nil, operations[:count]...); err != nil {
 			return nil, err
 		}
 		operations = operations[count:]
 	}
 }
 
-// addSubtasks stores the subtasks, and activates them in one transaction with the job's update.
-func (driver *driver) addSubtasks(ctx context.Context, subtasks []*pb.Subtask, update func(next *pb.Job)) error {
-	lastPage, err := driver.writePages(ctx, driver.numberSubtasks(subtasks))
-	if err != nil {
-		return err
-	}
-	next := driver.job.CloneVT()
-	next.SubtaskCount += uint64(len(subtasks))
-	update(next)
-	return driver.writeJob(ctx, next, nil, lastPage...)
-}
-
-// numberSubtasks gives new subtasks the next ids and returns the operations that store them.
-func (driver *driver) numberSubtasks(subtasks []*pb.Subtask) (operations []metakv.Operation) {
-	for position, subtask := range subtasks {
-		operations = append(operations, queue.PutNewSubtask(driver.jobID, driver.job.SubtaskCount+uint64(position)+1, subtask))
-	}
-	return operations
-}
-
-// publishJob stores next in one transaction with the next version of the table, in which the job's
-// indexes have the states that they have in next.
-func (driver *driver) publishJob(ctx context.Context, current catalog.Table, next *pb.Job, operations ...metakv.Operation) error {
-	table := current.CloneVT()
-	for _, index := range next.Indexes {
-		position := slices.IndexFunc(table.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId })
-		if position < 0 {
-			table.Indexes = append(table.Indexes, index)
-		} else {
-			table.Indexes[position].State = index.State
-		}
-	}
-	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *pb.Index) bool { return index.State == pb.IndexState_INDEX_STATE_ABSENT })
+// PublishTable stores next and the operations in one transaction with table, the successor of the version current.
+func (driver *Driver) PublishTable(ctx context.Context, current catalog.Table, table *pb.Table, next *pb.Job, operations ...metakv.Operation) error {
 	conditions, jobOperations, err := driver.prepareWrite(ctx, next)
 	if err != nil {
 		return err
 	}
-	published, err := driver.catalog.PublishTable(ctx, current, table, conditions, append(jobOperations, operations...)...)
+	published, err := driver.Catalog.PublishTable(ctx, current, table, conditions, append(jobOperations, operations...)...)
 	if err == nil {
-		driver.job, driver.modRevision = next, published.Revision
+		driver.Job, driver.modRevision = next, published.Revision
 	}
 	return err
 }
 
-// waitForSingleVersion returns the current version of the table once no gateway uses an older one.
-func (driver *driver) waitForSingleVersion(ctx context.Context) (catalog.Table, error) {
-	table, err := driver.catalog.GetTableByID(ctx, driver.job.TableId)
-	if err != nil {
-		return table, err
-	}
-	reason := fmt.Sprintf("an old transaction or an unreachable gateway holds a schema lease below version %d", table.Version)
-	return table, driver.runWithWaitReason(ctx, reason, func() error {
-		return driver.catalog.WaitForOlderLeases(ctx, table.TableId, table.Version)
-	})
-}
-
-// runWithWaitReason calls wait, which must not use driver.job, and shows reason if that takes long.
-func (driver *driver) runWithWaitReason(ctx context.Context, reason string, wait func() error) error {
+// RunWithWaitReason calls wait, which must not use driver.Job, and shows reason if that takes long.
+func (driver *Driver) RunWithWaitReason(ctx context.Context, reason string, wait func() error) error {
 	timerContext, cancelTimer := context.WithCancel(ctx)
 	group, _ := concurrency.NewGroup(ctx, driver.Runtime, 0)
 	group.Go(func() error {
 		if concurrency.Sleep(timerContext, driver.Runtime, waitReportDelay) == nil {
 			// If this fails, so does the step's next write.
-			_ = driver.setWaitReason(ctx, reason)
+			_ = driver.SetWaitReason(ctx, reason)
 		}
 		return nil
 	})
@@ -304,27 +265,39 @@ func (driver *driver) runWithWaitReason(ctx context.Context, reason string, wait
 	return wait()
 }
 
-// setWaitReason also records a change of owner, which would otherwise wait for the next step.
-func (driver *driver) setWaitReason(ctx context.Context, reason string) error {
-	if driver.job.WaitReason == reason && driver.job.OwnerTerm == driver.claim.FencingToken {
+// SetWaitReason also records a change of owner, which would otherwise wait for the next step.
+func (driver *Driver) SetWaitReason(ctx context.Context, reason string) error {
+	if driver.Job.WaitReason == reason && driver.Job.OwnerTerm == driver.Claim.FencingToken {
 		return nil
 	}
-	next := driver.job.CloneVT()
+	next := driver.Job.CloneVT()
 	next.WaitReason = reason
-	return driver.writeJob(ctx, next, nil)
+	return driver.WriteJob(ctx, next, nil)
 }
 
-// makeFinalRecord returns the job's record in a final state, with the totals of its subtasks.
-func (driver *driver) makeFinalRecord(ctx context.Context, finalState pb.JobState) (final *pb.Job, err error) {
+// MakeFinalRecord returns the job's record in a final state, with the totals of its subtasks.
+func (driver *Driver) MakeFinalRecord(ctx context.Context, finalState pb.JobState) (final *pb.Job, err error) {
 	waitErr := driver.Mirror.WaitForState(ctx, func(state *queue.State) bool {
-		switch job := state.GetJob(driver.jobID); {
+		switch job := state.GetJob(driver.JobID); {
 		case job == nil || job.ModRevision > driver.modRevision:
-			err = errConflict
+			err = ErrConflict
 		case job.ModRevision == driver.modRevision:
 			final = job.MakeSummary()
 			final.State = finalState
 		}
 		return final != nil || err != nil
 	})
+	if final.GetState() == pb.JobState_JOB_STATE_ROLLED_BACK {
+		queue.AddJobEvent(final, driver.Runtime.Now(), "rollback", "the rollback is complete")
+	}
 	return final, errors.Join(waitErr, err)
+}
+
+// FinishJob ends the job in finalState, in one transaction with the operations.
+func (driver *Driver) FinishJob(ctx context.Context, finalState pb.JobState, operations ...metakv.Operation) error {
+	final, err := driver.MakeFinalRecord(ctx, finalState)
+	if err != nil {
+		return err
+	}
+	return driver.WriteJob(ctx, final, nil, operations...)
 }

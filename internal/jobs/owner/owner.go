@@ -1,5 +1,5 @@
-// Package owner elects one worker to plan index builds, change their schema states, supervise their
-// subtasks, and finish or roll them back.
+// Package owner elects one worker to advance jobs step by step and to supervise their subtasks.
+// A Kind decides what the steps are.
 //
 // Invariants:
 //   - Every write is conditional on the election key and on the revision of the job or run record that the
@@ -30,6 +30,15 @@ type Cluster interface {
 	ListStores(ctx context.Context) ([]*pb.StoreStatus, error)
 }
 
+// Kind is the owner's part of a kind of job. Its methods are called until the job is finished, with the newest
+// record each time. ctx ends with the term, and when the job is paused, resumed or cancelled.
+type Kind interface {
+	// AdvanceJob performs driver.Job.Step or a part of it. A *pb.JobFailure starts the rollback, and other errors are retried.
+	AdvanceJob(ctx context.Context, driver *Driver) error
+	// RollBackJob undoes some or all of the job, and finally finishes it as rolled back. Every error is retried.
+	RollBackJob(ctx context.Context, driver *Driver) error
+}
+
 // Config holds the dependencies and settings of an owner candidate.
 type Config struct {
 	Name     string
@@ -39,16 +48,19 @@ type Config struct {
 	KV       *kvclient.Client
 	Cluster  Cluster
 	Logger   *slog.Logger
-	Sizing   Sizing
+	Kinds    map[pb.JobKind]Kind
+	// Services run for the duration of each term.
+	Services []func(ctx context.Context, term *Term)
 }
 
-// term is one uninterrupted ownership.
-type term struct {
+// Term is one uninterrupted ownership.
+type Term struct {
 	Config
-	catalog *catalog.Catalog
-	claim   *pb.Claim
+	Catalog *catalog.Catalog
+	// Claim is the election, with which the owner fences its requests to stores.
+	Claim *pb.Claim
 	// drivers is guarded by the mirror's mutex.
-	drivers []*driver
+	drivers []*Driver
 }
 
 // Run campaigns under lease, and acts as the owner while elected, until ctx ends. The ownership ends
@@ -65,11 +77,11 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 			return err
 		}
 		if election.Exists() {
-			config.Logger.Info("elected as the owner of index builds", "term", election.CreateRevision)
+			config.Logger.Info("elected as the owner of jobs", "term", election.CreateRevision)
 			isOwnerGauge.Set(1)
-			current := &term{
-				Config: config, catalog: catalog.New(config.Runtime, config.Metadata, config.Cluster),
-				claim: &pb.Claim{Key: metakv.OwnerKey, FencingToken: election.CreateRevision},
+			current := &Term{
+				Config: config, Catalog: catalog.New(config.Runtime, config.Metadata, config.Cluster),
+				Claim: &pb.Claim{Key: metakv.OwnerKey, FencingToken: election.CreateRevision},
 			}
 			hasResigned := current.driveJobs(ctx, reachability)
 			isOwnerGauge.Set(0)
@@ -87,22 +99,24 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 			return err
 		}
 		// The mirror shows who won. The timeout covers an election that began and ended unseen.
-		waitContext, cancel := config.Runtime.WithTimeout(ctx, supervisionInterval)
+		waitContext, cancel := config.Runtime.WithTimeout(ctx, SupervisionInterval)
 		_ = config.Mirror.WaitForState(waitContext, func(state *queue.State) bool { return state.Revision > revision })
 		cancel()
 	}
 }
 
 // driveJobs runs one driver per active job until the term ends.
-func (term *term) driveJobs(ctx context.Context, reachability *takeover.ReachabilityMonitor) (hasResigned bool) {
+func (term *Term) driveJobs(ctx context.Context, reachability *takeover.ReachabilityMonitor) (hasResigned bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	group, _ := concurrency.NewGroup(ctx, term.Runtime, 0)
-	group.Go(func() error { term.repairRuns(ctx); return nil })
+	for _, runService := range term.Services {
+		group.Go(func() error { runService(ctx, term); return nil })
+	}
 	group.Go(func() error { hasResigned = term.resignIfStoreIsUnreachable(ctx, reachability); return nil })
 	for isElected := true; isElected; {
-		var started []*driver
+		var started []*Driver
 		err := term.Mirror.WaitForState(ctx, func(state *queue.State) bool {
-			if isElected = state.Owner.CreateRevision == term.claim.FencingToken; isElected {
+			if isElected = state.Owner.CreateRevision == term.Claim.FencingToken; isElected {
 				started = term.reconcileDrivers(state)
 			}
 			return !isElected || len(started) > 0
@@ -121,17 +135,17 @@ func (term *term) driveJobs(ctx context.Context, reachability *takeover.Reachabi
 
 // reconcileDrivers interrupts the steps that a control has made obsolete, and returns a driver for
 // each new job.
-func (term *term) reconcileDrivers(state *queue.State) (started []*driver) {
-	term.drivers = slices.DeleteFunc(term.drivers, func(current *driver) bool {
-		job := state.GetJob(current.jobID)
+func (term *Term) reconcileDrivers(state *queue.State) (started []*Driver) {
+	term.drivers = slices.DeleteFunc(term.drivers, func(current *Driver) bool {
+		job := state.GetJob(current.JobID)
 		if current.cancelStep != nil && (job == nil || getEffectiveState(job.Record) != current.stepState) {
 			current.cancelStep()
 		}
 		return job == nil
 	})
 	for _, job := range state.ListJobs() {
-		if !slices.ContainsFunc(term.drivers, func(current *driver) bool { return current.jobID == job.Record.Id }) {
-			started = append(started, &driver{term: term, jobID: job.Record.Id, logger: term.Logger.With("job_id", job.Record.Id)})
+		if !slices.ContainsFunc(term.drivers, func(current *Driver) bool { return current.JobID == job.Record.Id }) {
+			started = append(started, &Driver{Term: term, JobID: job.Record.Id, Logger: term.Logger.With("job_id", job.Record.Id)})
 		}
 	}
 	term.drivers = append(term.drivers, started...)

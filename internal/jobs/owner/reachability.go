@@ -12,7 +12,7 @@ import (
 )
 
 // resignIfStoreIsUnreachable probes the stores, and ends the term once monitor decides so. It returns false if ctx ends first.
-func (term *term) resignIfStoreIsUnreachable(ctx context.Context, monitor *takeover.ReachabilityMonitor) (hasResigned bool) {
+func (term *Term) resignIfStoreIsUnreachable(ctx context.Context, monitor *takeover.ReachabilityMonitor) (hasResigned bool) {
 	monitor.StartTerm()
 	for concurrency.Sleep(ctx, term.Runtime, takeover.StoreProbeInterval) == nil {
 		failedStoreID := term.probeStore(ctx, monitor.FailedStoreID)
@@ -22,7 +22,7 @@ func (term *term) resignIfStoreIsUnreachable(ctx context.Context, monitor *takeo
 			term.Logger.Warn("resigning as the owner, since a live store is unreachable", "store_id", failedStoreID)
 			// An error means that the term has ended.
 			_, _ = queue.CommitUntilKnown(ctx, term.Runtime, term.Metadata,
-				[]metakv.Condition{metakv.RequireCreatedAt(term.claim.Key, term.claim.FencingToken)}, metakv.Delete(term.claim.Key))
+				[]metakv.Condition{metakv.RequireCreatedAt(term.Claim.Key, term.Claim.FencingToken)}, metakv.Delete(term.Claim.Key))
 			return true
 		}
 	}
@@ -30,7 +30,7 @@ func (term *term) resignIfStoreIsUnreachable(ctx context.Context, monitor *takeo
 }
 
 // probeStore sends an empty read to one live store: that with preferredID, a suspect one, or any. It returns 0 unless that fails.
-func (term *term) probeStore(ctx context.Context, preferredID uint64) (failedStoreID uint64) {
+func (term *Term) probeStore(ctx context.Context, preferredID uint64) (failedStoreID uint64) {
 	stores, _ := term.Cluster.ListStores(ctx)
 	var storeIDs []uint64
 	for _, status := range stores {

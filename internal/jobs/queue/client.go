@@ -43,7 +43,7 @@ func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb
 		index.KeyspaceId, index.State, index.Encoding = 0, pb.IndexState_INDEX_STATE_ABSENT, pb.CurrentKeyEncoding
 		job.Indexes = append(job.Indexes, index)
 	}
-	return client.createJob(ctx, table, job)
+	return client.SubmitJob(ctx, table, job)
 }
 
 // DropIndex removes an index and returns once it is absent. It cancels the job that is building the
@@ -60,7 +60,7 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 		return hasName(index) && index.State == pb.IndexState_INDEX_STATE_PUBLIC
 	})
 	for _, job := range jobs {
-		if isPublic || job.IsDrop || !slices.ContainsFunc(job.Indexes, hasName) {
+		if isPublic || job.Kind != pb.JobKind_JOB_KIND_INDEX_BUILD || !slices.ContainsFunc(job.Indexes, hasName) {
 			continue
 		}
 		if err := client.Cancel(ctx, job.Id); err != nil && !errors.Is(err, ErrInvalidState) {
@@ -86,7 +86,7 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 
 // SubmitDrop queues a job that removes index. For the last index of an AUTO_INCREMENT column, it waits for the table's earlier builds.
 func (client *Client) SubmitDrop(ctx context.Context, table *pb.Table, index *pb.Index) (jobID uint64, err error) {
-	return client.createJob(ctx, table, &pb.Job{IsDrop: true, State: pb.JobState_JOB_STATE_ROLLING_BACK, Indexes: []*pb.Index{index}})
+	return client.SubmitJob(ctx, table, &pb.Job{Kind: pb.JobKind_JOB_KIND_INDEX_DROP, IsIrreversible: true, Indexes: []*pb.Index{index}})
 }
 
 // ListActiveJobs returns the unfinished jobs of a table.
@@ -103,8 +103,11 @@ func (client *Client) ListActiveJobs(ctx context.Context, tableID uint64) (jobs 
 	return jobs, nil
 }
 
-func (client *Client) createJob(ctx context.Context, table *pb.Table, job *pb.Job) (uint64, error) {
-	job.TableId, job.TableName = table.TableId, table.Database+"."+table.Name
+// SubmitJob completes and queues job, whose kind the cluster version must allow. If table is not nil, the job fails once it is dropped.
+func (client *Client) SubmitJob(ctx context.Context, table *pb.Table, job *pb.Job) (jobID uint64, err error) {
+	if table != nil {
+		job.TableId, job.TableName = table.TableId, table.Database+"."+table.Name
+	}
 	job.RequestId, job.Counters = client.runtime.Uint64(), &pb.JobCounters{}
 	job.CreatedUnixMilliseconds = client.runtime.Now().UnixMilli()
 	for {
@@ -115,7 +118,7 @@ func (client *Client) createJob(ctx context.Context, table *pb.Table, job *pb.Jo
 		job.Id = lastID + 1
 		result, err := CommitUntilKnown(ctx, client.runtime, client.store,
 			[]metakv.Condition{metakv.RequireModifiedAt(lastJobIDKey, counter.ModRevision)},
-			metakv.Put(lastJobIDKey, strconv.AppendUint(nil, job.Id, 10)), metakv.Put(MakeJobKey(job.Id), Encode(job)))
+			metakv.Put(lastJobIDKey, strconv.AppendUint(nil, job.Id, 10)), metakv.Put(MakeJobKey(job.Id), encodeJob(job)))
 		if err != nil || result.IsApplied {
 			return job.Id, err
 		}
@@ -127,7 +130,7 @@ func (client *Client) createJob(ctx context.Context, table *pb.Table, job *pb.Jo
 	}
 }
 
-// Wait returns nil once the job's indexes are public. After a rollback it returns the cause, a
+// Wait returns nil once the job has succeeded. After a rollback it returns the cause, a
 // *pb.JobFailure. The job continues if ctx ends.
 func (client *Client) Wait(ctx context.Context, jobID uint64) error {
 	job, err := client.waitForFinalRecord(ctx, jobID)
@@ -163,7 +166,7 @@ func (client *Client) waitForFinalRecord(ctx context.Context, jobID uint64) (*pb
 // Pause stops a queued or running job. No checkpoint commits after it returns.
 func (client *Client) Pause(ctx context.Context, jobID uint64) error {
 	return client.updateJobOnce(ctx, jobID, func(job *pb.Job) error {
-		if job.IsFinished() || job.State == pb.JobState_JOB_STATE_ROLLING_BACK {
+		if job.IsFinished() || job.IsIrreversible || job.State == pb.JobState_JOB_STATE_ROLLING_BACK {
 			return makeStateError(job, "pause")
 		}
 		if job.State != pb.JobState_JOB_STATE_PAUSED || job.IsPausedByFullDisk {
@@ -174,7 +177,7 @@ func (client *Client) Pause(ctx context.Context, jobID uint64) error {
 	})
 }
 
-// Resume continues a paused job. It has no effect on a queued, running or public job.
+// Resume continues a paused job. It has no effect on a queued, running or successful job.
 func (client *Client) Resume(ctx context.Context, jobID uint64) error {
 	return client.updateJobOnce(ctx, jobID, func(job *pb.Job) error {
 		if job.State == pb.JobState_JOB_STATE_ROLLING_BACK || job.State == pb.JobState_JOB_STATE_ROLLED_BACK {
@@ -187,10 +190,10 @@ func (client *Client) Resume(ctx context.Context, jobID uint64) error {
 	})
 }
 
-// Cancel starts the rollback of a job that is not public. Wait returns once it is complete.
+// Cancel starts the rollback of a job, unless it has succeeded or is irreversible. Wait returns once it is complete.
 func (client *Client) Cancel(ctx context.Context, jobID uint64) error {
 	return client.UpdateJob(ctx, jobID, func(job *pb.Job) error {
-		if job.State == pb.JobState_JOB_STATE_PUBLIC || job.IsDrop {
+		if job.State == pb.JobState_JOB_STATE_SUCCEEDED || job.IsIrreversible {
 			return makeStateError(job, "cancel")
 		}
 		if !job.IsFinished() {
@@ -201,7 +204,10 @@ func (client *Client) Cancel(ctx context.Context, jobID uint64) error {
 }
 
 func makeStateError(job *pb.Job, action string) error {
-	return fmt.Errorf("%w: cannot %s job %d, which is %s", ErrInvalidState, action, job.Id, formatState(job.State))
+	if job.IsIrreversible && !job.IsFinished() {
+		return fmt.Errorf("%w: cannot %s job %d, because its %s is irreversible", ErrInvalidState, action, job.Id, FormatJobKind(job.Kind))
+	}
+	return fmt.Errorf("%w: cannot %s job %d, which is %s", ErrInvalidState, action, job.Id, FormatState(job))
 }
 
 // UpdateJob applies update to the job's record, active or final, by compare-and-swap. After an
@@ -249,7 +255,7 @@ func (client *Client) readJob(ctx context.Context, jobID uint64) (*pb.Job, metak
 		}
 		if entry.Exists() {
 			job := &pb.Job{}
-			return job, entry, decodeRecord(entry, job)
+			return job, entry, decodeJob(entry, job)
 		}
 	}
 	return nil, metakv.Entry{}, fmt.Errorf("%w: id=%d", ErrJobNotFound, jobID)

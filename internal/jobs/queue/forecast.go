@@ -107,7 +107,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 	if uniqueCount > 0 {
 		validateRows, phaseCount = countRemaining(status.RowsValidated), 3
 	}
-	if job.Record.State == pb.JobState_JOB_STATE_PUBLIC {
+	if job.Record.State == pb.JobState_JOB_STATE_SUCCEEDED {
 		status.Progress = 1
 	} else if status.RowsTotal > 0 {
 		status.Progress = 1 - (scanRows+ingestRows+validateRows)/(phaseCount*float64(status.RowsTotal))
@@ -122,7 +122,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 		}
 	}
 	scan := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_SCAN, 1, resumeTime, environment.now)
-	ingest := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_INGEST, len(status.Indexes), resumeTime, environment.now)
+	ingest := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_INGEST, int(job.Record.CountTargets()), resumeTime, environment.now)
 	validate := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_VALIDATE, uniqueCount, resumeTime, environment.now)
 	if scan.rowCount+ingest.rowCount+validate.rowCount == 0 {
 		return

@@ -1,4 +1,4 @@
-// Package queue is the durable state of index builds in etcd: jobs, plans, subtasks, claims and
+// Package queue is the durable state of jobs in etcd: their records, plans, subtasks, claims and
 // runs. Client submits, controls and reports jobs; Mirror gives the owner and the workers a
 // consistent, watched copy.
 //
@@ -115,7 +115,7 @@ func decodeRecord(entry metakv.Entry, record Record) error {
 func MakeJobOperations(job *pb.Job) []metakv.Operation {
 	if job.IsFinished() {
 		operations := []metakv.Operation{
-			metakv.Put(makeHistoryKey(job.Id), Encode(job)),
+			metakv.Put(makeHistoryKey(job.Id), encodeJob(job)),
 			metakv.DeletePrefix(makeStatusPrefix(job.Id)),
 			metakv.DeletePrefix(makeDataPrefix(job.Id)),
 			metakv.DeletePrefix(MakeJobPartsPrefix(job.Id)),
@@ -126,7 +126,7 @@ func MakeJobOperations(job *pb.Job) []metakv.Operation {
 		}
 		return operations
 	}
-	operations := []metakv.Operation{metakv.Put(MakeJobKey(job.Id), Encode(job))}
+	operations := []metakv.Operation{metakv.Put(MakeJobKey(job.Id), encodeJob(job))}
 	if job.State != pb.JobState_JOB_STATE_RUNNING {
 		operations = append(operations, metakv.DeletePrefix(makeStatusPrefix(job.Id)+"claims/"))
 	}
@@ -156,9 +156,9 @@ func appendEvent(events []*pb.JobEvent, limit int, now time.Time, kind, message 
 	return append(events, &pb.JobEvent{UnixMilliseconds: now.UnixMilli(), Kind: kind, Message: message})
 }
 
-// StartRollback moves a job that is not finished to rolling_back. It keeps an earlier cause.
+// StartRollback moves a job that is not finished to rolling_back, unless it is irreversible. It keeps an earlier cause.
 func StartRollback(job *pb.Job, now time.Time, failure *pb.JobFailure) {
-	if job.State == pb.JobState_JOB_STATE_ROLLING_BACK {
+	if job.State == pb.JobState_JOB_STATE_ROLLING_BACK || job.IsIrreversible {
 		return
 	}
 	job.State, job.Failure = pb.JobState_JOB_STATE_ROLLING_BACK, failure

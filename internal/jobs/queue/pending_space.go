@@ -21,7 +21,7 @@ func (space *PendingSpace) AddJob(job *Job, plan *pb.JobPlan) {
 		return uint64(float64(totalBytes) * max(1-float64(writtenRowCount)/float64(max(plan.EstimatedRowCount, 1)), 0))
 	}
 	counters := job.MakeSummary().Counters
-	space.IndexBytes += getUnwrittenBytes(plan.EstimatedIndexBytes, counters.GetIngestedEntryCount()/uint64(len(job.Record.Indexes)))
+	space.IndexBytes += getUnwrittenBytes(plan.EstimatedIndexBytes, counters.GetIngestedEntryCount()/job.Record.CountTargets())
 	space.TemporaryBytes += uint64(plan.GetRunCopyCount()) * getUnwrittenBytes(plan.EstimatedRunBytes, counters.GetScannedRowCount())
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
@@ -42,4 +43,33 @@ func (plan *Plan) GetPartitionSpan(partition int) *pb.Span {
 // GetEntrySpan returns the smallest span that contains all partitions.
 func (plan *Plan) GetEntrySpan() *pb.Span {
 	return &pb.Span{StartKey: plan.PartitionKeys[0], EndKey: plan.GetPartitionSpan(len(plan.PartitionKeys) - 1).EndKey}
+}
+
+// maxPageKeyBytes limits each of the two lists of a page.
+const maxPageKeyBytes = 128 << 10
+
+// MakePages returns the operations that store the plan.
+func (plan *Plan) MakePages(jobID uint64) (operations []metakv.Operation) {
+	partitionKeys, scanKeys := plan.PartitionKeys, plan.ScanKeys
+	takeKeys := func(remaining *[][]byte) (taken [][]byte) {
+		count := 0
+		for sizeBytes := 0; count < len(*remaining) && sizeBytes < maxPageKeyBytes; count++ {
+			sizeBytes += len((*remaining)[count])
+		}
+		taken, *remaining = (*remaining)[:count], (*remaining)[count:]
+		return taken
+	}
+	for len(partitionKeys)+len(scanKeys) > 0 {
+		page := &pb.PlanPage{PartitionKeys: takeKeys(&partitionKeys), ScanKeys: takeKeys(&scanKeys)}
+		operations = append(operations, metakv.Put(MakePageKey(jobID, uint32(len(operations))), Encode(page)))
+	}
+	return operations
+}
+
+// ListKeyspaceIDs returns the keyspaces of the partitions, ascending.
+func (plan *Plan) ListKeyspaceIDs() (keyspaceIDs []uint32) {
+	for _, key := range plan.PartitionKeys {
+		keyspaceIDs = append(keyspaceIDs, keys.GetKeyspaceID(key))
+	}
+	return slices.Compact(keyspaceIDs)
 }

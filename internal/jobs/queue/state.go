@@ -138,7 +138,7 @@ func (job *Job) applyEntry(path string, entry metakv.Entry) error {
 	switch kind {
 	case "job":
 		job.Record, job.ModRevision, job.areRunsTiling = &pb.Job{}, entry.ModRevision, false
-		return decodeRecord(entry, job.Record)
+		return decodeJob(entry, job.Record)
 	case "runs":
 		job.sortedRuns, job.areRunsTiling = nil, false
 		return applyRun(job.runs, entry)
@@ -216,7 +216,7 @@ func (job *Job) GetObsoleteRuns() []Run {
 func (job *Job) GetPlan() *Plan {
 	if job.plan == nil {
 		job.plan = &Plan{}
-		for pageIndex := range job.Record.Plan.PageCount {
+		for pageIndex := range job.Record.Plan.GetPageCount() {
 			job.plan.PartitionKeys = append(job.plan.PartitionKeys, job.pages[pageIndex].PartitionKeys...)
 			job.plan.ScanKeys = append(job.plan.ScanKeys, job.pages[pageIndex].ScanKeys...)
 		}
@@ -231,13 +231,13 @@ func (job *Job) HasUnfinished(kind pb.SubtaskKind) bool {
 	})
 }
 
-// IsReadyToIngest reports whether the runs are final: they tile the table and need no combining.
+// IsReadyToIngest reports whether the runs are final: they tile the source and need no combining.
 func (job *Job) IsReadyToIngest() bool {
-	if job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN) || job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE) ||
+	if job.Record.SourceSpan == nil || job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN) || job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE) ||
 		len(job.runs) > int(job.Record.Plan.MaxMergeWidth) {
 		return false
 	}
-	job.areRunsTiling = job.areRunsTiling || AreRunsTiling(job.GetRuns(), job.Record.TableSpan)
+	job.areRunsTiling = job.areRunsTiling || AreRunsTiling(job.GetRuns(), job.Record.SourceSpan)
 	return job.areRunsTiling
 }
 

@@ -17,12 +17,14 @@ const ClaimEventKind = "claim"
 
 const resumeEventKind = "resume"
 
-// JobStatus is the report of one build.
+// JobStatus is the report of one job.
 type JobStatus struct {
-	ID      uint64   `json:"id"`
+	ID uint64 `json:"id"`
+	// Kind is a result of FormatJobKind.
+	Kind    string   `json:"kind"`
 	Table   string   `json:"table"`
 	Indexes []string `json:"indexes"`
-	// State is queued, running, paused, rolling_back, rolled_back or public.
+	// State is queued, running, paused, rolling_back, rolled_back, or succeeded, for which an index build has public.
 	State string `json:"state"`
 	// Phase is plan, scan, ingest, validate or finalize.
 	Phase string `json:"phase"`
@@ -56,9 +58,9 @@ type JobStatus struct {
 	Events []EventStatus `json:"events"`
 }
 
-// IsFinished reports whether the job is public or rolled back.
+// IsFinished reports whether the job has succeeded or rolled back.
 func (status *JobStatus) IsFinished() bool {
-	return status.State == formatState(pb.JobState_JOB_STATE_PUBLIC) || status.State == formatState(pb.JobState_JOB_STATE_ROLLED_BACK)
+	return status.State == "public" || status.State == "succeeded" || status.State == "rolled_back"
 }
 
 // SubtaskStatus is the report of one subtask. Its keys are hexadecimal and may be truncated.
@@ -84,7 +86,7 @@ type EventStatus struct {
 	Message string    `json:"message"`
 }
 
-// GetStatus reports one build, or returns ErrJobNotFound.
+// GetStatus reports one job, or returns ErrJobNotFound.
 func (client *Client) GetStatus(ctx context.Context, jobID uint64) (*JobStatus, error) {
 	statuses, err := client.listStatuses(ctx, makeStatusPrefix(jobID), makeHistoryKey(jobID))
 	if err != nil {
@@ -96,8 +98,17 @@ func (client *Client) GetStatus(ctx context.Context, jobID uint64) (*JobStatus, 
 	return statuses[0], nil
 }
 
-// ListStatuses reports all builds, oldest first. The result is never nil.
+// routineKinds are frequent, and report their outcome to the command that waits for them.
+var routineKinds = []string{FormatJobKind(pb.JobKind_JOB_KIND_INDEX_DROP)}
+
+// ListStatuses is ListAllStatuses without the finished jobs of routine kinds.
 func (client *Client) ListStatuses(ctx context.Context) ([]*JobStatus, error) {
+	statuses, err := client.ListAllStatuses(ctx)
+	return slices.DeleteFunc(statuses, func(status *JobStatus) bool { return status.IsFinished() && slices.Contains(routineKinds, status.Kind) }), err
+}
+
+// ListAllStatuses reports all jobs, oldest first. The result is never nil.
+func (client *Client) ListAllStatuses(ctx context.Context) ([]*JobStatus, error) {
 	return client.listStatuses(ctx, statusPrefix, historyPrefix)
 }
 
@@ -115,7 +126,7 @@ func (client *Client) listStatuses(ctx context.Context, activePrefix, finishedPr
 	var jobs []*Job
 	for _, entry := range entries {
 		jobs = append(jobs, &Job{Record: &pb.Job{}})
-		if err := decodeRecord(entry, jobs[len(jobs)-1].Record); err != nil {
+		if err := decodeJob(entry, jobs[len(jobs)-1].Record); err != nil {
 			return nil, err
 		}
 	}
@@ -136,9 +147,7 @@ func (client *Client) listStatuses(ctx context.Context, activePrefix, finishedPr
 	}
 	statuses := []*JobStatus{}
 	for _, job := range jobs {
-		if !job.Record.IsDrop {
-			statuses = append(statuses, job.makeStatus(environment))
-		}
+		statuses = append(statuses, job.makeStatus(environment))
 	}
 	return statuses, nil
 }
@@ -178,10 +187,10 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 	counters := summary.Counters
 	uniqueCount := uint64(0)
 	status := &JobStatus{
-		ID: summary.Id, Table: summary.TableName, State: formatState(summary.State), Phase: job.getPhase(),
+		ID: summary.Id, Kind: FormatJobKind(summary.Kind), Table: summary.TableName, Indexes: []string{}, State: FormatState(summary), Phase: job.getPhase(),
 		Error:       summary.Failure.GetMessage(),
 		RowsScanned: counters.ScannedRowCount, RowsRescanned: counters.RescannedRowCount,
-		RowsIngested:       counters.IngestedEntryCount / uint64(len(summary.Indexes)),
+		RowsIngested:       counters.IngestedEntryCount / summary.CountTargets(),
 		CheckpointRowLimit: summary.Plan.GetCheckpointRowLimit(), RunCopyCount: summary.Plan.GetRunCopyCount(), CheckpointCount: counters.CheckpointCount,
 		InterruptedClaimCount:    counters.InterruptedClaimCount,
 		StaleEpochRejectionCount: counters.StaleEpochRejectionCount, StaleTokenRejectionCount: counters.StaleTokenRejectionCount,
@@ -244,10 +253,10 @@ func (job *Job) getPhase() string {
 			return "scan"
 		}
 		return "ingest"
-	case pb.JobStep_JOB_STEP_SEAL:
+	case pb.JobStep_JOB_STEP_SEAL, pb.JobStep_JOB_STEP_DROP:
 		return "finalize"
 	case pb.JobStep_JOB_STEP_CREATE_VALIDATION, pb.JobStep_JOB_STEP_VALIDATE:
-		if job.Record.State == pb.JobState_JOB_STATE_PUBLIC {
+		if job.Record.State == pb.JobState_JOB_STATE_SUCCEEDED {
 			return "finalize"
 		}
 		return "validate"
@@ -278,11 +287,20 @@ func (job *Job) getWaitReason(status *JobStatus, environment statusEnvironment) 
 	}
 }
 
-func formatState(state pb.JobState) string {
-	return strings.ToLower(strings.TrimPrefix(state.String(), "JOB_STATE_"))
-}
-
 // FormatKind returns scan, combine, ingest or validate.
 func FormatKind(kind pb.SubtaskKind) string {
 	return strings.ToLower(strings.TrimPrefix(kind.String(), "SUBTASK_KIND_"))
+}
+
+// FormatJobKind returns a name such as index_build.
+func FormatJobKind(kind pb.JobKind) string {
+	return strings.ToLower(strings.TrimPrefix(kind.String(), "JOB_KIND_"))
+}
+
+// FormatState returns JobStatus.State.
+func FormatState(job *pb.Job) string {
+	if job.Kind == pb.JobKind_JOB_KIND_INDEX_BUILD && job.State == pb.JobState_JOB_STATE_SUCCEEDED {
+		return "public"
+	}
+	return strings.ToLower(strings.TrimPrefix(job.State.String(), "JOB_STATE_"))
 }

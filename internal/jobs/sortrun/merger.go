@@ -107,6 +107,16 @@ func (merger *Merger) Next(destination *block.Vector, maxCount int) error {
 	return nil
 }
 
+// PeekKey returns a copy of the key that Next returns first, or io.EOF.
+func (merger *Merger) PeekKey() ([]byte, error) {
+	var next block.Vector
+	if err := merger.Next(&next, 1); err != nil {
+		return nil, err
+	}
+	merger.position--
+	return next.At(0), nil
+}
+
 // VerifyPrefix checks an unfinished merge. It fails unless returned, the digest of the results of Next,
 // accounts for exactly the keys that have left the merger, and no key below endKey is still to come.
 func (merger *Merger) VerifyPrefix(returned Digest, endKey []byte) error {

@@ -6,14 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
-	kindCount = int(pb.SubtaskKind_SUBTASK_KIND_VALIDATE) + 1
 	// assignmentTimeout is how long a subtask is left to the worker that it is assigned to, which may
 	// have died without its lease expiring yet.
 	assignmentTimeout = 200 * time.Millisecond
@@ -52,13 +50,9 @@ type jobLoad struct {
 	claimable []queue.Subtask
 }
 
-func isRowLimited(kind pb.SubtaskKind) bool {
-	return kind == pb.SubtaskKind_SUBTASK_KIND_SCAN || kind == pb.SubtaskKind_SUBTASK_KIND_INGEST
-}
-
 // getSlotCount returns how many claims a worker may hold when it claims a subtask of the kind.
 func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind pb.SubtaskKind) int {
-	slotCount := entries.GetSlotCount(registration, load.slotBytes)
+	slotCount := registration.CountSlots(load.slotBytes)
 	if registration.IsSlotCountFixed {
 		return int(slotCount)
 	}
@@ -66,7 +60,7 @@ func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind 
 	if load.pacedShare > 0 {
 		slotCount = min(uint64(math.Ceil(load.pacedShare*float64(registration.SlotCount))), slotCount)
 	}
-	if load.rowLimit > 0 && isRowLimited(kind) {
+	if load.rowLimit > 0 && queue.GetScheduling(kind).IsRowLimited {
 		slotCount = min(load.rowLimit/workerCount/rowsPerSecondPerSlot+1, slotCount)
 	}
 	return int(slotCount)
@@ -79,7 +73,7 @@ func (load *clusterLoad) getCheckpointInterval() time.Duration {
 // updateLoad recomputes the load and this worker's share of the row limit.
 func (worker *worker) updateLoad(state *queue.State) {
 	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, pacedShare: worker.pacedShare, claimsByWorker: map[string]int{}}
-	var ownClaimCounts, claimCounts [kindCount]int
+	ownClaimCounts, claimCounts := map[pb.SubtaskKind]int{}, map[pb.SubtaskKind]int{}
 	for _, job := range state.ListJobs() {
 		if job.Record.State != pb.JobState_JOB_STATE_RUNNING || job.Record.SubtaskCount == 0 {
 			continue
@@ -94,10 +88,9 @@ func (worker *worker) updateLoad(state *queue.State) {
 				if subtask.Lease == worker.lease {
 					ownClaimCounts[kind]++
 				}
-			} else if subtask.IsPending() && kind == pb.SubtaskKind_SUBTASK_KIND_COMBINE {
-				// A combine precedes the pending scans, so that it overlaps the running ones.
+			} else if subtask.IsPending() && queue.GetScheduling(kind).IsUrgent {
 				current.claimable = slices.Insert(current.claimable, 0, subtask)
-			} else if subtask.IsPending() && (kind != pb.SubtaskKind_SUBTASK_KIND_INGEST || isReadyToIngest) {
+			} else if subtask.IsPending() && (!queue.GetScheduling(kind).NeedsFinalRuns || isReadyToIngest) {
 				current.claimable = append(current.claimable, subtask)
 			} else {
 				continue
@@ -109,10 +102,8 @@ func (worker *worker) updateLoad(state *queue.State) {
 		load.jobs = append(load.jobs, current)
 	}
 	worker.load = load
-	for kind := range worker.limiters {
-		if isRowLimited(pb.SubtaskKind(kind)) {
-			worker.limiters[kind].setShare(worker.Runtime.Now(), load.rowLimit, ownClaimCounts[kind], claimCounts[kind])
-		}
+	for kind, limiter := range worker.limiters {
+		limiter.setShare(worker.Runtime.Now(), load.rowLimit, ownClaimCounts[kind], claimCounts[kind])
 	}
 }
 
@@ -236,7 +227,7 @@ func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSin
 // shouldYield reports whether an execution should release its claim at its next checkpoint. It
 // counts the claim as released if so. Only a checkpoint with progress yields to another subtask, because
 // two jobs could otherwise exchange a slot without end.
-func (worker *worker) shouldYield(task *execution, hasProgress bool) bool {
+func (worker *worker) shouldYield(task *Execution, hasProgress bool) bool {
 	worker.Mirror.Lock()
 	defer worker.Mirror.Unlock()
 	load, usedSlotCount := &worker.load, 0
@@ -256,8 +247,8 @@ func (worker *worker) shouldYield(task *execution, hasProgress bool) bool {
 	isOtherJobStarved := slices.ContainsFunc(load.jobs, func(other *jobLoad) bool {
 		return other != own && len(other.claimable) > 0 && !worker.isJobDelayed(other.job.Record.Id) && (other.claimCount == 0 || other.claimCount+1 < own.claimCount)
 	})
-	isRescanWaiting := task.kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && len(own.claimable) > 0 && own.claimable[0].Record.Kind != task.kind
-	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && hasProgress && (isOtherJobStarved || isRescanWaiting))
+	isInputWaiting := queue.GetScheduling(task.kind).NeedsFinalRuns && len(own.claimable) > 0 && own.claimable[0].Record.Kind != task.kind
+	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && hasProgress && (isOtherJobStarved || isInputWaiting))
 	return task.isYielding
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 const (
@@ -24,6 +26,19 @@ type rateLimiter struct {
 	refillTime    time.Time
 }
 
+// makeLimiters returns a limiter for each kind to which the row limit applies. A nil limiter grants everything.
+func makeLimiters() map[pb.SubtaskKind]*rateLimiter {
+	limiters := map[pb.SubtaskKind]*rateLimiter{}
+	for number := range pb.SubtaskKind_name {
+		if kind := pb.SubtaskKind(number); queue.GetScheduling(kind).IsRowLimited {
+			limiters[kind] = &rateLimiter{}
+		}
+	}
+	return limiters
+}
+
+func (limiter *rateLimiter) hasLimit() bool { return limiter != nil && limiter.isLimited }
+
 func (limiter *rateLimiter) setShare(now time.Time, rowLimit uint64, ownClaimCount, totalClaimCount int) {
 	limiter.refillTokens(now)
 	limiter.isLimited, limiter.claimCount = rowLimit > 0, ownClaimCount
@@ -41,7 +56,7 @@ func (limiter *rateLimiter) refillTokens(now time.Time) {
 
 // acquireRows grants 1 to maxRowCount rows, or returns 0 and the time after which to call it again.
 func (limiter *rateLimiter) acquireRows(now time.Time, maxRowCount uint64) (uint64, time.Duration) {
-	if !limiter.isLimited {
+	if !limiter.hasLimit() {
 		return maxRowCount, 0
 	}
 	limiter.refillTokens(now)
@@ -58,11 +73,11 @@ func (limiter *rateLimiter) acquireRows(now time.Time, maxRowCount uint64) (uint
 	return 0, time.Duration(missingRows/limiter.rowsPerSecond*float64(time.Second)) + time.Millisecond
 }
 
-// acquireRows waits until the row limit admits 1 to maxRowCount rows. It returns 0 once a checkpoint
+// AcquireRows waits until the row limit admits 1 to maxRowCount rows. It returns 0 once a checkpoint
 // is due.
-func (task *execution) acquireRows(ctx context.Context, maxRowCount uint64) (uint64, error) {
+func (task *Execution) AcquireRows(ctx context.Context, maxRowCount uint64) (uint64, error) {
 	worker := task.worker
-	for !task.isCheckpointDue() {
+	for !task.IsCheckpointDue() {
 		worker.Mirror.Lock()
 		grant, delay := worker.limiters[task.kind].acquireRows(worker.Runtime.Now(), maxRowCount)
 		worker.Mirror.Unlock()
@@ -76,17 +91,18 @@ func (task *execution) acquireRows(ctx context.Context, maxRowCount uint64) (uin
 	return 0, ctx.Err()
 }
 
-// returnRows gives back the unused part of a grant.
-func (task *execution) returnRows(rowCount uint64) {
+// ReturnRows gives back the unused part of a grant.
+func (task *Execution) ReturnRows(rowCount uint64) {
 	task.worker.Mirror.Lock()
 	defer task.worker.Mirror.Unlock()
-	if limiter := &task.worker.limiters[task.kind]; limiter.isLimited {
+	if limiter := task.worker.limiters[task.kind]; limiter.hasLimit() {
 		limiter.availableRows += float64(rowCount)
 	}
 }
 
-func (task *execution) isRowLimited() bool {
+// IsRowLimited reports whether AcquireRows may wait.
+func (task *Execution) IsRowLimited() bool {
 	task.worker.Mirror.Lock()
 	defer task.worker.Mirror.Unlock()
-	return task.worker.limiters[task.kind].isLimited
+	return task.worker.limiters[task.kind].hasLimit()
 }

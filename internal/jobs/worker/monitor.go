@@ -10,25 +10,25 @@ import (
 )
 
 // monitorClaim carries out the decisions of a takeover.ClaimMonitor until the claim ends.
-func (task *execution) monitorClaim() {
+func (task *Execution) monitorClaim() {
 	worker := task.worker
 	monitor := takeover.NewClaimMonitor(task.observeClaim())
 	for concurrency.Sleep(task.context, worker.Runtime, takeover.ClaimObservationInterval) == nil {
 		observation := task.observeClaim()
 		decision := monitor.ObserveClaim(observation)
 		if decision.ShouldReportActivity {
-			task.commitIfClaimed(nil, metakv.PutWithLease(task.claim.Key, []byte(worker.Registration.Name), worker.lease))
+			task.commitIfClaimed(nil, metakv.PutWithLease(task.Claim.Key, []byte(worker.Registration.Name), worker.lease))
 		}
 		if decision.ShouldRevoke {
 			task.revokeClaim(observation.Subtask)
 		}
 		if decision.IsBlocked && task.markJobBlocked() {
-			task.commitIfClaimed(nil, metakv.Delete(task.claim.Key))
+			task.commitIfClaimed(nil, metakv.Delete(task.Claim.Key))
 		}
 	}
 }
 
-func (task *execution) observeClaim() takeover.ClaimObservation {
+func (task *Execution) observeClaim() takeover.ClaimObservation {
 	observation := takeover.ClaimObservation{
 		Uptime: task.worker.Runtime.GetUptime(), MessageCount: task.retryCounters.TransferredMessageCount.Load(), BackoffCount: task.retryCounters.BackoffCount.Load(),
 	}
@@ -38,22 +38,22 @@ func (task *execution) observeClaim() takeover.ClaimObservation {
 	return observation
 }
 
-func (task *execution) commitIfClaimed(conditions []metakv.Condition, operations ...metakv.Operation) {
-	conditions = append(conditions, metakv.RequireCreatedAt(task.claim.Key, task.claim.FencingToken))
+func (task *Execution) commitIfClaimed(conditions []metakv.Condition, operations ...metakv.Operation) {
+	conditions = append(conditions, metakv.RequireCreatedAt(task.Claim.Key, task.Claim.FencingToken))
 	// An error means that the claim has ended.
 	_, _ = queue.CommitUntilKnown(task.context, task.worker.Runtime, task.worker.Metadata, conditions, operations...)
 }
 
-func (task *execution) revokeClaim(subtask queue.Subtask) {
+func (task *Execution) revokeClaim(subtask queue.Subtask) {
 	name, key, record := task.worker.Registration.Name, queue.MakeSubtaskKey(task.id.jobID, task.id.subtaskID), subtask.Record.CloneVT()
 	queue.AddSubtaskEvent(record, task.worker.Runtime.Now(), "revocation", "%s released subtask %d after %s and several owner changes without a checkpoint",
 		name, record.Id, takeover.GetStallTimeout(record))
 	takeover.RecordRevocation(record, name)
-	task.commitIfClaimed([]metakv.Condition{metakv.RequireModifiedAt(key, subtask.ModRevision)}, metakv.Delete(task.claim.Key), metakv.Put(key, queue.Encode(record)))
+	task.commitIfClaimed([]metakv.Condition{metakv.RequireModifiedAt(key, subtask.ModRevision)}, metakv.Delete(task.Claim.Key), metakv.Put(key, queue.Encode(record)))
 }
 
 // markJobBlocked reports whether a job that is not blocked waits for the execution's slot.
-func (task *execution) markJobBlocked() (isSlotNeeded bool) {
+func (task *Execution) markJobBlocked() (isSlotNeeded bool) {
 	worker, load := task.worker, &task.worker.load
 	worker.Mirror.Lock()
 	defer worker.Mirror.Unlock()

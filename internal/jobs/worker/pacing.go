@@ -41,5 +41,5 @@ func (worker *worker) applyBudget(budget pacing.Budget) {
 		mirror.Broadcast()
 	}
 	mirror.Unlock()
-	worker.computeLimit.SetSlotCount(worker.LimitCPU(share))
+	worker.limits.Compute.SetSlotCount(worker.LimitCPU(share))
 }

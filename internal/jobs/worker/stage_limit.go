@@ -14,19 +14,22 @@ const (
 	maxTransferPermitDuration = 250 * time.Millisecond
 )
 
-// stageLimit limits how many subtasks are in one stage at once.
+// StageLimit limits how many subtasks are in one stage at once.
 //
 // Subtasks that share the cores or the disks equally all finish that stage together, so that cores and
 // disks are idle alternately. With a limit per stage, the first ones write while the rest compute.
 // See journal/build-timeline.md.
-type stageLimit struct{ *concurrency.Semaphore }
+type StageLimit struct{ *concurrency.Semaphore }
 
-func newStageLimit(runtime concurrency.Runtime, maxCount int) stageLimit {
-	return stageLimit{concurrency.NewSemaphore(runtime, maxCount)}
+// StageLimits limits a worker's subtasks that fetch their input, that compute, and that write their output.
+type StageLimits struct{ Fetch, Compute, Write StageLimit }
+
+func newStageLimit(runtime concurrency.Runtime, maxCount int) StageLimit {
+	return StageLimit{concurrency.NewSemaphore(runtime, maxCount)}
 }
 
-// runLimited calls run once fewer than the limit are running.
-func (limit stageLimit) runLimited(ctx context.Context, run func() error) error {
+// RunLimited calls run once fewer than the limit are running.
+func (limit StageLimit) RunLimited(ctx context.Context, run func() error) error {
 	if err := limit.Acquire(ctx); err != nil {
 		return err
 	}
@@ -34,9 +37,9 @@ func (limit stageLimit) runLimited(ctx context.Context, run func() error) error 
 	return run()
 }
 
-// runTransfer is runLimited for work that waits for stores. It holds its permit for at most
+// RunTransfer is RunLimited for work that waits for stores. It holds its permit for at most
 // maxTransferPermitDuration, so that a slow or unreachable store does not block the other subtasks.
-func (limit stageLimit) runTransfer(ctx context.Context, runtime concurrency.Runtime, transfer func() error) error {
+func (limit StageLimit) RunTransfer(ctx context.Context, runtime concurrency.Runtime, transfer func() error) error {
 	if err := limit.Acquire(ctx); err != nil {
 		return err
 	}

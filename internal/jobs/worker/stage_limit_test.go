@@ -19,7 +19,7 @@ func TestBlockedTransferHoldsItsPermitOnlyUntilTheTimeout(t *testing.T) {
 		var startedCount atomic.Int32
 		for range 5 {
 			go func() {
-				_ = limit.runTransfer(ctx, concurrency.System, func() error {
+				_ = limit.RunTransfer(ctx, concurrency.System, func() error {
 					startedCount.Add(1)
 					<-ctx.Done()
 					return ctx.Err()
@@ -46,7 +46,7 @@ func TestFinishedTransferReleasesItsPermitAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limit, startTime := newStageLimit(concurrency.System, 1), time.Now()
 		for range 3 {
-			require.NoError(t, limit.runTransfer(t.Context(), concurrency.System, func() error { return nil }))
+			require.NoError(t, limit.RunTransfer(t.Context(), concurrency.System, func() error { return nil }))
 		}
 		require.Zero(t, time.Since(startTime))
 	})

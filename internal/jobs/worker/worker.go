@@ -1,11 +1,10 @@
-// Package worker claims and executes the subtasks of index builds.
+// Package worker claims subtasks, paces them and commits their checkpoints. A Kind does their work.
 //
 // Invariants:
 //   - A worker keeps no durable state, and executes only claims that the queue shows under its lease.
 //   - A subtask has at most one checkpoint of uncommitted work: nothing is read or written for the
 //     next checkpoint until the previous one has committed.
 //   - A checkpoint commits only after its output is stored, and only while its claim is live.
-//   - An ingest replaces its whole span, so a successor erases what a predecessor left uncommitted.
 //   - A subtask uses a bounded share of the worker's memory, whatever the table or key size.
 package worker
 
@@ -18,7 +17,6 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/pacing"
-	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/platform/concurrency"
@@ -38,8 +36,17 @@ type StoreLister interface {
 	ListStores(ctx context.Context) ([]*pb.StoreStatus, error)
 }
 
+// Kind is the workers' part of a kind of job.
+type Kind interface {
+	// RunSubtask works from task.Subtask.NextKey on, and calls task.CommitCheckpoint until that fails. It never returns
+	// nil: the last checkpoint returns ErrClaimEnded. A *pb.JobFailure rolls the job back, and after a transient
+	// error RunSubtask is called again.
+	RunSubtask(ctx context.Context, task *Execution) error
+}
+
 // Config holds the dependencies and settings of a worker.
 type Config struct {
+	Kinds        map[pb.JobKind]Kind
 	Runtime      concurrency.Runtime
 	Metadata     metakv.Store
 	Mirror       *queue.Mirror
@@ -57,14 +64,13 @@ type Config struct {
 
 type worker struct {
 	Config
-	lease metakv.LeaseID
-	jobs  *queue.Client
-	// The semaphores limit the subtasks that fetch runs, that sort or merge, and that write.
-	fetchLimit, computeLimit, writeLimit stageLimit
+	lease  metakv.LeaseID
+	jobs   *queue.Client
+	limits StageLimits
 
 	// The mirror's mutex guards the fields below.
-	executions  []*execution
-	freeBuffers []*slotBuffers
+	executions []*Execution
+	freeSlots  []*slot
 	// requestedClaims holds the subtasks of unfinished claim requests.
 	requestedClaims map[subtaskID]bool
 	// pendingSince holds when a subtask that is assigned to another worker was first seen pending.
@@ -76,7 +82,7 @@ type worker struct {
 	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
 	pacedShare float64
 	load       clusterLoad
-	limiters   [kindCount]rateLimiter
+	limiters   map[pb.SubtaskKind]*rateLimiter
 }
 
 type subtaskID struct{ jobID, subtaskID uint64 }
@@ -87,9 +93,10 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 	transferCount := max(int(config.Registration.SlotCount)/slotsPerTransfer, minTransferCount)
 	worker := &worker{
 		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
-		fetchLimit:      newStageLimit(config.Runtime, transferCount),
-		computeLimit:    newStageLimit(config.Runtime, config.LimitCPU(0)),
-		writeLimit:      newStageLimit(config.Runtime, transferCount),
+		limits: StageLimits{
+			Fetch: newStageLimit(config.Runtime, transferCount), Compute: newStageLimit(config.Runtime, config.LimitCPU(0)), Write: newStageLimit(config.Runtime, transferCount),
+		},
+		limiters:        makeLimiters(),
 		requestedClaims: map[subtaskID]bool{}, blockedJobs: takeover.BlockedJobs{}, isChanged: true,
 	}
 	revision, err := worker.writeRegistration(ctx)
@@ -164,7 +171,7 @@ func (worker *worker) scheduleUntilDone(ctx context.Context, group *concurrency.
 // reconcileExecutions cancels the executions whose claims have ended, and returns new executions for
 // the claims under this worker's lease. Starting from the mirror makes the outcome of a claim
 // request irrelevant.
-func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.State) (started []*execution) {
+func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.State) (started []*Execution) {
 	for _, task := range worker.executions {
 		if !task.isClaimedIn(state) {
 			task.cancel()
@@ -172,7 +179,7 @@ func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.Stat
 	}
 	jobs := state.ListJobs()
 	if len(jobs) == 0 {
-		worker.freeBuffers = nil
+		worker.freeSlots = nil
 		clear(worker.blockedJobs)
 	}
 	for _, job := range jobs {
@@ -181,7 +188,7 @@ func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.Stat
 				continue
 			}
 			id := subtaskID{job.Record.Id, subtask.Record.Id}
-			isStarted := func(task *execution) bool { return task.id == id && task.claim.FencingToken == subtask.FencingToken }
+			isStarted := func(task *Execution) bool { return task.id == id && task.Claim.FencingToken == subtask.FencingToken }
 			if !slices.ContainsFunc(worker.executions, isStarted) {
 				started = append(started, worker.newExecution(ctx, job, subtask))
 			}
@@ -191,40 +198,40 @@ func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.Stat
 	return started
 }
 
-func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask queue.Subtask) *execution {
-	task := &execution{
-		worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
-		job: job.Record, plan: job.GetPlan(), subtask: subtask.Record, modRevision: subtask.ModRevision,
-		claim:   &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
-		buffers: &slotBuffers{}, sessionContext: ctx, slotBytes: min(job.Record.Plan.GetSlotBytes(subtask.Record.Kind), entries.GetMaxSlotBytes(worker.Registration)),
+func (worker *worker) newExecution(ctx context.Context, job *queue.Job, subtask queue.Subtask) *Execution {
+	task := &Execution{
+		Config: &worker.Config, worker: worker, id: subtaskID{job.Record.Id, subtask.Record.Id}, kind: subtask.Record.Kind,
+		Job: job.Record, Plan: job.GetPlan(), Subtask: subtask.Record, modRevision: subtask.ModRevision,
+		Claim: &pb.Claim{Key: queue.MakeClaimKey(job.Record.Id, subtask.Record.Id), FencingToken: subtask.FencingToken},
+		slot:  &slot{}, SessionContext: ctx, SlotBytes: min(job.Record.Plan.GetSlotBytes(subtask.Record.Kind), worker.Registration.GetMaxSlotBytes()), Limits: worker.limits,
 	}
 	task.context, task.cancel = context.WithCancel(kvclient.WithCounters(ctx, &task.retryCounters))
 	// Buffers that have grown for a larger slot would break the budget.
-	for _, buffers := range worker.freeBuffers {
-		if buffers.slotBytes > task.slotBytes {
-			*buffers = slotBuffers{}
+	for _, free := range worker.freeSlots {
+		if free.sizeBytes > task.SlotBytes {
+			*free = slot{}
 		}
 	}
-	if count := len(worker.freeBuffers); count > 0 {
-		task.buffers, worker.freeBuffers = worker.freeBuffers[count-1], worker.freeBuffers[:count-1]
+	if count := len(worker.freeSlots); count > 0 {
+		task.slot, worker.freeSlots = worker.freeSlots[count-1], worker.freeSlots[:count-1]
 	}
-	task.buffers.slotBytes = task.slotBytes
-	spareCount := max(int(entries.GetSlotCount(worker.Registration, task.slotBytes))-len(worker.executions)-1, 0)
-	worker.freeBuffers = slices.Delete(worker.freeBuffers, min(spareCount, len(worker.freeBuffers)), len(worker.freeBuffers))
+	task.slot.sizeBytes = task.SlotBytes
+	spareCount := max(int(worker.Registration.CountSlots(task.SlotBytes))-len(worker.executions)-1, 0)
+	worker.freeSlots = slices.Delete(worker.freeSlots, min(spareCount, len(worker.freeSlots)), len(worker.freeSlots))
 	worker.executions = append(worker.executions, task)
 	return task
 }
 
 // executeSubtask runs one claim, and frees its slot once the mirror shows that the claim has ended.
-func (worker *worker) executeSubtask(task *execution) {
+func (worker *worker) executeSubtask(task *Execution) {
 	task.run()
 	mirror := worker.Mirror
 	mirror.Lock()
 	defer mirror.Unlock()
 	_ = mirror.WaitUntil(task.context, func() bool { return !task.isClaimedIn(mirror.GetState()) })
 	task.cancel()
-	worker.executions = slices.DeleteFunc(worker.executions, func(other *execution) bool { return other == task })
-	worker.freeBuffers = append(worker.freeBuffers, task.buffers)
+	worker.executions = slices.DeleteFunc(worker.executions, func(other *Execution) bool { return other == task })
+	worker.freeSlots = append(worker.freeSlots, task.slot)
 	worker.isChanged = true
 	mirror.Broadcast()
 }

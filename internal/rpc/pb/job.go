@@ -2,6 +2,7 @@ package pb
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 )
 
@@ -15,7 +16,7 @@ func (failure *JobFailure) Error() string { return failure.Message }
 
 // IsFinished reports whether the job is in a final state.
 func (job *Job) IsFinished() bool {
-	return job.State == JobState_JOB_STATE_PUBLIC || job.State == JobState_JOB_STATE_ROLLED_BACK
+	return job.State == JobState_JOB_STATE_SUCCEEDED || job.State == JobState_JOB_STATE_ROLLED_BACK
 }
 
 // GetRemainingSpan returns the part of the span above the last checkpoint.
@@ -54,4 +55,25 @@ func (plan *JobPlan) GetRunCopyCount() int {
 		return 1
 	}
 	return 2
+}
+
+// CountTargets returns the number of keyspaces that the job fills, and so of records per source row. It is at least 1.
+func (job *Job) CountTargets() uint64 {
+	return cmp.Or(uint64(job.Plan.GetTargetCount()), uint64(len(job.Indexes)), 1)
+}
+
+// GetMaxSlotBytes returns the most memory that a worker gives one subtask, by using half its slots.
+func (worker *WorkerRegistration) GetMaxSlotBytes() uint64 {
+	if worker.IsSlotCountFixed || worker.SlotCount < 4 {
+		return worker.SlotBytes
+	}
+	return 2 * worker.SlotBytes
+}
+
+// CountSlots returns how many subtasks a worker runs at once if they ask for slotBytes each.
+func (worker *WorkerRegistration) CountSlots(slotBytes uint64) uint64 {
+	if slotBytes = min(slotBytes, worker.GetMaxSlotBytes()); slotBytes > worker.SlotBytes {
+		return uint64(worker.SlotCount) * worker.SlotBytes / slotBytes
+	}
+	return uint64(worker.SlotCount)
 }

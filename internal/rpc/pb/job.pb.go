@@ -21,6 +21,53 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// JobKind selects the package that plans and executes a job.
+type JobKind int32
+
+const (
+	JobKind_JOB_KIND_INDEX_BUILD JobKind = 0
+	JobKind_JOB_KIND_INDEX_DROP  JobKind = 1
+)
+
+// Enum value maps for JobKind.
+var (
+	JobKind_name = map[int32]string{
+		0: "JOB_KIND_INDEX_BUILD",
+		1: "JOB_KIND_INDEX_DROP",
+	}
+	JobKind_value = map[string]int32{
+		"JOB_KIND_INDEX_BUILD": 0,
+		"JOB_KIND_INDEX_DROP":  1,
+	}
+)
+
+func (x JobKind) Enum() *JobKind {
+	p := new(JobKind)
+	*p = x
+	return p
+}
+
+func (x JobKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (JobKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_job_proto_enumTypes[0].Descriptor()
+}
+
+func (JobKind) Type() protoreflect.EnumType {
+	return &file_job_proto_enumTypes[0]
+}
+
+func (x JobKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use JobKind.Descriptor instead.
+func (JobKind) EnumDescriptor() ([]byte, []int) {
+	return file_job_proto_rawDescGZIP(), []int{0}
+}
+
 type JobState int32
 
 const (
@@ -30,7 +77,7 @@ const (
 	JobState_JOB_STATE_ROLLING_BACK JobState = 3
 	// The final states.
 	JobState_JOB_STATE_ROLLED_BACK JobState = 4
-	JobState_JOB_STATE_PUBLIC      JobState = 5
+	JobState_JOB_STATE_SUCCEEDED   JobState = 5
 )
 
 // Enum value maps for JobState.
@@ -41,7 +88,7 @@ var (
 		2: "JOB_STATE_PAUSED",
 		3: "JOB_STATE_ROLLING_BACK",
 		4: "JOB_STATE_ROLLED_BACK",
-		5: "JOB_STATE_PUBLIC",
+		5: "JOB_STATE_SUCCEEDED",
 	}
 	JobState_value = map[string]int32{
 		"JOB_STATE_QUEUED":       0,
@@ -49,7 +96,7 @@ var (
 		"JOB_STATE_PAUSED":       2,
 		"JOB_STATE_ROLLING_BACK": 3,
 		"JOB_STATE_ROLLED_BACK":  4,
-		"JOB_STATE_PUBLIC":       5,
+		"JOB_STATE_SUCCEEDED":    5,
 	}
 )
 
@@ -64,11 +111,11 @@ func (x JobState) String() string {
 }
 
 func (JobState) Descriptor() protoreflect.EnumDescriptor {
-	return file_job_proto_enumTypes[0].Descriptor()
+	return file_job_proto_enumTypes[1].Descriptor()
 }
 
 func (JobState) Type() protoreflect.EnumType {
-	return &file_job_proto_enumTypes[0]
+	return &file_job_proto_enumTypes[1]
 }
 
 func (x JobState) Number() protoreflect.EnumNumber {
@@ -77,14 +124,14 @@ func (x JobState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobState.Descriptor instead.
 func (JobState) EnumDescriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{0}
+	return file_job_proto_rawDescGZIP(), []int{1}
 }
 
 // JobStep is the owner's next action.
 type JobStep int32
 
 const (
-	// Sample the table, create the keyspaces and publish delete_only.
+	// The first step of every kind. A build samples the table, creates the keyspaces and publishes delete_only.
 	JobStep_JOB_STEP_PLAN               JobStep = 0
 	JobStep_JOB_STEP_PUBLISH_WRITE_ONLY JobStep = 1
 	// Wait for older schema leases, take the barrier timestamp and write the subtasks.
@@ -134,11 +181,11 @@ func (x JobStep) String() string {
 }
 
 func (JobStep) Descriptor() protoreflect.EnumDescriptor {
-	return file_job_proto_enumTypes[1].Descriptor()
+	return file_job_proto_enumTypes[2].Descriptor()
 }
 
 func (JobStep) Type() protoreflect.EnumType {
-	return &file_job_proto_enumTypes[1]
+	return &file_job_proto_enumTypes[2]
 }
 
 func (x JobStep) Number() protoreflect.EnumNumber {
@@ -147,7 +194,7 @@ func (x JobStep) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobStep.Descriptor instead.
 func (JobStep) EnumDescriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{1}
+	return file_job_proto_rawDescGZIP(), []int{2}
 }
 
 type FailureKind int32
@@ -211,11 +258,11 @@ func (x FailureKind) String() string {
 }
 
 func (FailureKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_job_proto_enumTypes[2].Descriptor()
+	return file_job_proto_enumTypes[3].Descriptor()
 }
 
 func (FailureKind) Type() protoreflect.EnumType {
-	return &file_job_proto_enumTypes[2]
+	return &file_job_proto_enumTypes[3]
 }
 
 func (x FailureKind) Number() protoreflect.EnumNumber {
@@ -224,7 +271,7 @@ func (x FailureKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureKind.Descriptor instead.
 func (FailureKind) EnumDescriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{2}
+	return file_job_proto_rawDescGZIP(), []int{3}
 }
 
 type SubtaskKind int32
@@ -263,11 +310,11 @@ func (x SubtaskKind) String() string {
 }
 
 func (SubtaskKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_job_proto_enumTypes[3].Descriptor()
+	return file_job_proto_enumTypes[4].Descriptor()
 }
 
 func (SubtaskKind) Type() protoreflect.EnumType {
-	return &file_job_proto_enumTypes[3]
+	return &file_job_proto_enumTypes[4]
 }
 
 func (x SubtaskKind) Number() protoreflect.EnumNumber {
@@ -276,7 +323,7 @@ func (x SubtaskKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubtaskKind.Descriptor instead.
 func (SubtaskKind) EnumDescriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{3}
+	return file_job_proto_rawDescGZIP(), []int{4}
 }
 
 // JobFailure is the cause of a rollback. It implements Go's error interface.
@@ -418,8 +465,10 @@ type JobPlan struct {
 	// The sizes of one copy of the indexes and of the runs. Only for the space check of other builds.
 	EstimatedIndexBytes uint64 `protobuf:"varint,21,opt,name=estimated_index_bytes,json=estimatedIndexBytes,proto3" json:"estimated_index_bytes,omitempty"`
 	EstimatedRunBytes   uint64 `protobuf:"varint,22,opt,name=estimated_run_bytes,json=estimatedRunBytes,proto3" json:"estimated_run_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The number of keyspaces that the pipeline fills, or 0 if it is that of Job.indexes.
+	TargetCount   uint32 `protobuf:"varint,23,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -546,6 +595,13 @@ func (x *JobPlan) GetEstimatedIndexBytes() uint64 {
 func (x *JobPlan) GetEstimatedRunBytes() uint64 {
 	if x != nil {
 		return x.EstimatedRunBytes
+	}
+	return 0
+}
+
+func (x *JobPlan) GetTargetCount() uint32 {
+	if x != nil {
+		return x.TargetCount
 	}
 	return 0
 }
@@ -713,7 +769,7 @@ type Job struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Identifies the submission after an unknown commit outcome.
 	RequestId uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// A DROP INDEX job starts in JOB_STATE_ROLLING_BACK and ends without a failure.
+	// Set only in the stored form of a JOB_KIND_INDEX_DROP, which package queue converts.
 	IsDrop  bool   `protobuf:"varint,3,opt,name=is_drop,json=isDrop,proto3" json:"is_drop,omitempty"`
 	TableId uint64 `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// DATABASE.TABLE
@@ -726,8 +782,8 @@ type Job struct {
 	Plan    *JobPlan    `protobuf:"bytes,10,opt,name=plan,proto3" json:"plan,omitempty"`
 	// T0: the timestamp of every base entry.
 	BarrierTimestamp uint64 `protobuf:"varint,11,opt,name=barrier_timestamp,json=barrierTimestamp,proto3" json:"barrier_timestamp,omitempty"`
-	// The row keys to scan.
-	TableSpan *Span `protobuf:"bytes,12,opt,name=table_span,json=tableSpan,proto3" json:"table_span,omitempty"`
+	// The positions to scan. Those of a table are its row keys.
+	SourceSpan *Span `protobuf:"bytes,12,opt,name=source_span,json=sourceSpan,proto3" json:"source_span,omitempty"`
 	// Subtasks with an id from 1 to subtask_count are active. Others belong to an unfinished write.
 	SubtaskCount uint64 `protobuf:"varint,13,opt,name=subtask_count,json=subtaskCount,proto3" json:"subtask_count,omitempty"`
 	// The owner resumes such a job once there is space.
@@ -740,8 +796,11 @@ type Job struct {
 	Events                   []*JobEvent  `protobuf:"bytes,18,rep,name=events,proto3" json:"events,omitempty"`
 	CreatedUnixMilliseconds  int64        `protobuf:"varint,19,opt,name=created_unix_milliseconds,json=createdUnixMilliseconds,proto3" json:"created_unix_milliseconds,omitempty"`
 	FinishedUnixMilliseconds int64        `protobuf:"varint,20,opt,name=finished_unix_milliseconds,json=finishedUnixMilliseconds,proto3" json:"finished_unix_milliseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	Kind                     JobKind      `protobuf:"varint,21,opt,name=kind,proto3,enum=rangefill.JobKind" json:"kind,omitempty"`
+	// Once set, the job cannot be paused or cancelled, and a failed step is retried instead of starting a rollback.
+	IsIrreversible bool `protobuf:"varint,22,opt,name=is_irreversible,json=isIrreversible,proto3" json:"is_irreversible,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -851,9 +910,9 @@ func (x *Job) GetBarrierTimestamp() uint64 {
 	return 0
 }
 
-func (x *Job) GetTableSpan() *Span {
+func (x *Job) GetSourceSpan() *Span {
 	if x != nil {
-		return x.TableSpan
+		return x.SourceSpan
 	}
 	return nil
 }
@@ -914,12 +973,26 @@ func (x *Job) GetFinishedUnixMilliseconds() int64 {
 	return 0
 }
 
+func (x *Job) GetKind() JobKind {
+	if x != nil {
+		return x.Kind
+	}
+	return JobKind_JOB_KIND_INDEX_BUILD
+}
+
+func (x *Job) GetIsIrreversible() bool {
+	if x != nil {
+		return x.IsIrreversible
+	}
+	return false
+}
+
 // Subtask is a span of work with its last checkpoint.
 type Subtask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind  SubtaskKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=rangefill.SubtaskKind" json:"kind,omitempty"`
-	// Row keys for a scan, otherwise index entries. A split lowers end_key.
+	// Source positions for a scan, otherwise keys of the target. A split lowers end_key.
 	Span *Span `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	// The work below next_key is committed. The subtask is done when next_key equals span.end_key.
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
@@ -1370,7 +1443,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xf6\x04\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\x99\x05\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1387,7 +1460,8 @@ const file_job_proto_rawDesc = "" +
 	"\x11has_volatile_runs\x18\v \x01(\bR\x0fhasVolatileRuns\x12(\n" +
 	"\x10index_size_ratio\x18\x14 \x01(\x02R\x0eindexSizeRatio\x122\n" +
 	"\x15estimated_index_bytes\x18\x15 \x01(\x04R\x13estimatedIndexBytes\x12.\n" +
-	"\x13estimated_run_bytes\x18\x16 \x01(\x04R\x11estimatedRunBytes\"N\n" +
+	"\x13estimated_run_bytes\x18\x16 \x01(\x04R\x11estimatedRunBytes\x12!\n" +
+	"\ftarget_count\x18\x17 \x01(\rR\vtargetCount\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +
@@ -1399,7 +1473,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xb0\x06\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\x83\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1414,9 +1488,9 @@ const file_job_proto_rawDesc = "" +
 	"\afailure\x18\t \x01(\v2\x15.rangefill.JobFailureR\afailure\x12&\n" +
 	"\x04plan\x18\n" +
 	" \x01(\v2\x12.rangefill.JobPlanR\x04plan\x12+\n" +
-	"\x11barrier_timestamp\x18\v \x01(\x04R\x10barrierTimestamp\x12.\n" +
-	"\n" +
-	"table_span\x18\f \x01(\v2\x0f.rangefill.SpanR\ttableSpan\x12#\n" +
+	"\x11barrier_timestamp\x18\v \x01(\x04R\x10barrierTimestamp\x120\n" +
+	"\vsource_span\x18\f \x01(\v2\x0f.rangefill.SpanR\n" +
+	"sourceSpan\x12#\n" +
 	"\rsubtask_count\x18\r \x01(\x04R\fsubtaskCount\x122\n" +
 	"\x16is_paused_by_full_disk\x18\x0e \x01(\bR\x12isPausedByFullDisk\x12\x1f\n" +
 	"\vwait_reason\x18\x0f \x01(\tR\n" +
@@ -1426,7 +1500,9 @@ const file_job_proto_rawDesc = "" +
 	"\bcounters\x18\x11 \x01(\v2\x16.rangefill.JobCountersR\bcounters\x12+\n" +
 	"\x06events\x18\x12 \x03(\v2\x13.rangefill.JobEventR\x06events\x12:\n" +
 	"\x19created_unix_milliseconds\x18\x13 \x01(\x03R\x17createdUnixMilliseconds\x12<\n" +
-	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\"\xd6\x06\n" +
+	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\x12&\n" +
+	"\x04kind\x18\x15 \x01(\x0e2\x12.rangefill.JobKindR\x04kind\x12'\n" +
+	"\x0fis_irreversible\x18\x16 \x01(\bR\x0eisIrreversible\"\xd6\x06\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1471,14 +1547,17 @@ const file_job_proto_rawDesc = "" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
 	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
-	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\x9a\x01\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*<\n" +
+	"\aJobKind\x12\x18\n" +
+	"\x14JOB_KIND_INDEX_BUILD\x10\x00\x12\x17\n" +
+	"\x13JOB_KIND_INDEX_DROP\x10\x01*\x9d\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +
 	"\x10JOB_STATE_PAUSED\x10\x02\x12\x1a\n" +
 	"\x16JOB_STATE_ROLLING_BACK\x10\x03\x12\x19\n" +
-	"\x15JOB_STATE_ROLLED_BACK\x10\x04\x12\x14\n" +
-	"\x10JOB_STATE_PUBLIC\x10\x05*\xcf\x01\n" +
+	"\x15JOB_STATE_ROLLED_BACK\x10\x04\x12\x17\n" +
+	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xcf\x01\n" +
 	"\aJobStep\x12\x11\n" +
 	"\rJOB_STEP_PLAN\x10\x00\x12\x1f\n" +
 	"\x1bJOB_STEP_PUBLISH_WRITE_ONLY\x10\x01\x12\x1c\n" +
@@ -1519,51 +1598,53 @@ func file_job_proto_rawDescGZIP() []byte {
 	return file_job_proto_rawDescData
 }
 
-var file_job_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_job_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_job_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_job_proto_goTypes = []any{
-	(JobState)(0),              // 0: rangefill.JobState
-	(JobStep)(0),               // 1: rangefill.JobStep
-	(FailureKind)(0),           // 2: rangefill.FailureKind
-	(SubtaskKind)(0),           // 3: rangefill.SubtaskKind
-	(*JobFailure)(nil),         // 4: rangefill.JobFailure
-	(*JobEvent)(nil),           // 5: rangefill.JobEvent
-	(*JobPlan)(nil),            // 6: rangefill.JobPlan
-	(*PlanPage)(nil),           // 7: rangefill.PlanPage
-	(*JobCounters)(nil),        // 8: rangefill.JobCounters
-	(*Job)(nil),                // 9: rangefill.Job
-	(*Subtask)(nil),            // 10: rangefill.Subtask
-	(*RunPart)(nil),            // 11: rangefill.RunPart
-	(*Run)(nil),                // 12: rangefill.Run
-	(*WorkerRegistration)(nil), // 13: rangefill.WorkerRegistration
-	(*Table)(nil),              // 14: rangefill.Table
-	(*Index)(nil),              // 15: rangefill.Index
-	(*Span)(nil),               // 16: rangefill.Span
+	(JobKind)(0),               // 0: rangefill.JobKind
+	(JobState)(0),              // 1: rangefill.JobState
+	(JobStep)(0),               // 2: rangefill.JobStep
+	(FailureKind)(0),           // 3: rangefill.FailureKind
+	(SubtaskKind)(0),           // 4: rangefill.SubtaskKind
+	(*JobFailure)(nil),         // 5: rangefill.JobFailure
+	(*JobEvent)(nil),           // 6: rangefill.JobEvent
+	(*JobPlan)(nil),            // 7: rangefill.JobPlan
+	(*PlanPage)(nil),           // 8: rangefill.PlanPage
+	(*JobCounters)(nil),        // 9: rangefill.JobCounters
+	(*Job)(nil),                // 10: rangefill.Job
+	(*Subtask)(nil),            // 11: rangefill.Subtask
+	(*RunPart)(nil),            // 12: rangefill.RunPart
+	(*Run)(nil),                // 13: rangefill.Run
+	(*WorkerRegistration)(nil), // 14: rangefill.WorkerRegistration
+	(*Table)(nil),              // 15: rangefill.Table
+	(*Index)(nil),              // 16: rangefill.Index
+	(*Span)(nil),               // 17: rangefill.Span
 }
 var file_job_proto_depIdxs = []int32{
-	2,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
-	14, // 1: rangefill.JobPlan.table:type_name -> rangefill.Table
-	15, // 2: rangefill.Job.indexes:type_name -> rangefill.Index
-	0,  // 3: rangefill.Job.state:type_name -> rangefill.JobState
-	1,  // 4: rangefill.Job.step:type_name -> rangefill.JobStep
-	4,  // 5: rangefill.Job.failure:type_name -> rangefill.JobFailure
-	6,  // 6: rangefill.Job.plan:type_name -> rangefill.JobPlan
-	16, // 7: rangefill.Job.table_span:type_name -> rangefill.Span
-	8,  // 8: rangefill.Job.counters:type_name -> rangefill.JobCounters
-	5,  // 9: rangefill.Job.events:type_name -> rangefill.JobEvent
-	3,  // 10: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	16, // 11: rangefill.Subtask.span:type_name -> rangefill.Span
-	16, // 12: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	11, // 13: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	8,  // 14: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
-	5,  // 15: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	16, // 16: rangefill.Run.span:type_name -> rangefill.Span
-	11, // 17: rangefill.Run.parts:type_name -> rangefill.RunPart
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
+	15, // 1: rangefill.JobPlan.table:type_name -> rangefill.Table
+	16, // 2: rangefill.Job.indexes:type_name -> rangefill.Index
+	1,  // 3: rangefill.Job.state:type_name -> rangefill.JobState
+	2,  // 4: rangefill.Job.step:type_name -> rangefill.JobStep
+	5,  // 5: rangefill.Job.failure:type_name -> rangefill.JobFailure
+	7,  // 6: rangefill.Job.plan:type_name -> rangefill.JobPlan
+	17, // 7: rangefill.Job.source_span:type_name -> rangefill.Span
+	9,  // 8: rangefill.Job.counters:type_name -> rangefill.JobCounters
+	6,  // 9: rangefill.Job.events:type_name -> rangefill.JobEvent
+	0,  // 10: rangefill.Job.kind:type_name -> rangefill.JobKind
+	4,  // 11: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
+	17, // 12: rangefill.Subtask.span:type_name -> rangefill.Span
+	17, // 13: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	12, // 14: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	9,  // 15: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	6,  // 16: rangefill.Subtask.events:type_name -> rangefill.JobEvent
+	17, // 17: rangefill.Run.span:type_name -> rangefill.Span
+	12, // 18: rangefill.Run.parts:type_name -> rangefill.RunPart
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_job_proto_init() }
@@ -1578,7 +1659,7 @@ func file_job_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_job_proto_rawDesc), len(file_job_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -77,6 +77,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.IndexSizeRatio = m.IndexSizeRatio
 	r.EstimatedIndexBytes = m.EstimatedIndexBytes
 	r.EstimatedRunBytes = m.EstimatedRunBytes
+	r.TargetCount = m.TargetCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -161,7 +162,7 @@ func (m *Job) CloneVT() *Job {
 	r.Failure = m.Failure.CloneVT()
 	r.Plan = m.Plan.CloneVT()
 	r.BarrierTimestamp = m.BarrierTimestamp
-	r.TableSpan = m.TableSpan.CloneVT()
+	r.SourceSpan = m.SourceSpan.CloneVT()
 	r.SubtaskCount = m.SubtaskCount
 	r.IsPausedByFullDisk = m.IsPausedByFullDisk
 	r.WaitReason = m.WaitReason
@@ -169,6 +170,8 @@ func (m *Job) CloneVT() *Job {
 	r.Counters = m.Counters.CloneVT()
 	r.CreatedUnixMilliseconds = m.CreatedUnixMilliseconds
 	r.FinishedUnixMilliseconds = m.FinishedUnixMilliseconds
+	r.Kind = m.Kind
+	r.IsIrreversible = m.IsIrreversible
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*Index, len(rhs))
 		for k, v := range rhs {
@@ -418,6 +421,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 	if this.EstimatedRunBytes != that.EstimatedRunBytes {
 		return false
 	}
+	if this.TargetCount != that.TargetCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -555,7 +561,7 @@ func (this *Job) EqualVT(that *Job) bool {
 	if this.BarrierTimestamp != that.BarrierTimestamp {
 		return false
 	}
-	if !this.TableSpan.EqualVT(that.TableSpan) {
+	if !this.SourceSpan.EqualVT(that.SourceSpan) {
 		return false
 	}
 	if this.SubtaskCount != that.SubtaskCount {
@@ -594,6 +600,12 @@ func (this *Job) EqualVT(that *Job) bool {
 		return false
 	}
 	if this.FinishedUnixMilliseconds != that.FinishedUnixMilliseconds {
+		return false
+	}
+	if this.Kind != that.Kind {
+		return false
+	}
+	if this.IsIrreversible != that.IsIrreversible {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -956,6 +968,13 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TargetCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.EstimatedRunBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedRunBytes))
 		i--
@@ -1200,6 +1219,25 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIrreversible {
+		i--
+		if m.IsIrreversible {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.FinishedUnixMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedUnixMilliseconds))
 		i--
@@ -1269,8 +1307,8 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.TableSpan != nil {
-		size, err := m.TableSpan.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SourceSpan != nil {
+		size, err := m.SourceSpan.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1848,6 +1886,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.EstimatedRunBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EstimatedRunBytes))
 	}
+	if m.TargetCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TargetCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1953,8 +1994,8 @@ func (m *Job) SizeVT() (n int) {
 	if m.BarrierTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierTimestamp))
 	}
-	if m.TableSpan != nil {
-		l = m.TableSpan.SizeVT()
+	if m.SourceSpan != nil {
+		l = m.SourceSpan.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SubtaskCount != 0 {
@@ -1985,6 +2026,12 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.FinishedUnixMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedUnixMilliseconds))
+	}
+	if m.Kind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.IsIrreversible {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2700,6 +2747,25 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetCount", wireType)
+			}
+			m.TargetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3334,7 +3400,7 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TableSpan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceSpan", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3361,10 +3427,10 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.TableSpan == nil {
-				m.TableSpan = &Span{}
+			if m.SourceSpan == nil {
+				m.SourceSpan = &Span{}
 			}
-			if err := m.TableSpan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SourceSpan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3566,6 +3632,45 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= JobKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIrreversible", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIrreversible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

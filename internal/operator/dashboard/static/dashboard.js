@@ -78,7 +78,7 @@ function createActiveJob(job) {
     ["stale epochs / tokens", `${formatCount(job.stale_epoch_rejection_count)} / ${formatCount(job.stale_token_rejection_count)}`],
   ];
   return createElement("article", {},
-    createElement("h3", {}, createHistoryLink(job), `: ${job.indexes.join(", ")} on ${job.table}`),
+    createElement("h3", {}, createHistoryLink(job), `: ${job.kind} ${job.indexes.join(", ")} on ${job.table}`),
     createElement("div", { class: "figures" },
       figures.map(([label, value]) => createElement("div", {}, createElement("strong", {}, value), createText("muted", label)))),
     job.wait_reason ? createElement("p", { class: "warning" }, `Waiting: ${job.wait_reason}`) : null,
@@ -88,12 +88,12 @@ function createActiveJob(job) {
 }
 
 function renderJobs(jobs) {
-  const isFinished = (job) => job.state === "public" || job.state === "rolled_back";
+  const isFinished = (job) => ["public", "succeeded", "rolled_back"].includes(job.state);
   const activeJobs = jobs.filter((job) => !isFinished(job)).sort((left, right) => left.id - right.id).map(createActiveJob);
   const finishedRows = jobs.filter(isFinished).map((job) => [
     createHistoryLink(job), formatDateTime(Date.parse(job.created_at) + 1000 * job.elapsed_seconds),
     job.table, job.indexes.join(", "), formatCount(job.rows_total), formatSeconds(job.elapsed_seconds),
-    job.state === "public" ? createText("good", "public") : createText("bad", `rolled back: ${job.error}`),
+    job.state === "rolled_back" ? createText("bad", `rolled back: ${job.error}`) : createText("good", job.state),
   ]);
   replaceContent("jobs",
     activeJobs.length ? activeJobs : createElement("p", { class: "muted" }, "No build is running. CREATE INDEX starts one."),

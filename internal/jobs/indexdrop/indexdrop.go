@@ -1,0 +1,122 @@
+// Package indexdrop is the job of DROP INDEX. It takes one index back through its schema states.
+//
+// Invariant: the job is irreversible. It fails only before its first schema version.
+package indexdrop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/schemachange"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+var removal = schemachange.Removal{
+	FinalState: pb.JobState_JOB_STATE_SUCCEEDED,
+	BeforeVersion: func(ctx context.Context, driver *owner.Driver, table *pb.Table, indexes []*pb.Index, state pb.IndexState) error {
+		if state != pb.IndexState_INDEX_STATE_DELETE_ONLY {
+			return nil
+		}
+		return resolveStagedRows(ctx, driver, table, indexes[0].KeyspaceId)
+	},
+}
+
+// Kind implements owner.Kind and worker.Kind.
+type Kind struct{}
+
+// AdvanceJob implements owner.Kind.
+func (Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
+	if err := faults.Reach(ctx, "owner.before_rollback"); err != nil {
+		return err
+	}
+	switch driver.Job.Step {
+	case pb.JobStep_JOB_STEP_PLAN:
+		return startRemoval(ctx, driver)
+	case pb.JobStep_JOB_STEP_DROP:
+		return removal.AdvanceRemoval(ctx, driver)
+	default:
+		return driver.RejectStep()
+	}
+}
+
+// RollBackJob implements owner.Kind. A drop has no rollback.
+func (Kind) RollBackJob(_ context.Context, driver *owner.Driver) error { return driver.RejectStep() }
+
+// RunSubtask implements worker.Kind. A drop has no subtasks.
+func (Kind) RunSubtask(_ context.Context, task *worker.Execution) error { return task.RejectSubtask() }
+
+// startRemoval finds the index that the statement named, and takes it one state back.
+func startRemoval(ctx context.Context, driver *owner.Driver) error {
+	table, err := schemachange.WaitForSingleVersion(ctx, driver)
+	if errors.Is(err, catalog.ErrTableNotFound) {
+		return driver.FinishJob(ctx, pb.JobState_JOB_STATE_SUCCEEDED)
+	} else if err != nil {
+		return err
+	}
+	index, failure := findDroppableIndex(table, driver.Job.TableName, driver.Job.Indexes[0])
+	if failure.GetKind() == pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED {
+		if err := waitForEarlierBuilds(ctx, driver, table); err != nil {
+			return err
+		}
+	}
+	if failure != nil {
+		final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_ROLLED_BACK)
+		if err != nil {
+			return err
+		}
+		final.Failure = failure
+		return driver.WriteJob(ctx, final, nil)
+	}
+	next := driver.Job.CloneVT()
+	next.Step, next.WaitReason, next.Indexes[0] = pb.JobStep_JOB_STEP_DROP, "", index.CloneVT()
+	// The record must fit in a transaction beside a table definition of any size.
+	next.Indexes[0].Comment = ""
+	return removal.PublishPreviousState(ctx, driver, table, next)
+}
+
+// waitForEarlierBuilds returns once the earlier builds on table have finished, with owner.ErrConflict if table is outdated.
+func waitForEarlierBuilds(ctx context.Context, driver *owner.Driver, table catalog.Table) error {
+	client := queue.NewClient(driver.Runtime, driver.Metadata)
+	jobs, err := client.ListActiveJobs(ctx, table.TableId)
+	if err != nil {
+		return err
+	}
+	for _, job := range jobs {
+		if job.Id < driver.JobID && job.Kind == pb.JobKind_JOB_KIND_INDEX_BUILD {
+			reason := fmt.Sprintf("job %d may add another index on the AUTO_INCREMENT column", job.Id)
+			return errors.Join(owner.ErrConflict, driver.RunWithWaitReason(ctx, reason, func() error { return client.Wait(ctx, job.Id) }))
+		}
+	}
+	current, err := driver.Catalog.GetTableByID(ctx, table.TableId)
+	if err == nil && current.Version != table.Version {
+		return owner.ErrConflict
+	}
+	return err
+}
+
+// findDroppableIndex repeats the checks of DROP INDEX, since the table may have changed while the job waited.
+func findDroppableIndex(table catalog.Table, tableName string, submitted *pb.Index) (*pb.Index, *pb.JobFailure) {
+	if !strings.EqualFold(table.GetQualifiedName(), tableName) {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement renamed table %s to %s; nothing was dropped", tableName, table.GetQualifiedName())
+	}
+	index := table.FindSameIndex(submitted)
+	if index == nil && table.FindIndex(submitted.Name).GetState() == pb.IndexState_INDEX_STATE_PUBLIC {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement gave the name %q to another index; nothing was dropped", submitted.Name)
+	} else if index == nil {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, "table %s has no index %q", table.GetQualifiedName(), submitted.Name)
+	}
+	remaining := table.CloneVT()
+	remaining.Indexes = slices.DeleteFunc(remaining.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId })
+	if table.IsAutoIncrementIndexed() && !remaining.IsAutoIncrementIndexed() {
+		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED, "index %q is the last key of the AUTO_INCREMENT column", index.Name)
+	}
+	return index, nil
+}

@@ -1,0 +1,26 @@
+package jobs
+
+import (
+	"rangefill/internal/jobs/indexbuild"
+	"rangefill/internal/jobs/indexdrop"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/pipeline"
+	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/rpc/pb"
+)
+
+// Kind is one kind of job. docs/jobs.md explains how to add one.
+type Kind interface {
+	owner.Kind
+	worker.Kind
+}
+
+// MakeKinds returns the kinds of job that one node executes.
+func MakeKinds(options sizing.Options) map[pb.JobKind]Kind {
+	planner := pipeline.NewPlanner(options)
+	return map[pb.JobKind]Kind{
+		pb.JobKind_JOB_KIND_INDEX_BUILD: indexbuild.Kind{Planner: planner},
+		pb.JobKind_JOB_KIND_INDEX_DROP:  indexdrop.Kind{},
+	}
+}

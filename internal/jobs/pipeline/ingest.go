@@ -1,0 +1,71 @@
+package pipeline
+
+import (
+	"context"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// runIngest merges the subtask's partitions from all runs into the base of their keyspace.
+func (task *execution) runIngest(ctx context.Context) error {
+	runs := task.getRuns()
+	if !queue.AreRunsTiling(runs, task.Job.SourceSpan) {
+		return worker.ErrInputChanged
+	}
+	return task.newMerge(runs, ingestOutput{task}).runMerge(ctx)
+}
+
+// getRuns returns the job's current runs in row key order.
+func (task *execution) getRuns() []queue.Run {
+	mirror := task.Mirror
+	mirror.Lock()
+	defer mirror.Unlock()
+	if job := mirror.GetState().GetJob(task.Job.Id); job != nil {
+		return job.GetRuns()
+	}
+	return nil
+}
+
+// ingestOutput writes one segment file per checkpoint.
+type ingestOutput struct{ task *execution }
+
+func (output ingestOutput) reset(window *window) {
+	buffers := output.task.buffers
+	buffers.segment.Reset()
+	// A segment is denser than the slices that it is merged from.
+	buffers.segment.Grow(window.bufferBytes)
+}
+
+func (output ingestOutput) addKeys(keys *block.Vector) error {
+	return output.task.target.WriteRecords(&output.task.buffers.segment, keys)
+}
+
+func (output ingestOutput) getSizeBytes() uint64 {
+	return uint64(output.task.buffers.segment.GetSizeBytes())
+}
+
+func (output ingestOutput) write(ctx context.Context, span *pb.Span, entryCount uint64, work *worker.Checkpoint) error {
+	task := output.task
+	work.Update = func(subtask *pb.Subtask) { subtask.Counters.IngestedEntryCount += entryCount }
+	// A span without entries is ingested too, because a predecessor may have left some in it.
+	file := kvclient.SegmentFile{Span: span, RowCount: entryCount}
+	if entryCount > 0 {
+		file.Data = task.buffers.segment.Finish()
+	} else if faults.IsDisabled(faults.SpanReplacement) {
+		return nil
+	}
+	if err := faults.Reach(ctx, "worker.ingest.before_ingest"); err != nil {
+		return err
+	}
+	options := kvclient.IngestOptions{Claim: task.Claim, JobID: task.Job.Id, Timestamp: task.Job.BarrierTimestamp}
+	if err := task.Limits.Write.RunTransfer(ctx, task.Runtime, func() error { return task.KV.IngestFiles(ctx, options, file) }); err != nil {
+		return err
+	}
+	task.FinishStage("write")
+	return nil
+}

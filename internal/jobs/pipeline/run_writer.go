@@ -1,0 +1,82 @@
+package pipeline
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/runcopies"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// makeRunName returns a name that no other claim or attempt uses.
+func (task *execution) makeRunName() string {
+	task.runCount++
+	return fmt.Sprintf("run-%d-%d-%d-%d", task.Job.Id, task.Subtask.Id, task.Claim.FencingToken, task.runCount)
+}
+
+// writeRun stores the copies of data and records their stores in part. It gives up only when the
+// claim has ended or too few stores have space.
+func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []byte, entryCount uint64) error {
+	if err := faults.Reach(ctx, "worker."+queue.FormatKind(task.Subtask.Kind)+".before_write_run"); err != nil {
+		return err
+	}
+	file := &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(data)), Checksum: segment.Checksum(data)}
+	part.SizeBytes, part.Checksum = file.SizeBytes, file.Checksum
+	failureCounts := map[uint64]int{}
+	placement := runcopies.Placement{Seed: part.FileName, FailureCounts: failureCounts, IsSuspect: task.KV.IsStoreSuspect}
+	if task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_COMBINE {
+		placement.Seed = queue.MakePartsPrefix(task.Job.Id, task.Subtask.Id)
+	}
+	var backoff concurrency.Backoff
+	for {
+		stores, err := task.Stores.ListStores(ctx)
+		if err != nil {
+			return err
+		}
+		stores = slices.DeleteFunc(slices.Clone(stores), func(store *pb.StoreStatus) bool { return store.Store.IsLost })
+		missingCount := min(task.Job.Plan.GetRunCopyCount(), max(len(stores), 1)) - len(part.StoreIds)
+		if missingCount <= 0 {
+			task.FinishStage("write")
+			return nil
+		}
+		targets := placement.ChooseStores(stores, part.StoreIds, missingCount)
+		// A store is tried a second time only when all others have failed too.
+		isRepeated := len(targets) == 0 || slices.ContainsFunc(targets, func(storeID uint64) bool { return failureCounts[storeID] > 0 })
+		if isRepeated {
+			if err := backoff.Wait(ctx, task.Runtime); err != nil {
+				return err
+			}
+		}
+		errs := make([]error, len(targets))
+		group, _ := concurrency.NewGroup(ctx, task.Runtime, 0)
+		for index, storeID := range targets {
+			if failureCounts[storeID] == 0 {
+				task.unrecordedCopies = append(task.unrecordedCopies, runCopy{part.FileName, storeID})
+			}
+			// A merge reads the first copy while that works.
+			request := &pb.PutFileRequest{
+				File: file, Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.Job.Id, Claim: task.Claim, RowCount: entryCount, Data: data,
+				IsReadSoon: len(part.StoreIds)+index == 0, IsVolatile: task.Job.Plan.HasVolatileRuns,
+			}
+			group.Go(func() error { errs[index] = task.KV.PutFile(ctx, storeID, request); return nil })
+		}
+		_ = group.Wait()
+		for index, err := range errs {
+			code := pb.GetErrorCode(err)
+			switch {
+			case err == nil:
+				part.StoreIds = append(part.StoreIds, targets[index])
+			case ctx.Err() != nil, code == pb.ErrorCode_ERROR_CODE_STALE_TOKEN, code == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST,
+				code == pb.ErrorCode_ERROR_CODE_DISK_FULL && isRepeated:
+				return err
+			default:
+				failureCounts[targets[index]]++
+			}
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package pipeline
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/jobs/sortrun"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// Run collects the records of one checkpoint of a scan, in any order.
+type Run struct {
+	task                *execution
+	sortBytes, rowCount uint64
+}
+
+// GetRecords returns the vector to which a Source appends records. It calls FinishRows after every small batch.
+func (run *Run) GetRecords() *block.Vector { return run.task.buffers.builder.GetKeys() }
+
+// FinishRows follows the records of rowCount rows.
+func (run *Run) FinishRows(rowCount int) {
+	run.task.buffers.builder.EncodeFullBatch()
+	run.rowCount += uint64(rowCount)
+}
+
+// IsFull reports whether the records fill the slot's memory. They may be longer than those of the sample.
+func (run *Run) IsFull() bool {
+	return uint64(run.task.buffers.builder.GetMemoryBytes()) >= run.sortBytes
+}
+
+// runScan turns the rows of the subtask's span into one run per checkpoint.
+func (task *execution) runScan(ctx context.Context) error {
+	for {
+		startKey := task.Subtask.NextKey
+		nextKey, rowCount, err := task.readRows(ctx)
+		if err != nil {
+			return err
+		}
+		task.FinishStage("read")
+		readDuration := task.GetCheckpointAge()
+		work := worker.Checkpoint{NextKey: nextKey, RowCount: rowCount, Update: func(subtask *pb.Subtask) {
+			subtask.LastReadMicroseconds = uint64(readDuration.Microseconds())
+			if subtask.IsRescan {
+				subtask.Counters.RescannedRowCount += rowCount
+			} else {
+				subtask.Counters.ScannedRowCount += rowCount
+			}
+		}}
+		if run := (&pb.Run{Span: &pb.Span{StartKey: startKey, EndKey: nextKey}}); !run.Span.IsEmpty() {
+			name := task.makeRunName()
+			if rowCount > 0 {
+				if run.Parts, err = task.sortAndWriteRun(ctx, name); err != nil {
+					return err
+				}
+			}
+			work.Operations = []metakv.Operation{metakv.Put(queue.MakeRunKey(task.Job.Id, name), queue.Encode(run))}
+		}
+		if err := task.commitCheckpoint(ctx, work); err != nil {
+			return err
+		}
+	}
+}
+
+// readRows fills the builder with the records of one checkpoint's rows, which end before nextKey.
+func (task *execution) readRows(ctx context.Context) (nextKey []byte, rowCount uint64, err error) {
+	rowLimit, sortBytes := sizing.GetRunCapacity(task.SlotBytes, task.Job.Plan)
+	rowLimit = min(rowLimit, task.Job.Plan.CheckpointRowLimit)
+	run := &Run{task: task, sortBytes: sortBytes}
+	task.buffers.builder.Reset()
+
+	span := task.Subtask.GetRemainingSpan()
+	for !span.IsEmpty() && run.rowCount < rowLimit && !run.IsFull() {
+		grant, err := task.AcquireRows(ctx, rowLimit-run.rowCount)
+		if err != nil {
+			return nil, 0, err
+		}
+		if grant == 0 {
+			break
+		}
+		if err := faults.Reach(ctx, "worker.scan.before_read"); err != nil {
+			return nil, 0, err
+		}
+		grantEnd := run.rowCount + grant
+		reachedKey, err := task.source.ReadRows(ctx, span, grant, run)
+		if err != nil {
+			return nil, 0, err
+		}
+		task.ReturnRows(grantEnd - min(run.rowCount, grantEnd))
+		if bytes.Equal(reachedKey, span.StartKey) {
+			if run.rowCount > 0 {
+				break
+			}
+			return nil, 0, fmt.Errorf("scan of %s with row_limit=%d made no progress", span.FormatHex(), grant)
+		}
+		span = &pb.Span{StartKey: reachedKey, EndKey: span.EndKey}
+	}
+	return span.StartKey, run.rowCount, nil
+}
+
+func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.RunPart, error) {
+	if err := faults.Reach(ctx, "worker.scan.before_sort"); err != nil {
+		return nil, err
+	}
+	buffers := task.buffers
+	var digest sortrun.Digest
+	checker := task.target.NewChecker()
+	buffers.builder.OnSorted = checker.AddRecords
+	err := task.Limits.Compute.RunLimited(ctx, func() error {
+		buffers.file, digest = buffers.builder.EncodeRun(buffers.file, task.Plan.PartitionKeys[1:], &buffers.merger)
+		return nil
+	})
+	if err == nil {
+		err = checker.CheckRecords(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if digest.RowCount != uint64(buffers.builder.Len()) {
+		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", worker.ErrDefect, digest.RowCount, buffers.builder.Len())
+	}
+	task.FinishStage("sort")
+	part := &pb.RunPart{FileName: name, EndPartition: uint32(len(task.Plan.PartitionKeys))}
+	return []*pb.RunPart{part}, task.Limits.Write.RunTransfer(ctx, task.Runtime, func() error {
+		return task.writeRun(ctx, part, buffers.file, digest.RowCount)
+	})
+}

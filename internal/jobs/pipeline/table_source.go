@@ -1,0 +1,82 @@
+package pipeline
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/jobs/entries"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/rpc/pb"
+)
+
+// minChunkLimitBytes lets the entries of an ordinary chunk fit, however small the slot.
+const minChunkLimitBytes = 8 << 20
+
+// RowEncoder turns the rows of a table into records.
+type RowEncoder interface {
+	// GetFieldIndexes returns the columns to read.
+	GetFieldIndexes() []uint32
+	// SplitRows yields rows in batches whose records fit in memory.
+	SplitRows(rows *block.Rows) iter.Seq[*block.Rows]
+	// AppendEntries appends one record per row and target keyspace.
+	AppendEntries(records *block.Vector, rows *block.Rows) error
+}
+
+// TableSource is the Source for a live table. Its positions are row keys.
+//
+// Each read has its own timestamp, above the barrier timestamp. Any row that changed since the
+// barrier has newer versions of its records in delta, so it does not matter which version is read.
+type TableSource struct{ Encoder RowEncoder }
+
+// ReadRows implements Source.
+func (source TableSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit uint64, run *Run) (reachedKey []byte, err error) {
+	task := run.task
+	options := kvclient.ScanOptions{
+		Span: span, FieldIndexes: source.Encoder.GetFieldIndexes(), RowLimit: min(rowLimit, cmp.Or(task.maxScanRowCount, rowLimit)), JobID: task.Job.Id,
+	}
+	if options.Timestamp, err = task.KV.GetTimestamp(ctx); err != nil {
+		return nil, err
+	}
+	options.Duration = task.GetTimeUntilCheckpoint()
+	reachedKey, err = task.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
+		if err := source.encodeChunk(ctx, chunk, run); err != nil || !run.IsFull() {
+			return err
+		}
+		return kvclient.ErrStopScan
+	})
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT {
+		return reachedKey, nil
+	}
+	return reachedKey, err
+}
+
+// encodeChunk fails if the entries exceed the slot, because a checkpoint cannot end within a chunk. The next attempt reads fewer rows at once.
+func (source TableSource) encodeChunk(ctx context.Context, chunk *pb.ScanChunk, run *Run) error {
+	task, rowCount := run.task, uint64(0)
+	rows, builder := &task.buffers.rows, &task.buffers.builder
+	maxBytes := max(int(task.SlotBytes), builder.GetMemoryBytes()+minChunkLimitBytes)
+	for _, rowBlock := range chunk.Blocks {
+		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
+			return err
+		}
+		for batch := range source.Encoder.SplitRows(rows) {
+			if builder.GetMemoryBytes() > maxBytes {
+				task.maxScanRowCount = max(rowCount/4, 1)
+				return fmt.Errorf("the entries exceed max_bytes=%d after %d of a chunk's %d rows", maxBytes, rowCount, chunk.RowCount)
+			}
+			if err := cmp.Or(source.Encoder.AppendEntries(run.GetRecords(), batch), ctx.Err()); err != nil {
+				return err
+			}
+			run.FinishRows(batch.Len())
+			rowCount += uint64(batch.Len())
+		}
+	}
+	if rowCount != chunk.RowCount {
+		return fmt.Errorf("%w: a scan chunk has %d rows (expected %d)", worker.ErrDefect, rowCount, chunk.RowCount)
+	}
+	return nil
+}
