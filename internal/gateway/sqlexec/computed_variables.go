@@ -3,21 +3,11 @@ package sqlexec
 // These system variables report state that the engine's map of variables does not hold.
 
 import (
-	"context"
-	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/mysql"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"rangefill/internal/jobs/queue"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 const (
@@ -55,6 +45,13 @@ func (session *Session) resetDiagnostics() {
 	session.ClearWarnings()
 }
 
+// Warnings implements sql.Session with the oldest warning first, as MySQL lists them.
+func (session *Session) Warnings() []*sql.Warning {
+	warnings := session.BaseSession.Warnings()
+	slices.Reverse(warnings)
+	return warnings
+}
+
 // listStateVariables returns the definitions that the engine lacks, or has with another type.
 func listStateVariables() []sql.SystemVariable {
 	sessionScope, globalScope := sql.GetMysqlScope(sql.SystemVariableScope_Session), sql.GetMysqlScope(sql.SystemVariableScope_Global)
@@ -71,61 +68,4 @@ func listStateVariables() []sql.SystemVariable {
 		variables = append(variables, &sql.MysqlSystemVariable{Name: name, Scope: sessionScope, Type: types.NewSystemUintType(name, 0, math.MaxUint64), Default: uint64(0)})
 	}
 	return variables
-}
-
-// variableListing corrects the engine's SHOW VARIABLES, which has the defaults of computed variables, and numbers in a text column.
-type variableListing struct{ sql.Node }
-
-func replaceShowVariables(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if _, isListing := node.(*plan.ShowVariables); isListing {
-		return variableListing{node}, transform.NewTree, nil
-	}
-	return node, transform.SameTree, nil
-}
-
-// databaseVariables are those that the engine derives from the default database when it binds them.
-var databaseVariables = []string{"character_set_database", "collation_database"}
-
-// RowIter implements sql.ExecSourceRel.
-func (listing variableListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.RowIter, error) {
-	session, isGlobal := ctx.Session.(*Session), listing.Node.(*plan.ShowVariables).Global
-	iterator, err := session.executor.engine.Analyzer.ExecBuilder.Build(ctx, listing.Node, outerRow)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := sql.RowIterToRows(ctx, iterator)
-	for _, row := range rows {
-		name := strings.ToLower(row[0].(string))
-		if name == queue.RowLimitSetting {
-			row[1] = session.formatRowLimit(ctx)
-		} else if !isGlobal && (computedVariables[name] != nil || slices.Contains(databaseVariables, name)) {
-			if row[1], err = session.formatVariable(ctx, name); err != nil {
-				return nil, err
-			}
-		} else if row[1] != nil {
-			row[1] = fmt.Sprint(row[1])
-		}
-	}
-	return sql.RowsToRowIter(rows...), err
-}
-
-// formatVariable returns the text of @@name.
-func (session *Session) formatVariable(ctx *sql.Context, name string) (any, error) {
-	variable, err := environment{session: session}.BindVariable(ctx, ast.NewColName("@@"+name))
-	if err != nil {
-		return nil, err
-	}
-	return scalar.NewText(ctx, variable).Eval(ctx, nil)
-}
-
-// formatRowLimit warns and returns nil if the meta nodes do not answer, so that the other variables are still listed.
-func (session *Session) formatRowLimit(ctx *sql.Context) any {
-	readContext, cancel := context.WithTimeout(ctx, settingReadTimeout)
-	defer cancel()
-	rowsPerSecond, err := session.executor.jobs.GetRowLimit(readContext)
-	if err != nil {
-		ctx.Warn(mysql.ERUnknownError, "Cannot read %s: %v", queue.RowLimitSetting, err)
-		return nil
-	}
-	return fmt.Sprint(rowsPerSecond)
 }

@@ -1,6 +1,6 @@
 // Package sqlexec executes statements for sessions: package query runs those that read or write rows,
-// package ddl schema changes, package accounts its statements, the SQL engine SHOW and SET, and this package
-// transaction control and settings.
+// package ddl schema changes, package accounts its statements, package introspection SHOW, the SQL engine SET,
+// and this package transaction control and settings.
 //
 // The engine sees no transactions. Its own handling commits after some errors and drops the errors
 // of some commits.
@@ -17,6 +17,8 @@ package sqlexec
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -27,6 +29,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/gateway/accounts"
+	"rangefill/internal/gateway/introspection"
 	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/jobs/queue"
@@ -46,6 +49,7 @@ type Executor struct {
 	cluster     *sqltable.Cluster
 	jobs        *queue.Client
 	engine      *sqle.Engine
+	showPlanner introspection.Planner
 	processList processList
 	// processID numbers statements.
 	processID atomic.Uint64
@@ -69,7 +73,10 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	engineAnalyzer.Catalog.AuthHandler = accounts.Authorizer{}
 	executor.Accounts = accounts.NewRegistry(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
 	databases.waitForAccounts = executor.Accounts.WaitForLease
-	if err := defineVariables(executor.jobs); err != nil {
+	executor.showPlanner = introspection.Planner{
+		Analyzer: engineAnalyzer, Accounts: executor.Accounts, ComputedVariables: slices.Collect(maps.Keys(computedVariables)), ReadRowLimit: executor.readRowLimit,
+	}
+	if err := executor.defineVariables(); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)
 	}
 	return executor, nil
@@ -97,7 +104,7 @@ func (executor *Executor) WaitUntilReady(ctx context.Context) error {
 type provider struct {
 	*sqltable.Cluster
 	sql.ExternalStoredProcedureRegistry
-	system   *systemDatabase
+	system   sql.Database
 	accounts *mysql_db.MySQLDb
 	// waitForAccounts returns once accounts has every acknowledged revocation.
 	waitForAccounts func(context.Context) error
@@ -106,10 +113,9 @@ type provider struct {
 func newProvider(executor *Executor) *provider {
 	created := &provider{
 		Cluster: executor.cluster, ExternalStoredProcedureRegistry: sql.NewExternalStoredProcedureRegistry(),
-		system: &systemDatabase{jobs: newJobsTable(executor.jobs)},
 	}
-	created.system.indexes = sqltable.NewIndexesTable(sqltable.SystemDatabaseName, indexesTableName, created.AllDatabases)
-	for _, procedure := range makeJobProcedures(executor) {
+	created.system = introspection.NewSystemDatabase(executor.jobs, created.AllDatabases)
+	for _, procedure := range introspection.MakeJobProcedures(executor.jobs) {
 		created.Register(procedure)
 	}
 	return created

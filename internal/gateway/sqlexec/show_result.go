@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"rangefill/internal/gateway/introspection"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -50,7 +52,7 @@ func addPatternWriter(show *ast.Show, writer ResultWriter) ResultWriter {
 func (session *Session) runShow(ctx *sql.Context, show *ast.Show, node sql.Node, flags *sql.QueryFlags, writer ResultWriter) (types.OkResult, error) {
 	counter := &countingWriter{ResultWriter: addPatternWriter(show, writer)}
 	result, err := session.runPlan(ctx, node, flags, counter)
-	if _, isListing := caseSensitiveColumns[strings.ToLower(show.Type)]; isListing && err == nil {
+	if introspection.IsListing(show) && err == nil {
 		ctx.GetLastQueryInfo().FoundRows.Store(counter.rowCount)
 	}
 	return result, err

@@ -76,16 +76,18 @@ var isolationByClause = map[string]string{
 
 var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
 
+func (executor *Executor) readRowLimit(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, settingReadTimeout)
+	defer cancel()
+	return executor.jobs.GetRowLimit(ctx)
+}
+
 // defineVariables changes the engine's system variables, which are global to the process.
-func defineVariables(jobs *queue.Client) error {
+func (executor *Executor) defineVariables() error {
 	variables := []sql.SystemVariable{&sql.MysqlSystemVariable{
 		Name: queue.RowLimitSetting, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Dynamic: true,
 		Type: rowLimitType, Default: uint64(0),
-		ValueFunction: func() (any, error) {
-			ctx, cancel := context.WithTimeout(context.Background(), settingReadTimeout)
-			defer cancel()
-			return jobs.GetRowLimit(ctx)
-		},
+		ValueFunction: func() (any, error) { return executor.readRowLimit(context.Background()) },
 	}, &sql.MysqlSystemVariable{
 		Name: "time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemEnumType("time_zone", utcTimeZone, "UTC"), Default: utcTimeZone,

@@ -1,4 +1,4 @@
-package sqlexec
+package introspection
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
@@ -15,18 +14,14 @@ import (
 
 // columnListing corrects the engine's SHOW COLUMNS, which quotes defaults, appends the collation to the
 // type, and reports one collation for all columns. ORMs take the defaults of new rows from it.
-type columnListing struct{ sql.Node }
-
-func replaceShowColumns(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if _, isListing := node.(*plan.ShowColumns); isListing {
-		return columnListing{node}, transform.NewTree, nil
-	}
-	return node, transform.SameTree, nil
+type columnListing struct {
+	sql.Node
+	planner *Planner
 }
 
 // RowIter implements sql.ExecSourceRel.
 func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.RowIter, error) {
-	iterator, err := ctx.Session.(*Session).executor.engine.Analyzer.ExecBuilder.Build(ctx, listing.Node, outerRow)
+	iterator, err := listing.planner.Analyzer.ExecBuilder.Build(ctx, listing.Node, outerRow)
 	if err != nil {
 		return nil, err
 	}

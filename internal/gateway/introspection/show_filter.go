@@ -1,4 +1,4 @@
-package sqlexec
+package introspection
 
 // The engine's filters of SHOW compare every column by its bytes, and cannot read the value of a variable.
 
@@ -23,13 +23,16 @@ var caseSensitiveColumns = map[string][]string{
 	"databases": nil, "schemas": nil, "charset": nil, "variables": nil,
 }
 
+// IsListing reports whether MySQL runs show as a SELECT, which sets FOUND_ROWS().
+func IsListing(show *ast.Show) bool {
+	_, isListed := caseSensitiveColumns[strings.ToLower(show.Type)]
+	return isListed
+}
+
 // detachShowFilter returns a SHOW without its LIKE or WHERE clause, and that clause. For other statements the clause is nil.
 func detachShowFilter(statement *sqlparse.Statement) (unfiltered *sqlparse.Statement, filter *ast.ShowFilter) {
 	show, isShow := statement.Tree.(*ast.Show)
-	if !isShow {
-		return statement, nil
-	}
-	if _, isListed := caseSensitiveColumns[strings.ToLower(show.Type)]; !isListed {
+	if !isShow || !IsListing(show) {
 		return statement, nil
 	}
 	unfiltered, show = new(*statement), new(*show)
@@ -42,7 +45,7 @@ func detachShowFilter(statement *sqlparse.Statement) (unfiltered *sqlparse.State
 }
 
 // applyShowFilter returns the rows of listing that satisfy filter.
-func (names environment) applyShowFilter(ctx *sql.Context, listing sql.Node, show *ast.Show, filter *ast.ShowFilter) (sql.Node, error) {
+func applyShowFilter(ctx *sql.Context, names Binder, listing sql.Node, show *ast.Show, filter *ast.ShowFilter) (sql.Node, error) {
 	columns := sqltable.MakeCaseInsensitive(listing.Schema(ctx), caseSensitiveColumns[strings.ToLower(show.Type)]...)
 	syntax := filter.Filter
 	if syntax == nil {

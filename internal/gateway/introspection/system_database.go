@@ -1,4 +1,4 @@
-package sqlexec
+package introspection
 
 import (
 	"context"
@@ -21,6 +21,11 @@ const (
 type systemDatabase struct {
 	sqltable.TablesOnly
 	jobs, indexes sql.Table
+}
+
+// NewSystemDatabase returns the database that describes the jobs, and the indexes in the result of listDatabases.
+func NewSystemDatabase(jobs *queue.Client, listDatabases func(*sql.Context) []sql.Database) sql.Database {
+	return &systemDatabase{jobs: newJobsTable(jobs), indexes: sqltable.NewIndexesTable(sqltable.SystemDatabaseName, indexesTableName, listDatabases)}
 }
 
 func (*systemDatabase) Name() string     { return sqltable.SystemDatabaseName }
@@ -58,11 +63,11 @@ func newJobsTable(jobs *queue.Client) sql.Table {
 	})
 }
 
-// makeJobProcedures returns the procedures that control a job. They need the SUPER privilege.
-func makeJobProcedures(executor *Executor) []sql.ExternalStoredProcedureDetails {
+// MakeJobProcedures returns the procedures that control a job. They need the SUPER privilege.
+func MakeJobProcedures(jobs *queue.Client) []sql.ExternalStoredProcedureDetails {
 	var procedures []sql.ExternalStoredProcedureDetails
 	for name, control := range map[string]func(context.Context, uint64) error{
-		"pause_job": executor.jobs.Pause, "resume_job": executor.jobs.Resume, "cancel_job": executor.jobs.Cancel,
+		"pause_job": jobs.Pause, "resume_job": jobs.Resume, "cancel_job": jobs.Cancel,
 	} {
 		procedures = append(procedures, sql.ExternalStoredProcedureDetails{
 			Name: name, ReadOnly: true, Schema: sql.Schema{{Name: "id", Type: types.Uint64}, {Name: "state", Type: types.Text}},
@@ -73,7 +78,7 @@ func makeJobProcedures(executor *Executor) []sql.ExternalStoredProcedureDetails 
 				if err := control(ctx, jobID); err != nil {
 					return nil, err
 				}
-				status, err := executor.jobs.GetStatus(ctx, jobID)
+				status, err := jobs.GetStatus(ctx, jobID)
 				if err != nil {
 					return nil, err
 				}

@@ -1,4 +1,4 @@
-package sqlexec
+package introspection
 
 import (
 	"cmp"
@@ -9,28 +9,22 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
 // grantListing adds what the engine's SHOW GRANTS omits: a GRANT OPTION that is the only privilege of its level.
-type grantListing struct{ *plan.ShowGrants }
-
-func replaceShowGrants(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if show, isShow := node.(*plan.ShowGrants); isShow {
-		return grantListing{show}, transform.NewTree, nil
-	}
-	return node, transform.SameTree, nil
+type grantListing struct {
+	*plan.ShowGrants
+	planner *Planner
 }
 
 // RowIter implements sql.ExecSourceRel.
 func (listing grantListing) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter, error) {
-	executor := ctx.Session.(*Session).executor
-	iterator, err := executor.engine.Analyzer.ExecBuilder.Build(ctx, listing.ShowGrants, row)
+	iterator, err := listing.planner.Analyzer.ExecBuilder.Build(ctx, listing.ShowGrants, row)
 	if err != nil {
 		return nil, err
 	}
 	// Build has set For.
-	listed := executor.Accounts.FindAccount(sql.Client{User: listing.For.Name, Address: cmp.Or(listing.For.Host, accounts.AnyHost)})
+	listed := listing.planner.Accounts.FindAccount(sql.Client{User: listing.For.Name, Address: cmp.Or(listing.For.Host, accounts.AnyHost)})
 	if listed == nil {
 		return iterator, nil
 	}

@@ -1,6 +1,4 @@
-package sqlexec
-
-// These functions correct what the engine reports about warnings and keys.
+package introspection
 
 import (
 	"slices"
@@ -10,13 +8,6 @@ import (
 
 	"rangefill/internal/gateway/sqltable"
 )
-
-// Warnings implements sql.Session with the oldest warning first, as MySQL lists them.
-func (session *Session) Warnings() []*sql.Warning {
-	warnings := session.BaseSession.Warnings()
-	slices.Reverse(warnings)
-	return warnings
-}
 
 // replaceColumnKeys corrects information_schema.columns, in which the engine reports MUL for every
 // column of a non-unique index, also for a unique one or one that is not the first.
