@@ -132,6 +132,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [Root read revoked privileges on another gateway](bug-root-reads-stale-accounts.md)
 - [`DROP INDEX` of an index without a quorum took 63 s](bug-drop-index-waits-for-lost-quorum.md)
 - [`accept-old-meta` undid the last removal of a store](bug-accepted-old-meta-undoes-last-removal.md)
+- [`accept-old-meta` restored revoked access](bug-old-meta-restores-revoked-access.md)
 - [Every account change rewrote all accounts](bug-account-changes-rewrite-all-accounts.md)
 - [Account statements were accepted without their effect](bug-account-clauses-without-effect.md)
 - [Accounts from format 3 could not be changed or revoked](bug-account-migration.md)

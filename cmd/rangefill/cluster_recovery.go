@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/meta"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/rpc/pb"
@@ -40,21 +41,21 @@ the current directories are gone and 'rangefill cluster status' names this comma
 }
 
 func newAcceptOldMetaCommand() *cobra.Command {
-	return makeClientCommand(&cobra.Command{
-		Use:   "accept-old-meta",
+	var trustsOldAccounts bool
+	command := makeClientCommand(&cobra.Command{
+		Use:   "accept-old-meta [--trust-old-accounts]",
 		Short: "Continue with an old copy of the meta nodes' data, which loses data",
 		Long: `Admit the running stores that are refused because they have seen a later state of the meta nodes.
 
 Tables and indexes created after the copy was taken are lost; 'rangefill cluster delete-orphaned-data'
-frees their space. Accounts, grants and settings return to their state in the copy. The other tables
-keep all their rows. Use this only if the current directories are gone and 'rangefill cluster status'
-names this command.`,
+frees their space. The other tables keep all their rows. Accounts, grants and settings return to their
+state in the copy, so every user but root is locked until ALTER USER ... ACCOUNT UNLOCK. Use this only
+if the current directories are gone and 'rangefill cluster status' names this command.`,
 		Example: "  rangefill cluster accept-old-meta --dir /tmp/shop",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
 		differences, err := client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{IsCheckOnly: true})
 		if err == nil {
-			command.PrintErrln("Giving up the schema changes, account changes and settings since the copy was taken.",
-				"Dropped accounts, revoked privileges and replaced passwords are valid again until you repeat those statements.")
+			command.PrintErrln("Giving up the schema changes, account changes and settings since the copy was taken.")
 			printCatalogDifferences(command.ErrOrStderr(), differences)
 			err = client.MarkAllIndexesUnverified(command.Context())
 		}
@@ -65,15 +66,28 @@ names this command.`,
 		if err == nil {
 			err = client.ReplaceRequiredIndexes(command.Context(), differences.RequiredIndexes)
 		}
+		var lockedUsers []string
+		if err == nil && !trustsOldAccounts {
+			// The acceptance lets the gateways serve.
+			lockedUsers, err = accounts.LockRestoredUsers(command.Context(), client.Meta.KV)
+		}
 		if err == nil {
 			_, err = client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{})
 		}
 		if err != nil {
 			return err
 		}
+		if trustsOldAccounts {
+			command.PrintErrln("Dropped accounts, revoked privileges and replaced passwords are valid again until you repeat those statements.")
+		} else if len(lockedUsers) > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "These users are locked: %s.\nRepeat every later DROP USER, DROP ROLE, REVOKE and password change, then run ALTER USER ... ACCOUNT UNLOCK for each.\n",
+				escapeText(strings.Join(lockedUsers, ", ")))
+		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), "The old data is accepted, and its unfinished builds are cancelled.", verificationAdvice)
 		return err
 	})
+	command.Flags().BoolVar(&trustsOldAccounts, "trust-old-accounts", false, "lock no user, although access that was revoked since the copy is valid again")
+	return command
 }
 
 func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResponse) {

@@ -32,8 +32,11 @@ func (registry *Registry) AuthenticateClient(ctx context.Context, conn *wire.Con
 	if err != nil {
 		return sql.Client{}, err
 	}
-	if matched == nil || matched.Locked || !matched.allowsTransport(conn.GetCipherSuite()) || !matched.verifyPassword(conn, salt, response) {
+	if matched == nil || matched.Locked && !hasRecoveryLock(matched.User) || !matched.allowsTransport(conn.GetCipherSuite()) || !matched.verifyPassword(conn, salt, response) {
 		return sql.Client{}, sqlerror.AccessDenied.New("Access denied for user '%s'", login.User)
+	}
+	if matched.Locked {
+		return sql.Client{}, sqlerror.AccountLocked.New("Access denied for user %s. Account is locked by accept-old-meta until ALTER USER ... ACCOUNT UNLOCK", matched.UserHostToString("'"))
 	}
 	return sql.Client{User: matched.User.User, Address: matched.Host, Capabilities: conn.Capabilities & mysql.CapabilityClientFoundRows}, nil
 }

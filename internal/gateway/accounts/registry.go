@@ -164,7 +164,7 @@ func (registry *Registry) applyChange(ctx *sql.Context, changeDraft func(draft *
 	for {
 		draft, err := readAccountDraft(ctx, registry.metadata)
 		if err == nil && draft.isUnsharded {
-			if err = migrateAccounts(ctx, registry.metadata, draft); err == nil {
+			if err = storeInBatches(ctx, registry.metadata, draft); err == nil {
 				continue
 			}
 		}

@@ -33,6 +33,9 @@ func checkAccountClauses(statement *sqlparse.Statement) (err error) {
 			err = cmp.Or(err, checkAuthentication(user.Auth1))
 		}
 	case *ast.DDL:
+		if statement.UnlocksAccount {
+			return nil
+		}
 		// The syntax tree is the same without IDENTIFIED as with an empty password.
 		for token := range sqlparse.ScanTokens(statement.Text, statement.ParserOptions) {
 			if token == ast.BY && tree.AccountLimits == nil {

@@ -41,6 +41,9 @@ func (registry *Registry) ExecuteStatement(ctx *sql.Context, statement *sqlparse
 		}
 		switch change := change.(type) {
 		case *plan.AlterUser:
+			if statement.UnlocksAccount {
+				return unlockUser(ctx, draft, change)
+			}
 			if err := keepPlugin(draft, change, *statement.Tree.(*ast.DDL).Authentication); err != nil {
 				return err
 			}

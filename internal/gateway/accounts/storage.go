@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -97,12 +98,16 @@ func readAccountDraft(ctx context.Context, store metakv.Store) (*accountDraft, e
 		return nil, err
 	}
 	draft, loadContext := newAccountDraft(), sql.NewEmptyContext()
-	if draft.isUnsharded = len(entries) > 0 && len(entries[0].Value) > 0; draft.isUnsharded {
-		// Any shards are from an unfinished migrateAccounts.
+	// A recovery of meta may have lost StorageKey, or its last write, and kept the shards.
+	if len(entries) > 0 && entries[0].Key == StorageKey {
+		draft.revision, draft.isUnsharded = entries[0].ModRevision, len(entries[0].Value) > 0
+	}
+	if draft.isUnsharded {
+		// Any shards are from an unfinished storeInBatches.
 		entries = entries[:1]
 	}
 	for _, entry := range entries {
-		draft.revision, draft.storedValues[entry.Key] = max(draft.revision, entry.ModRevision), entry.Value
+		draft.storedValues[entry.Key] = entry.Value
 		if err := draft.database.LoadData(loadContext, entry.Value); err != nil {
 			return nil, fmt.Errorf("load %s at revision %d: %w", entry.Key, entry.ModRevision, err)
 		}
@@ -135,4 +140,21 @@ func (draft *accountDraft) makeOperations(ctx *sql.Context) ([]metakv.Operation,
 		}
 	}
 	return append(operations, metakv.Put(StorageKey, nil)), nil
+}
+
+// storeInBatches stores shards that together may exceed one etcd transaction. Those of an unsharded draft take effect
+// with the last batch. It also returns nil if another change has intervened, so the caller must read the accounts again.
+func storeInBatches(ctx *sql.Context, store metakv.Store, draft *accountDraft) error {
+	const batchLength = 50
+	operations, err := draft.makeOperations(ctx)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(operations, batchLength) {
+		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(StorageKey, draft.revision)}, batch...)
+		if err != nil || !result.IsApplied {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,9 +1,11 @@
 package sqlexec
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,6 +49,19 @@ func TestAccountStorage(t *testing.T) {
 		require.Equal(t, "[[2000]]", harness.run(root, "SELECT COUNT(*) FROM mysql.user"))
 		require.Equal(t, "[[d]]", harness.run(root, "SELECT Db FROM mysql.db WHERE User = 'tenant_1'"))
 		require.Equal(t, "[[auditor]]", harness.run(root, "SELECT FROM_USER FROM mysql.role_edges WHERE TO_USER = 'tenant_1'"))
+	})
+	t.Run("lost_main_key", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := store.Commit(ctx, nil, metakv.Delete(accounts.StorageKey))
+		require.NoError(t, err)
+		for range 2 {
+			names, err := accounts.LockRestoredUsers(ctx, store)
+			require.NoError(t, err)
+			require.Contains(t, names, "'tenant_1'@'%'")
+			require.NotContains(t, names, "'auditor'@'%'")
+		}
+		require.Equal(t, "[[root] [tenant_1]]", harness.run(root, "ALTER USER tenant_1 ACCOUNT UNLOCK", "SELECT User FROM mysql.user WHERE account_locked = 'N' ORDER BY 1"))
 	})
 	t.Run("oversized_change", func(t *testing.T) {
 		require.Equal(t, "error 1235", harness.run(root, makeCreateUsers(strings.Repeat("x", 25), 45_000)))

@@ -101,6 +101,7 @@ const (
 	WrongLockName          Code = 3057
 	NamedLockDeadlock      Code = 3058
 	OrderNotSelected       Code = 3065
+	AccountLocked          Code = 3118
 	InsecureTransport      Code = 3159
 	WrongRecursion         Code = 3573
 	WrongWindow            Code = 3579

@@ -35,7 +35,9 @@ type Statement struct {
 	LimitParameters []string
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.
 	VisibilityChanges []VisibilityChange
-	isForwardable     bool
+	// UnlocksAccount is set for ALTER USER ... ACCOUNT UNLOCK, whose clause Tree lacks.
+	UnlocksAccount bool
+	isForwardable  bool
 	// spellingSource is nil unless rewriteFunctionSpellings has edited it to produce Text.
 	spellingSource *source
 }

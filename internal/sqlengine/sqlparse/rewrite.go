@@ -35,6 +35,12 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 			return 0, err
 		}
 		return rewriteIndexOptions(source, statement)
+	case source.matchesAt(0, "ALTER", "USER") && source.matchesAt(len(source.tokens)-2, "ACCOUNT", "UNLOCK"):
+		if source.countMatches("IDENTIFIED|WITH|,") > 0 {
+			return 0, sqlerror.NewNotSupported("ACCOUNT UNLOCK with other clauses or several accounts; use separate statements")
+		}
+		statement.UnlocksAccount = true
+		source.replaceTokens(len(source.tokens)-2, 2, "")
 	case source.matchesAt(0, "CREATE", "TABLE"):
 		wrapKeyExpressions(source, 2)
 		separateUniqueKeys(source)
