@@ -47,8 +47,6 @@ type Session struct {
 	settings settings
 	// account is the session's account as of the start of the running statement.
 	account *accounts.Account
-	// boundTables lists the table references of the plan that is being bound.
-	boundTables []sql.PrivilegeCheckSubject
 
 	// transaction is nil unless a multi-statement transaction is open.
 	transaction *sqltable.Transaction
