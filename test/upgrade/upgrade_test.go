@@ -106,10 +106,11 @@ func readFile(t *testing.T, pathElements ...string) string {
 	return strings.TrimSpace(string(contents))
 }
 
+const unverifiedCountQuery = "SELECT COUNT(*) FROM information_schema.statistics WHERE comment IN ('unverified', 'mismatched')"
+
 // waitForVerification requires that every public index passes without a command.
 func (cluster upgradedCluster) waitForVerification(t *testing.T) {
-	const query = "SELECT COUNT(*) FROM information_schema.statistics WHERE comment IN ('unverified', 'mismatched')"
-	for deadline := time.Now().Add(progressTimeout); cluster.queryRows(t, query)[0] != "0"; time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(progressTimeout); cluster.queryRows(t, unverifiedCountQuery)[0] != "0"; time.Sleep(pollInterval) {
 		require.True(t, time.Now().Before(deadline), cluster.runCommand(t, "cluster", "status"))
 	}
 	var logs strings.Builder
@@ -214,23 +215,32 @@ func TestDirectoriesOfRelease3bddb47(t *testing.T) {
 	cluster.runCommand(t, "index", "verify", "app.staged", "by_amount")
 }
 
+func TestDirectoriesOfRelease3983302(t *testing.T) { checkUpgrade(t, "3983302", 5) }
+
 func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedCluster {
 	cluster, removedWorkers := startFromArchive(t, filepath.Join("testdata", release+".tar.zst"))
-	for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
-		require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion), "%s would still open %s", release, member.Name)
+	// Format 5 keeps its stamp until the finalization, and its indexes need no verification.
+	if formatVersion < 5 {
+		for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
+			require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion), "%s would still open %s", release, member.Name)
+		}
+		t.Run("answers before the verification", cluster.checkAnswersBeforeVerification)
 	}
-	t.Run("answers before the verification", cluster.checkAnswersBeforeVerification)
 	for _, worker := range removedWorkers {
 		require.NoError(t, cluster.ReinstateNode(t.Context(), worker.Name))
 	}
 	require.NoError(t, cluster.StartAll(t.Context()))
-	t.Run("automatic verification", cluster.waitForVerification)
+	checkVerification := cluster.waitForVerification
+	if formatVersion >= 5 {
+		checkVerification = func(t *testing.T) { require.Equal(t, []string{"0"}, cluster.queryRows(t, unverifiedCountQuery)) }
+	}
+	t.Run("automatic verification", checkVerification)
 	t.Run("answers", cluster.checkAnswersOfRelease)
 	require.NoError(t, cluster.KillAll())
 	require.NoError(t, cluster.StartAll(t.Context()))
 	t.Run("interrupted transactions", cluster.checkInterruptedTransactions)
 	t.Run("interrupted builds", cluster.waitForInterruptedBuilds)
-	t.Run("automatic verification of interrupted builds", cluster.waitForVerification)
+	t.Run("automatic verification of interrupted builds", checkVerification)
 	t.Run("answers after a second SIGKILL", cluster.checkAnswersOfRelease)
 	cluster.runCommand(t, "cluster", "finalize-upgrade")
 	t.Run("answers after the finalization", cluster.checkAnswersOfRelease)
