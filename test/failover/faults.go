@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/tools/workload"
+)
+
+// A throttled node runs for throttledRunDuration after each pause of throttledPauseDuration.
+const (
+	throttledRunDuration   = 50 * time.Millisecond
+	throttledPauseDuration = 4 * throttledRunDuration
+)
+
+// action injects a fault into one node, and returns once the node serves again.
+type action func(ctx context.Context, cluster *cluster, nodeName string) error
+
+// target returns the nodes to which an action applies.
+type target func(ctx context.Context, cluster *cluster) ([]localcluster.Node, error)
+
+type fault struct {
+	name          string
+	injectFault   action
+	selectVictims target
+}
+
+var actions = map[string]action{
+	"none": func(context.Context, *cluster, string) error {
+		time.Sleep(*faultDuration)
+		return nil
+	},
+	"kill": func(ctx context.Context, cluster *cluster, nodeName string) error {
+		err := cluster.KillNode(nodeName)
+		time.Sleep(*faultDuration)
+		return errors.Join(err, cluster.StartNode(ctx, nodeName))
+	},
+	"stop": func(ctx context.Context, cluster *cluster, nodeName string) error {
+		err := cluster.StopNode(ctx, nodeName)
+		time.Sleep(*faultDuration)
+		return errors.Join(err, cluster.StartNode(ctx, nodeName))
+	},
+	"restart": func(ctx context.Context, cluster *cluster, nodeName string) error {
+		return cluster.RestartNode(ctx, nodeName)
+	},
+	"freeze": func(_ context.Context, cluster *cluster, nodeName string) error {
+		return cluster.freezeNode(nodeName, *faultDuration)
+	},
+	"throttle": func(_ context.Context, cluster *cluster, nodeName string) (err error) {
+		for startTime := time.Now(); err == nil && time.Since(startTime) < *faultDuration; time.Sleep(throttledRunDuration) {
+			err = cluster.freezeNode(nodeName, throttledPauseDuration)
+		}
+		return err
+	},
+}
+
+var targets = map[string]target{
+	"store": selectInsertLeader,
+	"meta": func(ctx context.Context, cluster *cluster) ([]localcluster.Node, error) {
+		leader, err := cluster.findNode(ctx, "meta leader", func(status admin.NodeStatus) bool { return status.IsMetaLeader })
+		return []localcluster.Node{leader}, err
+	},
+	"gateway": func(_ context.Context, cluster *cluster) ([]localcluster.Node, error) {
+		return []localcluster.Node{cluster.GetNodes(node.RoleGateway)[rand.IntN(zoneCount)]}, nil
+	},
+	"zone": selectLeadingZone,
+	"all":  func(_ context.Context, cluster *cluster) ([]localcluster.Node, error) { return cluster.GetNodes(), nil },
+}
+
+func parseFault(name string) (fault, error) {
+	actionName, targetName, _ := strings.Cut(name, ":")
+	parsed := fault{name, actions[actionName], targets[targetName]}
+	if parsed.injectFault == nil || parsed.selectVictims == nil {
+		return fault{}, fmt.Errorf("invalid fault %q: expected ACTION:TARGET with one of %v and one of %v", name, slices.Sorted(maps.Keys(actions)), slices.Sorted(maps.Keys(targets)))
+	}
+	return parsed, nil
+}
+
+func (cluster *cluster) freezeNode(nodeName string, duration time.Duration) error {
+	err := cluster.PauseNode(nodeName)
+	time.Sleep(duration)
+	return errors.Join(err, cluster.ResumeNode(nodeName))
+}
+
+func (cluster *cluster) findNode(ctx context.Context, description string, isSelected func(admin.NodeStatus) bool) (localcluster.Node, error) {
+	var status struct{ Nodes []admin.NodeStatus }
+	if err := cluster.runCommand(ctx, &status, "cluster", "status"); err != nil {
+		return localcluster.Node{}, err
+	}
+	index := slices.IndexFunc(status.Nodes, isSelected)
+	if index < 0 {
+		return localcluster.Node{}, fmt.Errorf("the cluster has no %s", description)
+	}
+	return cluster.GetNode(status.Nodes[index].Name)
+}
+
+func selectInsertLeader(ctx context.Context, cluster *cluster) ([]localcluster.Node, error) {
+	var ranges []struct{ Leader string }
+	if err := cluster.runCommand(ctx, &ranges, "range", "list", "--table", workload.QualifiedTableName); err != nil {
+		return nil, err
+	}
+	leader, err := cluster.GetNode(ranges[len(ranges)-1].Leader)
+	return []localcluster.Node{leader}, err
+}
+
+func selectLeadingZone(ctx context.Context, cluster *cluster) ([]localcluster.Node, error) {
+	leader, leaderError := cluster.findNode(ctx, "meta leader", func(status admin.NodeStatus) bool { return status.IsMetaLeader })
+	owner, ownerError := cluster.findNode(ctx, "owner", func(status admin.NodeStatus) bool { return status.IsOwner })
+	return slices.DeleteFunc(cluster.GetNodes(), func(member localcluster.Node) bool {
+		return member.Zone != leader.Zone && member != owner
+	}), errors.Join(leaderError, ownerError)
+}
