@@ -51,6 +51,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [parallel-commit](parallel-commit.md): one Raft round for an indexed write.
 - [client-confirmation](client-confirmation.md): reads and timestamps in two hops instead of four.
 - [lost-writes](lost-writes.md): a borrowed timestamp, rows changed in place and generated ids, and why the chaos suite missed them.
+- [latest-reads](latest-reads.md): writes and locking reads see the latest commits, and validation replaces gap locks.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
 - [overload](overload.md): the congestion collapse, and admission at the gateways.
@@ -307,7 +308,7 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [A commit of a few large rows was slow to fail over](bug-large-rows-delay-failover.md)
 - [A large `INSERT IGNORE` starved beside upserts](bug-bulk-insert-starves-beside-upserts.md)
 - [A large `INSERT IGNORE` starved beside plain inserts](bug-bulk-insert-starves-beside-plain-inserts.md) (open)
-- [A locking read that found no row excluded nothing](bug-empty-locking-read-excludes-nothing.md) (open)
+- [A locking read that found no row excluded nothing](bug-empty-locking-read-excludes-nothing.md)
 - [Autocommit lookups never split a range](bug-point-reads-never-split-range.md)
 - [Meta nodes on empty directories served an empty catalog](bug-empty-meta-serves-empty-catalog.md)
 - [Queued reservations timed out one after another](bug-reservations-time-out-in-series.md)

@@ -45,4 +45,4 @@ The fix was also incomplete. `MAX(n) ... FOR UPDATE` shared no guard with `INSER
 
 A leader would have to distinguish guards from rows, which was not built. These errors in working programs are worse than the documented write skew, which a unique key or `SERIALIZABLE` prevents.
 
-**Test.** The bug is open: `empty_locking_read_excludes_nothing` is expected to fail.
+**Fix.** The commit [validates selected spans](latest-reads.md#gaps). All four scripts pass.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,7 +17,7 @@ type modelCommit struct {
 // modelTransaction executes statements on the snapshots of a model. The value 0 is an absent row.
 type modelTransaction struct {
 	commits []modelCommit
-	// The current statement reads commits[snapshotIndex], and ran after commits[commitIndex].
+	// The current read sees commits[snapshotIndex], and its statement ran after commits[commitIndex].
 	snapshotIndex, commitIndex int
 	// savedWrites is writes as of the savepoint.
 	writes, savedWrites map[int]int
@@ -24,13 +25,23 @@ type modelTransaction struct {
 	lockIndexes map[int]int
 	// insertedIDs were first locked by an insert after the savepoint.
 	insertedIDs []int
+	// hasReadLostLock is set by a read of a locked row that another commit has changed. A write or a locking
+	// read may then see either version, and the commit must fail.
+	hasReadLostLock bool
+	// A rollback to a savepoint that precedes every use of the table resets firstReadIndex.
+	firstReadIndex                        *int
+	hasUsedTable, hasUsedTableAtSavepoint bool
 }
 
 func (model *modelTransaction) getValue(id int) int {
 	if value, isWritten := model.writes[id]; isWritten {
 		return value
 	}
-	return model.commits[model.snapshotIndex].values[id]
+	value := model.commits[model.snapshotIndex].values[id]
+	if lockIndex, isLocked := model.lockIndexes[id]; isLocked && model.commits[lockIndex].values[id] != value {
+		model.hasReadLostLock = true
+	}
+	return value
 }
 
 func (model *modelTransaction) findRows(ids []int) []int {
@@ -61,6 +72,7 @@ func (model *modelTransaction) writeRow(id, value int) {
 
 func (model *modelTransaction) createSavepoint() {
 	model.savedWrites, model.insertedIDs = maps.Clone(model.writes), nil
+	model.hasUsedTableAtSavepoint = model.hasUsedTable
 }
 
 func (model *modelTransaction) rollBackToSavepoint() {
@@ -68,6 +80,9 @@ func (model *modelTransaction) rollBackToSavepoint() {
 		delete(model.lockIndexes, id)
 	}
 	model.writes, model.insertedIDs = maps.Clone(model.savedWrites), nil
+	if model.hasUsedTable = model.hasUsedTableAtSavepoint; !model.hasUsedTable {
+		model.firstReadIndex = nil
+	}
 }
 
 // hasConflict reports whether a commit has written or locked a row after the transaction did, or after its snapshot.
@@ -97,29 +112,54 @@ type modelStatement struct {
 	actualRows  string
 }
 
-// replayStatements returns nil unless every statement has its actual result. A negative snapshotIndex
-// gives each statement the snapshot at its commitIndex.
-func replayStatements(commits []modelCommit, statements []modelStatement, snapshotIndex int) *modelTransaction {
+func (statement modelStatement) isLockingRead() bool {
+	return strings.HasSuffix(statement.text, "FOR UPDATE")
+}
+
+// These indexes stand for the commitIndex of each statement, and for that of the first plain read.
+const statementCommit, firstReadCommit = -1, -2
+
+// replayStatements returns nil unless every statement has its actual result. Plain reads see commits[snapshotIndex], and the
+// others commits[latestIndex].
+func replayStatements(commits []modelCommit, statements []modelStatement, snapshotIndex, latestIndex int) *modelTransaction {
 	model := &modelTransaction{commits: commits, snapshotIndex: snapshotIndex, writes: map[int]int{}, lockIndexes: map[int]int{}}
 	model.createSavepoint()
-	for _, statement := range statements {
-		if model.commitIndex = statement.commitIndex; snapshotIndex < 0 {
-			model.snapshotIndex = statement.commitIndex
+	selectCommit := func(index int) {
+		switch model.snapshotIndex = index; index {
+		case statementCommit:
+			model.snapshotIndex = model.commitIndex
+		case firstReadCommit:
+			model.firstReadIndex = cmp.Or(model.firstReadIndex, new(model.commitIndex))
+			model.snapshotIndex = *model.firstReadIndex
 		}
-		if statement.apply(model); model.formatRows(statement.ids) != statement.actualRows {
+	}
+	for _, statement := range statements {
+		model.commitIndex = statement.commitIndex
+		selectCommit(latestIndex)
+		if statement.apply(model); model.hasReadLostLock {
+			return model
+		}
+		if model.hasUsedTable = model.hasUsedTable || len(statement.ids) > 0; len(statement.ids) > 0 && !statement.isLockingRead() {
+			selectCommit(snapshotIndex)
+		}
+		if model.formatRows(statement.ids) != statement.actualRows {
 			return nil
 		}
+		model.hasReadLostLock = false
 	}
 	return model
 }
 
 // findExecution returns the execution with the newest snapshot that explains statements at level, or nil.
 func findExecution(commits []modelCommit, statements []modelStatement, level string) *modelTransaction {
-	if level == "READ COMMITTED" {
-		return replayStatements(commits, statements, -1)
+	switch level {
+	case "READ COMMITTED":
+		return replayStatements(commits, statements, statementCommit, statementCommit)
+	case "REPEATABLE READ":
+		return replayStatements(commits, statements, firstReadCommit, statementCommit)
 	}
 	for index := statements[len(statements)-1].commitIndex; index >= statements[0].commitIndex; index-- {
-		if model := replayStatements(commits, statements, index); model != nil {
+		if model := replayStatements(commits, statements, index, index); model != nil {
 			return model
 		}
 	}

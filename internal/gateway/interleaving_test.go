@@ -128,7 +128,7 @@ func (run *interleaving) commitTransaction(session *interleavedSession) {
 		model := findExecution(run.commits, session.statements, session.level)
 		run.requireTrue(!model.hasConflict(), "the commit missed a conflict")
 		if session.level == "SERIALIZABLE" && len(model.writes) > 0 {
-			run.requireTrue(replayStatements(run.commits, session.statements, len(run.commits)-1) != nil, "the commit is not serializable")
+			run.requireTrue(replayStatements(run.commits, session.statements, len(run.commits)-1, len(run.commits)-1) != nil, "the commit is not serializable")
 		}
 		run.commits, run.explicitCommitCount = append(run.commits, model.makeCommit()), run.explicitCommitCount+1
 		session.level, session.statements = "", nil
@@ -141,14 +141,14 @@ func (run *interleaving) runAutocommitUpdate() {
 	session, statement := &interleavedSession{Conn: run.getSession("a"), index: -1}, run.makeUpdate(run.drawIDs(2), nil)
 	run.sendStatement(session, statement.text)
 	statement.commitIndex, statement.actualRows = len(run.commits)-1, run.query(formatRowQuery(statement.ids))
-	model := replayStatements(run.commits, []modelStatement{statement}, -1)
+	model := replayStatements(run.commits, []modelStatement{statement}, statementCommit, statementCommit)
 	run.requireTrue(model != nil, "the update stored "+statement.actualRows)
 	run.commits = append(run.commits, model.makeCommit())
 	run.compareTable()
 }
 
 func (run *interleaving) compareTable() {
-	expected := replayStatements(run.commits, nil, len(run.commits)-1).formatRows(interleavingIDs)
+	expected := replayStatements(run.commits, nil, len(run.commits)-1, statementCommit).formatRows(interleavingIDs)
 	for _, key := range []string{"PRIMARY", "by_v"} {
 		actual := run.query(formatScanQuery(key))
 		run.requireTrue(actual == expected, fmt.Sprintf("key %s has %q, expected %q", key, actual, expected))

@@ -81,6 +81,7 @@ func TestDifferential(t *testing.T) {
 	checkRegressions(t, reference, gateway)
 	checkConversions(t, reference, gateway)
 	checkJoinCancellation(t, gateway)
+	checkInterleavedTransactions(t, reference, gateway)
 	totals := newOutcomeCounts()
 	var group errgroup.Group
 	group.SetLimit(*workerCount)

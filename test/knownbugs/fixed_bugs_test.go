@@ -21,6 +21,7 @@ var fixedReproductions = map[string]reproduction{
 	"damaged_revision_prevents_recovery":         {},
 	"drop_database_applies_twice":                {needsRoot: true, programs: []string{"unshare", "ip", "nft"}},
 	"drop_ignores_former_name":                   {},
+	"empty_locking_read_excludes_nothing":        {},
 	"disjoint_writes_share_guard":                {},
 	"failed_prepare_releases_table_locks":        {},
 	"guard_makes_join_quadratic":                 {},

@@ -31,7 +31,6 @@ var reproductions = map[string]reproduction{
 	"store_restored_with_meta_forgets_write":   {isSlow: true},
 	"removed_stores_confirm_old_meta":          {isSlow: true},
 	"accepted_loss_leaves_partial_transaction": {isSlow: true},
-	"empty_locking_read_excludes_nothing":      {},
 	"bulk_insert_starves_beside_plain_inserts": {isSlow: true, isRacy: true},
 	"many_lock_waiters_overrun_timeout":        {isSlow: true, isRacy: true},
 	"growing_copy_starves_beside_upserts":      {isSlow: true, isRacy: true},

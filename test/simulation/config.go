@@ -49,8 +49,8 @@ type Workload struct {
 	SessionCount      int
 	StatementInterval time.Duration
 	// The probabilities per transaction. A stalled one stays open, or holds its locks, for up to two leases.
-	HotRowProbability, LargeTransactionProbability, StallProbability float64
-	DuplicateCodeProbability                                         float64
+	HotRowProbability, LargeTransactionProbability, StallProbability, InteractiveProbability float64
+	DuplicateCodeProbability                                                                 float64
 }
 
 // Faults is a mix of faults. The zero value has none.
@@ -112,6 +112,7 @@ func NewConfig(seed uint64) Config {
 			RowCount: chooseCount(0, 4, 30, 30, 60, 60, 100), MaxPayloadBytes: chooseCount(0, 0, 0, 300, 4000), IsBulkLoaded: random.IntN(2) == 0,
 			SessionCount: chooseCount(2, 4), StatementInterval: chooseMilliseconds(100, 300), ReportsLatency: random.IntN(2) == 0,
 			HotRowProbability: chooseProbability(0, 0.1, 0.4), LargeTransactionProbability: chooseProbability(0, 0.05), StallProbability: chooseProbability(0, 0.05),
+			InteractiveProbability:   0.1,
 			DuplicateCodeProbability: chooseProbability(0, 0, 0.01, 0.05),
 		},
 		FaultDuration: chooseMilliseconds(3000, 7000, 12000),
@@ -140,6 +141,7 @@ type Statistics struct {
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
+	InteractiveCommitCount, GapCheckCount                                             int
 	ConfirmedReadCount, StagedCheckCount, ExpiredStagedCheckCount                     int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int

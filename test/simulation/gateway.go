@@ -39,6 +39,8 @@ type transaction struct {
 	record  *transactionRecord
 	// stallsInCommit makes the commit slow while it holds its locks.
 	stallsInCommit bool
+	// commitTimestamp is the last one that the commit has tried.
+	commitTimestamp uint64
 }
 
 func (world *world) startGateway(node *nodeProcess) *gateway {
@@ -146,6 +148,7 @@ func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transac
 			if gateway.world.drawFault(gateway.world.config.ExpiredLeaseProbability) {
 				return catalog.ErrSchemaChanged
 			}
+			attempt.commitTimestamp = timestamp
 			err := attempt.checkLease(timestamp)
 			if writes := attempt.record.writes; len(writes) == 1 && gateway.world.drawFault(overtakeProbability) {
 				gateway.overtakeCommit(ctx, writes[0].created.rowID)
@@ -195,7 +198,11 @@ func (attempt *transaction) readRows(ctx context.Context, rowIDs []int) (rows []
 }
 
 func (attempt *transaction) visitSpan(ctx context.Context, span *pb.Span, options txn.ScanOptions, visit func(key, value []byte) error) error {
-	for iterator := attempt.Scan(span, options); ; {
+	return visitPairs(ctx, attempt.Scan(span, options), visit)
+}
+
+func visitPairs(ctx context.Context, iterator *txn.Iterator, visit func(key, value []byte) error) error {
+	for {
 		key, value, err := iterator.Next(ctx)
 		if err == nil && key != nil {
 			err = visit(key, value)
@@ -218,7 +225,7 @@ func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, n
 	case isRead && previous != nil:
 		requireNoError(attempt.Update(rowKey, mustSucceed(world.codec.MakeTuple(next)), previous, next))
 	case isRead:
-		requireNoError(attempt.Put(rowKey, mustSucceed(world.codec.MakeTuple(next))))
+		requireNoError(attempt.PutNewRow(rowKey, mustSucceed(world.codec.MakeTuple(next))))
 	default:
 		requireNoError(attempt.Insert(rowKey, mustSucceed(world.codec.MakeTuple(next))))
 	}

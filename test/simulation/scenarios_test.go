@@ -101,6 +101,14 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ConfirmedReadCount} },
 	},
+	"interactive_transactions": {
+		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.InteractiveProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 0.7, 16, 4, 0
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int { return []int{total.InteractiveCommitCount, total.GapCheckCount} },
+	},
 	"hot_rows": {
 		faults:    Faults{FaultInterval: 500 * time.Millisecond, GatewayWeight: 2, StoreWeight: 1, ChurnInterval: 300 * time.Millisecond},
 		adjust:    func(config *Config) { config.HotRowProbability, config.RowCount = 0.5, 8 },

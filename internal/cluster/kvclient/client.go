@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -48,6 +49,9 @@ type Transport interface {
 
 // Client is safe for concurrent use. A process needs one.
 type Client struct {
+	// Gate is that of the meta client in Connect, and otherwise has the current version.
+	Gate *clusterversion.Gate
+
 	runtime        concurrency.Runtime
 	transport      Transport
 	cache          *rangeCache
@@ -65,6 +69,7 @@ type Client struct {
 // New returns a client with an empty range cache.
 func New(runtime concurrency.Runtime, transport Transport) *Client {
 	return &Client{
+		Gate:    clusterversion.NewGate(clusterversion.Current),
 		runtime: runtime, transport: transport, cache: newRangeCache(), lookups: sharedLookups{keyspaces: map[uint32]*keyspaceLookups{}}, health: newStoreHealth(runtime),
 	}
 }

@@ -66,9 +66,9 @@ func makeLockWaitError(pendingLocks []*pb.Lock, err error) error {
 	return fmt.Errorf("waiting for the transaction with start_timestamp=%d: %w", pendingLocks[0].StartTimestamp, err)
 }
 
-// prepareLockedRetry handles the locks that a read has met. It returns the start timestamps of those that
+// PrepareLockedRetry handles the locks that a read has met. It returns the start timestamps of those that
 // the read may ignore, because their transactions can commit only above a timestamp issued during the call.
-func (client *Client) prepareLockedRetry(ctx context.Context, locks []*pb.Lock) (laterTransactions []uint64, err error) {
+func (client *Client) PrepareLockedRetry(ctx context.Context, locks []*pb.Lock) (laterTransactions []uint64, err error) {
 	pending, err := client.resolveTransactions(ctx, locks)
 	for _, transaction := range pending {
 		if transaction.status.GetIsPrimaryUnlocked() {

@@ -228,7 +228,7 @@ func (client *Client) sendGetRequests(ctx context.Context, timestamp uint64, sor
 		},
 		HandleResponse: func(ctx context.Context, first, _ int, response *pb.KVResponse) (bool, error) {
 			if len(response.Locks) > 0 {
-				later, err := client.prepareLockedRetry(ctx, response.Locks)
+				later, err := client.PrepareLockedRetry(ctx, response.Locks)
 				laterByFirstIndex[first] = append(laterByFirstIndex[first], later...)
 				return false, err
 			}
@@ -253,14 +253,14 @@ func (client *Client) getInHalves(ctx context.Context, timestamp uint64, sortedK
 // ScanPage reads the first pairs of request.Span in scan order, from one range, and resolves locks.
 // It returns the unread part of the span, which is empty at the end. A page may have no pairs.
 func (client *Client) ScanPage(ctx context.Context, request *pb.ScanRequest) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error) {
-	return client.ScanPageWithLockHandler(ctx, request, client.prepareLockedRetry)
+	return client.ScanPageWithLockHandler(ctx, request, client.PrepareLockedRetry)
 }
 
-// ScanPageWithLockHandler is ScanPage, except that it calls handleLocks before it repeats a blocked
-// request. handleLocks returns the start timestamps of further transactions whose locks to ignore.
-func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.ScanRequest,
-	handleLocks func(context.Context, []*pb.Lock) ([]uint64, error),
-) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error) {
+// LockHandler runs before a blocked read is repeated. It returns the start timestamps of further transactions whose locks to ignore.
+type LockHandler func(context.Context, []*pb.Lock) ([]uint64, error)
+
+// ScanPageWithLockHandler is ScanPage with handleLocks in place of PrepareLockedRetry.
+func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.ScanRequest, handleLocks LockHandler) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error) {
 	span := request.Span
 	if span.IsEmpty() {
 		return nil, nil, nil

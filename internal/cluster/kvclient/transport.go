@@ -26,7 +26,9 @@ const (
 
 // Connect returns a client for a real cluster. Its streams end when meta is closed.
 func Connect(meta *metaclient.Client) *Client {
-	return New(concurrency.System, NewNetworkTransport(meta))
+	client := New(concurrency.System, NewNetworkTransport(meta))
+	client.Gate = meta.Gate
+	return client
 }
 
 // NewNetworkTransport returns the Transport that Connect uses.

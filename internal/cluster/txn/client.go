@@ -6,6 +6,7 @@
 //     commits of format 3 also depend on their other keys (parallel_commit.go).
 //   - Each key is locked before the commit timestamp is taken, or its leader confirms that no read has passed
 //     that timestamp.
+//   - A row or guard conflicts with every version since the timestamp at which it was read (interactive.go).
 //   - A start timestamp names at most one commit, and no outcome is recorded without one (type identity).
 //   - A prewrite waits only for older transactions, and a reader holds no locks, so no wait cycle exists.
 //   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.
@@ -100,6 +101,7 @@ func (client *Client) beginAfterLocks(ctx context.Context, plan RetryPlan) (*Tra
 
 func (client *Client) newTransaction() *Transaction {
 	transaction := &Transaction{client: client, beginTime: client.runtime.Now()}
+	transaction.View = View{transaction: transaction}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.active[transaction] = client.minStartTimestamp

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
@@ -51,7 +52,7 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	if writes.sizeBytes == 0 {
 		// Statements that match no row must not wait for each other's snapshots.
 		transaction.releaseKeys()
-		return transaction.confirmReads(ctx)
+		return transaction.validateWithoutWrites(ctx)
 	}
 	err := transaction.finishWrites(ctx, writes, checkTimestamp)
 	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
@@ -62,6 +63,10 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 }
 
 func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.BTreeG[write], checkTimestamp func(uint64) error) error {
+	transaction.latestReads.finishStatement(transaction.identity.timestamp, writes)
+	if err := transaction.checkCommonTimestamp(ctx, writes); err != nil {
+		return err
+	}
 	commit, err := newCommitter(transaction, writes)
 	if err != nil {
 		return err
@@ -100,12 +105,13 @@ type committer struct {
 	priorityTimestamp uint64
 	// staging is set during the prewrites of a parallel commit.
 	staging *staging
+	gaps    []gap
 }
 
 func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
 	keyCount := writes.Len()
 	commit := &committer{
-		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, unlockedKeyCount: keyCount,
+		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, unlockedKeyCount: keyCount, gaps: transaction.latestReads.selectGaps(writes),
 		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount),
 	}
 	writes.Ascend(func(buffered write) bool {
@@ -115,7 +121,13 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 			}
 		}
 		commit.keys = append(commit.keys, buffered.key)
-		commit.mutations = append(commit.mutations, buffered.makeMutation())
+		mutation := buffered.makeMutation()
+		if buffered.isConflictChecked() && buffered.readTimestamp < transaction.identity.timestamp && !faults.IsDisabled(faults.ConflictTimestamp) {
+			mutation.ConflictTimestamp = buffered.readTimestamp
+			// Delete with clusterversion.Previous, under which an ingest fails the commit.
+			mutation.IgnoresSegment = !buffered.isRow && commit.kv.Gate.IsEnabled(clusterversion.GuardBesideIngest)
+		}
+		commit.mutations = append(commit.mutations, mutation)
 		return true
 	})
 	if commit.primaryIndex < 0 {
@@ -280,11 +292,15 @@ func (commit *committer) handleLocks(ctx context.Context, locks []*pb.Lock) erro
 		return err
 	}
 	for _, lock := range pendingLocks {
-		if lock.StartTimestamp > commit.transaction.identity.timestamp {
+		if commit.isYoungerLock(lock) {
 			return &ConflictError{Key: lock.Key, Reason: "a concurrent transaction is committing"}
 		}
 	}
 	return commit.kv.PauseForLocks(ctx, pendingLocks)
+}
+
+func (commit *committer) isYoungerLock(lock *pb.Lock) bool {
+	return lock.StartTimestamp > commit.transaction.identity.timestamp
 }
 
 // resolvePrimary commits the primary key, or rolls it back if commitTimestamp is 0, and with it the

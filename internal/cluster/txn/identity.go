@@ -37,7 +37,10 @@ func (transaction *Transaction) GetStartTimestamp() uint64 { return transaction.
 
 // GetMinTimestamp returns an issued timestamp at or below that at which the transaction reads.
 func (transaction *Transaction) GetMinTimestamp() uint64 {
-	return cmp.Or(transaction.getReadTimestamp(), uint64(transaction.lowerBound))
+	if transaction.interactive != nil {
+		return transaction.interactive.minTimestamp
+	}
+	return cmp.Or(transaction.identity.timestamp, uint64(transaction.lowerBound))
 }
 
 // hotRowOracleTimeout limits each wait for the oracle in the retry of a hot row. Its commit cannot be

@@ -7,6 +7,7 @@ import (
 	"github.com/google/btree"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -24,13 +25,19 @@ type ScanOptions struct {
 	FirstPageRowCount int
 	// CheckPage, if set, runs after each page has been read. Its error fails the scan.
 	CheckPage func(ctx context.Context) error
+	// Index is required for an exact scan of a secondary index in an interactive transaction with writes.
+	Index *Index
 }
 
 // Iterator merges the snapshot with the writes that were buffered when Scan was called. It needs no
 // closing and is not safe for concurrent use.
 type Iterator struct {
-	transaction *Transaction
-	options     ScanOptions
+	view    View
+	options ScanOptions
+	// err is a failure of Scan.
+	err error
+	// writtenRows is set if writes is the overlay of an index.
+	writtenRows *btree.BTreeG[write]
 
 	page         []*pb.KeyValue
 	pageRowCount int
@@ -47,16 +54,21 @@ type Iterator struct {
 }
 
 // Scan returns an iterator over span. It reads nothing until Next is called.
-func (transaction *Transaction) Scan(span *pb.Span, options ScanOptions) *Iterator {
+func (view View) Scan(span *pb.Span, options ScanOptions) *Iterator {
+	transaction := view.transaction
 	transaction.mutex.Lock()
-	transaction.hasOtherReads, transaction.isSnapshotPinned = true, true
+	transaction.hasOtherReads = true
 	transaction.mutex.Unlock()
 	iterator := &Iterator{
-		transaction: transaction, options: options, pageRowCount: min(options.FirstPageRowCount, maxPageRowCount),
+		view: view, options: options, pageRowCount: min(options.FirstPageRowCount, maxPageRowCount),
 		unreadSpan: span, writes: transaction.CreateSavepoint().writes,
 	}
 	if iterator.pageRowCount <= 0 {
 		iterator.pageRowCount = defaultFirstPageRowCount
+	}
+	if iterator.writes != nil && options.Index != nil && transaction.interactive != nil && !span.IsEmpty() && !faults.IsDisabled(faults.IndexOverlay) {
+		iterator.writtenRows = iterator.writes
+		iterator.writes, iterator.err = transaction.getWrittenEntries(keys.GetKeyspaceID(span.StartKey), options.Index)
 	}
 	if iterator.writes != nil && !span.IsEmpty() {
 		iterator.unmergedSpan = &pb.Span{StartKey: span.StartKey, EndKey: span.EndKey}
@@ -67,6 +79,9 @@ func (transaction *Transaction) Scan(span *pb.Span, options ScanOptions) *Iterat
 
 // Next returns the next pair, or a nil key at the end. The slices stay valid.
 func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err error) {
+	if iterator.err != nil {
+		return nil, nil, iterator.err
+	}
 	for {
 		for len(iterator.page) == 0 && !iterator.unreadSpan.IsEmpty() {
 			if err := iterator.readPage(ctx); err != nil {
@@ -111,17 +126,21 @@ func (iterator *Iterator) compareHeads() int {
 }
 
 func (iterator *Iterator) readPage(ctx context.Context) error {
-	if err := iterator.transaction.confirmSnapshot(ctx); err != nil {
+	transaction := iterator.view.transaction
+	if err := transaction.confirmSnapshot(ctx); err != nil {
 		return err
 	}
-	client := iterator.transaction.client
-	ctx, cancel := iterator.transaction.makeOperationContext(ctx)
+	timestamp, err := iterator.view.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
 	request := &pb.ScanRequest{
-		Timestamp: iterator.transaction.getReadTimestamp(), Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
+		Timestamp: timestamp, Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
 		IsReverse: iterator.options.IsReverse, IsKeysOnly: iterator.options.IsKeysOnly,
 	}
-	page, unreadSpan, err := client.kv.ScanPage(ctx, request)
+	page, unreadSpan, err := transaction.client.kv.ScanPage(ctx, request)
 	if err != nil {
 		return convertError(err)
 	}
@@ -130,9 +149,14 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 			return err
 		}
 	}
-	iterator.transaction.recordPageRead(request, unreadSpan, page)
+	transaction.recordPageRead(request, unreadSpan, page)
 	if len(page) >= iterator.pageRowCount {
 		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, maxPageRowCount)
+	}
+	if iterator.writtenRows != nil {
+		if page, err = iterator.options.Index.removeWrittenRows(page, iterator.writtenRows); err != nil {
+			return err
+		}
 	}
 	iterator.page, iterator.unreadSpan = page, unreadSpan
 	for _, pair := range page {

@@ -25,7 +25,7 @@ var onePhaseCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 var onePhaseCommitCounter, onePhaseFallbackCounter = onePhaseCounter.WithLabelValues("committed"), onePhaseCounter.WithLabelValues("two_phases")
 
 func (commit *committer) needsTwoPhases() bool {
-	return commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount || commit.transaction.reads != nil
+	return commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount || commit.transaction.reads != nil || len(commit.gaps) > 0
 }
 
 // tryOnePhase returns the commit timestamp, or 0 and no error if the transaction needs two phases.

@@ -29,6 +29,8 @@ type readSet struct {
 	// digests is nil once sizeBytes exceeds maxReadSetBytes.
 	digests   map[readSpan][sha256.Size]byte
 	sizeBytes int
+	// isAlwaysValidated is set by RequireLatestReads.
+	isAlwaysValidated bool
 }
 
 type readSpan struct {
@@ -53,12 +55,16 @@ func (client *Client) BeginSerializable(ctx context.Context, retry *RetryPlan) (
 	return transaction, err
 }
 
-// GetReadSetBytes returns the memory that the recorded reads occupy.
+// RequireLatestReads makes a serializable transaction validate its reads even if it writes nothing: a write
+// or a locking read of it may have missed a row that was committed after the snapshot.
+func (transaction *Transaction) RequireLatestReads() { transaction.reads.isAlwaysValidated = true }
+
+// GetReadSetBytes returns the memory that the recorded reads and the index overlays occupy.
 func (transaction *Transaction) GetReadSetBytes() int {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
 	if transaction.reads == nil || transaction.reads.digests == nil {
-		return 0
+		return transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes
 	}
 	return transaction.reads.sizeBytes
 }
@@ -117,34 +123,62 @@ func (transaction *Transaction) recordPageRead(request *pb.ScanRequest, unreadSp
 	transaction.recordSpanRead(span, page)
 }
 
-func (commit *committer) validateReads(ctx context.Context, commitTimestamp uint64) error {
-	reads := commit.transaction.reads
-	if reads == nil {
-		return nil
+// advanceSnapshot moves a serializable transaction to a new snapshot if its reads have the same results there.
+func (transaction *Transaction) advanceSnapshot(ctx context.Context, checkSnapshot func(uint64) error) error {
+	issued, err := transaction.client.issueIdentity(ctx)
+	if err == nil {
+		err = checkSnapshot(issued.timestamp)
 	}
+	if err == nil {
+		err = transaction.validateReads(ctx, issued.timestamp, transaction.client.kv.PrepareLockedRetry)
+	}
+	if err == nil {
+		transaction.advanceIdentity(issued)
+	}
+	return err
+}
+
+// validateWithoutWrites is the commit of a transaction that has buffered nothing.
+func (transaction *Transaction) validateWithoutWrites(ctx context.Context) error {
+	if transaction.reads == nil || !transaction.reads.isAlwaysValidated {
+		return transaction.confirmReads(ctx)
+	}
+	ctx, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
+	return transaction.advanceSnapshot(ctx, func(uint64) error { return nil })
+}
+
+func (commit *committer) validateReads(ctx context.Context, commitTimestamp uint64) error {
+	if commit.transaction.reads == nil {
+		return commit.validateGaps(ctx, commitTimestamp)
+	}
+	// The transaction holds locks, so it waits by the rule of a prewrite, which excludes deadlocks.
+	return commit.transaction.validateReads(ctx, commitTimestamp, func(ctx context.Context, locks []*pb.Lock) ([]uint64, error) {
+		return nil, commit.handleLocks(ctx, locks)
+	})
+}
+
+func (transaction *Transaction) validateReads(ctx context.Context, timestamp uint64, handleLocks kvclient.LockHandler) error {
+	reads := transaction.reads
 	if reads.digests == nil {
 		return fmt.Errorf("%w: the read set of the SERIALIZABLE transaction exceeds %d bytes; split it, or use REPEATABLE READ", ErrTooLarge, maxReadSetBytes)
 	}
-	ctx = kvclient.WithOutageHandler(ctx, commit.transaction.handleOutage)
-	group, ctx := concurrency.NewGroup(ctx, commit.transaction.client.runtime, validationParallelism)
+	ctx = kvclient.WithOutageHandler(ctx, transaction.handleOutage)
+	group, ctx := concurrency.NewGroup(ctx, transaction.client.runtime, validationParallelism)
 	for span, digest := range reads.digests {
-		group.Go(func() error { return commit.validateSpan(ctx, commitTimestamp, span, digest) })
+		group.Go(func() error { return transaction.validateSpan(ctx, timestamp, span, digest, handleLocks) })
 	}
 	return convertError(group.Wait())
 }
 
-func (commit *committer) validateSpan(ctx context.Context, commitTimestamp uint64, span readSpan, expectedDigest [sha256.Size]byte) error {
+func (transaction *Transaction) validateSpan(ctx context.Context, timestamp uint64, span readSpan, expectedDigest [sha256.Size]byte, handleLocks kvclient.LockHandler) error {
 	request := &pb.ScanRequest{
-		Timestamp: commitTimestamp, Span: &pb.Span{StartKey: []byte(span.startKey), EndKey: []byte(span.endKey)}, RowLimit: maxPageRowCount,
-		IsReverse: span.isReverse, IsKeysOnly: span.isKeysOnly, LaterTransactions: []uint64{commit.transaction.identity.timestamp},
-	}
-	// The transaction holds locks, so it waits by the rule of a prewrite, which excludes deadlocks.
-	handleLocks := func(ctx context.Context, locks []*pb.Lock) ([]uint64, error) {
-		return nil, commit.handleLocks(ctx, locks)
+		Timestamp: timestamp, Span: &pb.Span{StartKey: []byte(span.startKey), EndKey: []byte(span.endKey)}, RowLimit: maxPageRowCount,
+		IsReverse: span.isReverse, IsKeysOnly: span.isKeysOnly, LaterTransactions: []uint64{transaction.identity.timestamp},
 	}
 	hasher := sha256.New()
 	for !request.Span.IsEmpty() {
-		page, unreadSpan, err := commit.kv.ScanPageWithLockHandler(ctx, request, handleLocks)
+		page, unreadSpan, err := transaction.client.kv.ScanPageWithLockHandler(ctx, request, handleLocks)
 		if err != nil {
 			return err
 		}

@@ -30,9 +30,9 @@ type rowLocks struct {
 
 type lockedRow struct {
 	key []byte
-	// pairs is the row at the read timestamp, if isRead is set.
-	pairs  []*pb.KeyValue
-	isRead bool
+	// pairs is the row at readTimestamp, which is 0 until the row is read.
+	pairs         []*pb.KeyValue
+	readTimestamp uint64
 }
 
 func (locks *rowLocks) findRow(key []byte) (index int, isFound bool) {
@@ -40,7 +40,8 @@ func (locks *rowLocks) findRow(key []byte) (index int, isFound bool) {
 }
 
 // LockRows is called before a read of rows that the transaction will write or lock, and not concurrently
-// with another method. If the transaction has so far read only such rows, its snapshot may advance, subject to checkSnapshot.
+// with another method. If one of them has changed, an interactive transaction gets a new timestamp or ErrStatementOutdated.
+// A serializable one advances its snapshot if its reads stay valid, subject to checkSnapshot.
 func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, checkSnapshot func(timestamp uint64) error) error {
 	if len(rowKeys) == 0 || len(transaction.locks.rows)+len(rowKeys) > maxRetryKeyCount || transaction.group != nil {
 		return nil
@@ -66,21 +67,52 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 		responses, err := transaction.lockSortedRows(ctx, rowKeys[:1])
 		return state.recordRead(rowKeys[0], responses[0], err)
 	}
-	newKeys := slices.CompactFunc(slices.SortedFunc(slices.Values(rowKeys), bytes.Compare), bytes.Equal)
-	responses, err := transaction.lockSortedRows(ctx, slices.DeleteFunc(newKeys, func(key []byte) bool {
+	newKeys := slices.DeleteFunc(slices.CompactFunc(slices.SortedFunc(slices.Values(rowKeys), bytes.Compare), bytes.Equal), func(key []byte) bool {
 		_, isLocked := transaction.locks.findRow(key)
 		return isLocked
-	}))
+	})
+	if len(newKeys) == 0 {
+		return nil
+	}
+	if transaction.interactive != nil {
+		return transaction.lockStatementRows(ctx, newKeys)
+	}
+	responses, err := transaction.lockSortedRows(ctx, newKeys)
+	if err != nil || transaction.reads == nil || !hasNewerRow(responses, transaction.identity) {
+		return convertError(err)
+	}
+	return transaction.advanceSnapshot(ctx, checkSnapshot)
+}
+
+func hasNewerRow(responses []*pb.KVResponse, issued identity) bool {
+	return slices.ContainsFunc(responses, func(response *pb.KVResponse) bool {
+		return len(response.Locks) > 0 || response.ConflictTimestamp > issued.timestamp
+	})
+}
+
+// lockStatementRows requests the statement's timestamp, if it has none, together with the row locks.
+func (transaction *Transaction) lockStatementRows(ctx context.Context, sortedKeys [][]byte) error {
+	state := transaction.interactive
+	var waitForTimestamp kvclient.TimestampWaiter
+	if state.isTimestampExpired {
+		waitForTimestamp = transaction.client.kv.RequestTimestamp(ctx)
+	}
+	responses, err := transaction.lockSortedRows(ctx, sortedKeys)
 	if err != nil {
 		return convertError(err)
 	}
-	isOutdated := slices.ContainsFunc(responses, func(response *pb.KVResponse) bool {
-		return len(response.Locks) > 0 || response.ConflictTimestamp > transaction.identity.timestamp
-	})
-	if !isOutdated || transaction.isSnapshotPinned {
+	if state.isTimestampExpired {
+		issued, err := transaction.client.receiveIdentity(ctx, waitForTimestamp)
+		if err != nil || hasNewerRow(responses, issued) {
+			return err
+		}
+		return transaction.setStatementTimestamp(issued)
+	}
+	if state.isTimestampExpired = hasNewerRow(responses, transaction.identity); !state.isTimestampExpired || !state.hasStatementRead {
 		return nil
 	}
-	return transaction.advanceSnapshot(ctx, checkSnapshot)
+	transaction.latestReads.discardStatement()
+	return ErrStatementOutdated
 }
 
 // lockSortedRows returns one response per key, also with an error. It holds none of sortedKeys while it waits for
@@ -126,71 +158,36 @@ func (transaction *Transaction) lockRow(ctx context.Context, key []byte, holdsRo
 	}
 }
 
-// PinSnapshot keeps LockRows from advancing the snapshot.
-func (transaction *Transaction) PinSnapshot() {
-	transaction.mutex.Lock()
-	defer transaction.mutex.Unlock()
-	transaction.isSnapshotPinned = true
-}
-
-// advanceSnapshot moves to a new snapshot if no other transaction has meanwhile written or locked a row that this one
-// has read, written or locked. It has sent no write, so it is then indistinguishable from one that began at that snapshot.
-// Equal values would not prove that, because FOR UPDATE changes none.
-func (transaction *Transaction) advanceSnapshot(ctx context.Context, checkSnapshot func(uint64) error) error {
-	issued, err := transaction.client.issueIdentity(ctx)
-	if err == nil {
-		err = checkSnapshot(issued.timestamp)
-	}
-	if err != nil {
-		return err
-	}
-	var usedKeys [][]byte
-	for _, row := range transaction.locks.rows {
-		if row.isRead || transaction.writes != nil && transaction.writes.Has(write{key: row.key}) {
-			usedKeys = append(usedKeys, row.key)
-		}
-	}
-	isUnchanged, err := transaction.client.kv.HasNoCommitBetween(ctx, transaction.identity.timestamp, issued.timestamp, usedKeys)
-	if isUnchanged {
-		transaction.beginTime = transaction.client.runtime.Now()
-		transaction.setIdentity(issued)
-	}
-	return convertError(err)
-}
-
 func hasEqualPairs(left, right []*pb.KeyValue) bool {
 	return slices.EqualFunc(left, right, (*pb.KeyValue).EqualVT)
 }
 
-// readSnapshot reads a locked row only once. A read of any other row pins the snapshot.
-func (transaction *Transaction) readSnapshot(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
-	locks := &transaction.locks
-	transaction.mutex.Lock()
-	if index, isLocked := locks.findRow(sortedKeys[0]); isLocked && len(sortedKeys) == 1 && locks.rows[index].isRead {
-		defer transaction.mutex.Unlock()
-		return locks.rows[index].pairs, nil
-	}
-	transaction.mutex.Unlock()
-	pairs, err := transaction.client.kv.Get(ctx, transaction.getReadTimestamp(), sortedKeys)
-	if err != nil {
-		return nil, convertError(err)
-	}
-	transaction.recordKeyReads(sortedKeys, pairs)
+// findLockedRow returns the row as it was read, if the transaction has since then buffered a lock of it.
+func (transaction *Transaction) findLockedRow(key []byte) (pairs []*pb.KeyValue, isCached bool) {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
-	remainingPairs := pairs
-	for _, key := range sortedKeys {
-		index, isLocked := locks.findRow(key)
-		if !isLocked {
-			transaction.isSnapshotPinned = true
-			break
+	index, hasRowLock := transaction.locks.findRow(key)
+	if !hasRowLock || transaction.writes == nil {
+		return nil, false
+	}
+	row := transaction.locks.rows[index]
+	buffered, isPresent := transaction.writes.Get(write{key: key})
+	return row.pairs, isPresent && row.readTimestamp != 0 && buffered.readTimestamp <= row.readTimestamp
+}
+
+// cacheLockedRows takes the pairs of those sortedKeys that exist at timestamp.
+func (transaction *Transaction) cacheLockedRows(timestamp uint64, sortedKeys [][]byte, pairs []*pb.KeyValue) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	for _, row := range transaction.locks.rows {
+		if _, isRead := slices.BinarySearchFunc(sortedKeys, row.key, bytes.Compare); !isRead {
+			continue
 		}
-		row := locks.rows[index]
-		if row.pairs, row.isRead = nil, true; len(remainingPairs) > 0 && bytes.Equal(remainingPairs[0].Key, key) {
-			row.pairs, remainingPairs = remainingPairs[:1:1], remainingPairs[1:]
+		row.pairs, row.readTimestamp = nil, timestamp
+		if index, isFound := findPair(pairs, row.key); isFound {
+			row.pairs = []*pb.KeyValue{pairs[index]}
 		}
 	}
-	return pairs, nil
 }
 
 // forgetRows drops the locks that a one-phase commit of sortedKeys has released.

@@ -38,21 +38,29 @@ type write struct {
 	isNewEntry bool
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
 	changedIndexes []int
+	// readTimestamp is that of the statement that first buffered the key, or 0 in a speculative transaction.
+	readTimestamp uint64
+}
+
+// isConflictChecked is false for an index entry, which conflicts only if its row does.
+func (buffered write) isConflictChecked() bool {
+	return buffered.isRow || buffered.operation == pb.Operation_OPERATION_LOCK
 }
 
 func (buffered write) getSizeBytes() int {
 	return len(buffered.key) + len(buffered.value) + writeOverheadBytes
 }
 
-// Transaction reads one snapshot and buffers its writes until Commit. It is safe for concurrent
+// Transaction buffers its writes until Commit. It is safe for concurrent
 // use. It keeps the values and entry keys passed to it; returned slices must not be modified.
 type Transaction struct {
+	// View reads at the start timestamp, which each statement of an interactive transaction advances.
+	View
 	client   *Client
 	identity identity
-	// refreshedTimestamp is set by RefreshReads.
-	refreshedTimestamp uint64
-	// refreshedWrites lists the rows written after RefreshReads that CheckWrittenRows has yet to check.
-	refreshedWrites []rowsAtTimestamp
+	// interactive is set by BeginInteractive.
+	interactive *interactiveState
+	latestReads latestReads
 	// reads is set by BeginSerializable. mutex guards its fields.
 	reads *readSet
 	// lowerBound is set if the transaction began speculatively.
@@ -87,10 +95,10 @@ type Transaction struct {
 	// existingRowKeys lists, in the order of their first write or lock, the rows of writes that are not new.
 	existingRowKeys [][]byte
 	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
-	readKey          []byte
-	hasOtherReads    bool
-	locks            rowLocks
-	isSnapshotPinned bool
+	readKey       []byte
+	hasOtherReads bool
+	locks         rowLocks
+	overlays      indexOverlays
 }
 
 // MarkRetryable declares that the transaction writes, and that the caller retries a conflict with
@@ -161,7 +169,7 @@ func (transaction *Transaction) addWrite(added write) error {
 		return ErrFinished
 	}
 	if transaction.writes == nil {
-		transaction.writes = btree.NewWithFreeListG(bufferDegree, isWriteBefore, bufferFreeList)
+		transaction.writes = newWriteBuffer()
 	}
 	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
 	previous, isPresent := transaction.writes.Get(added)
@@ -187,6 +195,7 @@ func (transaction *Transaction) addWrite(added write) error {
 	if sizeBytes > MaxTransactionBytes {
 		return fmt.Errorf("%w: the transaction writes more than %d bytes; split it into smaller transactions", ErrTooLarge, MaxTransactionBytes)
 	}
+	added.readTimestamp = cmp.Or(previous.readTimestamp, added.readTimestamp, transaction.identity.timestamp)
 	if isPresent {
 		added.key = previous.key
 		transaction.replacedBytes += previous.getSizeBytes()
@@ -198,12 +207,8 @@ func (transaction *Transaction) addWrite(added write) error {
 	if added.isRow && !isPresent && !added.isNewRow && !added.isExpectedAbsent {
 		transaction.existingRowKeys = append(transaction.existingRowKeys, added.key)
 	}
-	// advanceSnapshot verifies only the keys with a row lock. An index entry conflicts only if its row does.
-	if _, hasRowLock := transaction.locks.findRow(added.key); !hasRowLock && (added.isRow || added.operation == pb.Operation_OPERATION_LOCK) {
-		transaction.isSnapshotPinned = true
-	}
-	if added.isRow && transaction.refreshedTimestamp != 0 {
-		transaction.recordRefreshedWrite(added.key)
+	if added.isRow && added.operation != pb.Operation_OPERATION_LOCK && transaction.interactive != nil {
+		transaction.overlays.changedRowKeys = append(transaction.overlays.changedRowKeys, added.key)
 	}
 	transaction.sizeBytes = sizeBytes
 	return nil
@@ -211,6 +216,10 @@ func (transaction *Transaction) addWrite(added write) error {
 
 // bufferFreeList is empty and shared, which saves each buffer the allocation of its own.
 var bufferFreeList = btree.NewFreeListG[write](0)
+
+func newWriteBuffer() *btree.BTreeG[write] {
+	return btree.NewWithFreeListG(bufferDegree, isWriteBefore, bufferFreeList)
+}
 
 func isWriteBefore(left, right write) bool { return bytes.Compare(left.key, right.key) < 0 }
 
@@ -220,6 +229,7 @@ type Savepoint struct {
 	sizeBytes        int
 	existingRowCount int
 	replacedBytes    int
+	rowChangeCount   int
 }
 
 // CreateSavepoint returns the current state of the writes.
@@ -231,7 +241,7 @@ func (transaction *Transaction) CreateSavepoint() Savepoint {
 	}
 	return Savepoint{
 		writes: transaction.writes.Clone(), sizeBytes: transaction.sizeBytes,
-		existingRowCount: len(transaction.existingRowKeys), replacedBytes: transaction.replacedBytes,
+		existingRowCount: len(transaction.existingRowKeys), replacedBytes: transaction.replacedBytes, rowChangeCount: len(transaction.overlays.changedRowKeys),
 	}
 }
 
@@ -259,6 +269,9 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 	transaction.writes, transaction.sizeBytes = nil, savepoint.sizeBytes
 	if savepoint.writes != nil {
 		transaction.writes = savepoint.writes.Clone()
+		transaction.overlays.recordRollback(savepoint.rowChangeCount)
+	} else {
+		transaction.overlays = indexOverlays{}
 	}
 	transaction.existingRowKeys = transaction.existingRowKeys[:savepoint.existingRowCount]
 }
@@ -266,10 +279,11 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 // RollbackKeepingLocks is RollbackTo, except that the existing rows which were written or locked since savepoint
 // stay locked: later writes may derive from what was read there. It is not called concurrently with another method.
 func (transaction *Transaction) RollbackKeepingLocks(savepoint Savepoint) error {
-	rowKeys := slices.Clone(transaction.existingRowKeys[savepoint.existingRowCount:])
+	rowKeys, discarded := slices.Clone(transaction.existingRowKeys[savepoint.existingRowCount:]), transaction.writes
 	transaction.RollbackTo(savepoint)
 	for _, key := range rowKeys {
-		if err := transaction.Lock(key); err != nil {
+		previous, _ := discarded.Get(write{key: key})
+		if err := transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: previous.readTimestamp}); err != nil {
 			return err
 		}
 	}
@@ -285,77 +299,6 @@ func (transaction *Transaction) findWrite(key []byte) (write, bool) {
 	}
 	buffered, isPresent := transaction.writes.Get(write{key: key})
 	return buffered, isPresent && buffered.operation != pb.Operation_OPERATION_LOCK
-}
-
-// Get returns the value of key, taking the transaction's own writes into account.
-func (transaction *Transaction) Get(ctx context.Context, key []byte) (value []byte, isFound bool, err error) {
-	if buffered, isPresent := transaction.findWrite(key); isPresent {
-		return buffered.value, buffered.operation == pb.Operation_OPERATION_PUT, nil
-	}
-	pairs, err := transaction.readKeys(ctx, [][]byte{key})
-	if err != nil || len(pairs) == 0 {
-		return nil, false, err
-	}
-	return pairs[0].Value, true, nil
-}
-
-// BatchGet returns one value per key, in the same order: nil if the key does not exist, and
-// otherwise not nil. Keys may repeat.
-func (transaction *Transaction) BatchGet(ctx context.Context, requestedKeys [][]byte) ([][]byte, error) {
-	values := make([][]byte, len(requestedKeys))
-	var remoteIndexes []int
-	var remoteKeys [][]byte
-	for index, key := range requestedKeys {
-		if buffered, isPresent := transaction.findWrite(key); !isPresent {
-			remoteIndexes, remoteKeys = append(remoteIndexes, index), append(remoteKeys, key)
-		} else if buffered.operation == pb.Operation_OPERATION_PUT {
-			values[index] = makeNonNil(buffered.value)
-		}
-	}
-	slices.SortFunc(remoteKeys, bytes.Compare)
-	pairs, err := transaction.readKeys(ctx, slices.CompactFunc(remoteKeys, bytes.Equal))
-	if err != nil {
-		return nil, err
-	}
-	for _, index := range remoteIndexes {
-		position, isFound := slices.BinarySearchFunc(pairs, requestedKeys[index], func(pair *pb.KeyValue, key []byte) int {
-			return bytes.Compare(pair.Key, key)
-		})
-		if isFound {
-			values[index] = makeNonNil(pairs[position].Value)
-		}
-	}
-	return values, nil
-}
-
-func makeNonNil(value []byte) []byte {
-	if value == nil {
-		return []byte{}
-	}
-	return value
-}
-
-func (transaction *Transaction) readKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
-	if len(sortedKeys) == 0 {
-		return nil, nil
-	}
-	transaction.mutex.Lock()
-	if transaction.readKey == nil {
-		transaction.readKey = bytes.Clone(sortedKeys[0])
-	}
-	if len(sortedKeys) > 1 || !bytes.Equal(sortedKeys[0], transaction.readKey) {
-		transaction.hasOtherReads = true
-	}
-	transaction.mutex.Unlock()
-	if pairs, isRead := transaction.findSpeculativeRead(sortedKeys); isRead {
-		return pairs, nil
-	}
-	ctx, cancel := transaction.makeOperationContext(ctx)
-	defer cancel()
-	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
-		return pairs, err
-	}
-	return transaction.readSnapshot(ctx, sortedKeys)
 }
 
 // convertError turns the rejections that a new transaction would not meet into a ConflictError.

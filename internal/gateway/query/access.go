@@ -139,6 +139,7 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	defer memory.ReleaseAll(ctx)
 	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{
 		ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated, IsWriteTarget: access.member.storedRow != 0,
+		Condition: access, IgnoresGaps: access.member.ignoresGaps,
 		ChargeMemory: func(byteCount int64) error { return memory.SetBytes(ctx, byteCount) },
 	})
 	for err == nil {

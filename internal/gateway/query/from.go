@@ -45,6 +45,8 @@ type source struct {
 	table *sqltable.Table
 	// storedRow is the slot with the *sqltable.StoredRow of a table that the statement changes, or 0.
 	storedRow slot
+	// ignoresGaps is as in sqltable.ReadOptions.
+	ignoresGaps bool
 	// tableName is name without the alias, and privileges are those that the reference requires.
 	tableName  string
 	privileges []sql.PrivilegeType

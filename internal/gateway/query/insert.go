@@ -57,6 +57,9 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 		values.Values = rows
 	case ast.SelectStatement:
 		bound.query = planner.bindQuery(nil, names.commonTable, rows)
+		if body, isBlock := bound.query.body.(*block); isBlock {
+			body.ignoreGaps()
+		}
 		isBuffered := containsTable(planner.tables[1:], table)
 		if isBuffered {
 			// MySQL buffers the rows of a query that reads the target, which rounds their quotients.

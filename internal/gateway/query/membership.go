@@ -114,6 +114,10 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 		}
 		return &test
 	}
+	if body, isBlock := test.body.(*block); isBlock && len(body.from.sources) == 1 && body.maySelectUniqueKey() {
+		// That key excludes a second insert of a missing value.
+		body.ignoreGaps()
+	}
 	scalar.MarkJoinEquality(test.comparison)
 	list := &membership{anyComparison: test, equalities: planner.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}
 	operands, outputs = list.checkQuotients(names, operands, outputs)

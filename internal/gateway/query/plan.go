@@ -74,6 +74,9 @@ func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *P
 	default:
 		return nil, sqlerror.NewNotSupported("a plan for %.80s", ast.String(syntax))
 	}
+	if body, isBlock := plan.query.body.(*block); isBlock && plan.write != nil && len(body.from.sources) > 1 {
+		body.ignoreGaps()
+	}
 	// Binding ignores the errors of constants, so a cancelled one may have chosen other types and must not be cached.
 	checkError(ctx.Err())
 	plan.row, plan.result = make(sql.Row, planner.slotCount+1), make(sql.Row, len(plan.columns))

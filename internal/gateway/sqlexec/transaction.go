@@ -30,6 +30,8 @@ var retryCount = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "rangefill_gateway_retries_total", Help: "Autocommit statements that ran again after a conflict or a schema change.",
 })
 
+var isolationLevels = map[string]sqltable.Isolation{snapshotIsolation: sqltable.RepeatableRead, readCommitted: sqltable.ReadCommitted, serializable: sqltable.Serializable}
+
 func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, statement *sqlparse.Statement) error {
 	session.aborted = abortedTransaction{}
 	err := session.commitImplicitly(ctx)
@@ -46,11 +48,13 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, sta
 			continue
 		}
 		started, err := session.transaction.Start(ctx)
+		if err == nil {
+			err = started.RefreshSnapshot(ctx)
+		}
 		if err != nil {
 			session.rollBackTransaction()
 			return err
 		}
-		started.PinSnapshot()
 	}
 	return nil
 }
@@ -58,7 +62,7 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, sta
 func (session *Session) openTransaction() {
 	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
 	session.isolation, session.nextIsolation = cmp.Or(session.nextIsolation, session.settings.isolation), ""
-	session.transaction.IsSerializable, session.aborted = session.isolation == serializable, abortedTransaction{}
+	session.transaction.Isolation, session.aborted = isolationLevels[session.isolation], abortedTransaction{}
 }
 
 // takeReadOnlyMode returns the access mode of a new transaction.
@@ -204,14 +208,14 @@ func (session *Session) runInTransaction(ctx *sql.Context, kind sqltable.Stateme
 	session.startUndoLog()
 	switch {
 	case session.transaction != nil:
-		result, err = session.runInOpenTransaction(ctx, kind, run)
+		result, err = session.runInOpenTransaction(ctx, kind, writer, run)
 	case session.IsAutocommit():
 		result, err = session.runAutocommit(ctx, kind, writer, run)
 	default:
 		// As in MySQL, a statement that touches no table opens no transaction.
 		nextMode, nextIsolation := session.nextTransactionIsReadOnly, session.nextIsolation
 		session.openTransaction()
-		if result, err = session.runInOpenTransaction(ctx, kind, run); session.transaction != nil && !session.transaction.IsStarted() {
+		if result, err = session.runInOpenTransaction(ctx, kind, writer, run); session.transaction != nil && !session.transaction.IsStarted() {
 			session.transaction, session.nextTransactionIsReadOnly, session.nextIsolation = nil, nextMode, nextIsolation
 		}
 	}
@@ -237,7 +241,7 @@ func (session *Session) chargeTransaction() error {
 
 var errReadOnly = sqlerror.ReadOnlyTransaction.New("Cannot execute statement in a READ ONLY transaction")
 
-func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.StatementKind, run statementFunction) (result types.OkResult, err error) {
+func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) (result types.OkResult, err error) {
 	if kind.IsWrite && session.isReadOnly {
 		return types.OkResult{}, errReadOnly
 	}
@@ -249,15 +253,13 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 		// The statement has been applied, so a lack of memory fails the next write.
 		_ = session.chargeTransaction()
 	}()
-	if session.isolation == readCommitted {
-		err = session.transaction.RefreshSnapshot(ctx)
-	}
-	if err == nil {
+	if err = session.transaction.BeginStatement(ctx); err == nil {
 		result, err = session.runStatement(ctx, session.transaction, kind, run)
 	}
-	for startTime := time.Now(); errors.Is(err, sqltable.ErrSnapshotAdvanced) || session.skipTakenValues(ctx, err, startTime); {
+	for startTime := time.Now(); errors.Is(err, sqltable.ErrStatementOutdated) && writer.Reset() || session.skipTakenValues(ctx, err, startTime); {
 		session.undoAttempt(ctx)
 		session.ClearWarnings()
+		session.transaction.RepeatStatement()
 		result, err = session.runStatement(ctx, session.transaction, kind, run)
 	}
 	if sqltable.IsRetryable(err) {
@@ -323,7 +325,7 @@ func (session *Session) skipTakenValues(ctx *sql.Context, cause error, startTime
 
 func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	defer transaction.Rollback()
-	transaction.IsSerializable = session.isolation == serializable
+	transaction.Isolation = isolationLevels[session.isolation]
 	result, err := session.runStatement(ctx, transaction, kind, run)
 	if transaction.IsStarted() {
 		session.nextIsolation, session.nextTransactionIsReadOnly = "", nil

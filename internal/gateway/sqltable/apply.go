@@ -101,14 +101,19 @@ func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
 		}
 	}
 	for len(rowKeys) > 0 {
-		tuples, err := readLeadingTuples(ctx, editor.statement.transaction.started, rowKeys)
+		tuples, err := readLeadingTuples(ctx, editor.statement.transaction.started.View, rowKeys)
 		if err != nil {
 			return err
 		}
 		for position, tuple := range tuples {
-			if tuple != nil {
-				return editor.makePrimaryKeyError(editor.byRowKey[string(rowKeys[position])])
+			if tuple == nil {
+				continue
 			}
+			existing, err := editor.schema.Codec.SplitTuple(nil, tuple)
+			if err == nil {
+				err = editor.checkDuplicate(ctx, existing)
+			}
+			return cmp.Or(err, editor.makePrimaryKeyError(editor.byRowKey[string(rowKeys[position])]))
 		}
 		rowKeys = rowKeys[len(tuples):]
 	}
@@ -217,7 +222,7 @@ func (editor *editor) checkUnique(ctx context.Context, check uniqueCheck) error 
 	case change.isGenerated && schema.getInsertID(other) == schema.getInsertID(change.after):
 		return ErrGeneratedValueTaken
 	default:
-		return sqlerror.DuplicateEntry.New("%s", check.key.Encoder.FormatDuplicate(check.entry))
+		return cmp.Or(editor.checkDuplicate(ctx, other), sqlerror.DuplicateEntry.New("%s", check.key.Encoder.FormatDuplicate(check.entry)))
 	}
 }
 

@@ -106,7 +106,8 @@ func (table *Table) probePath(ctx context.Context, choice *Choice) (isSmall bool
 	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return false, err
 	}
-	pages, _, err := readFirstPages(ctx, statement.transaction.started, choice.Spans, readsKeysOnly(choice.Key, choice.query.ColumnIndexes), maxProbedPairCount)
+	options := statement.makeScanOptions(ctx, table.schema, choice.Key, choice.query.ColumnIndexes)
+	pages, _, err := readFirstPages(ctx, statement.getView(table), choice.Spans, options, maxProbedPairCount)
 	if err == nil {
 		err = statement.checkIndexRead(ctx, table.schema, choice.Key)
 	}

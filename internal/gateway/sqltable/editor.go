@@ -181,6 +181,11 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 		if err := editor.recordSpellings(editor.schema.duplicateSearchKeys[:index], fields); err != nil {
 			return err
 		}
+		existingKey, err := editor.schema.Codec.AppendRowKey(nil, existing)
+		if err != nil {
+			return err
+		}
+		editor.statement.recordDuplicate(existingKey)
 		editor.duplicate, editor.duplicateKey = existing, key
 		return editor.makeDuplicateError(key, newKey, fields)
 	}

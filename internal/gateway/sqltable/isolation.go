@@ -12,32 +12,53 @@ import (
 	"rangefill/internal/gateway/accesspath"
 )
 
-// RefreshSnapshot makes the next statement read the latest commits, as READ COMMITTED requires.
-func (transaction *Transaction) RefreshSnapshot(ctx context.Context) error {
-	if transaction.HasWrites() {
+// Isolation is the isolation level of a transaction.
+type Isolation int
+
+// The isolation levels.
+const (
+	RepeatableRead Isolation = iota
+	ReadCommitted
+	Serializable
+)
+
+// BeginStatement precedes each statement of an open transaction.
+func (transaction *Transaction) BeginStatement(ctx context.Context) error {
+	switch {
+	case transaction.started == nil:
+	case transaction.Isolation != ReadCommitted:
+		transaction.started.BeginStatement()
+	case transaction.HasWrites():
 		if err := transaction.recordUniqueValues(ctx); err != nil {
 			return err
 		}
-		return transaction.started.RefreshReads(ctx, transaction.checkLeases)
+		transaction.started.BeginStatement()
+		return transaction.started.RefreshSnapshot(ctx)
+	default:
+		// Nothing depends on the earlier reads, and every savepoint is empty.
+		transaction.Rollback()
+		transaction.started = nil
 	}
-	// Nothing depends on the earlier reads, and every savepoint is empty.
-	transaction.Rollback()
-	transaction.started = nil
 	return nil
 }
 
-// checkWrittenRows precedes a read of one of the table's indexes, which must not combine the transaction's
-// writes with a conflicting commit: in two entries of one row, or in two rows with one unique value.
-func (statement *Statement) checkWrittenRows(ctx context.Context, schema *Schema) error {
-	if statement.transaction.isAutocommit || slices.Contains(statement.checkedSchemas, schema) {
+// RepeatStatement precedes another attempt of the current statement, which keeps its row locks.
+func (transaction *Transaction) RepeatStatement() {
+	if transaction.started != nil {
+		transaction.started.BeginStatement()
+	}
+}
+
+// checkWrittenValues precedes a read of one of the table's indexes under READ COMMITTED, which must
+// not show a unique value in both a row of the transaction and a row of a conflicting commit.
+func (statement *Statement) checkWrittenValues(ctx context.Context, schema *Schema) (err error) {
+	if statement.transaction.Isolation != ReadCommitted || statement.transaction.isAutocommit || slices.Contains(statement.checkedSchemas, schema) {
 		return nil
 	}
 	statement.checkedSchemas = append(statement.checkedSchemas, schema)
-	started := statement.transaction.started
-	err := started.CheckWrittenRows(ctx, keys.MakeKeyspaceSpan(schema.Descriptor.KeyspaceId))
 	for _, key := range schema.publicKeys[1:] {
 		if err == nil && key.Descriptor.IsUnique {
-			err = started.CheckLockedEntries(ctx, keys.MakeKeyspaceSpan(key.Descriptor.KeyspaceId))
+			err = statement.transaction.started.CheckLockedEntries(ctx, keys.MakeKeyspaceSpan(key.Descriptor.KeyspaceId))
 		}
 	}
 	return statement.recordError(err)

@@ -64,8 +64,8 @@ func (table *Table) PrefetchPaths(ctx *sql.Context, paths []*Choice, columnIndex
 			seenKeys[string(span.StartKey)] = true
 		}
 	}
-	key, transaction := paths[0].Key, statement.transaction.started
-	pages, pageBytes, err := readFirstPages(ctx, transaction, spans, readsKeysOnly(key, columnIndexes), maxPrefetchedPairCount)
+	key, view := paths[0].Key, statement.getView(table)
+	pages, pageBytes, err := readFirstPages(ctx, view, spans, statement.makeScanOptions(ctx, table.schema, key, columnIndexes), maxPrefetchedPairCount)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (table *Table) PrefetchPaths(ctx *sql.Context, paths []*Choice, columnIndex
 			rowKeys = append(rowKeys, rowKey)
 		}
 	}
-	tuples, err := readLeadingTuples(ctx, transaction, rowKeys)
+	tuples, err := readLeadingTuples(ctx, view, rowKeys)
 	if err == nil {
 		err = statement.recordError(statement.checkIndexRead(ctx, table.schema, key))
 	}
@@ -105,14 +105,14 @@ func (table *Table) PrefetchPaths(ctx *sql.Context, paths []*Choice, columnIndex
 
 // readFirstPages returns all pairs of each span, or nil for a span that has more than maxPairCount or
 // does not fit in maxBatchBytes.
-func readFirstPages(ctx context.Context, transaction *txn.Transaction, spans []*pb.Span, isKeysOnly bool, maxPairCount int) (pages [][]keyValue, byteCount int64, err error) {
+func readFirstPages(ctx context.Context, view txn.View, spans []*pb.Span, options txn.ScanOptions, maxPairCount int) (pages [][]keyValue, byteCount int64, err error) {
 	var readBytes, droppedBytes atomic.Int64
-	pages = make([][]keyValue, len(spans))
+	pages, options.FirstPageRowCount = make([][]keyValue, len(spans)), maxPairCount+1
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
 	for index, span := range spans {
 		group.Go(func() error {
-			iterator := transaction.Scan(span, txn.ScanOptions{IsKeysOnly: isKeysOnly, FirstPageRowCount: maxPairCount + 1})
+			iterator := view.Scan(span, options)
 			pairs, pageBytes := []keyValue{}, int64(0)
 			for len(pairs) <= maxPairCount && readBytes.Load() <= maxBatchBytes {
 				key, value, err := iterator.Next(ctx)

@@ -2,18 +2,19 @@ package sqltable
 
 import (
 	"context"
-	"errors"
 	"slices"
+
+	"rangefill/internal/cluster/txn"
 )
 
-// ErrSnapshotAdvanced means that a statement of an open transaction has waited for another writer of its
-// rows. It has changed nothing, and is to be repeated.
-var ErrSnapshotAdvanced = errors.New("the statement's rows have changed while it waited for them")
+// ErrStatementOutdated means that a statement of an open transaction has waited for another writer of its
+// rows. It has changed nothing, and may be repeated.
+var ErrStatementOutdated error = txn.ErrStatementOutdated
 
-// lockMatchedRows waits for the earlier writers of the rows that a write has found through a scan or an index.
-// Each ErrSnapshotAdvanced follows a new row lock, of which a transaction has a bounded number.
+// lockMatchedRows waits for the earlier writers of the rows that a statement has found through a scan or an index.
+// Each ErrStatementOutdated follows a new row lock, of which a transaction has a bounded number.
 func (statement *Statement) lockMatchedRows(ctx context.Context) error {
-	if !statement.isRepeatable {
+	if statement.transaction.isAutocommit || statement.transaction.Isolation == Serializable {
 		return nil
 	}
 	rowKeys := slices.Clip(statement.lockedRowKeys)
@@ -24,9 +25,5 @@ func (statement *Statement) lockMatchedRows(ctx context.Context) error {
 			}
 		}
 	}
-	hasAdvanced, err := statement.transaction.started.LockMatchedRows(ctx, rowKeys, statement.transaction.checkLeases)
-	if hasAdvanced {
-		return ErrSnapshotAdvanced
-	}
-	return err
+	return statement.lockRows(ctx, rowKeys)
 }

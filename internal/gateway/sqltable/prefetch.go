@@ -54,7 +54,7 @@ func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error
 	var tuples [][]byte
 	var foundBytes atomic.Int64
 	group.Go(func() (err error) {
-		tuples, err = readLeadingTuples(groupContext, editor.statement.transaction.started, rowKeys)
+		tuples, err = readLeadingTuples(groupContext, editor.statement.transaction.started.View, rowKeys)
 		return err
 	})
 	for _, search := range searches {

@@ -15,13 +15,13 @@ const (
 )
 
 // readLeadingTuples is BatchGet for as many of the first rowKeys as fit in maxBatchBytes, and for at least one.
-func readLeadingTuples(ctx context.Context, transaction *txn.Transaction, rowKeys [][]byte) ([][]byte, error) {
+func readLeadingTuples(ctx context.Context, view txn.View, rowKeys [][]byte) ([][]byte, error) {
 	for ; len(rowKeys) > 1; rowKeys = rowKeys[:max(len(rowKeys)/4, 1)] {
-		if tuples, err := transaction.BatchGet(kvclient.WithResponseLimit(ctx, maxBatchBytes), rowKeys); !errors.Is(err, kvclient.ErrResponseLimit) {
+		if tuples, err := view.BatchGet(kvclient.WithResponseLimit(ctx, maxBatchBytes), rowKeys); !errors.Is(err, kvclient.ErrResponseLimit) {
 			return tuples, err
 		}
 	}
-	return transaction.BatchGet(ctx, rowKeys)
+	return view.BatchGet(ctx, rowKeys)
 }
 
 // countFittingReads returns how many reads fit in targetBatchBytes, if readCount of them took byteCount bytes.

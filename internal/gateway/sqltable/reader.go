@@ -39,13 +39,15 @@ var (
 
 // Reader returns the rows of an access path.
 type Reader struct {
-	statement   *Statement
-	table       *Table
-	transaction *txn.Transaction
-	path        *accesspath.Path
-	options     ReadOptions
-	isLocking   bool
-	prefetched  *prefetchedReads
+	statement *Statement
+	table     *Table
+	view      txn.View
+	// record is nil unless the commit validates the reads.
+	record     *txn.ReadRecord
+	path       *accesspath.Path
+	options    ReadOptions
+	isLocking  bool
+	prefetched *prefetchedReads
 
 	// spans have not been started; scans have, and the first of them is being returned.
 	spans         []*pb.Span
@@ -70,6 +72,10 @@ type ReadOptions struct {
 	MayStopEarly bool
 	// IsWriteTarget is set if the statement updates or deletes the rows that match.
 	IsWriteTarget bool
+	// Condition, unless nil, tells the validation of a write or a locking read which rows it may ignore.
+	Condition Condition
+	// IgnoresGaps is set if a write need not exclude other inserts of matching rows.
+	IgnoresGaps bool
 	// ChargeMemory, unless nil, receives the bytes of the batches and of the next row before ReadRow decodes that.
 	ChargeMemory func(byteCount int64) error
 }
@@ -90,12 +96,13 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		return nil, err
 	}
 	if path.Key.Encoder != nil {
-		if err := statement.checkWrittenRows(ctx, table.schema); err != nil {
+		if err := statement.checkWrittenValues(ctx, table.schema); err != nil {
 			return nil, err
 		}
 	}
 	reader := &Reader{
-		statement: statement, table: table, transaction: statement.transaction.started, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,
+		statement: statement, table: table, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,
+		view: statement.getView(table), record: statement.getReadRecord(table, path.Path, options),
 		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
 		// The locks of an autocommit query would be released at once.
 		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
@@ -115,6 +122,7 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 	if err := reader.statement.checkReadRow(ctx, reader.table.schema, stored); err != nil {
 		return stored, reader.statement.recordError(err)
 	}
+	reader.record.CountRow()
 	// A row that the statement keeps must not keep its whole page.
 	if reader.isLocking {
 		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, slices.Clone(stored.key))
@@ -173,11 +181,6 @@ func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err
 	return rowKey, tuple, err
 }
 
-// readsKeysOnly reports whether a scan of key needs no values.
-func readsKeysOnly(key *accesspath.Key, columnIndexes []int) bool {
-	return key.Encoder != nil || len(columnIndexes) == 0
-}
-
 // takeSpan returns the next span in reading order, or nil.
 func (reader *Reader) takeSpan() (span *pb.Span) {
 	switch last := len(reader.spans) - 1; {
@@ -195,6 +198,7 @@ type spanScan struct {
 	// iterator is nil if the span's remaining pairs are in prefetched.
 	iterator   *txn.Iterator
 	prefetched []keyValue
+	read       *txn.SpanRead
 	key, value []byte
 	isReturned bool
 }
@@ -208,6 +212,7 @@ func (scan *spanScan) fetchNextRow(ctx context.Context) (err error) {
 	default:
 		scan.key = nil
 	}
+	scan.read.AdvanceTo(scan.key)
 	return err
 }
 
@@ -216,6 +221,8 @@ func (scan *spanScan) fetchNextRow(ctx context.Context) (err error) {
 func (reader *Reader) startScans(ctx context.Context) error {
 	reader.scanBatchSize = min(max(2*reader.scanBatchSize, 1), maxConcurrentScans, countFittingReads(reader.scanBatchSize, reader.scanBytes))
 	reader.scanBytes = 0
+	options := reader.statement.makeScanOptions(ctx, reader.table.schema, reader.path.Key, reader.options.ColumnIndexes)
+	options.IsReverse, options.FirstPageRowCount, options.CheckPage = reader.path.IsReverse, reader.getFirstPageRowCount(), reader.checkIndexRead
 	for len(reader.scans) < reader.scanBatchSize && len(reader.spans) > 0 {
 		span := reader.takeSpan()
 		pairs, isPrefetched := reader.prefetched.findPairs(span)
@@ -223,12 +230,9 @@ func (reader *Reader) startScans(ctx context.Context) error {
 			pairs = slices.Clone(pairs)
 			slices.Reverse(pairs)
 		}
-		scan := &spanScan{prefetched: pairs}
+		scan := &spanScan{prefetched: pairs, read: reader.record.AddSpan(span, options)}
 		if !isPrefetched {
-			scan.iterator = reader.transaction.Scan(span, txn.ScanOptions{
-				IsReverse: reader.path.IsReverse, FirstPageRowCount: reader.getFirstPageRowCount(), IsKeysOnly: readsKeysOnly(reader.path.Key, reader.options.ColumnIndexes),
-				CheckPage: reader.checkIndexRead,
-			})
+			scan.iterator = reader.view.Scan(span, options)
 		}
 		reader.scans = append(reader.scans, scan)
 	}
@@ -311,6 +315,7 @@ func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 			return err
 		}
 		reader.rowKeys = append(reader.rowKeys, rowKey)
+		reader.record.AddRowKeys(rowKey)
 	}
 	rowKeys := reader.rowKeys[:min(len(reader.rowKeys), reader.batchSize)]
 	reader.batchSize = min(2*reader.batchSize, maxBatchSize)
@@ -321,7 +326,7 @@ func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 		err = reader.statement.lockRows(ctx, rowKeys[lockedCount:])
 	}
 	if err == nil {
-		reader.tuples, err = readLeadingTuples(ctx, reader.transaction, rowKeys)
+		reader.tuples, err = readLeadingTuples(ctx, reader.view, rowKeys)
 	}
 	if err == nil {
 		err = reader.checkIndexRead(ctx)

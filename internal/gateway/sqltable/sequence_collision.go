@@ -75,7 +75,7 @@ func (editor *editor) checkSequence(ctx context.Context) (greatestAssigned uint6
 			generatedSpans = append(generatedSpans, accesspath.NewLookup(lookupContext, leadingKeys[0], value).Spans...)
 		}
 	}
-	if len(generatedSpans) > 0 && !editor.statement.transaction.isAutocommit {
+	if len(generatedSpans) > 0 && !editor.statement.transaction.isAutocommit && editor.statement.transaction.Isolation == Serializable {
 		// The transaction's snapshot may be older than the row that has a value.
 		latest, err := editor.statement.transaction.cluster.Transactions.Begin(ctx)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
@@ -34,7 +35,7 @@ type Statement struct {
 	Locks *catalog.TableLocks
 	// permitted lists the accesses for which the table locks have been checked.
 	permitted []tableAccess
-	// checkedSchemas lists the tables for which checkWrittenRows has run.
+	// checkedSchemas lists the tables for which checkWrittenValues has run.
 	checkedSchemas []*Schema
 	isApplied      bool
 	transaction    *Transaction
@@ -53,8 +54,9 @@ type Statement struct {
 	checkedRowCount int
 	firstSchema     *Schema
 	firstRow        StoredRow
-	// isRepeatable is set for a write in an open transaction whose snapshot could advance before the statement.
-	isRepeatable bool
+	readRecords     []readRecord
+	// duplicates is nil until recordDuplicate needs it.
+	duplicates *txn.ReadRecord
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
 	hasSetInsertID bool
 	storageError   error
@@ -63,8 +65,6 @@ type Statement struct {
 // NewStatement starts a statement. Its changes are discarded unless Apply is called.
 func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
 	transaction.statement = &Statement{StatementKind: kind, transaction: transaction}
-	transaction.statement.isRepeatable = kind.IsWrite && !transaction.isAutocommit && !transaction.IsSerializable &&
-		(transaction.started == nil || !transaction.started.IsSnapshotPinned())
 	return transaction.statement
 }
 
@@ -103,6 +103,7 @@ func (statement *Statement) recordError(err error) error {
 // It then checks the table's locks.
 func (statement *Statement) requireLease(ctx context.Context, schema *Schema, isWrite bool) error {
 	planned := schema.Descriptor
+	statement.transaction.hasUsedTable = true
 	leased, err := statement.transaction.getSchema(ctx, planned.Database, planned.Name)
 	if err == nil && (leased.Descriptor.TableId != planned.TableId || leased.Descriptor.Version != planned.Version || leased.isReadOnlyView != schema.isReadOnlyView) {
 		err = fmt.Errorf("%w: table %s changed while the statement was planned", catalog.ErrSchemaChanged, planned.Name)
@@ -133,6 +134,7 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	if err := statement.lockMatchedRows(ctx); err != nil {
 		return err
 	}
+	statement.ignoreTargetGaps()
 	before := started.CreateSavepoint()
 	defer func() {
 		if statement.isApplied = err == nil; err != nil {

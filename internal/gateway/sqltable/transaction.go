@@ -45,8 +45,8 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 // Transaction is a transaction with its schema leases. It takes its snapshot when it first needs
 // one. It is not safe for concurrent use, and must end with Commit or Rollback.
 type Transaction struct {
-	// IsSerializable is set before Start.
-	IsSerializable bool
+	// Isolation is set before Start.
+	Isolation Isolation
 	// CheckCommit, if set, runs on any goroutine once the commit timestamp is issued. Its error aborts the commit.
 	CheckCommit func() error
 
@@ -58,10 +58,14 @@ type Transaction struct {
 	started    *txn.Transaction
 	tables     []leasedTable
 	savepoints []savepoint
+	// hasUsedTable is reset by a rollback to a savepoint that precedes every use.
+	hasUsedTable bool
 	// statement is the most recent statement.
 	statement *Statement
 	// rowKeysByUniqueHash lists the rows to which a READ COMMITTED transaction has written each unique value.
 	rowKeysByUniqueHash map[uint64][][]byte
+	// conditionMutex serializes the commit's evaluations of a Condition, whose expressions cache their constants.
+	conditionMutex sync.Mutex
 }
 
 type leasedTable struct {
@@ -70,8 +74,9 @@ type leasedTable struct {
 }
 
 type savepoint struct {
-	name   string
-	writes txn.Savepoint
+	name         string
+	writes       txn.Savepoint
+	hasUsedTable bool
 }
 
 // NewTransaction returns a transaction. An autocommit transaction has one statement, and its caller
@@ -108,12 +113,15 @@ func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, 
 	if transaction.started != nil {
 		return transaction.started, nil
 	}
+	transaction.hasUsedTable = true
 	client := transaction.cluster.Transactions
 	isRetryable := transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite
 	switch {
-	case transaction.IsSerializable:
+	case transaction.Isolation == Serializable:
 		transaction.started, err = client.BeginSerializable(ctx, transaction.retry)
 		return transaction.started, err
+	case !transaction.isAutocommit:
+		transaction.started, err = client.BeginInteractive(ctx, transaction.checkLeases)
 	case transaction.retry != nil:
 		transaction.started, err = client.BeginRetry(ctx, *transaction.retry, transaction.checkLeases)
 	case isRetryable:
@@ -212,7 +220,7 @@ func (transaction *Transaction) Rollback() {
 
 // CreateSavepoint replaces any savepoint of the same name.
 func (transaction *Transaction) CreateSavepoint(name string) {
-	created := savepoint{name: name}
+	created := savepoint{name: name, hasUsedTable: transaction.hasUsedTable}
 	if transaction.started != nil {
 		created.writes = transaction.started.CreateSavepoint()
 	}
@@ -237,6 +245,10 @@ func (transaction *Transaction) RollbackToSavepoint(name string) error {
 	transaction.savepoints = transaction.savepoints[:position+1]
 	if target := &transaction.savepoints[position]; transaction.started != nil {
 		err = transaction.started.RollbackKeepingLocks(target.writes)
+		if transaction.hasUsedTable = target.hasUsedTable; !target.hasUsedTable {
+			// InnoDB was not part of the transaction at that savepoint, so MySQL ends its snapshot.
+			transaction.started.DiscardSnapshot()
+		}
 		// The next rollback then need not lock the same rows again.
 		target.writes = transaction.started.CreateSavepoint()
 	}

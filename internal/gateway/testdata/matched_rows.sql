@@ -17,12 +17,13 @@ UPDATE migration_locks SET is_locked = is_locked + LAST_INSERT_ID(LAST_INSERT_ID
 COMMIT
 SELECT is_locked, v FROM migration_locks FORCE INDEX (is_locked), other => 11,2
 
--- An earlier scan, or a change of an earlier row, still fixes the snapshot.
+-- So does one after an earlier scan. A change of an earlier row is a conflict.
 BEGIN
 UPDATE other SET v = v + 1
 b> UPDATE migration_locks SET is_locked = 20
 UPDATE migration_locks SET is_locked = is_locked + 1
-COMMIT => error 1213
+COMMIT
+SELECT is_locked FROM migration_locks => 21
 BEGIN
 UPDATE other SET v = v + 1 WHERE id = 1
 b> UPDATE migration_locks, other SET is_locked = 30, v = 30

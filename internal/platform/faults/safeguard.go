@@ -33,6 +33,11 @@ const (
 	SweepRead             Safeguard = "sweep_read"
 	FollowerConfirmation  Safeguard = "follower_confirmation"
 	OracleConfirmation    Safeguard = "oracle_confirmation"
+	StatementTimestamp    Safeguard = "statement_timestamp"
+	ConflictTimestamp     Safeguard = "conflict_timestamp"
+	CommonTimestamp       Safeguard = "common_timestamp"
+	GapValidation         Safeguard = "gap_validation"
+	IndexOverlay          Safeguard = "index_overlay"
 	// Without CommitRecord, a gateway stages its commits, so that their recovery can be tested.
 	CommitRecord Safeguard = "commit_record"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.

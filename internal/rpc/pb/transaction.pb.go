@@ -1004,9 +1004,11 @@ type Mutation struct {
 	// If not 0, the versions from this timestamp on conflict too, although they precede start_timestamp.
 	ConflictTimestamp uint64 `protobuf:"varint,5,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
 	// The transaction has found the row absent. Nothing checks this; it affects only row counts.
-	IsNewRow      bool `protobuf:"varint,6,opt,name=is_new_row,json=isNewRow,proto3" json:"is_new_row,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsNewRow bool `protobuf:"varint,6,opt,name=is_new_row,json=isNewRow,proto3" json:"is_new_row,omitempty"`
+	// A segment from conflict_timestamp on is no conflict. An index build ingests one beside a unique guard.
+	IgnoresSegment bool `protobuf:"varint,7,opt,name=ignores_segment,json=ignoresSegment,proto3" json:"ignores_segment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -1077,6 +1079,13 @@ func (x *Mutation) GetConflictTimestamp() uint64 {
 func (x *Mutation) GetIsNewRow() bool {
 	if x != nil {
 		return x.IsNewRow
+	}
+	return false
+}
+
+func (x *Mutation) GetIgnoresSegment() bool {
+	if x != nil {
+		return x.IgnoresSegment
 	}
 	return false
 }
@@ -1675,7 +1684,7 @@ const file_transaction_proto_rawDesc = "" +
 	"is_reverse\x18\x04 \x01(\bR\tisReverse\x12 \n" +
 	"\fis_keys_only\x18\x05 \x01(\bR\n" +
 	"isKeysOnly\x12-\n" +
-	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\xe1\x01\n" +
+	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\x8a\x02\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1683,7 +1692,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12is_expected_absent\x18\x04 \x01(\bR\x10isExpectedAbsent\x12-\n" +
 	"\x12conflict_timestamp\x18\x05 \x01(\x04R\x11conflictTimestamp\x12\x1c\n" +
 	"\n" +
-	"is_new_row\x18\x06 \x01(\bR\bisNewRow\"\x8d\x01\n" +
+	"is_new_row\x18\x06 \x01(\bR\bisNewRow\x12'\n" +
+	"\x0fignores_segment\x18\a \x01(\bR\x0eignoresSegment\"\x8d\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +

@@ -367,6 +367,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.IsExpectedAbsent = m.IsExpectedAbsent
 	r.ConflictTimestamp = m.ConflictTimestamp
 	r.IsNewRow = m.IsNewRow
+	r.IgnoresSegment = m.IgnoresSegment
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1203,6 +1204,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.IsNewRow != that.IsNewRow {
+		return false
+	}
+	if this.IgnoresSegment != that.IgnoresSegment {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2345,6 +2349,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoresSegment {
+		i--
+		if m.IgnoresSegment {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsNewRow {
 		i--
 		if m.IsNewRow {
@@ -3231,6 +3245,9 @@ func (m *Mutation) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictTimestamp))
 	}
 	if m.IsNewRow {
+		n += 2
+	}
+	if m.IgnoresSegment {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5608,6 +5625,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNewRow = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresSegment", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresSegment = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

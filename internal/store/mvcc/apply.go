@@ -203,7 +203,7 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 	if mutation.ConflictTimestamp != 0 {
 		// A compaction writes segments only below the safe point, so every replica decides alike.
 		conflictTimestamp = min(mutation.ConflictTimestamp, startTimestamp)
-		hasConflict = rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
+		hasConflict = !mutation.IgnoresSegment && rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
 	}
 	cursor.isValid = filter.mayContainKey(key) && cursor.seek(key, math.MaxUint64)
 	for ; cursor.isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); cursor.isValid = cursor.next() {

@@ -1,0 +1,166 @@
+package txn
+
+// InnoDB locks every row and gap that a write or a locking read passes. A transaction here buffers a lock only for the rows
+// that it changes or returns. It records the rest, and its commit validates them (latest_validation.go).
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+// GapRule says which recorded spans must have gained no row by the commit timestamp.
+type GapRule int
+
+const (
+	// GapsIgnored selects no span.
+	GapsIgnored GapRule = iota
+	// GapsOfOwnInserts selects the spans into which the transaction inserts a key.
+	GapsOfOwnInserts
+	// GapsOfEmptyResult also selects all spans if the reads have found nothing.
+	GapsOfEmptyResult
+)
+
+// ReadRecord is what one statement has read of one table for one condition. Its methods accept a nil
+// receiver, which records nothing, and are not safe for concurrent use.
+type ReadRecord struct {
+	// Gaps may change until the statement ends.
+	Gaps GapRule
+	// MayMatch, unless nil, is false only for a row that the statement would have ignored. It is safe for concurrent use.
+	MayMatch func(tuple []byte) bool
+
+	// timestamp is set when the statement ends.
+	timestamp uint64
+	spans     []*SpanRead
+	// rowKeys ascend once the statement has ended.
+	rowKeys   [][]byte
+	rowCount  int
+	sizeBytes int
+}
+
+// SpanRead is the part of a span that a scan has passed. Its methods accept a nil receiver.
+type SpanRead struct {
+	span *pb.Span
+	// lastKey is the last key that the scan has returned.
+	lastKey                            []byte
+	isReverse, isKeysOnly, isExhausted bool
+}
+
+// latestReads are a transaction's records, in the order of their statements.
+type latestReads struct {
+	records []*ReadRecord
+	// finishedCount records belong to earlier statements, and take sizeBytes.
+	finishedCount, sizeBytes int
+	duplicateCount           int
+}
+
+// AddReadRecord makes record part of the current statement. It is not called concurrently with another method.
+func (transaction *Transaction) AddReadRecord(record *ReadRecord) {
+	transaction.latestReads.records = append(transaction.latestReads.records, record)
+}
+
+// AddSpan records the start of a scan.
+func (record *ReadRecord) AddSpan(span *pb.Span, options ScanOptions) *SpanRead {
+	if record == nil {
+		return nil
+	}
+	record.addBytes(len(span.StartKey) + 2*len(span.EndKey) + readOverheadBytes)
+	read := &SpanRead{span: span, isReverse: options.IsReverse, isKeysOnly: options.IsKeysOnly}
+	record.spans = append(record.spans, read)
+	return read
+}
+
+// AddRowKeys records lookups of rows. It keeps the elements of rowKeys.
+func (record *ReadRecord) AddRowKeys(rowKeys ...[]byte) {
+	const sliceHeaderBytes = 24
+	for index := 0; record != nil && index < len(rowKeys); index++ {
+		record.addBytes(len(rowKeys[index]) + sliceHeaderBytes)
+		record.rowKeys = append(record.rowKeys, rowKeys[index])
+	}
+}
+
+// CountRow records that the reads have found a row.
+func (record *ReadRecord) CountRow() {
+	if record != nil {
+		record.rowCount++
+	}
+}
+
+// AdvanceTo records the next result of the scan. key is nil at the end of the span.
+func (read *SpanRead) AdvanceTo(key []byte) {
+	if read != nil {
+		read.lastKey, read.isExhausted = append(read.lastKey[:0], key...), key == nil
+	}
+}
+
+// getPassedSpan returns nil if the scan has had no result.
+func (read *SpanRead) getPassedSpan() *pb.Span {
+	switch {
+	case read.isExhausted:
+		return read.span
+	case len(read.lastKey) == 0:
+		return nil
+	case read.isReverse:
+		return &pb.Span{StartKey: read.lastKey, EndKey: read.span.EndKey}
+	default:
+		return &pb.Span{StartKey: read.span.StartKey, EndKey: keys.MakeSuccessor(read.lastKey)}
+	}
+}
+
+// addBytes first replaces the reads by one span for each keyspace if they exceed maxReadSetBytes.
+func (record *ReadRecord) addBytes(byteCount int) {
+	if record.sizeBytes += byteCount; record.sizeBytes <= maxReadSetBytes {
+		return
+	}
+	var merged []*SpanRead
+	coverSpan := func(startKey, endKey []byte) {
+		index := slices.IndexFunc(merged, func(read *SpanRead) bool {
+			return keys.GetKeyspaceID(read.span.StartKey) == keys.GetKeyspaceID(startKey)
+		})
+		if index < 0 {
+			merged = append(merged, &SpanRead{span: &pb.Span{StartKey: startKey, EndKey: endKey}, isExhausted: true})
+			return
+		}
+		span := merged[index].span
+		span.StartKey, span.EndKey = slices.MinFunc([][]byte{span.StartKey, startKey}, bytes.Compare), slices.MaxFunc([][]byte{span.EndKey, endKey}, bytes.Compare)
+	}
+	for _, read := range record.spans {
+		coverSpan(read.span.StartKey, read.span.EndKey)
+	}
+	for _, key := range record.rowKeys {
+		coverSpan(key, keys.MakeSuccessor(key))
+	}
+	record.spans, record.rowKeys, record.sizeBytes = merged, nil, byteCount
+}
+
+// finishStatement dates the current statement's records. It drops the rows in writes, which the prewrite checks.
+func (reads *latestReads) finishStatement(timestamp uint64, writes *btree.BTreeG[write]) {
+	kept := reads.records[:reads.finishedCount]
+	for _, record := range reads.records[reads.finishedCount:] {
+		var rowKeys [][]byte
+		for _, key := range record.rowKeys {
+			if writes == nil || !writes.Has(write{key: key}) {
+				rowKeys = append(rowKeys, key)
+			}
+		}
+		slices.SortFunc(rowKeys, bytes.Compare)
+		record.timestamp, record.rowKeys = timestamp, slices.CompactFunc(rowKeys, bytes.Equal)
+		record.spans = slices.DeleteFunc(record.spans, func(read *SpanRead) bool {
+			read.span, read.isExhausted = read.getPassedSpan(), true
+			return read.span.IsEmpty()
+		})
+		if len(record.spans) > 0 || len(record.rowKeys) > 0 {
+			kept, reads.sizeBytes = append(kept, record), reads.sizeBytes+record.sizeBytes+readOverheadBytes
+		}
+	}
+	clear(reads.records[len(kept):])
+	reads.records, reads.finishedCount = kept, len(kept)
+}
+
+func (reads *latestReads) discardStatement() {
+	reads.records = slices.Delete(reads.records, reads.finishedCount, len(reads.records))
+}

@@ -1,0 +1,208 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// A gap's validation waits this many times for a younger transaction, which may be waiting for it.
+	maxYoungerLockWaitCount = 3
+	// CheckDuplicate usually examines only the first and the last duplicateCheckCount rows, and the last records.
+	duplicateCheckCount = 128
+)
+
+var (
+	errReadChanged = &ConflictError{Reason: "another transaction has changed rows that a write or a locking read of this one has read"}
+	errPhantom     = &ConflictError{Reason: "another transaction has added a row where a write or a locking read of this one found none"}
+)
+
+// checkCommonTimestamp returns nil if all recorded reads and all buffered rows have their results at one timestamp:
+// that of the first record, or the identity. Otherwise a statement may depend on a commit that an earlier one has missed.
+func (transaction *Transaction) checkCommonTimestamp(ctx context.Context, writes *btree.BTreeG[write]) error {
+	records, lastTimestamp := transaction.latestReads.records, transaction.identity.timestamp
+	if len(records) == 0 || records[0].timestamp == lastTimestamp || faults.IsDisabled(faults.CommonTimestamp) {
+		return nil
+	}
+	firstTimestamp := records[0].timestamp
+	var laterKeys [][]byte
+	writes.Ascend(func(buffered write) bool {
+		if buffered.isConflictChecked() && buffered.readTimestamp > firstTimestamp {
+			laterKeys = append(laterKeys, buffered.key)
+		}
+		return true
+	})
+	checks := []func() error{
+		func() error { return transaction.compareRecords(ctx, lastTimestamp) },
+		func() error {
+			if isUnchanged, err := transaction.hasNoCommitSince(ctx, firstTimestamp, laterKeys); err != nil {
+				return err
+			} else if !isUnchanged {
+				return errReadChanged
+			}
+			return transaction.compareRecords(ctx, firstTimestamp)
+		},
+	}
+	if len(laterKeys)+countComparedRows(records, firstTimestamp) < countComparedRows(records, lastTimestamp) {
+		slices.Reverse(checks)
+	}
+	if err := checks[0](); !errors.Is(err, errReadChanged) {
+		return err
+	}
+	return checks[1]()
+}
+
+// countComparedRows estimates the number of rows that compareRecords reads.
+func countComparedRows(records []*ReadRecord, timestamp uint64) (rowCount int) {
+	for _, record := range records {
+		if record.timestamp != timestamp {
+			rowCount += 2 * (record.rowCount + len(record.spans) + len(record.rowKeys))
+		}
+	}
+	return rowCount
+}
+
+// compareRecords returns errReadChanged unless every record has the same result at timestamp.
+func (transaction *Transaction) compareRecords(ctx context.Context, timestamp uint64) error {
+	group, ctx := concurrency.NewGroup(ctx, transaction.client.runtime, validationParallelism)
+	for _, record := range transaction.latestReads.records {
+		if record.timestamp == timestamp {
+			continue
+		}
+		comparison := readComparison{transaction: transaction, record: record, timestamp: timestamp, scanPage: transaction.client.kv.ScanPage}
+		for _, read := range record.spans {
+			group.Go(func() error { return comparison.compareSpan(ctx, read) })
+		}
+		for sortedKeys := range slices.Chunk(record.rowKeys, comparedKeyCount) {
+			group.Go(func() error { return comparison.compareRows(ctx, sortedKeys) })
+		}
+	}
+	return convertError(group.Wait())
+}
+
+// gap is a span that must have gained no matching row by the commit timestamp.
+type gap struct {
+	record *ReadRecord
+	read   *SpanRead
+}
+
+// selectGaps applies the GapRule of each record.
+func (reads *latestReads) selectGaps(writes *btree.BTreeG[write]) (gaps []gap) {
+	for _, record := range reads.records {
+		if record.Gaps == GapsIgnored || faults.IsDisabled(faults.GapValidation) {
+			continue
+		}
+		selectsAll := record.Gaps == GapsOfEmptyResult && record.rowCount == 0
+		for _, read := range record.spans {
+			if !read.hasGuard(writes) && (selectsAll || record.hasOwnInsert(read, writes)) {
+				gaps = append(gaps, gap{record, read})
+			}
+		}
+		for index := 0; selectsAll && index < len(record.rowKeys); index++ {
+			if key := record.rowKeys[index]; !writes.Has(write{key: key}) {
+				gaps = append(gaps, gap{record, &SpanRead{span: &pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}}})
+			}
+		}
+	}
+	return gaps
+}
+
+// hasGuard reports whether the span is that of a unique value whose guard excludes other inserts.
+func (read *SpanRead) hasGuard(writes *btree.BTreeG[write]) bool {
+	guard, isPresent := writes.Get(write{key: read.span.StartKey})
+	return isPresent && !guard.isRow && guard.operation == pb.Operation_OPERATION_LOCK && bytes.Compare(read.span.EndKey, keys.MakeSpanEnd(guard.key)) <= 0
+}
+
+func (record *ReadRecord) hasOwnInsert(read *SpanRead, writes *btree.BTreeG[write]) (isFound bool) {
+	writes.AscendRange(write{key: read.span.StartKey}, write{key: read.span.EndKey}, func(buffered write) bool {
+		isFound = buffered.operation == pb.Operation_OPERATION_PUT && (buffered.isNewEntry || buffered.isNewRow || buffered.isExpectedAbsent) &&
+			record.isMatch(buffered.value)
+		return !isFound
+	})
+	return isFound
+}
+
+// validateGaps runs while the transaction holds all its locks. Of two transactions that insert into each
+// other's gaps, the one with the later commit timestamp therefore meets the lock or the version of the other.
+func (commit *committer) validateGaps(ctx context.Context, commitTimestamp uint64) error {
+	if len(commit.gaps) == 0 {
+		return nil
+	}
+	transaction := commit.transaction
+	scanPage := func(ctx context.Context, request *pb.ScanRequest) ([]*pb.KeyValue, *pb.Span, error) {
+		waitCounts := map[uint64]int{}
+		return commit.kv.ScanPageWithLockHandler(ctx, request, func(ctx context.Context, locks []*pb.Lock) ([]uint64, error) {
+			if index := slices.IndexFunc(locks, commit.isYoungerLock); index >= 0 {
+				if waitCounts[locks[index].StartTimestamp]++; waitCounts[locks[index].StartTimestamp] > maxYoungerLockWaitCount {
+					return nil, commit.handleLocks(ctx, locks)
+				}
+			}
+			return commit.kv.PrepareLockedRetry(ctx, locks)
+		})
+	}
+	group, ctx := concurrency.NewGroup(kvclient.WithOutageHandler(ctx, transaction.handleOutage), transaction.client.runtime, validationParallelism)
+	for _, selected := range commit.gaps {
+		comparison := readComparison{transaction: transaction, record: selected.record, timestamp: commitTimestamp, scanPage: scanPage, isPhantomsOnly: true}
+		group.Go(func() error { return comparison.compareSpan(ctx, selected.read) })
+	}
+	return convertError(group.Wait())
+}
+
+// CheckDuplicate precedes the report of a duplicate. rowKey is that of the existing row, and entries are its index
+// entries. It returns a *ConflictError if locks that wait would have prevented the duplicate: another
+// transaction has changed a row that this one has locked, or has added the row to a gap that this one has read.
+func (transaction *Transaction) CheckDuplicate(ctx context.Context, rowKey []byte, entries [][]byte) error {
+	if transaction.interactive == nil {
+		return nil
+	}
+	err := transaction.checkUnchanged(ctx, transaction.sampleLockedRows(), &ConflictError{Reason: "another transaction has changed a row that this one has written or locked"})
+	if _, isOwnRow := transaction.findWrite(rowKey); isOwnRow || err != nil {
+		return err
+	}
+	ctx, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
+	reads := &transaction.latestReads
+	records := reads.records[max(reads.finishedCount-duplicateCheckCount, 0):reads.finishedCount]
+	for _, key := range append(slices.Clip(entries), rowKey) {
+		if index := slices.IndexFunc(records, func(record *ReadRecord) bool { return record.Gaps != GapsIgnored && record.containsKey(key) }); index >= 0 {
+			if pairs, err := transaction.client.kv.Get(ctx, records[index].timestamp, [][]byte{key}); err != nil {
+				return convertError(err)
+			} else if len(pairs) == 0 {
+				return errPhantom
+			}
+		}
+	}
+	return nil
+}
+
+// sampleLockedRows returns all existing rows in the buffer only in its calls number 1, 2, 4 and so on,
+// so that a transaction with many duplicates takes no quadratic time.
+func (transaction *Transaction) sampleLockedRows() (rows []write) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	rowKeys := transaction.existingRowKeys
+	if transaction.latestReads.duplicateCount++; len(rowKeys) > 2*duplicateCheckCount && bits.OnesCount(uint(transaction.latestReads.duplicateCount)) > 1 {
+		rowKeys = slices.Concat(rowKeys[:duplicateCheckCount], rowKeys[len(rowKeys)-duplicateCheckCount:])
+	}
+	for _, key := range rowKeys {
+		buffered, _ := transaction.writes.Get(write{key: key})
+		rows = append(rows, buffered)
+	}
+	return rows
+}
+
+func (record *ReadRecord) containsKey(key []byte) bool {
+	_, isFound := slices.BinarySearchFunc(record.rowKeys, key, bytes.Compare)
+	return isFound || slices.ContainsFunc(record.spans, func(read *SpanRead) bool { return read.span.ContainsKey(key) })
+}

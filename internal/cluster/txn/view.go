@@ -1,0 +1,128 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// View reads the stores at one timestamp, together with a transaction's own writes. The two views
+// of a transaction differ only if it is interactive.
+type View struct {
+	transaction *Transaction
+	isSnapshot  bool
+}
+
+// GetSnapshot returns the view that keeps the timestamp of its first read. No write may derive from it.
+func (transaction *Transaction) GetSnapshot() View { return View{transaction, true} }
+
+// fixSnapshot fixes the snapshot's timestamp even for a read of only buffered rows.
+func (view View) fixSnapshot(ctx context.Context) (err error) {
+	if view.isSnapshot && view.transaction.interactive != nil {
+		_, err = view.GetTimestamp(ctx)
+	}
+	return err
+}
+
+// Get returns the value of key, taking the transaction's own writes into account.
+func (view View) Get(ctx context.Context, key []byte) (value []byte, isFound bool, err error) {
+	if err := view.fixSnapshot(ctx); err != nil {
+		return nil, false, err
+	}
+	if buffered, isPresent := view.transaction.findWrite(key); isPresent {
+		return buffered.value, buffered.operation == pb.Operation_OPERATION_PUT, nil
+	}
+	pairs, err := view.readKeys(ctx, [][]byte{key})
+	if err != nil || len(pairs) == 0 {
+		return nil, false, err
+	}
+	return pairs[0].Value, true, nil
+}
+
+// BatchGet returns one value per key, in the same order: nil if the key does not exist, and
+// otherwise not nil. Keys may repeat.
+func (view View) BatchGet(ctx context.Context, requestedKeys [][]byte) ([][]byte, error) {
+	if err := view.fixSnapshot(ctx); err != nil {
+		return nil, err
+	}
+	values := make([][]byte, len(requestedKeys))
+	var remoteIndexes []int
+	var remoteKeys [][]byte
+	for index, key := range requestedKeys {
+		if buffered, isPresent := view.transaction.findWrite(key); !isPresent {
+			remoteIndexes, remoteKeys = append(remoteIndexes, index), append(remoteKeys, key)
+		} else if buffered.operation == pb.Operation_OPERATION_PUT {
+			values[index] = makeNonNil(buffered.value)
+		}
+	}
+	slices.SortFunc(remoteKeys, bytes.Compare)
+	pairs, err := view.readKeys(ctx, slices.CompactFunc(remoteKeys, bytes.Equal))
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range remoteIndexes {
+		if position, isFound := findPair(pairs, requestedKeys[index]); isFound {
+			values[index] = makeNonNil(pairs[position].Value)
+		}
+	}
+	return values, nil
+}
+
+func findPair(sortedPairs []*pb.KeyValue, key []byte) (index int, isFound bool) {
+	return slices.BinarySearchFunc(sortedPairs, key, func(pair *pb.KeyValue, key []byte) int { return bytes.Compare(pair.Key, key) })
+}
+
+func makeNonNil(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+func (view View) readKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	if len(sortedKeys) == 0 {
+		return nil, nil
+	}
+	transaction := view.transaction
+	transaction.mutex.Lock()
+	if transaction.readKey == nil {
+		transaction.readKey = bytes.Clone(sortedKeys[0])
+	}
+	if len(sortedKeys) > 1 || !bytes.Equal(sortedKeys[0], transaction.readKey) {
+		transaction.hasOtherReads = true
+	}
+	transaction.mutex.Unlock()
+	if pairs, isRead := transaction.findSpeculativeRead(sortedKeys); isRead {
+		return pairs, nil
+	}
+	ctx, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
+	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
+		return pairs, err
+	}
+	return view.readStoredKeys(ctx, sortedKeys)
+}
+
+// readStoredKeys does not read a row again once it is locked: the commit fails if the row has changed.
+func (view View) readStoredKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	transaction := view.transaction
+	if len(sortedKeys) == 1 && !view.isSnapshot {
+		if pairs, isCached := transaction.findLockedRow(sortedKeys[0]); isCached {
+			return pairs, nil
+		}
+	}
+	timestamp, err := view.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pairs, err := transaction.client.kv.Get(ctx, timestamp, sortedKeys)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	if transaction.recordKeyReads(sortedKeys, pairs); !view.isSnapshot {
+		transaction.cacheLockedRows(timestamp, sortedKeys, pairs)
+	}
+	return pairs, nil
+}

@@ -1,0 +1,140 @@
+package sqltable
+
+// As in InnoDB, a write and a locking read see the latest commits, and any other query sees the snapshot.
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/gateway/accesspath"
+)
+
+// Condition is the part of a statement's conditions that depends only on the rows of one table. Its value must be comparable.
+type Condition interface {
+	// CopyCondition returns a test of a row, indexed by column, that stays valid after the statement. It may return nil.
+	CopyCondition() func(values sql.Row) (mayMatch bool)
+}
+
+// getView returns what the statement reads of table.
+func (statement *Statement) getView(table *Table) txn.View {
+	transaction := statement.transaction
+	if !statement.IsWrite && !table.isLocking {
+		return transaction.started.GetSnapshot()
+	}
+	if transaction.Isolation == Serializable && !transaction.isAutocommit {
+		transaction.started.RequireLatestReads()
+	}
+	return transaction.started.View
+}
+
+// makeScanOptions returns the options that every scan of key needs.
+func (statement *Statement) makeScanOptions(ctx context.Context, schema *Schema, key *accesspath.Key, columnIndexes []int) txn.ScanOptions {
+	options := txn.ScanOptions{IsKeysOnly: key.Encoder != nil || len(columnIndexes) == 0}
+	if key.Encoder == nil || !statement.transaction.HasWrites() {
+		return options
+	}
+	options.Index = &txn.Index{
+		TableKeyspaceID: schema.Descriptor.KeyspaceId, AppendRowKey: key.Encoder.AppendRowKey,
+		MakeEntry: func(rowKey, tuple []byte) ([]byte, error) {
+			fields, err := schema.Codec.SplitTuple(nil, tuple)
+			if err != nil {
+				return nil, err
+			}
+			return key.Encoder.WithContext(ctx).AppendEntry(nil, rowKey, fields)
+		},
+	}
+	return options
+}
+
+// getReadRecord returns nil unless the commit validates what a reader with options reads of path.
+func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, options ReadOptions) *txn.ReadRecord {
+	transaction := statement.transaction
+	if transaction.Isolation != RepeatableRead || !statement.IsWrite && !table.isLocking {
+		return nil
+	}
+	// A single statement reads at one timestamp, so only its gaps matter, and a unique key protects its own.
+	if transaction.isAutocommit && (!statement.IsWrite || options.IsWriteTarget || path.IsUniqueLookup || path.IsRowKeyList) {
+		return nil
+	}
+	for _, existing := range statement.readRecords {
+		if existing.condition == options.Condition {
+			return existing.ReadRecord
+		}
+	}
+	record := &txn.ReadRecord{Gaps: selectValue(table.isLocking, txn.GapsOfEmptyResult, selectValue(options.IgnoresGaps, txn.GapsIgnored, txn.GapsOfOwnInserts))}
+	if options.Condition != nil && !path.IsRowKeyList {
+		record.MayMatch = transaction.makeTupleTest(table.schema, options.ColumnIndexes, options.Condition.CopyCondition())
+	}
+	statement.readRecords = append(statement.readRecords, readRecord{record, options.Condition, options.IsWriteTarget})
+	transaction.started.AddReadRecord(record)
+	return record
+}
+
+type readRecord struct {
+	*txn.ReadRecord
+	condition     Condition
+	isWriteTarget bool
+}
+
+// ignoreTargetGaps follows a write that has matched a row, on which it conflicts with any other write of that condition.
+func (statement *Statement) ignoreTargetGaps() {
+	for _, record := range statement.readRecords {
+		if record.isWriteTarget {
+			record.Gaps = txn.GapsIgnored
+		}
+	}
+}
+
+// makeTupleTest returns txn.ReadRecord.MayMatch for a test, which may be nil, of the columns columnIndexes.
+func (transaction *Transaction) makeTupleTest(schema *Schema, columnIndexes []int, mayMatch func(sql.Row) bool) func(tuple []byte) bool {
+	if mayMatch == nil {
+		return nil
+	}
+	return func(tuple []byte) bool {
+		fields, err := schema.Codec.SplitTuple(nil, tuple)
+		values := make(sql.Row, len(schema.columnIndexes))
+		for position := 0; position < len(columnIndexes) && err == nil; position++ {
+			index := columnIndexes[position]
+			values[index], err = schema.Codec.Columns[index].DecodeField(fields[index])
+		}
+		transaction.conditionMutex.Lock()
+		defer transaction.conditionMutex.Unlock()
+		return err != nil || mayMatch(values)
+	}
+}
+
+// recordDuplicate makes the commit validate the existing row on which the statement's outcome depends.
+func (statement *Statement) recordDuplicate(rowKey []byte) {
+	switch transaction := statement.transaction; {
+	case transaction.isAutocommit || transaction.Isolation == ReadCommitted:
+	case transaction.Isolation == Serializable:
+		transaction.started.RequireLatestReads()
+	default:
+		if statement.duplicates == nil {
+			statement.duplicates = &txn.ReadRecord{}
+			transaction.started.AddReadRecord(statement.duplicates)
+		}
+		statement.duplicates.AddRowKeys(rowKey)
+	}
+}
+
+// checkDuplicate precedes error 1062 for the row existing. It returns a conflict if MySQL's locks would have prevented that row.
+func (editor *editor) checkDuplicate(ctx context.Context, existing [][]byte) error {
+	transaction := editor.statement.transaction
+	if transaction.isAutocommit {
+		return nil
+	}
+	rowKey, err := editor.schema.Codec.AppendRowKey(nil, existing)
+	if err != nil {
+		return err
+	}
+	var entries [][]byte
+	for _, key := range editor.schema.publicKeys[1:] {
+		if entry, err := key.Encoder.WithContext(ctx).AppendEntry(nil, rowKey, existing); err == nil {
+			entries = append(entries, entry)
+		}
+	}
+	return transaction.started.CheckDuplicate(ctx, rowKey, entries)
+}

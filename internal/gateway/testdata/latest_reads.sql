@@ -1,0 +1,117 @@
+CREATE TABLE t (id INT PRIMARY KEY, k INT, u INT, v INT, padding VARCHAR(999) DEFAULT '', KEY by_k (k), UNIQUE KEY by_u (u))
+CREATE TABLE other (id INT PRIMARY KEY, v INT)
+INSERT INTO t VALUES (1, 1, 1, 0, REPEAT('p', 900))
+INSERT INTO other VALUES (1, 0)
+
+-- Writes find the rows that were inserted, or changed to match, after the snapshot.
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> INSERT INTO t (id, k, u, v) VALUES (2, 2, 2, 0), (3, 3, 3, 0), (4, 4, 4, 0)
+b> UPDATE t SET k = 5, v = 5 WHERE id = 1
+UPDATE t SET v = v + 1 WHERE id = 2
+UPDATE t SET v = v + 1 WHERE v = 5
+DELETE FROM t WHERE k = 3
+INSERT INTO t (id) VALUES (4) => error 1062
+INSERT INTO t (id, u) VALUES (9, 4) => error 1062
+-- Every key shows the snapshot with the written rows.
+SELECT id, k, v FROM t FORCE INDEX (PRIMARY) ORDER BY id => 1,5,6 | 2,2,1
+SELECT id, k FROM t FORCE INDEX (by_k) ORDER BY k => 2,2 | 1,5
+SAVEPOINT s
+UPDATE t SET k = 7 WHERE id IN (1, 4)
+SELECT id, k FROM t FORCE INDEX (by_k) ORDER BY k DESC, id DESC => 4,7 | 1,7 | 2,2
+ROLLBACK TO s
+SELECT id, k FROM t FORCE INDEX (by_k) ORDER BY k => 2,2 | 1,5
+COMMIT
+SELECT id, k, v, LENGTH(padding) FROM t FORCE INDEX (by_k) ORDER BY k => 2,2,1,0 | 4,4,0,0 | 1,5,6,900
+
+-- The first plain read takes the snapshot, and a subquery without FOR UPDATE reads it.
+BEGIN
+UPDATE t SET v = 0 WHERE id = 1
+b> UPDATE other SET v = 1
+SELECT v FROM other => 1
+b> UPDATE other SET v = 2
+SELECT v, (SELECT MAX(v) FROM other) FROM other FOR UPDATE => 2,1
+COMMIT
+
+-- A lock that a rollback keeps conflicts with the commits since its first read.
+BEGIN
+SAVEPOINT s
+UPDATE t SET v = 1 WHERE id = 2
+b> UPDATE t SET v = 2 WHERE id IN (2, 4)
+UPDATE other SET v = 3
+ROLLBACK TO s
+COMMIT => error 1213
+
+-- A statement must not depend on a commit that an earlier one has missed.
+BEGIN
+INSERT INTO other SELECT id, v FROM t WHERE v = 2
+b> INSERT INTO t (id, v) VALUES (5, 2)
+DELETE FROM t WHERE v = 2
+COMMIT => error 1213
+BEGIN
+DELETE FROM t WHERE k = 8
+b> BEGIN
+b> SELECT v FROM other WHERE id = 1 FOR SHARE => 2
+b> INSERT INTO t (id, k) VALUES (6, 8)
+b> COMMIT
+DELETE FROM other WHERE id = 1
+COMMIT => error 1213
+
+-- Rows that do not match, also for an earlier value of a cached plan, and rows after a LIMIT do not conflict.
+BEGIN
+UPDATE t SET v = 21 WHERE v IN (20, 22)
+UPDATE t SET v = 31 WHERE v IN (30, 32)
+SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE => 1
+b> INSERT INTO t (id, v) VALUES (7, 40)
+b> UPDATE other SET v = v + 1
+UPDATE other SET v = v + 1
+COMMIT
+BEGIN
+UPDATE t SET v = 21 WHERE v IN (20, 22)
+UPDATE t SET v = 31 WHERE v IN (30, 32)
+b> UPDATE t SET v = 20 WHERE id = 7
+b> UPDATE other SET v = v + 1
+UPDATE other SET v = v + 1
+COMMIT => error 1213
+
+-- Of two transactions that find no row and insert one, the second fails.
+BEGIN
+b> BEGIN
+SELECT COUNT(*) FROM t WHERE k = 50 FOR UPDATE => 0
+b> SELECT COUNT(*) FROM t WHERE k = 50 FOR UPDATE => 0
+INSERT INTO t (id, k) VALUES (50, 50)
+b> INSERT INTO t (id, k) VALUES (51, 50)
+COMMIT
+b> COMMIT => error 1213
+BEGIN
+UPDATE t SET k = k + 1 WHERE v = 60
+b> INSERT INTO t (id, v) SELECT 61, 60 FROM DUAL WHERE NOT EXISTS (SELECT 1 FROM t WHERE v = 60)
+INSERT INTO t (id, v) VALUES (60, 60)
+COMMIT => error 1213
+BEGIN
+b> BEGIN
+SELECT COUNT(*) FROM t WHERE id = 70 FOR UPDATE => 0
+b> SELECT COUNT(*) FROM other WHERE id = 70 FOR UPDATE => 0
+INSERT INTO other VALUES (70, 0)
+b> INSERT INTO t (id) VALUES (70)
+COMMIT
+b> COMMIT => error 1213
+
+-- A duplicate that MySQL's locks prevent is a conflict.
+BEGIN
+SELECT COUNT(*) FROM t WHERE u = 80 FOR UPDATE => 0
+b> INSERT INTO t (id, u) VALUES (81, 80)
+INSERT INTO t (id, u) VALUES (80, 80) => error 1213
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+BEGIN
+UPDATE other SET v = 90 WHERE id = 1
+b> UPDATE other SET v = 90 WHERE id = 1
+b> INSERT INTO t (id) VALUES (90)
+INSERT INTO t (id) VALUES (90) => error 1213
+
+-- A SERIALIZABLE write that has missed a row fails, although it has changed nothing.
+SET TRANSACTION ISOLATION LEVEL SERIALIZABLE
+BEGIN
+SELECT v FROM other WHERE id = 1 => 90
+b> INSERT INTO t (id, k) VALUES (100, 100)
+DELETE FROM t WHERE k = 100
+COMMIT => error 1213

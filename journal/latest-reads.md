@@ -1,0 +1,70 @@
+# Writes read the latest commits
+
+## Problem
+
+In 3983302 every statement of a `REPEATABLE READ` transaction read one snapshot. Without any fault:
+
+1. After any read, `UPDATE` and `DELETE` skipped a row that another transaction had since inserted or changed to match, and `COMMIT` succeeded.
+2. [An empty locking read excluded nothing](bug-empty-locking-read-excludes-nothing.md).
+3. Under `READ COMMITTED`, a transaction that had lost its row lock got 1062 for the number that it had drawn.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep the snapshot, and validate the spans of every write at the commit | Not built. It gives 1213 where MySQL succeeds, and makes every such commit two-phase. |
+| A lock with a start timestamp and a later "for update" timestamp | Not built. A lock is stored as [its key's newest version](lock-layout.md), which it would no longer be. |
+| Commit under the last statement's timestamp, and give each key its own `conflict_timestamp` | Chosen. Speculative reads already use that field, so the stores of 3983302 understand it. |
+
+It replaces the snapshot that [advanced until a read pinned it](bug-snapshot-advance.md), and the rereads of written rows under `READ COMMITTED`.
+
+## Safety argument
+
+Each paragraph names the safeguard without which the simulation's scenario `interactive_transactions` fails. None uses a clock.
+
+**A statement misses no acknowledged commit** (`statement_timestamp`). Its timestamp is requested after it began, and its reads are
+confirmed reads at that timestamp. The unconfirmed answer to a row lock only decides whether to take a still newer one. The one
+cached read is that of a row which the transaction has locked, and whose change therefore fails the commit.
+
+**No update is lost** (`conflict_timestamp`). A row keeps the timestamp r of the statement that first wrote or locked it, also
+through `ROLLBACK TO`. The prewrite fails on any version or lock record from r on, so the version that a patch and the entries'
+tombstones derive from is still the newest. An entry changes only with its row, and needs no check. A unique guard keeps the timestamp of its
+search in the same way. A statement that would change its timestamp after a read runs again instead.
+
+**The identity is still unique.** Every statement's timestamp comes from the oracle, and no write is sent before the last one. Locks,
+retries, lost replies and the rule that a prewrite waits only for older transactions see a transaction that began with its last statement.
+
+**Garbage collection.** The reader hold stays at the first timestamp. If a paused gateway loses it, the prewrite rejects an r below the safe point.
+
+**Builds.** A `conflict_timestamp` also conflicts with a newer segment. An index's segments carry T0, which can follow r, and hold no guard,
+so a guard sets `ignores_segment`. Replicas of 3983302 would decide otherwise, so until an upgrade is finalized such a commit gets 1213.
+
+**G1 holds inside the transaction** (`index_overlay`). The buffered entries are a difference from the replaced version, but the
+snapshot holds the entry of an older one. A scan drops the stored entries of all written rows, and merges those that it computes from
+the buffered rows. Computing them at each write would charge large updates for every unchanged index, so the first scan does it.
+
+**The statements together read one snapshot** (`common_timestamp`). My first design lacked this, and would have added wrong answers.
+`INSERT INTO archive SELECT ... WHERE c`, another client's insert, and `DELETE ... WHERE c` delete a row that was never copied. InnoDB
+blocks that insert, and one snapshot never saw it. So a statement records the spans and keys that it read and did not lock. Before the
+prewrite, either all records have the same rows at the last timestamp, or all records and later keys are unchanged since the first record.
+Buffered keys are unchanged from their read to the commit. In both cases one snapshot explains every write. The cheaper test runs first.
+
+## Gaps
+
+A transaction with a selected span locks all its keys, takes its commit timestamp c, and scans the span at c (`gap_validation`). A row
+that matches at c and did not at the read fails it. A commit below c has its lock or version in place by then, or is refused by the timestamp
+cache. The scan passes locks whose primary key is unlocked, waits for older transactions, and waits only three times for a younger one, so no wait cycle lasts.
+
+Validating every span would fail queue workers and starve copies. These rules narrow it:
+
+| Rule | Without it |
+|---|---|
+| Only spans into which the transaction inserts, or those of a locking read that found nothing | A worker that reads its queue to the end fails beside any producer. |
+| A span ends at the last key consumed | So does a worker with `LIMIT 1`. |
+| A changed row counts only if it satisfies the table's deterministic conjuncts | A condition without an index conflicts with every insert. |
+| No span of an inner join or a plain copy, or of `IN` over a unique key | 3 of the 5 cases of `disjoint_writes_share_guard` failed (measured): a hash join scans more than InnoDB locks. |
+
+The spans are compared by reading them at both timestamps. Digests, as under `SERIALIZABLE`, would charge every read, and cannot apply a condition.
+
+**What remains** is the write skew of snapshot isolation: two open transactions each change rows so that the other's write would have
+matched them. Only locks that wait prevent that without starving large writes.

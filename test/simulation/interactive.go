@@ -1,0 +1,175 @@
+package simulation
+
+// An interactive transaction appears in the history several times. Its snapshot and each of its statements are
+// readers of their own. If it commits writes, all its statements together must also have read one snapshot.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	maxStatementGap = 300 * time.Millisecond
+	gapRowCount     = 12
+)
+
+func (gateway *gateway) runInteractive(ctx context.Context) {
+	world := gateway.world
+	attempt := &transaction{gateway: gateway, record: world.history.beginTransaction()}
+	var err error
+	if attempt.Transaction, err = gateway.transactions.BeginInteractive(ctx, attempt.checkLease); err != nil {
+		return
+	}
+	if world.drawChance(0.3) {
+		attempt.insertIntoGap(ctx)
+	} else if attempt.runAndCommit(ctx, func(*transaction) error { return attempt.runStatements(ctx) }) == nil && len(attempt.record.writes) > 1 {
+		world.statistics.InteractiveCommitCount++
+	}
+}
+
+// beginStatement returns the record of the statement's reads.
+func (attempt *transaction) beginStatement(ctx context.Context) *transactionRecord {
+	world := attempt.gateway.world
+	_ = attempt.gateway.sleep(ctx, world.drawDuration(0, maxStatementGap))
+	record := world.history.beginTransaction()
+	record.hasSnapshot = true
+	attempt.BeginStatement()
+	return record
+}
+
+// runStatements uses each row in one statement.
+func (attempt *transaction) runStatements(ctx context.Context) (err error) {
+	world := attempt.gateway.world
+	var snapshot *transactionRecord
+	for _, rowID := range world.drawRowIDs(2 + world.random.IntN(5)) {
+		statement := attempt.beginStatement(ctx)
+		if world.drawChance(0.3) {
+			if snapshot == nil {
+				snapshot = statement
+			}
+			_, err = attempt.readRow(ctx, attempt.GetSnapshot(), snapshot, rowID)
+		} else {
+			err = attempt.updateLatestRow(ctx, statement, rowID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !attempt.HasWrites() {
+		attempt.record.reads = nil
+		return nil
+	}
+	attempt.beginStatement(ctx)
+	return attempt.compareOwnIndexes(ctx, []txn.View{attempt.View, attempt.GetSnapshot()}[world.random.IntN(2)])
+}
+
+func (attempt *transaction) readRow(ctx context.Context, view txn.View, reader *transactionRecord, rowID int) (row, error) {
+	world := attempt.gateway.world
+	tuple, _, err := view.Get(ctx, world.makeRowKey(rowID))
+	if err != nil {
+		return nil, err
+	}
+	fields := world.decodeRow(rowID, tuple)
+	reader.recordRead(getVersion(rowID, fields))
+	return fields, nil
+}
+
+// updateLatestRow is a write that reads one row, which may not match.
+func (attempt *transaction) updateLatestRow(ctx context.Context, statement *transactionRecord, rowID int) error {
+	world, reads := attempt.gateway.world, new(txn.ReadRecord)
+	if world.drawChance(0.5) {
+		if err := attempt.LockRows(ctx, [][]byte{world.makeRowKey(rowID)}, attempt.checkLease); err != nil {
+			return err
+		}
+	}
+	attempt.AddReadRecord(reads)
+	reads.AddRowKeys(world.makeRowKey(rowID))
+	previous, err := attempt.readRow(ctx, attempt.View, statement, rowID)
+	if err != nil {
+		return err
+	}
+	switch attempt.record.recordRead(getVersion(rowID, previous)); {
+	case world.drawChance(0.3) || previous == nil && !world.mayInsertRow(rowID):
+		return nil
+	case previous != nil && world.mayDeleteRow(rowID) && world.drawChance(0.5):
+		return attempt.writeRow(ctx, rowID, previous, nil, true)
+	default:
+		return attempt.writeRow(ctx, rowID, previous, world.drawRow(rowID, previous, attempt.record), true)
+	}
+}
+
+// compareOwnIndexes checks G1 for a view that includes the transaction's writes. As in MySQL, it may repeat a unique value.
+func (attempt *transaction) compareOwnIndexes(ctx context.Context, view txn.View) error {
+	world := attempt.gateway.world
+	var rows []row
+	err := visitPairs(ctx, view.Scan(keys.MakeKeyspaceSpan(world.table.KeyspaceId), txn.ScanOptions{}), func(key, tuple []byte) error {
+		rows = append(rows, world.decodeRow(getRowID(key), tuple))
+		return nil
+	})
+	for _, index := range attempt.lease.Table.Indexes {
+		if err != nil || index.State != pb.IndexState_INDEX_STATE_PUBLIC || index.PublicTimestamp > attempt.GetMinTimestamp() {
+			continue
+		}
+		options := txn.ScanOptions{IsKeysOnly: true, Index: &txn.Index{
+			TableKeyspaceID: world.table.KeyspaceId, AppendRowKey: world.getEncoder(index).AppendRowKey,
+			MakeEntry: func(rowKey, tuple []byte) ([]byte, error) {
+				return world.makeEntry(index, world.decodeRow(getRowID(rowKey), tuple)), nil
+			},
+		}}
+		var entries [][]byte
+		err = visitPairs(ctx, view.Scan(keys.MakeKeyspaceSpan(index.KeyspaceId), options), func(entry, _ []byte) error {
+			entries = append(entries, entry)
+			return nil
+		})
+		nonUnique := index.CloneVT()
+		nonUnique.IsUnique = false
+		if mismatch := world.compareEntries(nonUnique, rows, entries); err == nil && mismatch != nil {
+			world.reportViolation("G1: with the writes of transaction %d, index %s %v", attempt.record.id, index.Name, mismatch)
+		}
+	}
+	return err
+}
+
+var errGapIsFull = errors.New("the span has no absent row")
+
+// insertIntoGap scans a span and inserts into it. At the commit timestamp, the span must have no other new row.
+func (attempt *transaction) insertIntoGap(ctx context.Context) {
+	world := attempt.gateway.world
+	firstID := world.random.IntN(world.getRowIDCount())
+	endID := min(firstID+gapRowCount, world.getRowIDCount())
+	span, isExpected := &pb.Span{StartKey: world.makeRowKey(firstID), EndKey: world.makeRowKey(endID)}, map[int]bool{}
+	err := attempt.runAndCommit(ctx, func(*transaction) error {
+		reads := &txn.ReadRecord{Gaps: txn.GapsOfOwnInserts}
+		attempt.AddReadRecord(reads)
+		reads.AddSpan(span, txn.ScanOptions{}).AdvanceTo(nil)
+		err := attempt.visitSpan(ctx, span, txn.ScanOptions{}, func(key, _ []byte) error {
+			isExpected[getRowID(key)] = true
+			return nil
+		})
+		if err == nil {
+			err = attempt.gateway.sleep(ctx, world.drawDuration(0, maxStatementGap))
+		}
+		for _, offset := range world.random.Perm(endID - firstID) {
+			if rowID := firstID + offset; err == nil && !isExpected[rowID] && world.mayInsertRow(rowID) {
+				isExpected[rowID] = true
+				return attempt.writeRow(ctx, rowID, nil, world.drawRow(rowID, nil, attempt.record), true)
+			}
+		}
+		return errors.Join(err, errGapIsFull)
+	})
+	for err == nil && !span.IsEmpty() {
+		var page []*pb.KeyValue
+		page, span, err = attempt.gateway.kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: attempt.commitTimestamp, Span: span, IsKeysOnly: true})
+		world.statistics.GapCheckCount++
+		for _, pair := range page {
+			if !isExpected[getRowID(pair.Key)] {
+				world.reportViolation("transaction %d has inserted into a gap after row %d was added to it", attempt.record.id, getRowID(pair.Key))
+			}
+		}
+	}
+}
