@@ -10,7 +10,7 @@ of all inserts, the meta leader, or its zone and the owner. A gateway that will 
 taskset -c 22-31 go run -tags gms_pure_go ./test/failover -binary BINARY -capacity 15000
 ```
 
-All figures are measured, on ten cores of a 32-core AMD EPYC virtual machine that the client shares. Other jobs used the same disk, and the search for the capacity ended at 5,000 and at 17,800 statements/s in
+All figures are measured, on ten cores of a 32-core Intel Xeon virtual machine that the client shares. Other jobs used the same disk, and the search for the capacity ended at 5,000 and at 17,800 statements/s in
 two runs. The runs therefore fix it at 15,000.
 
 ## 3983302
