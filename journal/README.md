@@ -54,6 +54,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [latest-reads](latest-reads.md): writes and locking reads see the latest commits, and validation replaces gap locks.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
+- [sharded-keys](sharded-keys.md): when the last range limits ascending inserts, and hash-sharded keys.
 - [overload](overload.md): the congestion collapse, and admission at the gateways.
 - [statement-cost](statement-cost.md): timers, system calls and thread wake-ups in the gateway.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
@@ -64,6 +65,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [quotient-digits](quotient-digits.md): where MySQL rounds a quotient, and how the planner follows it.
 - [differential-fuzzer](differential-fuzzer.md): what random statements found, and where MySQL is no oracle.
 - [key-encoding](key-encoding.md): the encoding of index entries.
+- [frozen-encodings](frozen-encodings.md): stored bytes that do not depend on the SQL engine.
 - [collations](collations.md): the default collation and the defects that it exposed.
 - [scalar-expressions](scalar-expressions.md): an evaluator checked against MySQL by a generated matrix.
 - [wire-protocol](wire-protocol.md): why the gateway implements the MySQL protocol, and how a cursor lost writes.

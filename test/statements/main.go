@@ -1,4 +1,4 @@
-// Command statements sends one kind of statement to shop.orders of a local cluster, and prints goodput
+// Command statements sends one kind of statement to a table of the database shop, and prints goodput
 // and latency per interval. It measures contention and overload, which `workload run` does not cover.
 //
 //	go run ./test/statements -dir /tmp/shop -kind locking -rates 500 -phase 20s
@@ -29,6 +29,8 @@ import (
 
 var (
 	directory       = flag.String("dir", "", "directory of a local cluster after `workload init`")
+	gateways        = flag.String("gateways", "", "comma-separated SQL addresses of any cluster, instead of -dir")
+	certsDirectory  = flag.String("certs-dir", "", "directory with the certificates, for -gateways")
 	kind            = flag.String("kind", "mixed", "one of "+strings.Join(slices.Sorted(maps.Keys(operations)), ", "))
 	rates           = flag.String("rates", "0", "operations per second in each phase; 0 = closed loop")
 	phaseDuration   = flag.Duration("phase", 10*time.Second, "length of each phase")
@@ -82,16 +84,19 @@ func runPhases() error {
 	if runOperation == nil {
 		return fmt.Errorf("unknown kind=%q", *kind)
 	}
-	cluster, err := localcluster.Open(*directory)
-	if err != nil {
-		return err
+	addresses := strings.Split(*gateways, ",")
+	if *gateways == "" {
+		cluster, err := localcluster.Open(*directory)
+		if err != nil {
+			return err
+		}
+		addresses, *certsDirectory = cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory
 	}
-	addresses := cluster.GetAddresses(node.RoleGateway)
 	current, arrivals := &statistics{failureCounts: map[uint16]int{}}, make(chan struct{})
 	var logins errgroup.Group
 	logins.SetLimit(64)
 	for index := range *connectionCount {
-		pool, err := sqlclient.Open([]string{addresses[index%len(addresses)]}, cluster.CertsDirectory, func(config *mysql.Config) {
+		pool, err := sqlclient.Open([]string{addresses[index%len(addresses)]}, *certsDirectory, func(config *mysql.Config) {
 			config.InterpolateParams, config.ReadTimeout, config.CheckConnLiveness, config.Logger = true, *clientTimeout, false, &mysql.NopLogger{}
 		})
 		if err != nil {

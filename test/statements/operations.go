@@ -13,13 +13,16 @@ import (
 )
 
 var operations = map[string]func(context.Context, *sql.DB) error{
-	"read":         readRow,
-	"update":       updateRow,
-	"insert":       func(ctx context.Context, pool *sql.DB) error { return insertRows(ctx, pool, 1) },
-	"batch-insert": func(ctx context.Context, pool *sql.DB) error { return insertRows(ctx, pool, 500) },
-	"mixed":        runMixedOperation,
-	"locking":      runLockingTransaction,
-	"index-fetch":  fetchThroughIndex,
+	"read":          readRow,
+	"update":        updateRow,
+	"insert":        func(ctx context.Context, pool *sql.DB) error { return insertRows(ctx, pool, 1) },
+	"batch-insert":  func(ctx context.Context, pool *sql.DB) error { return insertRows(ctx, pool, 500) },
+	"mixed":         runMixedOperation,
+	"locking":       runLockingTransaction,
+	"index-fetch":   fetchThroughIndex,
+	"append":        appendEvents,
+	"read-interval": readEventInterval,
+	"read-page":     readEventPage,
 }
 
 var (

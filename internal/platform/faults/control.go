@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // IsEnabled reports whether this binary has fault injection.
@@ -21,7 +23,8 @@ const IsEnabled = true
 // stateVersion is an immutable State with a channel that is closed when it is replaced.
 type stateVersion struct {
 	State
-	replaced chan struct{}
+	replaced  chan struct{}
+	bandwidth *rate.Limiter
 }
 
 var currentState atomic.Pointer[stateVersion]
@@ -31,12 +34,17 @@ func init() {
 	for name := range strings.FieldsFuncSeq(os.Getenv(DisabledSafeguardsVariable), func(character rune) bool { return character == ',' }) {
 		DisableSafeguard(Safeguard(name))
 	}
-	if text := os.Getenv(TriggersVariable); text != "" {
-		var triggers []Trigger
-		if err := json.Unmarshal([]byte(text), &triggers); err != nil {
-			panic(fmt.Sprintf("invalid %s=%q: %v", TriggersVariable, text, err))
+	applyVariable(StateVariable, SetState)
+	applyVariable(TriggersVariable, SetTriggers)
+}
+
+func applyVariable[Value any](name string, apply func(Value)) {
+	if text := os.Getenv(name); text != "" {
+		var value Value
+		if err := json.Unmarshal([]byte(text), &value); err != nil {
+			panic(fmt.Sprintf("invalid %s=%q: %v", name, text, err))
 		}
-		SetTriggers(triggers)
+		apply(value)
 	}
 }
 
@@ -44,6 +52,7 @@ func init() {
 func SetState(state State) {
 	availableDiskBytes.Store(state.Disk.AvailableBytes)
 	version := &stateVersion{State: state, replaced: make(chan struct{})}
+	version.bandwidth = rate.NewLimiter(rate.Limit(state.Disk.WriteBytesPerSecond), diskRequestBytes)
 	close(currentState.Swap(version).replaced)
 	if len(state.PacketLossAddresses) > 0 {
 		go dropPackets(version)

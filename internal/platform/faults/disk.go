@@ -12,6 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// diskRequestBytes is the unit in which concurrent writes share a limited bandwidth.
+const diskRequestBytes = 32 << 10
+
 var availableDiskBytes atomic.Int64
 
 // WrapFS adds injected disk faults to a store's file system. Loss of unsynced writes covers the
@@ -23,11 +26,14 @@ func WrapFS(fileSystem vfs.FS) vfs.FS {
 	return &faultyFS{FS: fileSystem}
 }
 
-// admitWrite blocks while the disk is hung, then consumes sizeBytes of free space.
+// admitWrite blocks while the disk is hung, then consumes sizeBytes of bandwidth and free space.
 func admitWrite(path string, sizeBytes int) error {
 	state := currentState.Load()
 	for ; state.Disk.IsHung; state = currentState.Load() {
 		<-state.replaced
+	}
+	for remainingBytes := sizeBytes; remainingBytes > 0 && state.Disk.WriteBytesPerSecond > 0; remainingBytes -= diskRequestBytes {
+		time.Sleep(state.bandwidth.ReserveN(time.Now(), min(remainingBytes, diskRequestBytes)).Delay())
 	}
 	if sizeBytes > 0 && state.Disk.IsSpaceLimited && availableDiskBytes.Add(-int64(sizeBytes)) < 0 {
 		availableDiskBytes.Add(int64(sizeBytes))

@@ -91,6 +91,14 @@ func TestFullDiskRejectsWrites(t *testing.T) {
 	require.EqualValues(t, 2, usage.AvailBytes)
 }
 
+func TestWritesWaitForLimitedBandwidth(t *testing.T) {
+	t.Cleanup(func() { SetState(State{}) })
+	SetState(State{Disk: DiskFault{WriteBytesPerSecond: 100 * diskRequestBytes}})
+	startTime := time.Now()
+	require.NoError(t, admitWrite("file", 11*diskRequestBytes))
+	require.GreaterOrEqual(t, time.Since(startTime), 99*time.Millisecond)
+}
+
 func dialEchoServer(t *testing.T) (connection net.Conn, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

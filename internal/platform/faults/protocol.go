@@ -23,6 +23,8 @@ const SequenceHeader = "Fault-Sequence"
 const (
 	// DisabledSafeguardsVariable holds comma-separated Safeguard names.
 	DisabledSafeguardsVariable = "RANGEFILL_DISABLED_SAFEGUARDS"
+	// StateVariable holds the first State in JSON.
+	StateVariable = "RANGEFILL_FAULT_STATE"
 	// TriggersVariable holds a JSON list of Trigger.
 	TriggersVariable = "RANGEFILL_FAULT_TRIGGERS"
 )
@@ -66,6 +68,8 @@ type DiskFault struct {
 	// IsSpaceLimited makes writes fail with ENOSPC once they have consumed AvailableBytes.
 	IsSpaceLimited bool  `json:"is_space_limited"`
 	AvailableBytes int64 `json:"available_bytes"`
+	// WriteBytesPerSecond, unless 0, is the bandwidth that all files of the process share.
+	WriteBytesPerSecond int64 `json:"write_bytes_per_second"`
 }
 
 // Action is what a Trigger does to the goroutine that reaches its point.
