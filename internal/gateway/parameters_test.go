@@ -83,7 +83,7 @@ func testInvalidTextParameters(fixture *fixture) {
 }
 
 func testBinaryZeroDates(fixture *fixture) {
-	fixture.execute("CREATE TABLE t (day DATE, moment DATETIME(3))", "INSERT INTO t VALUES ('0000-00-00', '0000-00-00')")
+	fixture.execute("CREATE TABLE t (day DATE, moment DATETIME(3))", "INSERT IGNORE INTO t VALUES ('0000-00-00', '0000-00-00')")
 	client := fixture.openRawSession()
 	client.sendCommand(protocol.ComStmtExecute, client.prepareStatement("SELECT * FROM t")+withoutCursor)
 	client.readUntilEOF()

@@ -128,8 +128,8 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 		if value = planner.bindExpression(names, scalar.AdaptLiteral(syntax, assigned.Type)); types.IsText(assigned.Type) {
 			planner.checkSubqueryScale(value)
 		}
-	case strings.HasPrefix(text, "'0000-00-00") && types.IsTime(assigned.Type):
-		// As a default, this value is valid under any sql_mode.
+	case scalar.IsZeroDateDefault(text, assigned.Type):
+		// Unlike in MySQL, an existing default applies under any sql_mode, so that its table stays writable.
 		return expression.NewLiteral(assigned.Type.Zero(), assigned.Type)
 	case text != "":
 		ctx := scalar.WithColumnDefaultSettings(planner.ctx)
@@ -147,8 +147,8 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	default:
 		return missingDefault{expression.NewLiteral(getImplicitDefault(assigned.Type), assigned.Type), assigned.Name}
 	}
-	if types.IsSet(assigned.Type) && getFieldSlot(value) == assigned.slot {
-		// A conversion through text would clear the bit of a leading member ''.
+	if (types.IsSet(assigned.Type) || types.IsTime(assigned.Type)) && getFieldSlot(value) == assigned.slot {
+		// A conversion would clear the bit of a leading member '', or reject a stored 0000-00-00.
 		return value
 	}
 	return requireValue(scalar.NewAssignment(planner.ctx, value, assigned.Name, assigned.Type))

@@ -115,13 +115,24 @@ func (executor *Executor) defineVariables() error {
 		})
 	}
 	sql.SystemVariables.AddSystemVariables(append(variables, listStateVariables()...))
-	return sql.SystemVariables.AssignValues(map[string]any{
+	return assignGlobalDefaults(map[string]any{
 		// No path lies under this one. The parser also rejects every clause that names a file.
 		"secure_file_priv": os.DevNull, "max_allowed_packet": int64(MaxPacketBytes), "version_comment": "rangefill",
 		"connect_timeout": int64(LoginTimeout.Seconds()), "max_prepared_stmt_count": int64(MaxPreparedStatementCount),
 		"lower_case_table_names": int64(2), "collation_server": rowcodec.DefaultCollation.Name(), "sql_mode": scalar.DefaultMode,
 		"collation_database": rowcodec.DefaultCollation.Name(), "lc_time_names": "en_US", "protocol_version": int64(10),
+		"collation_connection": rowcodec.DefaultCollation.Name(),
 	})
+}
+
+// assignGlobalDefaults sets the global values, and also those that the engine assigns for SET variable = DEFAULT.
+func assignGlobalDefaults(values map[string]any) error {
+	for name, value := range values {
+		if variable, _, exists := sql.SystemVariables.GetGlobal(name); exists {
+			variable.SetDefault(value)
+		}
+	}
+	return sql.SystemVariables.AssignValues(values)
 }
 
 // executeSet handles the cluster-wide setting and the variables that control transactions.

@@ -3,7 +3,9 @@ DESCRIBE t => id,int,NO,PRI,NULL, | a,varchar(9),YES,,it's, | b,enum('x','y'),YE
 SHOW FULL COLUMNS FROM t ~> a,varchar\(9\),utf8mb4_0900_ai_ci,.*'y'\),utf8mb4_bin,.*d,char\(3\),latin1_swedish_ci,
 SHOW COLUMNS FROM t WHERE `Default` IS NULL => id,int,NO,PRI,NULL, | d,char(3),YES,,NULL,
 SHOW COLUMNS FROM t LIKE 'a' => a,varchar(9),YES,,it's,
+SET sql_mode = 'STRICT_TRANS_TABLES'
 CREATE TABLE times (a DATETIME(3) DEFAULT NOW(3), b TIME DEFAULT '01:02:03', c DATETIME DEFAULT '0000-00-00 00:00:00', d DECIMAL(5,2) DEFAULT 1, e TIMESTAMP DEFAULT CURRENT_TIMESTAMP)
+SET sql_mode = DEFAULT
 DESCRIBE times => a,datetime(3),YES,,CURRENT_TIMESTAMP(3),DEFAULT_GENERATED | b,time,YES,,01:02:03, | c,datetime,YES,,0000-00-00 00:00:00, | d,decimal(5,2),YES,,1.00, | e,timestamp,YES,,CURRENT_TIMESTAMP,DEFAULT_GENERATED
 SELECT column_default FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 't' AND column_name = 'e' => 2020-01-02
 SELECT column_default FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'times' ORDER BY ordinal_position => CURRENT_TIMESTAMP(3) | 01:02:03 | 0000-00-00 00:00:00 | 1.00 | CURRENT_TIMESTAMP

@@ -1,5 +1,5 @@
 CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9), amount INT, shipped_on DATE NOT NULL)
-INSERT INTO t VALUES (1, 'ab', 1, '0000-00-00'), (2, 'AB', 10, '2024-01-01')
+INSERT IGNORE INTO t VALUES (1, 'ab', 1, '0000-00-00'), (2, 'AB', 10, '2024-01-01')
 
 -- A strict write does not store a truncated GROUP_CONCAT.
 CREATE TABLE summaries (notes TEXT)

@@ -349,6 +349,10 @@ func (state *assigner) assignSet() any {
 }
 
 func (state *assigner) assignDatetime() any {
+	if violatesZeroDateModes(state.ctx, state.value) {
+		state.checkValue(false, codeWrongValue)
+		return types.ZeroTime
+	}
 	instant, _, status := state.readDatetime(state.value, &state.from)
 	if instant = instant.Round(getResolution(state.to.scale)); state.to.kind == kindDate {
 		instant = truncateToDate(instant)

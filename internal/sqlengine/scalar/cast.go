@@ -203,10 +203,12 @@ func (binder binder) bindTemporalLiteral(typeName string, arguments []sql.Expres
 		return nil, err
 	}
 	text, _ := evaluateConstant(binder.ctx, &bound.(*call).operands[0], className).(string)
-	_, hasTime, status := parseDatetime(text)
+	instant, hasTime, status := parseDatetime(text)
 	if typeName == "time" {
 		_, status = parseTime(text)
 		hasTime = strings.LastIndexByte(text, '-') > 0
+	} else if isZeroDate(instant) && hasMode(binder.ctx, "NO_ZERO_DATE") {
+		status = parseInvalid
 	}
 	if status != parseValid || hasTime != (typeName == "timestamp") {
 		return nil, codeWrongLiteral.New("Incorrect %s value: %.64q", strings.ToUpper(typeName), text)

@@ -1,6 +1,7 @@
 package scalar
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -26,7 +27,7 @@ func FormatDefault(ctx *sql.Context, tree ast.Expr, column *sql.Column, columns 
 	}
 	if isLiteral {
 		literal, _, err := convertLiteralDefault(ctx, tree, column)
-		return literal, err
+		return literal, cmp.Or(err, checkZeroDateDefault(ctx, literal, column))
 	}
 	text, bound, err := formatDefinition(ctx, sqlparse.Printer{}, tree, columns)
 	if err == nil {

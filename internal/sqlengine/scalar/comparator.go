@@ -185,9 +185,13 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 		}
 	default:
 		if _, isInstant := value.(time.Time); isInstant {
+			if isZeroDate(value) && from.isSubquery() && from.rejectsZeroDate(state.ctx) {
+				// MySQL parses the text of that result.
+				return state.rejectValue("comparing the result 0000-00-00 of a subquery under NO_ZERO_DATE; exclude it in the subquery")
+			}
 			return value
 		}
-		if instant := state.convertToDatetime(value, from); instant != nil {
+		if instant := state.convertComparedDatetime(value, from); instant != nil {
 			if offset := from.findIgnoredOffset(); offset != 0 {
 				return instant.(time.Time).Add(offset)
 			}

@@ -16,8 +16,12 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// DefaultMode is MySQL's default sql_mode without NO_ZERO_DATE, so that tables may hold the date 0000-00-00.
-const DefaultMode = "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
+// DefaultMode is MySQL's default sql_mode.
+const DefaultMode = "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
+
+// definitionMode is the sql_mode of defaults, CHECK constraints and index expressions. It lacks NO_ZERO_DATE,
+// because they must have a value for a stored 0000-00-00. Index entries depend on it.
+const definitionMode = "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION"
 
 // unsupportedModes would change the meaning of an expression or a type.
 var unsupportedModes = strings.Fields("ALLOW_INVALID_DATES HIGH_NOT_PRECEDENCE NO_BACKSLASH_ESCAPES NO_UNSIGNED_SUBTRACTION PAD_CHAR_TO_FULL_LENGTH TIME_TRUNCATE_FRACTIONAL")
@@ -51,7 +55,7 @@ func CheckSetting(name string, value any) error {
 // NewDefaultContext returns a context with the default settings, for expressions that belong to a table and not to a session.
 func NewDefaultContext() (*sql.Context, error) {
 	ctx := sql.NewEmptyContext()
-	return ctx, errors.Join(ctx.SetSessionVariable(ctx, "collation_connection", defaultCollation.Name()), ctx.SetSessionVariable(ctx, "sql_mode", DefaultMode))
+	return ctx, errors.Join(ctx.SetSessionVariable(ctx, "collation_connection", defaultCollation.Name()), ctx.SetSessionVariable(ctx, "sql_mode", definitionMode))
 }
 
 // BindText returns the expression in text over a row with columns.

@@ -51,12 +51,12 @@ func (definitionSession) IsWritingWithoutIgnore() bool { return true }
 
 // WithDefaultSettings returns ctx with the collation and the sql_mode of NewDefaultContext. A warning is an error under it.
 func WithDefaultSettings(ctx *sql.Context) *sql.Context {
-	return replaceSettings(ctx, definitionSession{mode: DefaultMode})
+	return replaceSettings(ctx, definitionSession{mode: definitionMode})
 }
 
 // WithColumnDefaultSettings is WithDefaultSettings for the default of a column.
 func WithColumnDefaultSettings(ctx *sql.Context) *sql.Context {
-	return replaceSettings(ctx, definitionSession{mode: DefaultMode, isColumnDefault: true})
+	return replaceSettings(ctx, definitionSession{mode: definitionMode, isColumnDefault: true})
 }
 
 func replaceSettings(ctx *sql.Context, settings definitionSession) *sql.Context {
@@ -76,7 +76,7 @@ func IsRealFloat(ctx *sql.Context) bool {
 // that text is bound. It fails unless that is the expression of tree.
 func formatDefinition(ctx *sql.Context, printer sqlparse.Printer, tree ast.Expr, columns sql.Schema) (string, sql.Expression, error) {
 	printer.IsRealFloat = IsRealFloat(ctx)
-	settings := definitionSession{mode: DefaultMode + selectValue(printer.IsRealFloat, ",REAL_AS_FLOAT", ""), isDeclaration: true}
+	settings := definitionSession{mode: definitionMode + selectValue(printer.IsRealFloat, ",REAL_AS_FLOAT", ""), isDeclaration: true}
 	declared, err := bindTreeOverColumns(replaceSettings(ctx, settings), tree, columns)
 	if err != nil {
 		return "", nil, err

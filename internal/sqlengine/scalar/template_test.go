@@ -29,7 +29,7 @@ func newTestContext(isStrict bool) *sql.Context {
 	ctx := requireResult(NewDefaultContext())
 	ctx.Session = &testSession{ctx.Session, isStrict}
 	ctx.SetQueryTime(statementTime)
-	return requireResult(ctx, ctx.SetSessionVariable(ctx, "sql_mode", DefaultMode+",NO_ZERO_DATE"))
+	return requireResult(ctx, ctx.SetSessionVariable(ctx, "sql_mode", DefaultMode))
 }
 
 func parseExpression(t testing.TB, text string) ast.Expr {

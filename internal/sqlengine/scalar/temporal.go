@@ -263,6 +263,15 @@ func (state *evaluation) readTemporalText(value any, from *operand, class parame
 
 // readDatetime adds no warning, but fails for parseUnsupported.
 func (state *evaluation) readDatetime(value any, from *operand) (instant time.Time, hasTime bool, status parseStatus) {
+	instant, hasTime, status = state.readDatetimeInAnyMode(value, from)
+	if status < parseInvalid && instant.Equal(types.ZeroTime) && !isZeroDate(value) && from.rejectsZeroDate(state.ctx) {
+		status = parseInvalid
+	}
+	return instant, hasTime, status
+}
+
+// readDatetimeInAnyMode is readDatetime without NO_ZERO_DATE.
+func (state *evaluation) readDatetimeInAnyMode(value any, from *operand) (instant time.Time, hasTime bool, status parseStatus) {
 	switch typed := value.(type) {
 	case time.Time:
 		return typed.UTC(), from.kind != kindDate, parseValid
@@ -284,8 +293,6 @@ func (state *evaluation) readDatetime(value any, from *operand) (instant time.Ti
 	// MySQL reads some invalid results of NULLIF as zero.
 	if status == parseUnsupported || status == parseInvalid && from.isCallOf("case") {
 		state.rejectValue("the date %.64q; write 'YYYY-MM-DD hh:mm:ss' with a year, month and day other than 0", state.convertToText(value, from))
-	} else if status < parseInvalid && instant.Equal(types.ZeroTime) && hasMode(state.ctx, "NO_ZERO_DATE") {
-		status = parseInvalid
 	}
 	return instant, hasTime, status
 }
