@@ -107,7 +107,8 @@ func testDumpRoundTrip(fixture *fixture, seed uint64) {
 	const tableCount, rowCount = 6, 12
 	generator := definitionGenerator{rand.New(rand.NewPCG(seed, 0))}
 	database := fmt.Sprintf("d%d`%s_", seed, generator.makeText(nameFragments))
-	fixture.execute("CREATE DATABASE "+quoteName(database), "USE "+quoteName(database))
+	// This session stores zero dates. Those of the dump and the restore start in the default mode.
+	fixture.execute("CREATE DATABASE "+quoteName(database), "USE "+quoteName(database), "SET sql_mode = REPLACE(@@sql_mode, 'NO_ZERO_DATE,', '')")
 	var tables []randomTable
 	for index := range tableCount {
 		table := generator.makeTable(index)

@@ -13,7 +13,6 @@ import (
 
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 // maxExactFloat is the magnitude up to which a float64 represents every integer.
@@ -30,8 +29,7 @@ func convertBound(ctx *sql.Context, part *rowcodec.KeyPart, value any) (field []
 	column := part.Column
 	if isEnumerated(column) {
 		field, err := column.AppendField(ctx, nil, value)
-		text, _ := value.(string)
-		return field, true, err == nil && scalar.CountEqualMembers(column.Type, text) < 2
+		return field, true, err == nil
 	}
 	switch column.Descriptor.Kind {
 	case pb.ColumnKind_COLUMN_KIND_INTEGER, pb.ColumnKind_COLUMN_KIND_UNSIGNED:

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
@@ -148,6 +149,15 @@ func restrictToNull(part *rowcodec.KeyPart) restriction {
 	return restrictTo(point)
 }
 
+// restrictToEnumText allows every value of an ENUM that equals text.
+func restrictToEnumText(part *rowcodec.KeyPart, text string) restriction {
+	var points []interval
+	for _, ordinal := range scalar.ListEqualOrdinals(part.Column.Type, text) {
+		points = append(points, makePoint(part.Append(nil, rowcodec.AppendUnsigned(nil, ordinal))))
+	}
+	return mergeRestrictions(restrictTo(points...))
+}
+
 // restrictValue restricts a part by comparing it with a value.
 func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.Bound, value any) restriction {
 	if value == nil {
@@ -157,6 +167,14 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.B
 		return restrictTo()
 	}
 	isRange := comparison.AllowsLess || comparison.AllowsGreater
+	if !isRange && types.IsEnum(part.Column.Type) {
+		switch text := value.(type) {
+		case string:
+			return restrictToEnumText(part, text)
+		case []byte:
+			return restrictToEnumText(part, string(text))
+		}
+	}
 	field, isExact, ok := convertBound(ctx, part, value)
 	if !ok || isRange && (isEnumerated(part.Column) || part.HasOutdatedCase()) {
 		return restriction{}

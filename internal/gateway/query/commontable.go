@@ -138,10 +138,12 @@ func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectS
 				}
 				conversion.value = requireValue(scalar.NewFitCheck(planner.ctx, conversion.value, conversion.output.Name))
 				conversion.value = scalar.NewLengthCheck(planner.ctx, conversion.value, declared, conversion.output.Name)
+				if bounds := planner.integerRanges[conversion.output.slot]; 0 < bounds.magnitudeBits && bounds.magnitudeBits <= 32 {
+					conversion.value = scalar.NewRangeCheck(planner.ctx, conversion.value, bounds.magnitudeBits, conversion.output.Name)
+				}
 			}
 			created.steps, created.isDistinct = append(created.steps, step), created.isDistinct || step.isDistinct
 		}
-		planner.verifyRecursionRanges(created)
 		return &boundQuery{body: created, outputs: created.columns}
 	})
 	return planner.bindOrderedResult(names, result, nil, union.Limit)

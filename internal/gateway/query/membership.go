@@ -93,7 +93,9 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 	test.readsLeftSlots = isNested || planner.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {
-		test.checkOperand(index)
+		if test.checkOperand(index); operator == ast.EqualStr || operator == ast.NotEqualStr {
+			test.checkBranchTypes(test.findSetOperation(), index)
+		}
 		test.keepQuotientDigits(index)
 		output := test.readQuotient(index, test.outputs[index].makeField())
 		saved := planner.addColumnFor("operand", element)

@@ -27,6 +27,18 @@ func (test *anyComparison) checkOperand(index int) {
 	}
 }
 
+// checkBranchTypes takes the subquery's set operation, which may be nil. MySQL compares with each of its operands in that operand's own type.
+func (test *anyComparison) checkBranchTypes(operation *setOperation, index int) {
+	if operation == nil {
+		return
+	}
+	for _, operand := range operation.operands {
+		if branch, result := operand.outputs[index], test.outputs[index]; !scalar.HaveSameComparison(test.planner.ctx, test.left[index], branch.makeField(), result.makeField()) {
+			checkError(sqlerror.NewNotSupported("IN, ANY or ALL over a set operation that turns the %s value %s into %s; CAST the operands to one type", branch.Type, branch.Name, result.Type))
+		}
+	}
+}
+
 // checkNullAwareLookup precedes a use that distinguishes NULL from false. If an operand may be NULL, MySQL's
 // lookup in a materialized table drops the rest of a correlated WHERE, and the other elements of a row.
 func (test *membership) checkNullAwareLookup() {

@@ -102,22 +102,6 @@ func (planner *planner) recordWindowRange(call *windowCall) {
 	}
 }
 
-// verifyRecursionRanges takes a recursion whose steps were bound on the assumption that each column has the range of its anchor.
-// If a step can exceed one, it removes all of them, since each may depend on the others.
-func (planner *planner) verifyRecursionRanges(recursion *recursion) {
-	isExceeded := false
-	for position, result := range recursion.columns {
-		for _, step := range recursion.steps {
-			isExceeded = isExceeded || planner.findIntegerRange(result.makeField(), step.outputs[position].makeField()) != planner.findIntegerRange(result.makeField())
-		}
-	}
-	if isExceeded {
-		for _, result := range recursion.columns {
-			delete(planner.integerRanges, result.slot)
-		}
-	}
-}
-
 // GetReportedColumns is GetColumns with the integer types that MySQL sends. It serves only to encode the result.
 func (plan *Plan) GetReportedColumns() sql.Schema {
 	if plan.planner.integerRanges == nil || plan.columns == nil {

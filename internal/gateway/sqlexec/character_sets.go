@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -18,6 +19,10 @@ import (
 // takes all text for UTF-8, and would store other characters than the client meant.
 func (session *Session) checkClientCharacterSet(text string, tree ast.Statement, bindings Bindings) error {
 	characterSet := session.settings.clientCharacterSet
+	if connection := session.settings.collation; strings.HasPrefix(characterSet, "utf8") && characterSet != connection.CharacterSet().Name() && !scalar.IsEncodable(connection, text) {
+		// MySQL would replace those characters of a literal by question marks.
+		return sqlerror.NewNotSupported("characters outside character_set_connection=%s; use SET NAMES utf8mb4", connection.CharacterSet().Name())
+	}
 	if strings.HasPrefix(characterSet, "utf8") || characterSet == "binary" {
 		return nil
 	}

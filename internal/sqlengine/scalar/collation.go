@@ -189,6 +189,11 @@ func restrictText(collation sql.CollationID, text string) string {
 	}, text)
 }
 
+// IsEncodable reports whether the character set of collation has every character of text.
+func IsEncodable(collation sql.CollationID, text string) bool {
+	return collation == sql.Collation_binary || restrictText(collation, text) == text
+}
+
 // widenBytes makes each byte a character, so that functions on characters also serve binary strings.
 func widenBytes(data string) string {
 	widened := make([]byte, 0, len(data))

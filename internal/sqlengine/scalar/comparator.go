@@ -45,6 +45,10 @@ func chooseComparator(ctx *sql.Context, left, right *operand) (comparator, error
 			first.kind.isString() && first.choiceKinds&temporalKinds != 0 && (second.kind.isNumber() || first.choiceKinds&numberKinds != 0 && second.kind.isTemporal()) {
 			return comparator{}, sqlerror.NewNotSupported("comparing %s with %s, which mixes temporal values and numbers; CAST both to one type", first.source, second.source)
 		}
+		if pair[0].kind.hasDate() && pair[1].isCallOf("year") && !isStoredDefinition(ctx) {
+			// MySQL converts that year to a date.
+			return comparator{}, sqlerror.NewNotSupported("comparing the date %s with %s; apply YEAR to both", pair[0].source, pair[1].source)
+		}
 		if pair[0].isMixedExtremum() && pair[1].kind.isNumber() {
 			return comparator{}, sqlerror.NewNotSupported("comparing %s with a number; CAST its operands to one type", pair[0].source)
 		}
@@ -140,6 +144,9 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			// MySQL compares such a literal exactly, and such a parameter approximately.
 			return state.rejectValue("comparing a BIGINT with the DOUBLE %v; pass an integer or a string", number)
 		}
+		if from.isBlankIntegerLiteral(value) {
+			return int64(0)
+		}
 		if text, _ := value.(string); rule.hasBitOperand && strings.Contains(text, ".") {
 			return state.rejectValue("comparing a BIT with %.64q; write an integer", text)
 		}
@@ -181,7 +188,7 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			// MySQL rounds such a literal, but not such a parameter.
 			return state.rejectValue("comparing a TIME column with %.64q, which has more fractional digits; CAST that to TIME", state.convertToText(value, from))
 		} else if status == parseValid {
-			return span
+			return state.checkComparedTime(span, maxFractionDigits-rule.droppedDigitCount, value, from)
 		}
 	default:
 		if _, isInstant := value.(time.Time); isInstant {
@@ -192,8 +199,8 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 			return value
 		}
 		if instant := state.convertComparedDatetime(value, from); instant != nil {
-			if offset := from.findIgnoredOffset(); offset != 0 {
-				return instant.(time.Time).Add(offset)
+			if from.hasUnappliedOffset() {
+				return state.removeOffset(instant.(time.Time), from)
 			}
 			if rule.domain == kindDate && from.kind.isString() && getTimeOfDay(instant.(time.Time)) != 0 {
 				return state.rejectValue("comparing a DATE with the computed string %.64q, which has a time; CAST that to DATE or DATETIME", state.convertToText(value, from))
@@ -375,4 +382,18 @@ func HaveSameEquality(valueType, commonType sql.Type) bool {
 		return from.kind.isString() && from.collation == to.collation
 	}
 	return to.kind != kindFloat && to.kind != kindDouble || !from.kind.isExact()
+}
+
+// HaveSameComparison reports whether left is compared with branch, an output of an operand of a set operation, as with the result of that operation.
+func HaveSameComparison(ctx *sql.Context, left, branch, result sql.Expression) bool {
+	compared, from, to := describeOperand(ctx, left), describeOperand(ctx, branch), describeOperand(ctx, result)
+	if compared.kind == kindNull || from.kind == kindNull {
+		return true
+	}
+	if !from.kind.isString() || !to.kind.isString() {
+		return HaveSameEquality(from.valueType, to.valueType) || compared.kind.isInteger() && from.kind.isInteger() && compared.digitCount <= maxExactDoubleDigits
+	}
+	branchRule, branchErr := chooseComparator(ctx, &compared, &from)
+	resultRule, resultErr := chooseComparator(ctx, &compared, &to)
+	return resultErr != nil || branchErr == nil && branchRule == resultRule
 }

@@ -73,6 +73,12 @@ func (binder binder) bindComparison(operator string, arguments ...sql.Expression
 	if err := checkListKinds(operands); err != nil {
 		return nil, err
 	}
+	if operator == "in" && containsKind(operands, kind.hasDate) {
+		markAmbiguousOffsets(operands)
+		if operands[0].kind == kindTime && !areAllKinds(operands[1:], kind.hasDate) && !isStoredDefinition(binder.ctx) {
+			return nil, sqlerror.NewNotSupported("comparing the TIME %s with a list of dates and other values; CAST them to TIME", operands[0].source)
+		}
+	}
 	// For IN, MySQL converts constants only to the type of a column on the left that is not a YEAR.
 	operands[0].isColumn = operands[0].isColumn && (operator != "in" || operands[0].kind != kindYear)
 	for index := range rules {
@@ -146,6 +152,9 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	operands := describeOperands(binder.ctx, arguments)
 	if err := binder.typeComparedParameters(operands); err != nil {
 		return nil, err
+	}
+	if containsKind(operands, kind.hasDate) {
+		markAmbiguousOffsets(operands[:1])
 	}
 	value, lower, upper := operands[0], operands[1], operands[2]
 	if err := cmp.Or(checkListKinds(operands), checkThreeTypes("BETWEEN", operands), checkRepetition(value.source, 2),

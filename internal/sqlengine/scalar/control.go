@@ -183,7 +183,9 @@ func (binder binder) bindSimpleCase(arguments []sql.Expression) (sql.Expression,
 		operands := describeOperands(binder.ctx, []sql.Expression{subject, arguments[index]})
 		// Unlike for =, a constant is not converted to the type of a column.
 		operands[0].isColumn, operands[1].isColumn = false, false
-		markTemporalLiterals(operands)
+		if markComparedLiterals(operands); containsKind(operands, func(group kind) bool { return group == kindDatetime }) {
+			markAmbiguousOffsets(operands)
+		}
 		if operands[0].kind.isString() && operands[1].isParameter() && operands[1].kind.isTemporal() {
 			binder.convertParameterToText(&operands[1])
 		}

@@ -27,7 +27,7 @@ func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) 
 	bound, err := bindTreeOverColumns(WithColumnDefaultSettings(ctx), tree, columns)
 	if err == nil && transform.InspectExpr(ctx, bound, hasOtherValueInDefinition) {
 		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where it would have another value than in a statement; "+
-			"CAST PI() or a sum to DOUBLE, and a YEAR or a SET to UNSIGNED", ast.String(tree))
+			"CAST PI() or a sum to DOUBLE, and a YEAR or a SET to UNSIGNED, and omit a time zone offset", ast.String(tree))
 	}
 	if err == nil && transform.InspectExpr(ctx, bound, func(ctx *sql.Context, node sql.Expression) bool {
 		search, isCall := node.(*call)
@@ -53,7 +53,7 @@ func isJSONValueCall(_ *sql.Context, node sql.Expression) bool {
 func hasOtherValueInDefinition(ctx *sql.Context, node sql.Expression) bool {
 	switch node := node.(type) {
 	case *comparison:
-		return slices.ContainsFunc(node.rules, func(rule comparator) bool {
+		return slices.ContainsFunc(node.operands, operand.hasUnappliedOffset) || slices.ContainsFunc(node.rules, func(rule comparator) bool {
 			return rule.tolerance != 0 || rule.domain == kindText && slices.ContainsFunc(node.operands, operand.differsInDefinition)
 		})
 	case *call:

@@ -26,7 +26,7 @@ func isSameNode(ctx *sql.Context, left, right sql.Expression) bool {
 		other, isComparison := right.(*comparison)
 		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules) &&
 			!slices.ContainsFunc(other.operands, func(described operand) bool {
-				return described.differsInDefinition() || described.findIgnoredOffset() != 0
+				return described.differsInDefinition() || described.hasUnappliedOffset()
 			})
 	case *expression.GetField:
 		other, isField := right.(*expression.GetField)

@@ -133,6 +133,8 @@ func estimateParsedBytes[Text string | []byte](text Text) int64 {
 type measuredRegexp struct {
 	*regexp.Regexp
 	programLength int
+	// hasEmptyMatch is set if the pattern matches an empty part of some text.
+	hasEmptyMatch bool
 }
 
 func compileRegexp(source string) (compiled measuredRegexp, err error) {
@@ -144,6 +146,7 @@ func compileRegexp(source string) (compiled measuredRegexp, err error) {
 		return compiled, &syntax.Error{Code: syntax.ErrLarge}
 	}
 	compiled.Regexp, err = regexp.Compile(source)
+	compiled.hasEmptyMatch = hasEmptyMatch(tree)
 	return compiled, err
 }
 

@@ -33,14 +33,16 @@ func CheckMembers(ctx *sql.Context, column *sql.Column) error {
 	return state.err
 }
 
-// CountEqualMembers returns how many members of an ENUM or a SET equal text. The error value of an ENUM counts as an empty member.
-func CountEqualMembers(valueType sql.Type, text string) (count int) {
-	collation := describeType(valueType).collation
-	if describeType(valueType).kind == kindEnum && compareText(collation, "", text) == 0 {
-		count++
+// ListEqualOrdinals returns the values of an ENUM that equal text. The error value 0 is an empty string.
+func ListEqualOrdinals(enumType sql.Type, text string) (ordinals []uint64) {
+	collation := describeType(enumType).collation
+	if compareText(collation, "", text) == 0 {
+		ordinals = append(ordinals, 0)
 	}
-	for _, member := range listMembers(valueType) {
-		count += selectValue(compareText(collation, member, text) == 0, 1, 0)
+	for index, member := range listMembers(enumType) {
+		if compareText(collation, member, text) == 0 {
+			ordinals = append(ordinals, uint64(index+1))
+		}
 	}
-	return count
+	return ordinals
 }

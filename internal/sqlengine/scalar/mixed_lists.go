@@ -149,6 +149,7 @@ func (binder binder) bindElementComparison(isOrdering bool, operator string, lef
 		bound, err := binder.bindComparison(operator, left, right)
 		if equality, isComparison := bound.(*comparison); isComparison && operator == "in" && !isDefinition(binder.ctx) {
 			equality.rules[0].rejectsFraction = first.isColumn && first.kind.isInteger() && second.isConstant && !second.kind.isInteger()
+			markAmbiguousOffsets(equality.operands)
 		}
 		return bound, err
 	}
@@ -159,6 +160,9 @@ func (binder binder) bindElementComparison(isOrdering bool, operator string, lef
 	asTime, err := binder.bindComparison(operator, left, right)
 	if err != nil {
 		return nil, err
+	}
+	for index, described := range asTime.(*comparison).operands {
+		asTime.(*comparison).operands[index].rejectsDate = !described.isInTable
 	}
 	return NewAgreement(binder.ctx, asText, asTime, sqlerror.NewNotSupported("%s in a row, whose result differs as text and as TIME; CAST the string to TIME", first.source)), nil
 }

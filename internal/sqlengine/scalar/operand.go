@@ -103,8 +103,12 @@ type operand struct {
 	isInDefinition bool
 	// isInTable is also set in a default. It exempts the values that earlier releases accepted from rejections.
 	isInTable bool
-	// comparedKind is set by markTemporalLiterals.
+	// comparedKind is set by markComparedLiterals.
 	comparedKind kind
+	// requiresTextOrder is set by it beside a string variable, with which MySQL compares a TIME as text unless it uses an index.
+	requiresTextOrder bool
+	// rejectsOffset is set by markAmbiguousOffsets, and rejectsDate by bindElementComparison.
+	rejectsOffset, rejectsDate bool
 	// readsInvalidAsZeroDate is set by typeStringComparison.
 	readsInvalidAsZeroDate bool
 	// hasParameterBytes is set for a binary string that comes from BLOB parameters. MySQL compares it as text.

@@ -104,7 +104,7 @@ var parameterConversion = defineFunction("x", nil, func(in *invocation) any {
 // typeComparedParameters converts the parameters that are compared with a computed TIME or integer.
 // Other comparisons convert any constant as MySQL converts a parameter.
 func (binder binder) typeComparedParameters(operands []operand) (err error) {
-	markTemporalLiterals(operands)
+	markComparedLiterals(operands)
 	if binder.convertBinaryParameters(operands, operands); !slices.ContainsFunc(operands, operand.hasOwnCollation) {
 		binder.convertTextParameters(operands)
 	}

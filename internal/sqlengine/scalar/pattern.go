@@ -114,6 +114,10 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 		if len(source) > maxRegexpBytes {
 			return in.rejectValue("a regular expression of %d bytes; use at most %d", len(source), maxRegexpBytes)
 		}
+		if strings.Contains(source, `-\v`) && !in.operands[1].isInTable {
+			// For ICU, such a range ends with the letter v.
+			return in.rejectValue(`\v after a hyphen in the regular expression %.64q; write \x0B`, source)
+		}
 		translated := source
 		if !in.operands[1].isInDefinition {
 			translated = translateRegexp(source)
@@ -143,7 +147,7 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 func (search regexpSearch) findOccurrence(in *invocation, occurrence int) []int {
 	occurrence = max(in.requireSmallCount(occurrence), 1)
 	matches := search.findMatches(in, occurrence)
-	if occurrence > 1 && !in.operands[1].isInDefinition && search.pattern.MatchString("") {
+	if occurrence > 1 && !in.operands[1].isInDefinition && search.pattern.hasEmptyMatch {
 		matches = search.addAdjacentEmptyMatches(in, matches, occurrence)
 	}
 	if len(matches) == occurrence {
@@ -153,7 +157,7 @@ func (search regexpSearch) findOccurrence(in *invocation, occurrence int) []int 
 }
 
 func replaceMatches(in *invocation, search regexpSearch) any {
-	if search.pattern.MatchString("") {
+	if search.pattern.hasEmptyMatch && (!in.operands[1].isInTable || search.pattern.MatchString("")) {
 		return in.rejectValue("REGEXP_REPLACE with the pattern %.64q, which matches an empty string; write + for *", in.getText(1))
 	}
 	result, copiedLength, replacement, occurrence := []byte(search.skipped), 0, in.getText(2), in.requireSmallCount(in.getCount(4))

@@ -5,6 +5,8 @@ package scalar
 
 import (
 	"regexp"
+	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -37,6 +39,20 @@ func translateRegexp(source string) string {
 	})
 }
 
+// hasEmptyMatch assumes that every assertion, such as \b, holds.
+func hasEmptyMatch(tree *syntax.Regexp) bool {
+	switch tree.Op {
+	case syntax.OpNoMatch, syntax.OpLiteral, syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL:
+		return false
+	case syntax.OpStar, syntax.OpQuest:
+		return true
+	case syntax.OpAlternate:
+		return slices.ContainsFunc(tree.Sub, hasEmptyMatch)
+	default:
+		return tree.Op == syntax.OpRepeat && tree.Min == 0 || !slices.ContainsFunc(tree.Sub, func(child *syntax.Regexp) bool { return !hasEmptyMatch(child) })
+	}
+}
+
 // addAdjacentEmptyMatches inserts the empty matches directly after another match, which findMatches omits. It returns at most maxCount.
 func (search regexpSearch) addAdjacentEmptyMatches(in *invocation, matches [][]int, maxCount int) (completed [][]int) {
 	anchored, err := search.pattern.compileShifted(`\A`)
@@ -67,9 +83,9 @@ func (bound *call) hasDialectPattern(ctx *sql.Context) bool {
 	if !isConstant || translateRegexp(source) != source {
 		return isConstant
 	}
-	if bound.name == "regexp_replace" || len(bound.operands) < 4 || evaluateConstant(ctx, &bound.operands[3], className) == "1" {
+	if bound.name != "regexp_replace" && (len(bound.operands) < 4 || evaluateConstant(ctx, &bound.operands[3], className) == "1") {
 		return false
 	}
 	pattern, err := compileRegexp(source)
-	return err == nil && pattern.MatchString("")
+	return err == nil && pattern.hasEmptyMatch
 }

@@ -31,13 +31,30 @@ func NewStoredValue(ctx *sql.Context, source sql.Expression) sql.Expression {
 	return &checked
 }
 
-// getDeclaredLength returns the characters of an argument's string type, or else of its value.
+// getDeclaredLength returns the characters of an argument's string type in MySQL, or else of its value.
 func (in *invocation) getDeclaredLength(index int) int {
-	described := &in.operands[index]
+	return max(findTypeLength(in.ctx, &in.operands[index]), utf8.RuneCountInString(in.getText(index)))
+}
+
+// findTypeLength returns the characters of an operand's string type in MySQL, or 0 if its value decides them.
+func findTypeLength(ctx *sql.Context, described *operand) int {
+	if described.isCallOf("left", "right", "substring") {
+		inner := described.source.(*call)
+		length := findTypeLength(ctx, &inner.operands[0])
+		for index := 1; index < len(inner.operands); index++ {
+			switch count, isConstant := evaluateConstant(ctx, &inner.operands[index], classInteger).(int64); {
+			case isConstant && inner.name == "substring" && index == 1:
+				length = min(length, selectValue(count < 0, 0, length+1)-int(count))
+			case isConstant:
+				length = min(length, int(count))
+			}
+		}
+		return length
+	}
 	if textType, isText := described.valueType.(sql.StringType); isText && (!described.isConstant || described.isCallOf("cast to char")) {
 		return int(min(textType.MaxCharacterLength(), MaxStringBytes))
 	}
-	return utf8.RuneCountInString(in.getText(index))
+	return 0
 }
 
 // NewStoredQuotient takes a quotient or an average of dividend. If that is a choice between signed and
@@ -92,5 +109,15 @@ func NewLengthCheck(ctx *sql.Context, source, declared sql.Expression, columnNam
 			return in.setError(codeDataTooLong.New("Data too long for column '%s': expected at most %d characters; CAST it in the first SELECT", columnName, maxLength))
 		}
 		return text
+	}).setSyntax("%s"), source.Type(ctx), source)
+}
+
+// NewRangeCheck returns source, an integer, which fails if it is outside of -2^magnitudeBits to 2^magnitudeBits-1.
+func NewRangeCheck(ctx *sql.Context, source sql.Expression, magnitudeBits int, columnName string) sql.Expression {
+	return newInternalCall(ctx, "range check", defineFunction("x", nil, func(in *invocation) any {
+		if number, _ := readInteger(in.values[0]); (number.magnitude-selectValue[uint64](number.isNegative, 1, 0))>>magnitudeBits != 0 {
+			return in.setError(codeColumnOutOfRange.New("Out of range value for column '%s': %v; CAST it to SIGNED in the first SELECT", columnName, in.values[0]))
+		}
+		return in.values[0]
 	}).setSyntax("%s"), source.Type(ctx), source)
 }

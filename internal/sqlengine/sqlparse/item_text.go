@@ -1,6 +1,7 @@
 package sqlparse
 
 import (
+	"regexp"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -28,6 +29,19 @@ func restoreFirstItemText(query *ast.Select, text string) {
 	}
 }
 
+// temporalLiteralCallPattern matches the call that replaces a literal such as DATE '2024-01-31' for the parser.
+var temporalLiteralCallPattern = regexp.MustCompile(" ?`(date|time|timestamp) literal`\\(([^)]*)\\)")
+
+func restoreTemporalLiterals(text string) string {
+	if !strings.Contains(text, " literal`(") {
+		return text
+	}
+	return temporalLiteralCallPattern.ReplaceAllStringFunc(text, func(call string) string {
+		groups := temporalLiteralCallPattern.FindStringSubmatch(call)
+		return strings.ToUpper(groups[1]) + " " + groups[2]
+	})
+}
+
 // correctItemTexts makes the InputExpression of each select item without an alias, which names its column, the text that
 // the client wrote. It applies trimItemText and undoes rewriteFunctionSpellings.
 func (statement *Statement) correctItemTexts(query *ast.Select) {
@@ -42,6 +56,7 @@ func (statement *Statement) correctItemTexts(query *ast.Select) {
 				item.InputExpression = source.text[source.findOriginalOffset(start):source.findOriginalOffset(start+len(item.InputExpression))]
 			}
 		}
+		item.InputExpression = restoreTemporalLiterals(item.InputExpression)
 	}
 }
 
