@@ -36,6 +36,9 @@ func (editor *editor) applyChanges(ctx *sql.Context) error {
 		return sqlerror.NewNotSupported("changing rows of table %s until DROP INDEX removes the invalid %v", schema.Descriptor.Name, schema.IndexError)
 	}
 	greatestAssigned, err := editor.checkSequence(ctx)
+	if err == nil {
+		err = editor.checkOutdatedPrimaryKey(ctx)
+	}
 	// Committing checks that an inserted key is absent. That saves a read, but it is too late for a
 	// statement that does not commit, or that would advance the sequence past a value which it never stores.
 	if err == nil && (!transaction.isAutocommit || greatestAssigned != 0 && (len(editor.changes) > 1 || !schema.hasGeneratedKeyPart())) {
@@ -90,7 +93,7 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 
 // needsAbsenceCheck is also true for a new row id, because the loss of its counter can repeat one.
 func (editor *editor) needsAbsenceCheck(change *rowChange) bool {
-	return change.before == nil && change.after != nil && (!change.isChecked || editor.schema.hasRowID)
+	return change.before == nil && change.after != nil && !change.isKeyAbsent && (!change.isChecked || editor.schema.hasRowID)
 }
 
 func (editor *editor) checkPrimaryKeys(ctx context.Context) error {

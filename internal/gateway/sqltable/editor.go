@@ -1,9 +1,9 @@
 package sqltable
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -26,6 +26,8 @@ type rowChange struct {
 	isChecked bool
 	// isGenerated is set if the statement generated the AUTO_INCREMENT value of after.
 	isGenerated bool
+	// isKeyAbsent is set by checkOutdatedPrimaryKey.
+	isKeyAbsent bool
 }
 
 // editor collects one statement's changes to one table. Duplicates are normally detected when the
@@ -90,7 +92,7 @@ func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [
 	}
 	if after != nil {
 		if change = editor.getChange(newKey); change.after != nil {
-			return nil, editor.makePrimaryKeyError(&rowChange{after: after})
+			return nil, cmp.Or(editor.rejectFalseDuplicate(editor.schema.publicKeys[0], after, change.after), editor.makePrimaryKeyError(&rowChange{after: after}))
 		}
 		if change.after, change.isChecked = after, statement.HandlesDuplicates; change.isChecked {
 			if err := editor.setUniquePrefixes(ctx, change, change); err != nil {
@@ -175,8 +177,8 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 			}
 			continue
 		}
-		if hasInexactUniqueness(key) && !slices.Equal(encodeExactValue(key, existing), encodeExactValue(key, fields)) {
-			return editor.statement.recordError(editor.makeOutdatedKeyError(key))
+		if err := editor.rejectFalseDuplicate(key, fields, existing); err != nil {
+			return editor.statement.recordError(err)
 		}
 		if err := editor.recordSpellings(editor.schema.duplicateSearchKeys[:index], fields); err != nil {
 			return err

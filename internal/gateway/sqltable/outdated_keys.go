@@ -25,8 +25,40 @@ func encodeExactValue(key *accesspath.Key, fields [][]byte) []byte {
 }
 
 func (editor *editor) makeOutdatedKeyError(key *accesspath.Key) error {
-	return sqlerror.NewNotSupported("IGNORE, REPLACE or ON DUPLICATE KEY UPDATE for a value that the outdated key '%s.%s' compares in another way than MySQL; "+
+	return sqlerror.NewNotSupported("writing a value that the outdated key '%s.%s' compares in another way than MySQL; "+
 		"rebuild the index, or copy the table if it is the primary key", editor.schema.Descriptor.Name, key.Descriptor.Name)
+}
+
+// rejectFalseDuplicate takes two rows with one encoding in a unique key. It fails if their values differ for MySQL.
+func (editor *editor) rejectFalseDuplicate(key *accesspath.Key, fields, other [][]byte) error {
+	if hasInexactUniqueness(key) && !bytes.Equal(encodeExactValue(key, fields), encodeExactValue(key, other)) {
+		return editor.makeOutdatedKeyError(key)
+	}
+	return nil
+}
+
+// checkOutdatedPrimaryKey applies rejectFalseDuplicate to the stored rows at the keys of new rows.
+// The check at commit could not, since it learns only that a key exists.
+func (editor *editor) checkOutdatedPrimaryKey(ctx context.Context) error {
+	key := editor.schema.publicKeys[0]
+	if !hasInexactUniqueness(key) {
+		return nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentChecks)
+	for _, change := range editor.changes {
+		if !editor.needsAbsenceCheck(change) {
+			continue
+		}
+		group.Go(func() error {
+			existing, err := editor.readRow(groupContext, change.rowKey)
+			if change.isKeyAbsent = existing == nil; change.isKeyAbsent || err != nil {
+				return err
+			}
+			return editor.rejectFalseDuplicate(key, change.after, existing)
+		})
+	}
+	return group.Wait()
 }
 
 // spellingLog holds what IGNORE, REPLACE and ON DUPLICATE KEY UPDATE have searched for in keys with inexact uniqueness.
@@ -72,7 +104,7 @@ func (editor *editor) recordSpellings(searchedKeys []*accesspath.Key, fields [][
 	return nil
 }
 
-// checkOtherSpellings rejects a written value that equals another row's, but has another encoding in a unique key.
+// checkOtherSpellings rejects a written value that equals another row's, but has another encoding in a unique key, or the reverse.
 func (editor *editor) checkOtherSpellings(ctx context.Context, key *accesspath.Key) error {
 	transaction := editor.statement.transaction.started
 	lockValue := selectValue(key.Encoder == nil, transaction.Lock, transaction.LockEntry)
@@ -117,7 +149,11 @@ func (editor *editor) checkSpanForValue(ctx context.Context, key *accesspath.Key
 		switch {
 		case err != nil:
 			return err
-		case other == nil || !bytes.Equal(encodeExactValue(key, other), encodeExactValue(key, change.after)):
+		case other == nil:
+		case !bytes.Equal(encodeExactValue(key, other), encodeExactValue(key, change.after)):
+			if change.rowKey != nil && encodeExactValue(key, other) != nil && bytes.Equal(encodeStoredValue(key, other), encodeStoredValue(key, change.after)) {
+				return editor.makeOutdatedKeyError(key)
+			}
 		case change.rowKey == nil && !editor.spellings.hasOtherSpelling(key, other):
 			// The statement has written the value of a rejected row to another row.
 		case editor.statement.HandlesDuplicates:

@@ -21,6 +21,10 @@ func (inserter *Inserter) IsLargeInterval(valueCount int) bool {
 func (inserter *Inserter) CheckDuplicates(ctx *sql.Context, rows []sql.Row) error {
 	schema := inserter.schema
 	checkedKeys := slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool {
+		if hasInexactUniqueness(key) {
+			// Only applyChanges distinguishes its true duplicates.
+			return true
+		}
 		if key.Encoder == nil {
 			return schema.hasRowID || schema.hasGeneratedKeyPart()
 		}
