@@ -408,7 +408,8 @@ Each `bug-*.md` gives who found the bug, how it showed, its cause, the fix with 
 - [An index missed the error value of an ENUM](bug-enum-index-misses-error-value.md)
 - [A string parameter failed under SET NAMES binary](bug-binary-session-parameter-panics.md)
 - [Every session of a deadlock of named locks could get error 3058](bug-deadlock-fails-every-session.md)
-- [Further differences from MySQL (open)](bug-further-sql-differences.md)
+- [Further differences from MySQL](bug-further-sql-differences.md)
+- [The default mode stored zero dates](bug-default-mode-stores-zero-dates.md)
 - [A parameter in a write stored another value than in MySQL](bug-parameter-in-write-stores-other-value.md)
 - [The removal of an old disk removed its node (open)](bug-removal-of-old-disk-removes-node.md)
 - [Arithmetic on a rounded parameter was inexact](bug-rounded-parameter-sum-is-inexact.md)

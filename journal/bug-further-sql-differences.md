@@ -1,31 +1,45 @@
-# Further differences from MySQL (open)
+# Further differences from MySQL
 
-Found by the independent model testers of clients and of SQL results, and by the fuzzer. **No fix was tried**, except for the first.
+Found by the independent model testers of clients and of SQL results, and by the fuzzer: on 45ed61a, seeds 22000000 to 22001049 ran 1,046,496 statements, of which eight in six seeds differed.
+Each form was reduced and run on MySQL 8.4.2. **Test.** `TestGateway/rare_forms`.
 
-| Difference | Expected failure |
+## Now MySQL's answer
+
+| Form | Cause and fix |
 |---|---|
-| `int_column = ''` fails a strict write with 1292. Accepting it made 76 cells of `TestMatrix` differ. | `rare_forms_differ_from_mysql` |
-| Adjacent string literals, and a `DATE` literal, have another column name. | The same, for the first |
-| A recursive integer exceeds its anchor's type, where MySQL reports 1264. | The same |
-| A stored literal keeps characters that `character_set_connection` lacks. | The same |
-| An `UPDATE` to an equal JSON document counts as a change. `IN` over a `UNION` of mixed types matches other rows. | `values_differ_from_mysql` |
-| The patterns `[\t-\v]` and `[\x00-\v]`, and later occurrences of `\b[a-z]*`, have other matches. | None |
-| Since [the fix of date literals](bug-temporal-literals-match-other-rows.md), an indexed `DATE` matches a midnight with an offset in a list. MySQL matched it on one table and not on another. | None |
-| Fuzzer seed 21000119: in a `UNION` with `NULL * 999.99`, MySQL returns the `DECIMAL` -0.01 as -0.010000000000000009. Here it stays -0.01. | None |
+| `int_column = ''` failed a strict write. | MySQL warns for a parameter, but not for a literal. An earlier attempt made 76 cells of `TestMatrix` differ, and so did the first one here: the matrix's parameter is a constant of its own type, which the binder took for a literal. It now names the two types of literals. |
+| A recursive integer exceeded its anchor's type. | Columns are computed as `BIGINT`. Each step now checks the anchor's range (1264), which replaces the proof that no step exceeds it. Without strict mode MySQL clamps; that stays an error, since its width can depend on its plan. |
+| Later occurrences of `\b[a-z]*` | "Matches the empty text" stood for "can match an empty string", which is false for `\b`. The syntax tree now decides. |
+| `ENUM = ''` scanned the table. | A bound was one field, but `''` equals the error value and perhaps a member. It is now one point for each equal value. |
+| A `DATE` literal was named after its rewrite for the parser. | The name is restored. |
 
-**A lead, from reading only.** `KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.
+## Now error 1235
 
-`TIME = @v`, a zero `TIMESTAMP` and `GROUP_CONCAT(... ORDER BY RAND())` [differ too](../docs/expressions.md#known-differences-from-mysql), and have no test.
+| Form | MySQL | Why not its answer |
+|---|---|---|
+| Seed 22000852: `DISTINCT REPLACE(LEFT(c, 2), 'a', LEFT(d, 2))` | Derives too short a type, and truncates `a__` to `a_` in its temporary table | It loses data. The existing check took every computed string for `LONGTEXT`; it now knows the lengths of `LEFT`, `RIGHT` and `SUBSTRING`. |
+| Seed 22000167: a `TIME` in a list of dates and times | Parses a time as a date, and returns NULL | The same |
+| Seed 22000973: `(time, n) < (?, ?)` with a date | Gives a result that is neither that of the times nor that of the texts | A literal gives another. |
+| Seed 22000253: a date against `YEAR()` | Converts the year to a date, although it compares a `YEAR` column as a number | It contradicts itself. |
+| A literal with an offset in `IN`, `CASE` or on the left of `BETWEEN` | Drops the offset that `=` applies. For a `DATE` list, `FORCE INDEX` changes the rows. | The same |
+| A `TIME` column and the variable `'10:00'` | Compares texts, or times through an index | The same. A variable in the column's format is answered. |
+| `IN` over a `UNION` of several types or collations | Compares with each operand in its own type | It needs a comparison for each operand, for a form that is usually a mistake. |
+| `[\t-\v]` | Ends the range at the letter v | Nobody means that. |
+| A literal outside `character_set_connection` | Stores `?` | It loses data. |
 
-## The fuzzer on 45ed61a
+## Deliberate
 
-Seeds 22000000 to 22001049 ran 1,046,496 statements. With matching types, 1.74% were rejected; one run of 50 seeds exceeded 2%. Eight executions in six seeds differed.
-Their causes are unknown, and only `test/differential -seed` reproduces them.
+[The reference](../docs/expressions.md#known-differences-from-mysql) gives each reason. Three seeds therefore still report a difference:
 
 | Seed | Difference |
 |---|---|
-| 22000167, 22000973 | `IN` or `NOT IN` with a `TIME` and another type matches one more row. |
-| 22000253 | A `DATE` is not less than `YEAR` of a `TIME`. |
-| 22000669 | A `DECIMAL` in a `UNION` with NULL has fewer trailing zeros. |
-| 22000852 | Under `DISTINCT`, `REPLACE` of two `LEFT` calls returns `a__`, and MySQL `a_`. Only this seed has matching types. |
-| 22001010 | `JSON_LENGTH` of a binary string inside `NOT IN` gives no error 3144. |
+| 21000119 | In a prepared `UNION` with `NULL * 999.99`, MySQL turns -0.01 into -0.010000000000000009. As text it sends -0.01. |
+| 22000669 | Beside the NULL of a materialized table, MySQL pads a `DECIMAL` to 30 fractional digits. If it merges that table, it does not. |
+| 22001010 | MySQL evaluates a failing element of `NOT IN` although an earlier one matches. |
+
+**Wrong guess.** MySQL does not always skip an `UPDATE` of the JSON 1 to 1.0. It stored it in a table without a primary key, and in one with further columns. Copying the skip would have been wrong there.
+
+**Not rejected.** An offset in a bound of `BETWEEN` is ordinary use, and has MySQL's answer through an index. Rejecting a stored -0 would fail `ROUND(-0.1e0)`.
+
+**Leads, from reading only.** A `BEGIN` or DDL whose account check fails leaves the transaction open, and so may a `COMMIT` with a comment outside ASCII under latin1.
+`KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.

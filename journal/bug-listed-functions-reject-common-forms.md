@@ -8,4 +8,4 @@
 
 **Test.** `TestGateway/application_queries`, `TestGateway/function_spellings`.
 
-**Not fixed.** The other forms need new evaluation code; the manual lists rewrites, and `rare_forms_differ_from_mysql` shows them.
+**Not fixed.** The other forms need new evaluation code; the manual lists rewrites, and `rare_forms_are_rejected` shows them.

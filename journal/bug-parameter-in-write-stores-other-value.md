@@ -12,4 +12,4 @@
 
 **Tried and undone.** `UPDATE ... WHERE n = ''` fails with 1292, and in MySQL succeeds. Without the warning for a blank literal, 76 cells of `TestMatrix` differed, all with a parameter. That removed the comparison of integers with strings from `accepted.txt`.
 
-**Not tried.** MySQL skips an `UPDATE` to an equal JSON document with other number types. `assignFields` compares bytes, and would have to decode both documents. `values_differ_from_mysql` shows it.
+**Not tried.** MySQL skips an `UPDATE` to an equal JSON document with other number types. `assignFields` compares bytes, and would have to decode both documents. Both were [decided later](bug-further-sql-differences.md).

@@ -15,6 +15,6 @@
 
 `NOT IN` returns the rows that `IN` misses, and `TIME_FORMAT` behaves as `CAST` does.
 
-**Fix.** Such a parameter gives the result of the literal, as in 3bddb47. In `CAST` and the time functions, an ambiguous value without a colon, such as 90000, stays rejected. `values_differ_from_mysql` records the difference.
+**Fix.** Such a parameter gives the result of the literal, as in 3bddb47. In `CAST` and the time functions, an ambiguous value without a colon, such as 90000, stays rejected.
 
 **Test.** `TestGateway/mismatched_parameter_types`.

@@ -7,7 +7,7 @@ the correct result of another statement, and the original text was not kept. No 
 
 **False duplicates.** A unique prefix key of 22dcf4d holds a number of weights, where MySQL counts characters. In a prefix of 2, `'ßa'` and `'ßb'` have the same encoding.
 In a primary key, both rows would have one key. In an index, verification and later writes take two entries with one prefix for a duplicate.
-So the second row cannot be stored until the key is written again, which a rebuild, `TRUNCATE` and `import` do. A plain write fails with 1062.
-`IGNORE`, `REPLACE` and upserts fail with 1235 instead of dropping or changing a row.
+So the second row cannot be stored until the key is written again, which a rebuild, `TRUNCATE` and `import` do. A plain write used to fail with 1062, which claims that the row exists.
+Every write now compares both rows' values, and fails with 1235 if they differ. For an outdated primary key that costs a read of each new row's key.
 
-**Test.** `TestKnownBugOutdatedPrefixKeyReportsFalseDuplicate`.
+**Test.** `TestOutdatedPrefixKeyReportsOnlyTrueDuplicates`.

@@ -43,9 +43,7 @@ var reproductions = map[string]reproduction{
 	"previous_definition_is_inconsistent":      {isSlow: true},
 	"apply_lag_delays_failover":                {isSlow: true, isRacy: true},
 	"unique_build_admits_plain_duplicate":      {},
-	"materialized_integer_types_differ":        {},
-	"rare_forms_differ_from_mysql":             {},
-	"values_differ_from_mysql":                 {},
+	"rare_forms_are_rejected":                  {},
 }
 
 func runScript(t *testing.T, name string, arguments ...string) (exitStatus int, output string) {

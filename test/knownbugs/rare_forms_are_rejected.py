@@ -1,6 +1,4 @@
 """A few function forms, and a CHECK with PI() outside a dump's sql_mode (as in a --compact dump), are rejected where MySQL 8.4 accepts them.
-Adjacent string literals without an alias have another column name. A recursive integer overflows without an error,
-a literal ignores character_set_connection, and a write cannot compare an integer with ''.
 
 --control runs similar statements on which both agree.
 """
@@ -13,7 +11,6 @@ CASES = [
     ("STR_TO_DATE('200442 Monday', '%X%V %W')", "STR_TO_DATE('20041018', '%Y%m%d')", "2004-10-18"),
     ("RAND(42) < 1", "RAND() < 1", "1"),
     ("REGEXP_REPLACE('007', '^0*', '')", "REGEXP_REPLACE('007', '^0+', '')", "7"),
-    ("a FROM (SELECT 'a' 'b') d", "a FROM (SELECT 'a' 'b' AS a) d", "ab"),
 ]
 
 
@@ -22,15 +19,6 @@ def check_cases(connection, is_control):
         statement = f"SELECT {control_query if is_control else query}"
         actual = connection.try_statement(statement)
         yield f"{expected} for `{statement}`", actual, str(actual) != expected
-    connection.run_sql("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9))", "INSERT INTO t VALUES (2147483647, '')")
-    actual = connection.try_statement("UPDATE t SET name = 'a' WHERE id = " + ("0" if is_control else "''"))
-    yield "OK for an UPDATE that compares an integer with ''", actual, actual.is_sql_error()
-    step = "- 1" if is_control else "+ 1"
-    actual = connection.try_statement(f"WITH RECURSIVE r AS (SELECT id FROM t UNION ALL SELECT id {step} FROM r WHERE id = 2147483647) SELECT * FROM r")
-    yield "an error only for a recursive value outside INT", actual, actual.is_sql_error() == is_control
-    connection.run_sql("SET character_set_connection = latin1", f"UPDATE t SET name = '{'?' if is_control else 'Ж'}'", "SET NAMES utf8mb4")
-    actual = connection.run_sql("SELECT name FROM t")
-    yield "? for a literal outside character_set_connection", actual, str(actual) != "?"
     if is_control:
         connection.run_sql("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'")
     actual = connection.try_statement("CREATE TABLE angles (angle DECIMAL(7,6) CHECK (angle <= 2 * PI()))")
