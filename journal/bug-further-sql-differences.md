@@ -41,5 +41,4 @@ Each form was reduced and run on MySQL 8.4.2. **Test.** `TestGateway/rare_forms`
 
 **Not rejected.** An offset in a bound of `BETWEEN` is ordinary use, and has MySQL's answer through an index. Rejecting a stored -0 would fail `ROUND(-0.1e0)`.
 
-**Leads, from reading only.** A `BEGIN` or DDL whose account check fails leaves the transaction open, and so may a `COMMIT` with a comment outside ASCII under latin1.
-`KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.
+**A lead, from reading only.** `KILL QUERY` of a `DROP TABLE` that waits for another may close its connection.

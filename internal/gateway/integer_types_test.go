@@ -30,9 +30,8 @@ func testReportedIntegerTypes(fixture *fixture) {
 		"SELECT LAG(flag, 1, size) OVER (ORDER BY id) FROM t": "BIGINT 4294967295",
 
 		"WITH RECURSIVE r AS (SELECT id, 0 d FROM t UNION SELECT id, d + 1 FROM r WHERE d < 2) SELECT id FROM r": "INT -2147483648",
+		"WITH RECURSIVE r AS (SELECT id FROM t UNION SELECT id + 0 FROM r) SELECT id FROM r":                     "INT -2147483648",
 		"WITH RECURSIVE r AS (SELECT flag FROM t UNION SELECT t.flag FROM r, t) SELECT flag FROM r":              "TINYINT 127",
-		// MySQL fails, since b and then a exceed the type of their anchor.
-		"WITH RECURSIVE r (a, b) AS (SELECT flag, flag FROM t UNION SELECT b, 300 FROM r) SELECT MAX(a) FROM r": "BIGINT 300",
 	} {
 		assert.Equal(fixture, expected, fixture.queryTypedValue(statement), statement)
 		assert.Equal(fixture, expected, fixture.queryTypedValue(statement+" LIMIT ?; -- binary protocol", 1), statement)

@@ -13,28 +13,27 @@ import (
 
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // checkClientCharacterSet rejects input that MySQL would convert from character_set_client. The gateway
 // takes all text for UTF-8, and would store other characters than the client meant.
-func (session *Session) checkClientCharacterSet(text string, tree ast.Statement, bindings Bindings) error {
-	characterSet := session.settings.clientCharacterSet
-	if connection := session.settings.collation; strings.HasPrefix(characterSet, "utf8") && characterSet != connection.CharacterSet().Name() && !scalar.IsEncodable(connection, text) {
-		// MySQL would replace those characters of a literal by question marks.
-		return sqlerror.NewNotSupported("characters outside character_set_connection=%s; use SET NAMES utf8mb4", connection.CharacterSet().Name())
-	}
-	if strings.HasPrefix(characterSet, "utf8") || characterSet == "binary" {
-		return nil
-	}
+func (session *Session) checkClientCharacterSet(statement *sqlparse.Statement, tree ast.Statement, bindings Bindings) error {
 	switch tree.(type) {
 	case *ast.Begin, *ast.Commit, *ast.Rollback, *ast.UnlockTables:
 		// These have no names and no literals, so such bytes are in a comment.
 		return nil
 	}
+	characterSet := session.settings.clientCharacterSet
+	if characterSet == "binary" {
+		return nil
+	} else if strings.HasPrefix(characterSet, "utf8") {
+		return session.checkConnectionCharacterSet(statement, bindings)
+	}
 	isASCII := func(text string) bool {
 		return !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf })
 	}
-	isValid := isASCII(text)
+	isValid := isASCII(statement.Text)
 	for _, binding := range bindings {
 		if literal, isLiteral := binding.(*expression.Literal); isLiteral {
 			value, _ := literal.Value().(string)
@@ -43,6 +42,26 @@ func (session *Session) checkClientCharacterSet(text string, tree ast.Statement,
 	}
 	if !isValid {
 		return sqlerror.NewNotSupported("bytes outside ASCII with character_set_client=%s; use SET NAMES utf8mb4", characterSet)
+	}
+	return nil
+}
+
+// checkConnectionCharacterSet rejects the characters of a literal that MySQL would replace by question marks.
+func (session *Session) checkConnectionCharacterSet(statement *sqlparse.Statement, bindings Bindings) error {
+	collation := session.settings.collation
+	characterSet := collation.CharacterSet()
+	if characterSet == sql.CharacterSet_utf8mb4 || characterSet == sql.CharacterSet_utf8mb3 && session.settings.clientCharacterSet != "utf8mb4" {
+		return nil
+	}
+	isValid := scalar.IsEncodable(collation, statement.Text)
+	for _, binding := range bindings {
+		if literal, isLiteral := binding.(*expression.Literal); isLiteral && statement.IsTemplate {
+			value, _ := literal.Value().(string)
+			isValid = isValid && scalar.IsEncodable(collation, value)
+		}
+	}
+	if !isValid {
+		return sqlerror.NewNotSupported("characters outside character_set_connection=%s; use SET NAMES utf8mb4", characterSet.Name())
 	}
 	return nil
 }

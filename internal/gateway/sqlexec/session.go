@@ -192,7 +192,7 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
 			session.resetDiagnostics()
 		}
-		if err := session.checkClientCharacterSet(statement.Text, resolved.Tree, bindings); err != nil {
+		if err := session.checkClientCharacterSet(statement, resolved.Tree, bindings); err != nil {
 			return err
 		}
 		return session.dispatchStatement(ctx, statement, bindings, writer)

@@ -1,4 +1,7 @@
+-- Only the mode of a dump accepts the last key.
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'
 CREATE TABLE t (id INT PRIMARY KEY, plain DATE, indexed DATE, y YEAR, instant DATETIME, KEY (indexed), KEY ((plain = '2020-01-02T00:00:00+02:00')))
+SET sql_mode = DEFAULT
 INSERT INTO t VALUES (1, '2020-01-01', '2020-01-01', 2020, '2020-01-01'), (2, '2020-01-02', '2020-01-02', 2021, '2020-01-02')
 
 -- A comparison with a DATE ignores the offset of a literal, also in a cached plan.
