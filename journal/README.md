@@ -71,6 +71,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [wire-protocol](wire-protocol.md): why the gateway implements the MySQL protocol, and how a cursor lost writes.
 - [privileges](privileges.md): checking the tables that the binder resolves, and account statements.
 - [import-ambiguity](import-ambiguity.md): numbers and backslashes that only the whole input decides.
+- [authentication](authentication.md): why an account accepts both password plugins, and what a login costs.
 - [gateway-limits](gateway-limits.md): bounds on what one client can hold in a gateway.
 
 ## The build

@@ -250,7 +250,7 @@ func testAccountLogins(fixture *fixture) {
 		usesTLS        bool
 		expectedError  int
 	}{
-		{"hashed", "secret", true, 0}, {"hashed", "wrong", true, 1045}, {"hashed", "", true, 1045}, {"hashed", "secret", false, 1045},
+		{"hashed", "wrong", false, 1045}, {"hashed", "secret", false, 0}, {"hashed", "secret", true, 0}, {"hashed", "wrong", true, 1045}, {"hashed", "", true, 1045},
 		{"passwordless", "", true, 0}, {"passwordless", "wrong", true, 1045}, {"locked_role", "", true, 1045},
 		{"encrypted_only", "secret", true, 0}, {"encrypted_only", "secret", false, 1045}, {"remote_only", "secret", true, 1045},
 		{"two_hosts", "specific", true, 0}, {"two_hosts", "general", true, 1045},

@@ -3,18 +3,21 @@ package upgrade
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/sqlclient"
 )
 
 // versionedCluster controls a cluster with the binary of one version.
@@ -65,6 +68,13 @@ func (cluster versionedCluster) runRound(t *testing.T, round int) {
 		require.NoError(t, err, statement)
 	}
 	require.Equal(t, round, queryNumber(t, connection, "SELECT COUNT(*) FROM mysql.user WHERE User LIKE 'user%'"))
+	for userNumber := 1; userNumber <= round; userNumber++ {
+		pool, err := sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory, func(config *mysql.Config) {
+			config.User, config.Passwd = fmt.Sprint("user_", userNumber), "example-password"
+		})
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(pool.PingContext(t.Context()), pool.Close()), "user_%d", userNumber)
+	}
 	for indexNumber := 1; indexNumber <= round; indexNumber++ {
 		query := fmt.Sprintf("SELECT SUM(amount) FROM app.items FORCE INDEX (index_%d) WHERE amount >= 0", indexNumber)
 		require.Equal(t, round*(round+1)/2, queryNumber(t, connection, query))

@@ -1,88 +1,47 @@
 package accounts
 
 import (
-	"cmp"
 	"context"
-	"crypto/subtle"
-	"net"
-	"net/netip"
-	"regexp"
-	"slices"
-	"strconv"
-	"strings"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/sha256"
+	"runtime"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
+	"golang.org/x/sync/semaphore"
 
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/sqlengine/sqlerror"
 )
+
+// getLoginKey returns the key with which a client without TLS encrypts its password.
+var getLoginKey = sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, 2048) })
+
+// slowLoginSlots leaves most processors to statements, however many logins need RSA or a salted hash.
+var slowLoginSlots = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))
 
 // AuthenticateClient completes a login from the IP address host, and returns the account's name.
 func (registry *Registry) AuthenticateClient(ctx context.Context, conn *wire.Conn, login wire.Login, host string) (sql.Client, error) {
 	if err := registry.ConfirmAccounts(ctx, login.User); err != nil {
 		return sql.Client{}, err
 	}
-	matched, plugin := registry.matchAccount(login.User, host), string(mysql.MysqlNativePassword)
-	if matched != nil {
-		plugin = matched.Plugin
+	matched := registry.matchAccount(login.User, host)
+	if matched == nil || matched.Locked && !hasRecoveryLock(matched.User) || !matched.allowsTransport(conn.GetCipherSuite()) {
+		// Such a user gets the same exchange as a wrong password.
+		matched = &Account{User: &mysql_db.User{Plugin: sha2Plugin, AuthString: "invalid"}, verifier: &verifier{}}
 	}
-	// An unknown user gets the same exchange as a wrong password.
-	salt, response, err := conn.ReadScramble(login, plugin)
-	if err != nil {
+	switch isVerified, err := matched.verifyLogin(ctx, conn, login); {
+	case err != nil:
 		return sql.Client{}, err
-	}
-	if matched == nil || matched.Locked && !hasRecoveryLock(matched.User) || !matched.allowsTransport(conn.GetCipherSuite()) || !matched.verifyPassword(conn, salt, response) {
+	case !isVerified:
 		return sql.Client{}, sqlerror.AccessDenied.New("Access denied for user '%s'", login.User)
-	}
-	if matched.Locked {
+	case matched.Locked:
 		return sql.Client{}, sqlerror.AccountLocked.New("Access denied for user %s. Account is locked by accept-old-meta until ALTER USER ... ACCOUNT UNLOCK", matched.UserHostToString("'"))
 	}
 	return sql.Client{User: matched.User.User, Address: matched.Host, Capabilities: conn.Capabilities & mysql.CapabilityClientFoundRows}, nil
-}
-
-// matchAccount returns the account of user with the most specific host pattern that matches host, or nil.
-func (registry *Registry) matchAccount(user, host string) *Account {
-	var matches []*Account
-	for name, candidate := range *registry.byName.Load() {
-		if name.User == user && (matchHost(name.Host, host) || net.ParseIP(host).IsLoopback() && matchHost(name.Host, "localhost")) {
-			matches = append(matches, candidate)
-		}
-	}
-	if len(matches) == 0 {
-		return nil
-	}
-	return slices.MaxFunc(matches, func(left, right *Account) int {
-		// Without a wildcard or a netmask, the result is -1 and converts to the maximum.
-		return cmp.Or(cmp.Compare(uint(strings.IndexAny(left.Host, "%_")), uint(strings.IndexAny(right.Host, "%_"))),
-			cmp.Compare(uint(parseNetwork(left.Host).Bits()), uint(parseNetwork(right.Host).Bits())), cmp.Compare(left.Host, right.Host))
-	})
-}
-
-var hostWildcards = strings.NewReplacer("%", ".*", "_", ".")
-
-func matchHost(pattern, host string) bool {
-	if pattern == AnyHost {
-		return true
-	}
-	if network := parseNetwork(pattern); network.IsValid() {
-		address, err := netip.ParseAddr(host)
-		return err == nil && network.Contains(address)
-	}
-	isMatch, _ := regexp.MatchString("(?i)^"+hostWildcards.Replace(regexp.QuoteMeta(pattern))+"$", host)
-	return isMatch
-}
-
-// parseNetwork returns an invalid prefix unless pattern is ADDRESS/BITS or ADDRESS/NETMASK without host bits.
-func parseNetwork(pattern string) netip.Prefix {
-	address, suffix, _ := strings.Cut(pattern, "/")
-	if bitCount, maskLength := net.IPMask(net.ParseIP(suffix).To4()).Size(); maskLength > 0 {
-		pattern = address + "/" + strconv.Itoa(bitCount)
-	}
-	if network, err := netip.ParsePrefix(pattern); err == nil && network == network.Masked() {
-		return network
-	}
-	return netip.Prefix{}
 }
 
 // allowsTransport applies the account's REQUIRE clause. cipherSuite is "" without TLS.
@@ -96,25 +55,47 @@ func (account *Account) allowsTransport(cipherSuite string) bool {
 	return cipherSuite != "" && cipherSuite == account.SslCipher && account.X509Issuer == "" && account.X509Subject == ""
 }
 
-func (account *Account) verifyPassword(conn *wire.Conn, salt, response []byte) bool {
-	switch {
-	case account.AuthString == "":
-		// A stored account with IDENTIFIED ... AS 'hash' has only an Identity, and must not count as passwordless.
-		return account.Identity == "" && (len(response) == 0 || string(response) == "\x00")
-	case account.Plugin == string(mysql.MysqlNativePassword):
-		hash, err := mysql.DecodeMysqlNativePasswordHex(account.AuthString)
-		return err == nil && len(response) == len(hash) && mysql.VerifyHashedMysqlNativePassword(response, salt, hash)
-	case account.Plugin != string(mysql.CachingSha2Password) || conn.GetCipherSuite() == "" || len(response) <= 1:
-		return false
+// choosePlugin keeps the client's plugin if it can, because the client may lack the other one.
+func (account *Account) choosePlugin(clientPlugin string, usesTLS bool) string {
+	// Without TLS, the native form needs RSA under sha2Plugin, which most clients must be configured to allow.
+	if isSaltedHash(account.AuthString) || clientPlugin == sha2Plugin && (usesTLS || account.Plugin == sha2Plugin || account.AuthString == "") {
+		return sha2Plugin
 	}
-	password, readError := conn.ReadPassword()
-	_, iterationCount, storedSalt, _, err := mysql.DeserializeCachingSha2PasswordAuthString([]byte(account.AuthString))
-	if readError != nil || err != nil || len(password) > maxPasswordBytes {
-		return false
-	}
-	actual, err := mysql.SerializeCachingSha2PasswordAuthString(password, storedSalt, iterationCount)
-	return err == nil && subtle.ConstantTimeCompare(actual, []byte(account.AuthString)) == 1
+	return nativePlugin
 }
 
-// maxPasswordBytes is MySQL's limit for caching_sha2_password, whose cost is quadratic in the length.
-const maxPasswordBytes = 256
+func (account *Account) verifyLogin(ctx context.Context, conn *wire.Conn, login wire.Login) (isVerified bool, err error) {
+	plugin := account.choosePlugin(login.Plugin, conn.GetCipherSuite() != "")
+	salt, response, err := conn.ReadScramble(login, plugin)
+	switch {
+	case err != nil:
+		return false, err
+	case account.AuthString == "":
+		// A stored account with IDENTIFIED ... AS 'hash' has only an Identity, and must not count as passwordless.
+		return account.Identity == "" && (len(response) == 0 || string(response) == "\x00"), nil
+	case plugin == nativePlugin:
+		return account.verifier.verifyNativeScramble(salt, response), nil
+	case len(response) != sha256.Size:
+		return false, nil
+	case account.verifier.verifySHA2Scramble(salt, response):
+		conn.AcceptScramble()
+		return true, nil
+	}
+	return runFullAuthentication(ctx, conn, account.verifier)
+}
+
+// runFullAuthentication has the client send its password, under TLS or else encrypted with RSA.
+func runFullAuthentication(ctx context.Context, conn *wire.Conn, verifier *verifier) (isVerified bool, err error) {
+	decodePassword, err := conn.ReadPassword(getLoginKey)
+	if err != nil {
+		return false, err
+	}
+	if conn.GetCipherSuite() == "" || verifier.isSlow() {
+		if slowLoginSlots.Acquire(ctx, 1) != nil {
+			return false, sqlerror.TooManyConnections.New("Too many connections wait for the verification of a password")
+		}
+		defer slowLoginSlots.Release(1)
+	}
+	password, isValid := decodePassword()
+	return isValid && verifier.verifyPassword(password), nil
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/cluster/txn"
@@ -41,6 +42,7 @@ type accountName = mysql_db.UserPrimaryKey
 type Account struct {
 	*mysql_db.User
 	privileges mysql_db.PrivilegeSet
+	verifier   *verifier
 }
 
 // Registry keeps the gateway's accounts equal to the copy in etcd. A change is made on a private copy
@@ -49,6 +51,7 @@ type Registry struct {
 	// database serves the mysql schema and information_schema.
 	database *mysql_db.MySQLDb
 	metadata metakv.Store
+	gate     *clusterversion.Gate
 	mirror   *metakv.Mirror
 	// root is never stored, so that no statement can lock the command-line tools out.
 	root *mysql_db.User
@@ -62,8 +65,8 @@ type Registry struct {
 }
 
 // NewRegistry returns a registry whose only account is root. It keeps database current. The caller runs Run.
-func NewRegistry(database *mysql_db.MySQLDb, metadata metakv.Store, rootPassword string) *Registry {
-	created := &Registry{database: database, metadata: metadata, root: makeRoot(rootPassword)}
+func NewRegistry(database *mysql_db.MySQLDb, metadata metakv.Store, gate *clusterversion.Gate, rootPassword string) *Registry {
+	created := &Registry{database: database, metadata: metadata, gate: gate, root: makeRoot(rootPassword)}
 	created.mirror = metakv.NewMirror(concurrency.System, metadata, StorageKey, func([]metakv.Entry) {
 		ctx, cancel := context.WithTimeout(context.Background(), accountReloadTimeout)
 		defer cancel()
@@ -73,6 +76,7 @@ func NewRegistry(database *mysql_db.MySQLDb, metadata metakv.Store, rootPassword
 	})
 	editor := database.Editor()
 	defer editor.Close()
+	created.byName.Store(&map[accountName]*Account{})
 	created.publishAccounts(editor)
 	return created
 }
@@ -85,7 +89,9 @@ func makeRoot(password string) *mysql_db.User {
 	editor := database.Editor()
 	defer editor.Close()
 	database.AddEphemeralSuperUser(editor, node.RootUser, AnyHost, password)
-	return editor.GetUsersByUsername(node.RootUser)[0]
+	root := editor.GetUsersByUsername(node.RootUser)[0]
+	root.Plugin, root.AuthString = sha2Plugin, formatDualHash(password)
+	return root
 }
 
 func (registry *Registry) publishAccounts(editor *mysql_db.Editor) {
@@ -94,7 +100,12 @@ func (registry *Registry) publishAccounts(editor *mysql_db.Editor) {
 	editor.VisitUsers(func(user *mysql_db.User) {
 		name, privileges := accountName{User: user.User, Host: user.Host}, mysql_db.NewPrivilegeSet()
 		collectPrivileges(editor, name, privileges, map[accountName]bool{})
-		byName[name] = &Account{user, privileges}
+		if previous := registry.FindAccount(sql.Client{User: user.User, Address: user.Host}); previous != nil && previous.AuthString == user.AuthString {
+			// This keeps the cached hash.
+			byName[name] = &Account{user, privileges, previous.verifier}
+		} else {
+			byName[name] = &Account{user, privileges, newVerifier(user.AuthString)}
+		}
 	})
 	registry.byName.Store(&byName)
 }

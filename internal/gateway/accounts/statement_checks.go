@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/node"
@@ -72,11 +71,11 @@ func checkNoColumns(privileges []ast.Privilege) error {
 }
 
 func checkAuthentication(clause *ast.Authentication) error {
-	plugins := []string{"", string(mysql.MysqlNativePassword), string(mysql.CachingSha2Password)}
+	plugins := []string{"", nativePlugin, sha2Plugin}
 	if clause != nil && (clause.RandomPassword || clause.Identity != "" || !slices.Contains(plugins, clause.Plugin)) {
 		return sqlerror.NewNotSupported("RANDOM PASSWORD, AS 'hash' and plugins other than %s and %s", plugins[1], plugins[2])
 	}
-	if clause != nil && clause.Plugin == string(mysql.CachingSha2Password) && len(clause.Password) > maxPasswordBytes {
+	if clause != nil && clause.Plugin == sha2Plugin && len(clause.Password) > maxPasswordBytes {
 		return sqlerror.NewNotSupported("passwords of more than %d bytes under %s", maxPasswordBytes, clause.Plugin)
 	}
 	return nil

@@ -8,9 +8,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/vitess/go/mysql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -40,11 +40,17 @@ func (registry *Registry) ExecuteStatement(ctx *sql.Context, statement *sqlparse
 			return err
 		}
 		switch change := change.(type) {
+		case *plan.CreateUser:
+			for index, user := range statement.Tree.(*ast.CreateUser).Users {
+				if clause := cmp.Or(user.Auth1, &ast.Authentication{}); clause.Plugin == "" {
+					change.Users[index].Auth1 = registry.makeDefaultAuthentication(clause.Password)
+				}
+			}
 		case *plan.AlterUser:
 			if statement.UnlocksAccount {
 				return unlockUser(ctx, draft, change)
 			}
-			if err := keepPlugin(draft, change, *statement.Tree.(*ast.DDL).Authentication); err != nil {
+			if err := registry.setAlteredPlugin(draft, change, *statement.Tree.(*ast.DDL).Authentication); err != nil {
 				return err
 			}
 		case *plan.DropUser:
@@ -110,13 +116,24 @@ func HasPassword(tree ast.Statement) bool {
 	return isCreateUser || isDDL && ddl.Auth.AuthType == ast.AuthType_ALTER_USER
 }
 
-// keepPlugin applies to an ALTER USER that names no plugin. The engine would switch the account to
-// mysql_native_password, which needs no TLS and whose hash has no salt.
-func keepPlugin(draft *mysql_db.MySQLDb, change *plan.AlterUser, clause ast.Authentication) error {
+func (registry *Registry) makeDefaultAuthentication(password string) plan.Authentication {
+	if !registry.gate.IsEnabled(clusterversion.DualPasswordHashes) {
+		// Delete with clusterversion.Previous.
+		return plan.AuthenticationMysqlNativePassword(password)
+	}
+	return plan.NewOtherAuthentication(formatDualHash(password), sha2Plugin, "")
+}
+
+// setAlteredPlugin applies to an ALTER USER that names no plugin. A salted hash stays salted, and any other gets the default form.
+func (registry *Registry) setAlteredPlugin(draft *mysql_db.MySQLDb, change *plan.AlterUser, clause ast.Authentication) error {
 	reader := draft.Reader()
 	defer reader.Close()
-	if user, exists := reader.GetUser(getAccountName(change.User.UserName)); exists && clause.Plugin == "" && user.Plugin == string(mysql.CachingSha2Password) {
-		clause.Plugin, change.User.Auth1 = user.Plugin, plan.NewCachingSha2PasswordAuthentication(clause.Password)
+	switch user, exists := reader.GetUser(getAccountName(change.User.UserName)); {
+	case !exists || clause.Plugin != "":
+	case isSaltedHash(user.AuthString):
+		clause.Plugin, change.User.Auth1 = sha2Plugin, plan.NewCachingSha2PasswordAuthentication(clause.Password)
+	default:
+		change.User.Auth1 = registry.makeDefaultAuthentication(clause.Password)
 	}
 	return checkAuthentication(&clause)
 }

@@ -28,7 +28,7 @@ func (store blockedStore) Get(ctx context.Context, key string) (metakv.Entry, er
 // expireAccountLease gives executor a registry that cannot get a lease, until resume is called.
 func expireAccountLease(executor *Executor) (resume func()) {
 	previous, store := executor.Accounts, blockedStore{executor.cluster.Metadata, make(chan struct{})}
-	executor.Accounts = accounts.NewRegistry(mysql_db.CreateEmptyMySQLDb(), store, "unused")
+	executor.Accounts = accounts.NewRegistry(mysql_db.CreateEmptyMySQLDb(), store, executor.cluster.Gate, "unused")
 	return func() {
 		executor.Accounts = previous
 		close(store.resumed)

@@ -71,7 +71,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	engineAnalyzer.Catalog.InfoSchema = sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
 	engineAnalyzer.Catalog.AuthHandler = accounts.Authorizer{}
-	executor.Accounts = accounts.NewRegistry(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, rootPassword)
+	executor.Accounts = accounts.NewRegistry(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, cluster.Gate, rootPassword)
 	databases.waitForAccounts = executor.Accounts.WaitForLease
 	executor.showPlanner = introspection.Planner{
 		Analyzer: engineAnalyzer, Accounts: executor.Accounts, ComputedVariables: slices.Collect(maps.Keys(computedVariables)), ReadRowLimit: executor.readRowLimit,

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
@@ -24,6 +25,7 @@ type Cluster struct {
 	Leases       *catalog.LeaseManager
 	Transactions *txn.Client
 	Metadata     metakv.Store
+	Gate         *clusterversion.Gate
 
 	schemas   schemaCache
 	estimator estimator
@@ -38,7 +40,7 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	client := kvclient.Connect(meta).EnablePrefetch()
 	return &Cluster{
 		Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
-		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, estimator: estimator{client: client},
+		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, Gate: meta.Gate, estimator: estimator{client: client},
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	protocolVersion = 10
 	// defaultCollationID is utf8mb4_general_ci, which older clients also know.
 	defaultCollationID = 45
+	// greetingPlugin suits the oldest clients. A client that lacks it starts with its own. See journal/authentication.md.
+	greetingPlugin = string(mysql.MysqlNativePassword)
 	// maxHandshakeBytes leaves room for the 64 KiB of connection attributes that MySQL allows.
 	maxHandshakeBytes = 68 << 10
 
@@ -45,8 +47,11 @@ type Login struct {
 	User, Database string
 	// CollationID is 0 if the client names none.
 	CollationID uint64
-	plugin      string
-	response    []byte
+	// Plugin is an authentication method that the client supports.
+	Plugin   string
+	response []byte
+	// needsSalt is set if response is no scramble of the connection's salt.
+	needsSalt bool
 }
 
 // ReadLogin sends the greeting, starts TLS if the client requests it, and reads the client's response.
@@ -80,7 +85,9 @@ func (conn *Conn) ReadLogin(ctx context.Context, serverVersion string, connectio
 	if conn.HasCapability(mysql.CapabilityClientConnectWithDB) {
 		login.Database = decoder.ReadNullTerminated()
 	}
-	login.plugin = conn.readPluginName(decoder)
+	login.Plugin = conn.readPluginName(decoder)
+	// libmysqlclient ignores the salt of a greeting that names another plugin than its own.
+	login.needsSalt = login.Plugin != greetingPlugin && len(login.response) == 0
 	if decoder.Err != nil || !conn.HasCapability(mysql.CapabilityClientProtocol41|mysql.CapabilityClientSecureConnection) {
 		return login, errBadHandshake
 	}
@@ -97,10 +104,8 @@ func (conn *Conn) DecodeChangeUser(decoder *Decoder) (login Login, err error) {
 	if len(decoder.Remainder) >= 2 {
 		login.CollationID = decoder.ReadInteger(2)
 	}
-	if !conn.HasCapability(mysql.CapabilityClientPluginAuth) {
-		// Other clients get a new salt, because drivers disagree on which earlier one applies.
-		login.plugin = string(mysql.MysqlNativePassword)
-	}
+	// Drivers disagree on which earlier salt applies, so those that can take a new one get it.
+	login.Plugin, login.needsSalt = conn.plugin, conn.HasCapability(mysql.CapabilityClientPluginAuth)
 	return login, cmp.Or(decoder.Err, checkCollation(login.CollationID))
 }
 
@@ -117,7 +122,7 @@ func (conn *Conn) writeGreeting(serverVersion string, connectionID uint32) {
 	payload = append(appendInteger(append(payload, 0), serverCapabilities, 2), defaultCollationID)
 	payload = appendInteger(appendInteger(payload, mysql.ServerStatusAutocommit, 2), serverCapabilities>>16, 2)
 	payload = append(append(payload, byte(len(conn.salt)+1)), make([]byte, 10)...)
-	conn.WritePacket(append(append(payload, conn.salt[8:]...), "\x00"+mysql.MysqlNativePassword+"\x00"...))
+	conn.WritePacket(append(append(payload, conn.salt[8:]...), "\x00"+greetingPlugin+"\x00"...))
 }
 
 // exchangePackets sends the buffered output and reads one packet of an unauthenticated client.
@@ -129,27 +134,6 @@ func (conn *Conn) exchangePackets() *Decoder {
 		}
 	}
 	return &Decoder{Err: errBadHandshake}
-}
-
-// ReadScramble returns the client's response to salt under plugin, to which it switches if necessary.
-func (conn *Conn) ReadScramble(login Login, plugin string) (salt, response []byte, err error) {
-	if login.plugin == plugin {
-		return conn.salt, login.response, nil
-	}
-	if conn.salt, err = mysql.NewSalt(); err != nil {
-		return nil, nil, err
-	}
-	conn.WritePacket(slices.Concat([]byte{eofHeader}, []byte(plugin), []byte{0}, conn.salt, []byte{0}))
-	decoder := conn.exchangePackets()
-	return conn.salt, decoder.Remainder, decoder.Err
-}
-
-// ReadPassword requests the full authentication of caching_sha2_password. The caller checks for TLS.
-func (conn *Conn) ReadPassword() (string, error) {
-	const moreDataHeader, fullAuthentication = 1, 4
-	conn.WritePacket([]byte{moreDataHeader, fullAuthentication})
-	decoder := conn.exchangePackets()
-	return decoder.ReadNullTerminated(), decoder.Err
 }
 
 // GetCipherSuite returns "" for a connection without TLS.

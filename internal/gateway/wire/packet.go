@@ -40,6 +40,8 @@ type Conn struct {
 	input, output []byte
 	// salt is the nonce of the latest authentication request.
 	salt []byte
+	// plugin is the authentication method of the last login.
+	plugin string
 }
 
 // NewConn returns a connection on which the caller runs ReadLogin first.
