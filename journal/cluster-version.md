@@ -50,6 +50,10 @@ and as an interval here. After adoption it is `5 to 5`, and the old binary's own
   record layer, under a lock that it shares with the replacement.
 - **A refusal asks etcd first.** Otherwise a statement just after `finalize-upgrade` could fail on a gateway whose watch lags.
 
+An independent reading found two gaps in the first implementation. A restarted store that waits for a dead peer serves other ranges without
+becoming ready, and its gate stayed at 5; one that has adopted before now follows the version from its start. And a store that had an id but had
+never become ready had no node record, so the finalization did not wait for it.
+
 ## Not covered
 
 etcd's own peer connections state no version. A meta node starts etcd only after its peers have answered a request that does.

@@ -8,17 +8,20 @@ import (
 	"rangefill/internal/platform/concurrency"
 )
 
-// followClusterVersion waits until the node is ready, because adoption cannot be undone, and a store
-// whose --join leads to another cluster never becomes ready.
 func (environment *Environment) followClusterVersion(ctx context.Context) {
-	select {
-	case <-environment.ready:
-		clusterversion.Follower{
-			Runtime: concurrency.System, Store: environment.Meta.KV, Gate: environment.Meta.Gate,
-			NodeName: environment.Config.Name, AdoptVersion: environment.adoptVersion,
-		}.Run(ctx)
-	case <-ctx.Done():
+	// A first adoption waits until the node is ready: it cannot be undone, and a store whose --join leads to another
+	// cluster never becomes ready. Gateways and workers must bind their client to meta's history before its first call.
+	if role := environment.Config.Role; !environment.hasAdoptedBefore || role == RoleGateway || role == RoleWorker {
+		select {
+		case <-environment.ready:
+		case <-ctx.Done():
+			return
+		}
 	}
+	clusterversion.Follower{
+		Runtime: concurrency.System, Store: environment.Meta.KV, Gate: environment.Meta.Gate,
+		NodeName: environment.Config.Name, AdoptVersion: environment.adoptVersion,
+	}.Run(ctx)
 }
 
 // adoptVersion keeps binaries of the previous release out of the data directory and off the node's connections.
@@ -43,5 +46,6 @@ func (environment *Environment) restoreAdoptedVersion() error {
 	if err != nil || existing.AdoptedVersion < clusterversion.Current {
 		return err
 	}
+	environment.hasAdoptedBefore = true
 	return environment.Credentials.RefusePreviousProtocol()
 }

@@ -41,6 +41,9 @@ type Environment struct {
 	// PeerListener yields the gRPC connections to a gateway's HTTPAddress, after mutual TLS.
 	PeerListener *rpc.ChannelListener
 
+	// hasAdoptedBefore is true if an earlier process has adopted clusterversion.Current in the data directory.
+	hasAdoptedBefore bool
+
 	isReady atomic.Bool
 	problem atomic.Value // string
 	// lastRenewalTime is nil until the node is ready.

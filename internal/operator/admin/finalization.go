@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +21,7 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) error {
 	if err := meta.LoadVersion(ctx); err != nil || meta.Gate.GetVersion() >= clusterversion.Current {
 		return err
 	}
-	records, err := node.ListRecords(ctx, meta.KV)
+	records, err := client.listParticipants(ctx)
 	if err != nil {
 		return err
 	}
@@ -28,7 +29,7 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) error {
 		return fmt.Errorf("these nodes last ran a binary without cluster_version=%d: %s; upgrade or remove them first", clusterversion.Current, names)
 	}
 	if names := joinNodeNames(records, func(record node.Record) bool { return !record.IsAlive }); names != "" {
-		return fmt.Errorf("these nodes are not alive: %s; start or remove them first", names)
+		return fmt.Errorf("these nodes are not ready: %s; start or remove them first", names)
 	}
 	if err := clusterversion.RequestAdoption(ctx, meta.Runtime, meta.KV); err != nil {
 		return err
@@ -63,7 +64,7 @@ func (client *Client) listPendingAdoptions(ctx context.Context) (names string, e
 	if err != nil {
 		return "", err
 	}
-	records, err := node.ListRecords(ctx, client.Meta.KV)
+	records, err := client.listParticipants(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -72,6 +73,22 @@ func (client *Client) listPendingAdoptions(ctx context.Context) (names string, e
 		return "", err
 	}
 	return joinNodeNames(records, func(record node.Record) bool { return !hasAdopted[record.Name] }), nil
+}
+
+// listParticipants adds to the registry's records the stores that can hold replicas but have never become ready.
+func (client *Client) listParticipants(ctx context.Context) ([]node.Record, error) {
+	stores, err := client.Meta.ListStores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	records, err := node.ListRecords(ctx, client.Meta.KV)
+	for _, status := range stores.Stores {
+		store := status.Store
+		if !store.IsLost && !store.IsReplaced && !slices.ContainsFunc(records, func(record node.Record) bool { return record.Name == store.Name }) {
+			records = append(records, node.Record{Name: store.Name, MaxClusterVersion: clusterversion.Current})
+		}
+	}
+	return records, err
 }
 
 func joinNodeNames(records []node.Record, isSelected func(node.Record) bool) string {

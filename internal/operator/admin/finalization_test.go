@@ -10,13 +10,30 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
+
+// oneStoreMeta answers ListStores with store-1.
+type oneStoreMeta struct {
+	metaclient.Transport
+	grpc.ClientConnInterface
+}
+
+func (meta oneStoreMeta) CallLeader(ctx context.Context, _ time.Duration, call func(context.Context, grpc.ClientConnInterface) error) error {
+	return call(ctx, meta)
+}
+
+func (oneStoreMeta) Invoke(_ context.Context, _ string, _, response any, _ ...grpc.CallOption) error {
+	response.(*pb.ListStoresResponse).Stores = []*pb.StoreStatus{{Store: &pb.StoreAddress{Name: "store-1"}}}
+	return nil
+}
 
 func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -26,7 +43,7 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 			require.NoError(t, err)
 		}
 		connectClient := func() *Client {
-			meta := metaclient.New(t.Context(), concurrency.System, store, nil)
+			meta := metaclient.New(t.Context(), concurrency.System, store, oneStoreMeta{})
 			meta.Gate = clusterversion.NewGate(clusterversion.Previous)
 			return &Client{Meta: meta}
 		}
@@ -36,11 +53,13 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 			defer synctest.Wait()
 			return connectClient().FinalizeUpgrade(ctx)
 		}
+		putRecord := func(name string) {
+			putKey("nodes/records/"+name, fmt.Sprintf(`{"name": %q, "max_cluster_version": %d}`, name, clusterversion.Current))
+		}
 		var isDiskWritable atomic.Bool
 		var attemptCount atomic.Int64
 		gate := clusterversion.NewGate(clusterversion.Previous)
 		for _, name := range []string{"gateway-1", "store-1"} {
-			putKey("nodes/records/"+name, fmt.Sprintf(`{"name": %q, "max_cluster_version": %d}`, name, clusterversion.Current))
 			go clusterversion.Follower{Runtime: concurrency.System, Store: store, Gate: gate, NodeName: name, AdoptVersion: func() error {
 				if attemptCount.Add(1); name == "store-1" && !isDiskWritable.Load() {
 					return errors.New("disk full")
@@ -51,7 +70,10 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 		feature, command := clusterversion.Feature{Name: "example", MinVersion: clusterversion.Current}, connectClient()
 
 		putKey("nodes/live/gateway-1", "")
-		require.ErrorContains(t, finalizeUpgrade(), "not alive: store-1;")
+		putRecord("gateway-1")
+		require.ErrorContains(t, finalizeUpgrade(), "not ready: store-1;")
+		putRecord("store-1")
+		require.ErrorContains(t, finalizeUpgrade(), "not ready: store-1;")
 		require.Zero(t, attemptCount.Load())
 
 		putKey("nodes/live/store-1", "")
