@@ -94,8 +94,8 @@ func (access *tableAccess) prefersHashing(ctx *sql.Context, row sql.Row, choice 
 		access.fullChoice = access.uncorrelated.guessPath(ctx, row)
 	}
 	full := access.fullChoice
-	if full.HasPath(choice.Path) && !choice.IsOrdered {
-		// The outer values restrict no key.
+	if full.HasPath(choice.Path) && !choice.IsOrdered && (!choice.IsRestricted() || !hasPropagatedConstant(access.conjuncts)) {
+		// The outer values restrict no key. A propagated constant counts as one of them.
 		return true
 	}
 	if access.spentCost+choice.Cost < minEstimatedCost || access.table.IsLocking() {

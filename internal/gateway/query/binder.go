@@ -251,6 +251,8 @@ type predicate struct {
 	// operands are nil unless the predicate is a comparison that is never true for a NULL operand.
 	operands   []sql.Expression
 	isEquality bool
+	// isPropagated marks an addition of propagateConstants, and hasConstantColumns an equality of two columns that both equal constants.
+	isPropagated, hasConstantColumns bool
 }
 
 var strictComparisons = []string{ast.EqualStr, ast.NotEqualStr, ast.LessThanStr, ast.LessEqualStr, ast.GreaterThanStr, ast.GreaterEqualStr}

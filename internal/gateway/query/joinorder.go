@@ -176,7 +176,7 @@ func (search joinSearch) estimateStep(member *source, unwritten sql.ColSet, oute
 	var constantOperands, joinedOperands []sql.Expression
 	for _, conjunct := range search.group.conjuncts {
 		otherSlots := conjunct.slots.Difference(member.slots)
-		if otherSlots.Intersects(unwritten) || !conjunct.slots.Intersects(member.slots) {
+		if conjunct.hasConstantColumns || otherSlots.Intersects(unwritten) || !conjunct.slots.Intersects(member.slots) {
 			continue
 		}
 		switch own, _ := conjunct.splitEquality(member.slots); {

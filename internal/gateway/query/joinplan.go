@@ -13,6 +13,7 @@ import (
 func (planner *planner) planJoin(group *joinGroup, consumer request, owner *block) (joined subplan) {
 	group = &joinGroup{slices.Clone(group.sources), slices.Concat(group.conjuncts, consumer.conjuncts), group.keepsOrder}
 	planner.convertSubqueries(group)
+	group.propagateConstants()
 	needed, unwritten, remaining := consumer.needed.Union(group.getReferences()), group.getSlots(), group.conjuncts
 	takeConjuncts := func() (ready []*predicate) {
 		ready, remaining = partitionSlice(remaining, func(conjunct *predicate) bool { return !conjunct.isVolatile && !conjunct.slots.Intersects(unwritten) })

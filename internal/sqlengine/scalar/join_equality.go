@@ -2,6 +2,7 @@ package scalar
 
 import (
 	"math"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -28,4 +29,39 @@ func resolveTie(ctx *sql.Context, rounded float64, leftValue, rightValue any, le
 	}
 	state := evaluation{ctx: ctx, isQuiet: true}
 	return state.convertToDecimal(leftValue, left).Cmp(state.convertToDecimal(rightValue, right))
+}
+
+// SplitColumnEquality returns the columns of an equality if they have one order, so that either can replace the other in SubstituteColumn.
+func SplitColumnEquality(predicate sql.Expression) (left, right *expression.GetField) {
+	bound, isComparison := predicate.(*comparison)
+	if !isComparison || bound.operator != "=" {
+		return nil, nil
+	}
+	first, second := &bound.operands[0], &bound.operands[1]
+	left, _ = first.source.(*expression.GetField)
+	right, _ = second.source.(*expression.GetField)
+	areIntegers := areAllKinds(bound.operands, func(group kind) bool { return group == kindSigned || group == kindUnsigned })
+	haveOneType := first.kind == second.kind && first.collation == second.collation && first.scale == second.scale &&
+		(first.kind == kindText || first.kind == kindBinary || first.kind == kindDecimal && first.digitCount == second.digitCount || first.kind.isTemporal())
+	if left == nil || right == nil || first.kind == kindNull || second.kind == kindNull || !areIntegers && !haveOneType {
+		return nil, nil
+	}
+	return left, right
+}
+
+// SubstituteColumn takes two results of SplitColumnEquality. If predicate is column = value in the order of column, it
+// returns replacement = value under the same conversions, which therefore has the same result. Otherwise it returns nil.
+func SubstituteColumn(predicate sql.Expression, column, replacement *expression.GetField) sql.Expression {
+	bound, isComparison := predicate.(*comparison)
+	if !isComparison || bound.operator != "=" {
+		return nil
+	}
+	for index, described := range bound.operands {
+		if field, isField := described.source.(*expression.GetField); isField && field.Id() == column.Id() && bound.rules[0].followsKeyOrder(&described, true) {
+			operands := slices.Clone(bound.operands)
+			operands[index].source, operands[index].valueType = replacement, replacement.Type(nil)
+			return newComparison("=", operands, bound.rules...)
+		}
+	}
+	return nil
 }
