@@ -90,6 +90,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [early-takeover](early-takeover.md): replacing a dead or paused worker before its lease expires.
 - [stale-epoch-retry](stale-epoch-retry.md): retrying a rejected ingest without backoff.
 - [index-verification](index-verification.md): comparing an index with its table in bounded memory.
+- [verification-job](verification-job.md): a sketch that fits in a checkpoint, and who holds the snapshot; replaces the buckets of the entry above.
+- [job-engine](job-engine.md): separating claims and checkpoints from the index build, and sorting rows with values.
 
 ## Tests, reviews and measurements
 

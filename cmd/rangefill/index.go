@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/cluster/verify"
+	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/operator/admin"
 )
 
@@ -19,7 +19,7 @@ func newIndexVerifyCommand() *cobra.Command {
 	return addJSONFlag(makeClientCommand(&cobra.Command{
 		Use:     "verify DB.TABLE INDEX",
 		Short:   "Compare an index with its table at one snapshot",
-		Long:    "Compare a public index with its table at one snapshot, on the workers, while writes continue.\nOn a mismatch, name the keys and exit with status 1. No query reads the index from then on, until it passes.",
+		Long:    "Compare a public index with its table at one snapshot, while writes continue. This is a job, which outlives the command.\nOn a mismatch, name the keys and exit with status 1. No query reads the index from then on, until it passes.",
 		Example: "  rangefill index verify --dir /tmp/shop shop.orders idx_customer",
 		Args:    cobra.ExactArgs(2),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -27,8 +27,8 @@ func newIndexVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := verify.CheckAndMarkIndex(command.Context(), client.Meta, table, arguments[1])
-		if errors.Is(err, verify.ErrIndexNotFound) {
+		report, err := indexverify.CheckAndMarkIndex(command.Context(), client.Meta, table, arguments[1])
+		if errors.Is(err, indexverify.ErrIndexNotFound) {
 			return fmt.Errorf("%w; SHOW INDEX lists the public indexes, and `rangefill job list` the builds", err)
 		}
 		if err != nil {

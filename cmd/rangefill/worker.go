@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/cluster/verify"
 	"rangefill/internal/jobs"
 )
 
@@ -19,7 +18,6 @@ func newWorkerCommand() *cobra.Command {
 		Example: `  rangefill worker --certs-dir /etc/rangefill/certs \
     --listen 10.0.0.7:7420 --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
 	}, "127.0.0.1:0", func(ctx context.Context, environment *node.Environment) error {
-		go verify.RunPendingVerifications(ctx, environment.Meta, environment.Config.Name, environment.Logger)
 		return jobs.Run(ctx, environment, options)
 	})
 	flags := command.Flags()

@@ -3,6 +3,7 @@ package jobs
 import (
 	"rangefill/internal/jobs/indexbuild"
 	"rangefill/internal/jobs/indexdrop"
+	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/jobs/sizing"
@@ -20,7 +21,8 @@ type Kind interface {
 func MakeKinds(options sizing.Options) map[pb.JobKind]Kind {
 	planner := pipeline.NewPlanner(options)
 	return map[pb.JobKind]Kind{
-		pb.JobKind_JOB_KIND_INDEX_BUILD: indexbuild.Kind{Planner: planner},
-		pb.JobKind_JOB_KIND_INDEX_DROP:  indexdrop.Kind{},
+		pb.JobKind_JOB_KIND_INDEX_BUILD:  indexbuild.Kind{Planner: planner},
+		pb.JobKind_JOB_KIND_INDEX_DROP:   indexdrop.Kind{},
+		pb.JobKind_JOB_KIND_INDEX_VERIFY: indexverify.Kind{Sizing: options},
 	}
 }

@@ -135,14 +135,19 @@ func TestUnknownSubtaskRollsItsJobBack(t *testing.T) {
 	})
 }
 
+// buildIndexAndStop returns the table with a new public index, and leaves no worker running.
+func (cluster *fakeCluster) buildIndexAndStop(indexName string) *pb.Table {
+	defer cluster.startWorker(1, sizing.Options{})()
+	require.Equal(cluster.t, "index_build", cluster.waitForPublic(cluster.submitBuild(indexName)).Kind)
+	table, err := catalog.New(concurrency.System, cluster.metadata, cluster).GetTableByID(cluster.t.Context(), cluster.table.TableId)
+	require.NoError(cluster.t, err)
+	return table.Table
+}
+
 func TestDropIsListedUntilItSucceeds(t *testing.T) {
 	runWithCluster(t, 1000, func(t *testing.T, cluster *fakeCluster) {
-		stopWorker := cluster.startWorker(1, sizing.Options{})
-		require.Equal(t, "index_build", cluster.waitForPublic(cluster.submitBuild("by_value")).Kind)
-		stopWorker()
-		table, err := catalog.New(concurrency.System, cluster.metadata, cluster).GetTableByID(t.Context(), cluster.table.TableId)
-		require.NoError(t, err)
-		jobID, err := cluster.jobs.SubmitDrop(t.Context(), table.Table, table.Indexes[0])
+		table := cluster.buildIndexAndStop("by_value")
+		jobID, err := cluster.jobs.SubmitDrop(t.Context(), table, table.Indexes[0])
 		require.NoError(t, err)
 		require.ErrorIs(t, cluster.jobs.Cancel(t.Context(), jobID), queue.ErrInvalidState)
 		require.ErrorIs(t, cluster.jobs.Pause(t.Context(), jobID), queue.ErrInvalidState)

@@ -18,8 +18,8 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/cluster/verify"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/platform/concurrency"
@@ -114,13 +114,13 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 	client := kvclient.Connect(environment.Meta)
 	server := rpc.NewServer(environment.Credentials)
-	verify.RegisterService(server, client)
 	defer server.Stop()
 	go func() {
 		if err := server.Serve(listener); err != nil && ctx.Err() == nil {
 			environment.Logger.Error("the worker's gRPC server has stopped", "error", err)
 		}
 	}()
+	go indexverify.RunPendingVerifications(ctx, environment.Meta, environment.Config.Name, environment.Logger)
 	RunNode(ctx, NodeConfig{
 		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,

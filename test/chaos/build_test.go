@@ -185,7 +185,7 @@ func (build *build) isAnswered() bool {
 }
 
 func isFinished(status *queue.JobStatus) bool {
-	return status.State == "public" || status.State == "rolled_back"
+	return status.IsFinished()
 }
 
 // waitUntil returns the first status that satisfies condition. It fails if the job ends before that.

@@ -6,9 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 func TestReplicaCheckSkipsDroppedKeyspace(t *testing.T) {
@@ -27,4 +30,16 @@ func TestReplicaCheckSkipsDroppedKeyspace(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.IncompleteRanges)
 	require.GreaterOrEqual(t, report.ReplicaCount, 3)
+}
+
+func TestDifferentReplicaIsReported(t *testing.T) {
+	check := &replicaCheck{report: new(ReplicaReport)}
+	piece := &kvclient.Piece{Range: &pb.RangeDescriptor{RangeId: 9}, Span: keys.MakeKeyspaceSpan(1)}
+	check.recordRange(piece, []replicaResult{
+		{storeID: 1, checksum: &pb.RangeChecksum{RowCount: 5, Checksum: 1}},
+		{storeID: 2, checksum: &pb.RangeChecksum{RowCount: 5, Checksum: 1}},
+		{storeID: 3, checksum: &pb.RangeChecksum{RowCount: 5, Checksum: 2}},
+	})
+	require.Len(t, check.report.MismatchedRanges, 1)
+	require.Empty(t, check.report.IncompleteRanges)
 }

@@ -74,13 +74,13 @@ func CheckReplicas(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...
 	}}
 	check.batchSlots = make(chan struct{}, checksumParallelism)
 	report := check.report
-	err := withSnapshot(ctx, meta, check.kv, func(snapshot *txn.Transaction) error {
+	err := WithSnapshot(ctx, meta, check.kv, func(snapshot *txn.Transaction) error {
 		report.Timestamp = snapshot.GetStartTimestamp()
 		group, ctx := concurrency.NewGroup(ctx, concurrency.System, checksumParallelism)
 		for _, keyspaceID := range keyspaceIDs {
 			group.Go(func() error {
-				err := runWhileAvailable(ctx, meta, []uint32{keyspaceID}, func(ctx context.Context) error { return check.compareKeyspace(ctx, keyspaceID) })
-				if !errors.Is(err, errLongOutage) {
+				err := RunWhileAvailable(ctx, meta, []uint32{keyspaceID}, func(ctx context.Context) error { return check.compareKeyspace(ctx, keyspaceID) })
+				if !errors.Is(err, ErrLongOutage) {
 					return err
 				}
 				check.mutex.Lock()

@@ -47,7 +47,7 @@ func newJobsTable(jobs *queue.Client) sql.Table {
 		{Name: "rows_total", Type: types.Uint64}, {Name: "rows_scanned", Type: types.Uint64}, {Name: "rows_ingested", Type: types.Uint64},
 		{Name: "rows_per_second", Type: types.Float64}, {Name: "eta_seconds", Type: types.Float64},
 		{Name: "elapsed_seconds", Type: types.Float64}, {Name: "wait_reason", Type: types.Text}, {Name: "error", Type: types.Text},
-		{Name: "created_at", Type: types.DatetimeMaxPrecision},
+		{Name: "created_at", Type: types.DatetimeMaxPrecision}, {Name: "kind", Type: types.Text},
 	}
 	return sqltable.NewVirtualTable(sqltable.SystemDatabaseName, jobsTableName, columns, func(ctx *sql.Context) ([]sql.Row, error) {
 		statuses, err := jobs.ListStatuses(ctx)
@@ -56,7 +56,7 @@ func newJobsTable(jobs *queue.Client) sql.Table {
 			rows[position] = sql.Row{
 				job.ID, job.Table, strings.Join(job.Indexes, ","), job.State, job.Phase, job.Progress,
 				job.RowsTotal, job.RowsScanned, job.RowsIngested, job.RowsPerSecond, job.ETASeconds,
-				job.ElapsedSeconds, job.WaitReason, job.Error, job.CreatedAt.UTC(),
+				job.ElapsedSeconds, job.WaitReason, job.Error, job.CreatedAt.UTC(), job.Kind,
 			}
 		}
 		return rows, err

@@ -63,3 +63,4 @@ CREATE INDEX IF NOT EXISTS n ON t (id)
 SELECT id FROM t FORCE INDEX (n_2) LIMIT 3 => 8 | 11 | 2
 INSERT INTO t (id, email) VALUES (20, 'bb') ~> error 1062 .*'b' for key 't.email'
 SELECT indexes, state FROM rangefill.jobs WHERE table_name = 'uniqueness.t' ORDER BY id DESC LIMIT 2 => n,n_2,email,public | plain,duplicated,rolled_back
+SELECT DISTINCT kind FROM rangefill.jobs WHERE table_name = 'uniqueness.t' => index_build

@@ -50,6 +50,7 @@ type Driver struct {
 	// A new owner lacks the fields below, which only delays a decision.
 	nextInspection time.Time
 	stalls         takeover.StallMonitor
+	hold           snapshotHold
 	panicCount     int
 }
 
@@ -190,11 +191,14 @@ func (driver *Driver) prepareWrite(ctx context.Context, next *pb.Job) ([]metakv.
 			index.Comment = ""
 		}
 	}
-	conditions := []metakv.Condition{
+	return driver.makeWriteConditions(), queue.MakeJobOperations(next), faults.Reach(ctx, "owner.before_write")
+}
+
+func (driver *Driver) makeWriteConditions() []metakv.Condition {
+	return []metakv.Condition{
 		metakv.RequireCreatedAt(driver.Claim.Key, driver.Claim.FencingToken),
 		metakv.RequireModifiedAt(queue.MakeJobKey(driver.JobID), driver.modRevision),
 	}
-	return conditions, queue.MakeJobOperations(next), faults.Reach(ctx, "owner.before_write")
 }
 
 // WriteJob stores next together with the operations.
@@ -275,7 +279,7 @@ func (driver *Driver) SetWaitReason(ctx context.Context, reason string) error {
 	return driver.WriteJob(ctx, next, nil)
 }
 
-// MakeFinalRecord returns the job's record in a final state, with the totals of its subtasks.
+// MakeFinalRecord returns the job's record in finalState, with the totals of its subtasks instead of them.
 func (driver *Driver) MakeFinalRecord(ctx context.Context, finalState pb.JobState) (final *pb.Job, err error) {
 	waitErr := driver.Mirror.WaitForState(ctx, func(state *queue.State) bool {
 		switch job := state.GetJob(driver.JobID); {

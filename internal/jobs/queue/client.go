@@ -66,7 +66,7 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 		if err := client.Cancel(ctx, job.Id); err != nil && !errors.Is(err, ErrInvalidState) {
 			return err
 		}
-		finished, err := client.waitForFinalRecord(ctx, job.Id)
+		finished, err := client.WaitForFinalRecord(ctx, job.Id)
 		if err != nil || finished.State == pb.JobState_JOB_STATE_ROLLED_BACK {
 			return err
 		}
@@ -133,14 +133,15 @@ func (client *Client) SubmitJob(ctx context.Context, table *pb.Table, job *pb.Jo
 // Wait returns nil once the job has succeeded. After a rollback it returns the cause, a
 // *pb.JobFailure. The job continues if ctx ends.
 func (client *Client) Wait(ctx context.Context, jobID uint64) error {
-	job, err := client.waitForFinalRecord(ctx, jobID)
+	job, err := client.WaitForFinalRecord(ctx, jobID)
 	if err == nil && job.Failure != nil {
 		return job.Failure
 	}
 	return err
 }
 
-func (client *Client) waitForFinalRecord(ctx context.Context, jobID uint64) (*pb.Job, error) {
+// WaitForFinalRecord returns the record of a job once it has succeeded or rolled back.
+func (client *Client) WaitForFinalRecord(ctx context.Context, jobID uint64) (*pb.Job, error) {
 	var backoff concurrency.Backoff
 	for {
 		job, entry, err := client.readJob(ctx, jobID)

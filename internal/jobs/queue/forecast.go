@@ -115,12 +115,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 	if job.Record.State != pb.JobState_JOB_STATE_RUNNING || status.RowsTotal == 0 || environment.workerCount == 0 {
 		return
 	}
-	resumeTime := time.Unix(0, 0)
-	for _, event := range status.Events {
-		if event.Kind == resumeEventKind {
-			resumeTime = event.Time
-		}
-	}
+	resumeTime := status.findResumeTime()
 	scan := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_SCAN, 1, resumeTime, environment.now)
 	ingest := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_INGEST, int(job.Record.CountTargets()), resumeTime, environment.now)
 	validate := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_VALIDATE, uniqueCount, resumeTime, environment.now)
@@ -148,4 +143,26 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 	}
 	status.ETASeconds = scan.getRemainingSeconds(scanRows, max(scanCost, limitCost)) + ingest.getRemainingSeconds(ingestRows, ingestCost) +
 		validate.getRemainingSeconds(validateRows, validateCost)
+}
+
+func (status *JobStatus) findResumeTime() time.Time {
+	resumeTime := time.Unix(0, 0)
+	for _, event := range status.Events {
+		if event.Kind == resumeEventKind {
+			resumeTime = event.Time
+		}
+	}
+	return resumeTime
+}
+
+// fillVerificationForecast is fillForecast for the current pass of a verification, which reads the table and the index at once.
+func (job *Job) fillVerificationForecast(status *JobStatus, environment statusEnvironment) {
+	status.RowsTotal = max(job.Record.Plan.GetEstimatedRowCount(), status.RowsScanned, status.RowsValidated)
+	readCount, totalCount := float64(status.RowsScanned+status.RowsValidated), 2*float64(status.RowsTotal)
+	status.Progress = readCount / max(totalCount, 1)
+	pass := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_VALIDATE, 1, status.findResumeTime(), environment.now)
+	if job.Record.State == pb.JobState_JOB_STATE_RUNNING && pass.rowCount > 0 && pass.seconds > 0 {
+		status.RowsPerSecond = pass.rowCount / pass.seconds / 2
+		status.ETASeconds = pass.getRemainingSeconds(totalCount-readCount, pass.seconds/pass.rowCount)
+	}
 }

@@ -34,7 +34,7 @@ const (
 	statusPrefix = rootPrefix + "status/"
 	// dataPrefix/JOB/{pages/INDEX, runs/NAME, obsolete/NAME}
 	dataPrefix = rootPrefix + "data/"
-	// partsPrefix/JOB/SUBTASK/NAME holds the output of an unfinished combine. No one watches it.
+	// partsPrefix/JOB/SUBTASK/NAME holds the output of a subtask, such as an unfinished combine. No one watches it.
 	partsPrefix   = "combined-parts/"
 	historyPrefix = "job-history/"
 	rowLimitKey   = metakv.SettingPrefix + RowLimitSetting
@@ -85,6 +85,14 @@ func MakePartsPrefix(jobID, subtaskID uint64) string {
 	return fmt.Sprintf("%s%d/", MakeJobPartsPrefix(jobID), subtaskID)
 }
 
+// MakeResultKey returns the key, under MakePartsPrefix, of a result that is too large for a subtask's watched record.
+func MakeResultKey(jobID, subtaskID uint64) string {
+	return MakePartsPrefix(jobID, subtaskID) + "result"
+}
+
+// MakeHoldKey returns the key with which a job keeps a snapshot from garbage collection.
+func MakeHoldKey(jobID uint64) string { return fmt.Sprintf("%sjob-%d", metakv.ReaderHoldPrefix, jobID) }
+
 // MakeWorkerKey returns the key of a worker's registration.
 func MakeWorkerKey(name string) string { return workerPrefix + name }
 
@@ -120,6 +128,7 @@ func MakeJobOperations(job *pb.Job) []metakv.Operation {
 			metakv.DeletePrefix(makeDataPrefix(job.Id)),
 			metakv.DeletePrefix(MakeJobPartsPrefix(job.Id)),
 			metakv.Delete(metakv.MakeRunOwnerKey(job.Id)),
+			metakv.Delete(MakeHoldKey(job.Id)),
 		}
 		if job.Id > historyLength {
 			operations = append(operations, metakv.Delete(makeHistoryKey(job.Id-historyLength)))

@@ -99,7 +99,7 @@ func (client *Client) GetStatus(ctx context.Context, jobID uint64) (*JobStatus, 
 }
 
 // routineKinds are frequent, and report their outcome to the command that waits for them.
-var routineKinds = []string{FormatJobKind(pb.JobKind_JOB_KIND_INDEX_DROP)}
+var routineKinds = []string{FormatJobKind(pb.JobKind_JOB_KIND_INDEX_DROP), FormatJobKind(pb.JobKind_JOB_KIND_INDEX_VERIFY)}
 
 // ListStatuses is ListAllStatuses without the finished jobs of routine kinds.
 func (client *Client) ListStatuses(ctx context.Context) ([]*JobStatus, error) {
@@ -219,7 +219,11 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 			status.ActiveSubtasks = append(status.ActiveSubtasks, subtask.makeStatus())
 		}
 	}
-	job.fillForecast(status, environment, int(uniqueCount))
+	if summary.Kind == pb.JobKind_JOB_KIND_INDEX_VERIFY && !summary.IsFinished() {
+		job.fillVerificationForecast(status, environment)
+	} else {
+		job.fillForecast(status, environment, int(uniqueCount))
+	}
 	status.WaitReason = job.getWaitReason(status, environment)
 	return status
 }

@@ -13,8 +13,13 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// bisectionSampleRowCount rows locate the middle of a span.
-const bisectionSampleRowCount = 64
+const (
+	// bisectionSampleRowCount rows locate the middle of a span.
+	bisectionSampleRowCount = 64
+	// A subtask that only reads needs more rows than one that sorts to outweigh its round trips.
+	minReadSubtaskRowCount = 4 * minSubtaskRowCount
+	maxReadSubtaskCount    = maxSubtaskCount / 4
+)
 
 // Sample describes a source by some of its rows.
 type Sample struct {
@@ -83,6 +88,29 @@ func BisectKeys(ctx context.Context, client *kvclient.Client, span *pb.Span, min
 		return nil, 0
 	}
 	return cutKeys[0], size.RowCount
+}
+
+// DivideKeyspace returns the keys that cut a read of a keyspace into subtasks for slotCount slots, and estimates its rows.
+func DivideKeyspace(ctx context.Context, client *kvclient.Client, keyspaceID uint32, slotCount uint64, options Options) (cutKeys [][]byte, rowCount uint64, err error) {
+	span := keys.MakeKeyspaceSpan(keyspaceID)
+	size, err := client.EstimateSize(ctx, span, firstSampleRangeCount)
+	if err != nil {
+		return nil, 0, err
+	}
+	subtaskCount := chooseSubtaskCount(size.RowCount, slotCount, DefaultCheckpointRowLimit, options)
+	if options.SubtaskRowCount == 0 {
+		subtaskCount = min(subtaskCount, size.RowCount/minReadSubtaskRowCount, maxReadSubtaskCount)
+	}
+	if subtaskCount <= 1 {
+		return nil, size.RowCount, nil
+	}
+	if rangeCount := min(int(subtaskCount)*sampleRangesPerPartition, maxSampleRangeCount); size.IsSampled && rangeCount > 2*firstSampleRangeCount {
+		if size, err = client.EstimateSize(ctx, span, rangeCount); err != nil {
+			return nil, 0, err
+		}
+	}
+	cutKeys, err = sampleCutKeys(ctx, client, size, subtaskCount*sampleRowsPerPartition, subtaskCount)
+	return cutKeys, size.RowCount, err
 }
 
 // sampleCutKeys returns the keys that divide the span of size into at most partCount similar parts.

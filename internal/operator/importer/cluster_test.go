@@ -10,7 +10,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/verify"
+	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
@@ -56,7 +56,7 @@ func TestImportIsAllOrNothing(t *testing.T) {
 	execute("INSERT INTO shop.users (email) VALUES ('new@example.com')")
 	require.Greater(t, queryNumber("SELECT id FROM shop.users WHERE email = 'new@example.com'"), rowCount)
 	for _, indexName := range []string{"by_email", "by_score"} {
-		report, err := verify.CheckIndex(ctx, meta, "shop", "users", indexName)
+		report, err := indexverify.CheckIndex(ctx, meta, "shop", "users", indexName)
 		require.NoError(t, err)
 		require.True(t, report.IsVerified, "report=%+v", report)
 	}

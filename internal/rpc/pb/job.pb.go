@@ -25,8 +25,9 @@ const (
 type JobKind int32
 
 const (
-	JobKind_JOB_KIND_INDEX_BUILD JobKind = 0
-	JobKind_JOB_KIND_INDEX_DROP  JobKind = 1
+	JobKind_JOB_KIND_INDEX_BUILD  JobKind = 0
+	JobKind_JOB_KIND_INDEX_DROP   JobKind = 1
+	JobKind_JOB_KIND_INDEX_VERIFY JobKind = 2
 )
 
 // Enum value maps for JobKind.
@@ -34,10 +35,12 @@ var (
 	JobKind_name = map[int32]string{
 		0: "JOB_KIND_INDEX_BUILD",
 		1: "JOB_KIND_INDEX_DROP",
+		2: "JOB_KIND_INDEX_VERIFY",
 	}
 	JobKind_value = map[string]int32{
-		"JOB_KIND_INDEX_BUILD": 0,
-		"JOB_KIND_INDEX_DROP":  1,
+		"JOB_KIND_INDEX_BUILD":  0,
+		"JOB_KIND_INDEX_DROP":   1,
+		"JOB_KIND_INDEX_VERIFY": 2,
 	}
 )
 
@@ -799,8 +802,15 @@ type Job struct {
 	Kind                     JobKind      `protobuf:"varint,21,opt,name=kind,proto3,enum=rangefill.JobKind" json:"kind,omitempty"`
 	// Once set, the job cannot be paused or cancelled, and a failed step is retried instead of starting a rollback.
 	IsIrreversible bool `protobuf:"varint,22,opt,name=is_irreversible,json=isIrreversible,proto3" json:"is_irreversible,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What only one kind needs.
+	//
+	// Types that are valid to be assigned to Details:
+	//
+	//	*Job_VerificationPass
+	//	*Job_VerificationResult
+	Details       isJob_Details `protobuf_oneof:"details"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -986,6 +996,47 @@ func (x *Job) GetIsIrreversible() bool {
 	}
 	return false
 }
+
+func (x *Job) GetDetails() isJob_Details {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+func (x *Job) GetVerificationPass() *VerificationPass {
+	if x != nil {
+		if x, ok := x.Details.(*Job_VerificationPass); ok {
+			return x.VerificationPass
+		}
+	}
+	return nil
+}
+
+func (x *Job) GetVerificationResult() *VerificationResult {
+	if x != nil {
+		if x, ok := x.Details.(*Job_VerificationResult); ok {
+			return x.VerificationResult
+		}
+	}
+	return nil
+}
+
+type isJob_Details interface {
+	isJob_Details()
+}
+
+type Job_VerificationPass struct {
+	VerificationPass *VerificationPass `protobuf:"bytes,23,opt,name=verification_pass,json=verificationPass,proto3,oneof"`
+}
+
+type Job_VerificationResult struct {
+	VerificationResult *VerificationResult `protobuf:"bytes,24,opt,name=verification_result,json=verificationResult,proto3,oneof"`
+}
+
+func (*Job_VerificationPass) isJob_Details() {}
+
+func (*Job_VerificationResult) isJob_Details() {}
 
 // Subtask is a span of work with its last checkpoint.
 type Subtask struct {
@@ -1435,7 +1486,7 @@ var File_job_proto protoreflect.FileDescriptor
 
 const file_job_proto_rawDesc = "" +
 	"\n" +
-	"\tjob.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"R\n" +
+	"\tjob.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\x1a\fverify.proto\"R\n" +
 	"\n" +
 	"JobFailure\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.rangefill.FailureKindR\x04kind\x12\x18\n" +
@@ -1473,7 +1524,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\x83\a\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xac\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1502,7 +1553,10 @@ const file_job_proto_rawDesc = "" +
 	"\x19created_unix_milliseconds\x18\x13 \x01(\x03R\x17createdUnixMilliseconds\x12<\n" +
 	"\x1afinished_unix_milliseconds\x18\x14 \x01(\x03R\x18finishedUnixMilliseconds\x12&\n" +
 	"\x04kind\x18\x15 \x01(\x0e2\x12.rangefill.JobKindR\x04kind\x12'\n" +
-	"\x0fis_irreversible\x18\x16 \x01(\bR\x0eisIrreversible\"\xd6\x06\n" +
+	"\x0fis_irreversible\x18\x16 \x01(\bR\x0eisIrreversible\x12J\n" +
+	"\x11verification_pass\x18\x17 \x01(\v2\x1b.rangefill.VerificationPassH\x00R\x10verificationPass\x12P\n" +
+	"\x13verification_result\x18\x18 \x01(\v2\x1d.rangefill.VerificationResultH\x00R\x12verificationResultB\t\n" +
+	"\adetails\"\xd6\x06\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1547,10 +1601,11 @@ const file_job_proto_rawDesc = "" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
 	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
-	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*<\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*W\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_INDEX_BUILD\x10\x00\x12\x17\n" +
-	"\x13JOB_KIND_INDEX_DROP\x10\x01*\x9d\x01\n" +
+	"\x13JOB_KIND_INDEX_DROP\x10\x01\x12\x19\n" +
+	"\x15JOB_KIND_INDEX_VERIFY\x10\x02*\x9d\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +
@@ -1619,6 +1674,8 @@ var file_job_proto_goTypes = []any{
 	(*Table)(nil),              // 15: rangefill.Table
 	(*Index)(nil),              // 16: rangefill.Index
 	(*Span)(nil),               // 17: rangefill.Span
+	(*VerificationPass)(nil),   // 18: rangefill.VerificationPass
+	(*VerificationResult)(nil), // 19: rangefill.VerificationResult
 }
 var file_job_proto_depIdxs = []int32{
 	3,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
@@ -1632,19 +1689,21 @@ var file_job_proto_depIdxs = []int32{
 	9,  // 8: rangefill.Job.counters:type_name -> rangefill.JobCounters
 	6,  // 9: rangefill.Job.events:type_name -> rangefill.JobEvent
 	0,  // 10: rangefill.Job.kind:type_name -> rangefill.JobKind
-	4,  // 11: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	17, // 12: rangefill.Subtask.span:type_name -> rangefill.Span
-	17, // 13: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	12, // 14: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	9,  // 15: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
-	6,  // 16: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	17, // 17: rangefill.Run.span:type_name -> rangefill.Span
-	12, // 18: rangefill.Run.parts:type_name -> rangefill.RunPart
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 11: rangefill.Job.verification_pass:type_name -> rangefill.VerificationPass
+	19, // 12: rangefill.Job.verification_result:type_name -> rangefill.VerificationResult
+	4,  // 13: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
+	17, // 14: rangefill.Subtask.span:type_name -> rangefill.Span
+	17, // 15: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	12, // 16: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	9,  // 17: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	6,  // 18: rangefill.Subtask.events:type_name -> rangefill.JobEvent
+	17, // 19: rangefill.Run.span:type_name -> rangefill.Span
+	12, // 20: rangefill.Run.parts:type_name -> rangefill.RunPart
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_job_proto_init() }
@@ -1654,6 +1713,11 @@ func file_job_proto_init() {
 	}
 	file_common_proto_init()
 	file_schema_proto_init()
+	file_verify_proto_init()
+	file_job_proto_msgTypes[5].OneofWrappers = []any{
+		(*Job_VerificationPass)(nil),
+		(*Job_VerificationResult)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -186,6 +186,9 @@ func (m *Job) CloneVT() *Job {
 		}
 		r.Events = tmpContainer
 	}
+	if m.Details != nil {
+		r.Details = m.Details.(interface{ CloneVT() isJob_Details }).CloneVT()
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -195,6 +198,24 @@ func (m *Job) CloneVT() *Job {
 
 func (m *Job) CloneMessageVT() proto.Message {
 	return m.CloneVT()
+}
+
+func (m *Job_VerificationPass) CloneVT() isJob_Details {
+	if m == nil {
+		return (*Job_VerificationPass)(nil)
+	}
+	r := new(Job_VerificationPass)
+	r.VerificationPass = m.VerificationPass.CloneVT()
+	return r
+}
+
+func (m *Job_VerificationResult) CloneVT() isJob_Details {
+	if m == nil {
+		return (*Job_VerificationResult)(nil)
+	}
+	r := new(Job_VerificationResult)
+	r.VerificationResult = m.VerificationResult.CloneVT()
+	return r
 }
 
 func (m *Subtask) CloneVT() *Subtask {
@@ -514,6 +535,16 @@ func (this *Job) EqualVT(that *Job) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.Details == nil && that.Details != nil {
+		return false
+	} else if this.Details != nil {
+		if that.Details == nil {
+			return false
+		}
+		if !this.Details.(interface{ EqualVT(isJob_Details) bool }).EqualVT(that.Details) {
+			return false
+		}
+	}
 	if this.Id != that.Id {
 		return false
 	}
@@ -618,6 +649,56 @@ func (this *Job) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *Job_VerificationPass) EqualVT(thatIface isJob_Details) bool {
+	that, ok := thatIface.(*Job_VerificationPass)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.VerificationPass, that.VerificationPass; p != q {
+		if p == nil {
+			p = &VerificationPass{}
+		}
+		if q == nil {
+			q = &VerificationPass{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Job_VerificationResult) EqualVT(thatIface isJob_Details) bool {
+	that, ok := thatIface.(*Job_VerificationResult)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.VerificationResult, that.VerificationResult; p != q {
+		if p == nil {
+			p = &VerificationResult{}
+		}
+		if q == nil {
+			q = &VerificationResult{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Subtask) EqualVT(that *Subtask) bool {
 	if this == that {
 		return true
@@ -1219,6 +1300,15 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if vtmsg, ok := m.Details.(interface {
+		MarshalToSizedBufferVT([]byte) (int, error)
+	}); ok {
+		size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+	}
 	if m.IsIrreversible {
 		i--
 		if m.IsIrreversible {
@@ -1400,6 +1490,48 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Job_VerificationPass) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Job_VerificationPass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.VerificationPass != nil {
+		size, err := m.VerificationPass.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Job_VerificationResult) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Job_VerificationResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.VerificationResult != nil {
+		size, err := m.VerificationResult.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Subtask) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2033,10 +2165,37 @@ func (m *Job) SizeVT() (n int) {
 	if m.IsIrreversible {
 		n += 3
 	}
+	if vtmsg, ok := m.Details.(interface{ SizeVT() int }); ok {
+		n += vtmsg.SizeVT()
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
+func (m *Job_VerificationPass) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.VerificationPass != nil {
+		l = m.VerificationPass.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Job_VerificationResult) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.VerificationResult != nil {
+		l = m.VerificationResult.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Subtask) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3671,6 +3830,88 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIrreversible = bool(v != 0)
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerificationPass", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Details.(*Job_VerificationPass); ok {
+				if err := oneof.VerificationPass.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &VerificationPass{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Details = &Job_VerificationPass{VerificationPass: v}
+			}
+			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerificationResult", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Details.(*Job_VerificationResult); ok {
+				if err := oneof.VerificationResult.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &VerificationResult{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Details = &Job_VerificationResult{VerificationResult: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,34 +21,36 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// HashFilter selects the entries whose hash starts with one of prefixes, and divides each prefix
-// into 2^child_bit_count buckets.
-type HashFilter struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	PrefixBitCount uint32                 `protobuf:"varint,1,opt,name=prefix_bit_count,json=prefixBitCount,proto3" json:"prefix_bit_count,omitempty"`
-	// Ascending.
-	Prefixes      []uint64 `protobuf:"varint,2,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
-	ChildBitCount uint32   `protobuf:"varint,3,opt,name=child_bit_count,json=childBitCount,proto3" json:"child_bit_count,omitempty"`
-	// Also return the selected entries.
-	IsListing     bool `protobuf:"varint,4,opt,name=is_listing,json=isListing,proto3" json:"is_listing,omitempty"`
+// VerificationPass is one read of an index and its table.
+type VerificationPass struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The sketch has three groups of this many cells. It is a power of two.
+	CellCount uint32 `protobuf:"varint,2,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// The sketch holds only the entries whose hash is at most max_hash.
+	MaxHash uint64 `protobuf:"fixed64,3,opt,name=max_hash,json=maxHash,proto3" json:"max_hash,omitempty"`
+	// The ascending hashes of the entries to return.
+	ListedHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=listed_hashes,json=listedHashes,proto3" json:"listed_hashes,omitempty"`
+	// Set if listed_hashes may omit an entry that only one side has.
+	IsTruncated   bool `protobuf:"varint,5,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HashFilter) Reset() {
-	*x = HashFilter{}
+func (x *VerificationPass) Reset() {
+	*x = VerificationPass{}
 	mi := &file_verify_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HashFilter) String() string {
+func (x *VerificationPass) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HashFilter) ProtoMessage() {}
+func (*VerificationPass) ProtoMessage() {}
 
-func (x *HashFilter) ProtoReflect() protoreflect.Message {
+func (x *VerificationPass) ProtoReflect() protoreflect.Message {
 	mi := &file_verify_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -60,149 +62,198 @@ func (x *HashFilter) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HashFilter.ProtoReflect.Descriptor instead.
-func (*HashFilter) Descriptor() ([]byte, []int) {
+// Deprecated: Use VerificationPass.ProtoReflect.Descriptor instead.
+func (*VerificationPass) Descriptor() ([]byte, []int) {
 	return file_verify_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *HashFilter) GetPrefixBitCount() uint32 {
-	if x != nil {
-		return x.PrefixBitCount
-	}
-	return 0
-}
-
-func (x *HashFilter) GetPrefixes() []uint64 {
-	if x != nil {
-		return x.Prefixes
-	}
-	return nil
-}
-
-func (x *HashFilter) GetChildBitCount() uint32 {
-	if x != nil {
-		return x.ChildBitCount
-	}
-	return 0
-}
-
-func (x *HashFilter) GetIsListing() bool {
-	if x != nil {
-		return x.IsListing
-	}
-	return false
-}
-
-type DigestSpanRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Index *Index                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
-	// Within the table's keyspace or the index's.
-	Span          *Span       `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
-	Timestamp     uint64      `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Filter        *HashFilter `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DigestSpanRequest) Reset() {
-	*x = DigestSpanRequest{}
-	mi := &file_verify_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DigestSpanRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DigestSpanRequest) ProtoMessage() {}
-
-func (x *DigestSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_verify_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DigestSpanRequest.ProtoReflect.Descriptor instead.
-func (*DigestSpanRequest) Descriptor() ([]byte, []int) {
-	return file_verify_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *DigestSpanRequest) GetTable() *Table {
-	if x != nil {
-		return x.Table
-	}
-	return nil
-}
-
-func (x *DigestSpanRequest) GetIndex() *Index {
-	if x != nil {
-		return x.Index
-	}
-	return nil
-}
-
-func (x *DigestSpanRequest) GetSpan() *Span {
-	if x != nil {
-		return x.Span
-	}
-	return nil
-}
-
-func (x *DigestSpanRequest) GetTimestamp() uint64 {
+func (x *VerificationPass) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *DigestSpanRequest) GetFilter() *HashFilter {
+func (x *VerificationPass) GetCellCount() uint32 {
 	if x != nil {
-		return x.Filter
+		return x.CellCount
+	}
+	return 0
+}
+
+func (x *VerificationPass) GetMaxHash() uint64 {
+	if x != nil {
+		return x.MaxHash
+	}
+	return 0
+}
+
+func (x *VerificationPass) GetListedHashes() []uint64 {
+	if x != nil {
+		return x.ListedHashes
 	}
 	return nil
 }
 
-type DigestSpanResponse struct {
+func (x *VerificationPass) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+// EntryDigest summarizes the entries of a span of an index, or those that a span of its table implies.
+type EntryDigest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EntryCount uint64                 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	SizeBytes  uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The sums of the sketch's cells and levels.
+	HashSums      []uint64 `protobuf:"fixed64,3,rep,packed,name=hash_sums,json=hashSums,proto3" json:"hash_sums,omitempty"`
+	CheckSums     []uint32 `protobuf:"fixed32,4,rep,packed,name=check_sums,json=checkSums,proto3" json:"check_sums,omitempty"`
+	LevelSums     []uint32 `protobuf:"fixed32,5,rep,packed,name=level_sums,json=levelSums,proto3" json:"level_sums,omitempty"`
+	ListedEntries [][]byte `protobuf:"bytes,6,rep,name=listed_entries,json=listedEntries,proto3" json:"listed_entries,omitempty"`
+	// For a unique index: the least and greatest entry, and the first entries whose predecessor has the same value.
+	FirstEntry       []byte   `protobuf:"bytes,7,opt,name=first_entry,json=firstEntry,proto3" json:"first_entry,omitempty"`
+	LastEntry        []byte   `protobuf:"bytes,8,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	DuplicateEntries [][]byte `protobuf:"bytes,9,rep,name=duplicate_entries,json=duplicateEntries,proto3" json:"duplicate_entries,omitempty"`
+	// Set if an entry did not fit in listed_entries or duplicate_entries.
+	IsTruncated bool `protobuf:"varint,10,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// Set if garbage collection passed the timestamp before the span was read.
+	IsSnapshotLost bool `protobuf:"varint,11,opt,name=is_snapshot_lost,json=isSnapshotLost,proto3" json:"is_snapshot_lost,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EntryDigest) Reset() {
+	*x = EntryDigest{}
+	mi := &file_verify_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryDigest) ProtoMessage() {}
+
+func (x *EntryDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_verify_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryDigest.ProtoReflect.Descriptor instead.
+func (*EntryDigest) Descriptor() ([]byte, []int) {
+	return file_verify_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EntryDigest) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetHashSums() []uint64 {
+	if x != nil {
+		return x.HashSums
+	}
+	return nil
+}
+
+func (x *EntryDigest) GetCheckSums() []uint32 {
+	if x != nil {
+		return x.CheckSums
+	}
+	return nil
+}
+
+func (x *EntryDigest) GetLevelSums() []uint32 {
+	if x != nil {
+		return x.LevelSums
+	}
+	return nil
+}
+
+func (x *EntryDigest) GetListedEntries() [][]byte {
+	if x != nil {
+		return x.ListedEntries
+	}
+	return nil
+}
+
+func (x *EntryDigest) GetFirstEntry() []byte {
+	if x != nil {
+		return x.FirstEntry
+	}
+	return nil
+}
+
+func (x *EntryDigest) GetLastEntry() []byte {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
+func (x *EntryDigest) GetDuplicateEntries() [][]byte {
+	if x != nil {
+		return x.DuplicateEntries
+	}
+	return nil
+}
+
+func (x *EntryDigest) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *EntryDigest) GetIsSnapshotLost() bool {
+	if x != nil {
+		return x.IsSnapshotLost
+	}
+	return false
+}
+
+type IndexMismatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per bucket.
-	Counts   []uint64 `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	HashSums []uint64 `protobuf:"fixed64,2,rep,packed,name=hash_sums,json=hashSums,proto3" json:"hash_sums,omitempty"`
-	// The summed length of all entries of the span.
-	SizeBytes uint64   `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Entries   [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	// For a span of a unique index: its least and greatest entry, and the first entries whose
-	// predecessor has the same value.
-	FirstEntry       []byte   `protobuf:"bytes,5,opt,name=first_entry,json=firstEntry,proto3" json:"first_entry,omitempty"`
-	LastEntry        []byte   `protobuf:"bytes,6,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	DuplicateEntries [][]byte `protobuf:"bytes,7,rep,name=duplicate_entries,json=duplicateEntries,proto3" json:"duplicate_entries,omitempty"`
-	// A rejection that no other worker would avoid.
-	Error         *Error `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	// missing, extra, stale or duplicate
+	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Entry         []byte `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DigestSpanResponse) Reset() {
-	*x = DigestSpanResponse{}
+func (x *IndexMismatch) Reset() {
+	*x = IndexMismatch{}
 	mi := &file_verify_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DigestSpanResponse) String() string {
+func (x *IndexMismatch) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DigestSpanResponse) ProtoMessage() {}
+func (*IndexMismatch) ProtoMessage() {}
 
-func (x *DigestSpanResponse) ProtoReflect() protoreflect.Message {
+func (x *IndexMismatch) ProtoReflect() protoreflect.Message {
 	mi := &file_verify_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -214,100 +265,174 @@ func (x *DigestSpanResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DigestSpanResponse.ProtoReflect.Descriptor instead.
-func (*DigestSpanResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use IndexMismatch.ProtoReflect.Descriptor instead.
+func (*IndexMismatch) Descriptor() ([]byte, []int) {
 	return file_verify_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *DigestSpanResponse) GetCounts() []uint64 {
+func (x *IndexMismatch) GetKind() string {
 	if x != nil {
-		return x.Counts
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *IndexMismatch) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
 	}
 	return nil
 }
 
-func (x *DigestSpanResponse) GetHashSums() []uint64 {
-	if x != nil {
-		return x.HashSums
-	}
-	return nil
+type VerificationResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp  uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	RowCount   uint64                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	EntryCount uint64                 `protobuf:"varint,3,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	EntryBytes uint64                 `protobuf:"varint,4,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`
+	IsVerified bool                   `protobuf:"varint,5,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// All there are, unless is_truncated.
+	Mismatches     []*IndexMismatch `protobuf:"bytes,6,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	IsTruncated    bool             `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	MayLackEntries bool             `protobuf:"varint,8,opt,name=may_lack_entries,json=mayLackEntries,proto3" json:"may_lack_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
-func (x *DigestSpanResponse) GetSizeBytes() uint64 {
+func (x *VerificationResult) Reset() {
+	*x = VerificationResult{}
+	mi := &file_verify_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationResult) ProtoMessage() {}
+
+func (x *VerificationResult) ProtoReflect() protoreflect.Message {
+	mi := &file_verify_proto_msgTypes[3]
 	if x != nil {
-		return x.SizeBytes
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationResult.ProtoReflect.Descriptor instead.
+func (*VerificationResult) Descriptor() ([]byte, []int) {
+	return file_verify_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VerificationResult) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *DigestSpanResponse) GetEntries() [][]byte {
+func (x *VerificationResult) GetRowCount() uint64 {
 	if x != nil {
-		return x.Entries
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *VerificationResult) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *VerificationResult) GetEntryBytes() uint64 {
+	if x != nil {
+		return x.EntryBytes
+	}
+	return 0
+}
+
+func (x *VerificationResult) GetIsVerified() bool {
+	if x != nil {
+		return x.IsVerified
+	}
+	return false
+}
+
+func (x *VerificationResult) GetMismatches() []*IndexMismatch {
+	if x != nil {
+		return x.Mismatches
 	}
 	return nil
 }
 
-func (x *DigestSpanResponse) GetFirstEntry() []byte {
+func (x *VerificationResult) GetIsTruncated() bool {
 	if x != nil {
-		return x.FirstEntry
+		return x.IsTruncated
 	}
-	return nil
+	return false
 }
 
-func (x *DigestSpanResponse) GetLastEntry() []byte {
+func (x *VerificationResult) GetMayLackEntries() bool {
 	if x != nil {
-		return x.LastEntry
+		return x.MayLackEntries
 	}
-	return nil
-}
-
-func (x *DigestSpanResponse) GetDuplicateEntries() [][]byte {
-	if x != nil {
-		return x.DuplicateEntries
-	}
-	return nil
-}
-
-func (x *DigestSpanResponse) GetError() *Error {
-	if x != nil {
-		return x.Error
-	}
-	return nil
+	return false
 }
 
 var File_verify_proto protoreflect.FileDescriptor
 
 const file_verify_proto_rawDesc = "" +
 	"\n" +
-	"\fverify.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"\x99\x01\n" +
+	"\fverify.proto\x12\trangefill\"\xb2\x01\n" +
+	"\x10VerificationPass\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"HashFilter\x12(\n" +
-	"\x10prefix_bit_count\x18\x01 \x01(\rR\x0eprefixBitCount\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\x04R\bprefixes\x12&\n" +
-	"\x0fchild_bit_count\x18\x03 \x01(\rR\rchildBitCount\x12\x1d\n" +
+	"cell_count\x18\x02 \x01(\rR\tcellCount\x12\x19\n" +
+	"\bmax_hash\x18\x03 \x01(\x06R\amaxHash\x12#\n" +
+	"\rlisted_hashes\x18\x04 \x03(\x06R\flistedHashes\x12!\n" +
+	"\fis_truncated\x18\x05 \x01(\bR\visTruncated\"\x89\x03\n" +
+	"\vEntryDigest\x12\x1f\n" +
+	"\ventry_count\x18\x01 \x01(\x04R\n" +
+	"entryCount\x12\x1d\n" +
 	"\n" +
-	"is_listing\x18\x04 \x01(\bR\tisListing\"\xd5\x01\n" +
-	"\x11DigestSpanRequest\x12&\n" +
-	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12&\n" +
-	"\x05index\x18\x02 \x01(\v2\x10.rangefill.IndexR\x05index\x12#\n" +
-	"\x04span\x18\x03 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12-\n" +
-	"\x06filter\x18\x05 \x01(\v2\x15.rangefill.HashFilterR\x06filter\"\x97\x02\n" +
-	"\x12DigestSpanResponse\x12\x16\n" +
-	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x1b\n" +
-	"\thash_sums\x18\x02 \x03(\x06R\bhashSums\x12\x1d\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
+	"\thash_sums\x18\x03 \x03(\x06R\bhashSums\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\x12\x1f\n" +
-	"\vfirst_entry\x18\x05 \x01(\fR\n" +
+	"check_sums\x18\x04 \x03(\aR\tcheckSums\x12\x1d\n" +
+	"\n" +
+	"level_sums\x18\x05 \x03(\aR\tlevelSums\x12%\n" +
+	"\x0elisted_entries\x18\x06 \x03(\fR\rlistedEntries\x12\x1f\n" +
+	"\vfirst_entry\x18\a \x01(\fR\n" +
 	"firstEntry\x12\x1d\n" +
 	"\n" +
-	"last_entry\x18\x06 \x01(\fR\tlastEntry\x12+\n" +
-	"\x11duplicate_entries\x18\a \x03(\fR\x10duplicateEntries\x12&\n" +
-	"\x05error\x18\b \x01(\v2\x10.rangefill.ErrorR\x05error2U\n" +
-	"\bVerifier\x12I\n" +
+	"last_entry\x18\b \x01(\fR\tlastEntry\x12+\n" +
+	"\x11duplicate_entries\x18\t \x03(\fR\x10duplicateEntries\x12!\n" +
+	"\fis_truncated\x18\n" +
+	" \x01(\bR\visTruncated\x12(\n" +
+	"\x10is_snapshot_lost\x18\v \x01(\bR\x0eisSnapshotLost\"9\n" +
+	"\rIndexMismatch\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\fR\x05entry\"\xb9\x02\n" +
+	"\x12VerificationResult\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
+	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1f\n" +
+	"\ventry_count\x18\x03 \x01(\x04R\n" +
+	"entryCount\x12\x1f\n" +
+	"\ventry_bytes\x18\x04 \x01(\x04R\n" +
+	"entryBytes\x12\x1f\n" +
+	"\vis_verified\x18\x05 \x01(\bR\n" +
+	"isVerified\x128\n" +
 	"\n" +
-	"DigestSpan\x12\x1c.rangefill.DigestSpanRequest\x1a\x1d.rangefill.DigestSpanResponseB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"mismatches\x18\x06 \x03(\v2\x18.rangefill.IndexMismatchR\n" +
+	"mismatches\x12!\n" +
+	"\fis_truncated\x18\a \x01(\bR\visTruncated\x12(\n" +
+	"\x10may_lack_entries\x18\b \x01(\bR\x0emayLackEntriesB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_verify_proto_rawDescOnce sync.Once
@@ -321,29 +446,20 @@ func file_verify_proto_rawDescGZIP() []byte {
 	return file_verify_proto_rawDescData
 }
 
-var file_verify_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_verify_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_verify_proto_goTypes = []any{
-	(*HashFilter)(nil),         // 0: rangefill.HashFilter
-	(*DigestSpanRequest)(nil),  // 1: rangefill.DigestSpanRequest
-	(*DigestSpanResponse)(nil), // 2: rangefill.DigestSpanResponse
-	(*Table)(nil),              // 3: rangefill.Table
-	(*Index)(nil),              // 4: rangefill.Index
-	(*Span)(nil),               // 5: rangefill.Span
-	(*Error)(nil),              // 6: rangefill.Error
+	(*VerificationPass)(nil),   // 0: rangefill.VerificationPass
+	(*EntryDigest)(nil),        // 1: rangefill.EntryDigest
+	(*IndexMismatch)(nil),      // 2: rangefill.IndexMismatch
+	(*VerificationResult)(nil), // 3: rangefill.VerificationResult
 }
 var file_verify_proto_depIdxs = []int32{
-	3, // 0: rangefill.DigestSpanRequest.table:type_name -> rangefill.Table
-	4, // 1: rangefill.DigestSpanRequest.index:type_name -> rangefill.Index
-	5, // 2: rangefill.DigestSpanRequest.span:type_name -> rangefill.Span
-	0, // 3: rangefill.DigestSpanRequest.filter:type_name -> rangefill.HashFilter
-	6, // 4: rangefill.DigestSpanResponse.error:type_name -> rangefill.Error
-	1, // 5: rangefill.Verifier.DigestSpan:input_type -> rangefill.DigestSpanRequest
-	2, // 6: rangefill.Verifier.DigestSpan:output_type -> rangefill.DigestSpanResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: rangefill.VerificationResult.mismatches:type_name -> rangefill.IndexMismatch
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_verify_proto_init() }
@@ -351,17 +467,15 @@ func file_verify_proto_init() {
 	if File_verify_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_schema_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_verify_proto_rawDesc), len(file_verify_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_verify_proto_goTypes,
 		DependencyIndexes: file_verify_proto_depIdxs,

@@ -19,7 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rangefill/internal/cluster/verify"
+	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
@@ -299,7 +299,7 @@ func (run *run) verifyIndexes(ctx context.Context) error {
 
 func (run *run) verifyIndex(ctx context.Context, name string) error {
 	verificationStart := time.Now()
-	result, err := verify.CheckIndex(ctx, run.client.Meta, workload.DatabaseName, workload.TableName, name)
+	result, err := indexverify.CheckIndex(ctx, run.client.Meta, workload.DatabaseName, workload.TableName, name)
 	if err != nil {
 		return fmt.Errorf("verify the index: %w", err)
 	}

@@ -1,10 +1,9 @@
-package verify
+package indexverify
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -96,25 +95,4 @@ func TestResumedVerificationWaitsForSlot(t *testing.T) {
 		first.releaseIfHeld()
 		require.True(t, slots.TryAcquire(1))
 	})
-}
-
-func TestRequestsFinishDespiteBlockedOrSlowWorkers(t *testing.T) {
-	for name, durations := range map[string][]time.Duration{"blocked": {24 * time.Hour, time.Second}, "slow": {time.Minute + time.Second, 2 * time.Minute}} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-				defer cancel()
-				var executors []executor
-				for _, duration := range durations {
-					executors = append(executors, func(ctx context.Context, _ *pb.DigestSpanRequest) (*pb.DigestSpanResponse, error) {
-						return &pb.DigestSpanResponse{}, concurrency.Sleep(ctx, concurrency.System, duration)
-					})
-				}
-				responseCounts := make([]int, 40)
-				require.NoError(t, dispatchRequests(ctx, executors, nil, make([]*pb.DigestSpanRequest, len(responseCounts)),
-					func(requestIndex int, _ *pb.DigestSpanResponse) { responseCounts[requestIndex]++ }))
-				require.Equal(t, slices.Repeat([]int{1}, len(responseCounts)), responseCounts)
-			})
-		})
-	}
 }

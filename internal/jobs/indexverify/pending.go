@@ -1,9 +1,7 @@
-package verify
+package indexverify
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -16,7 +14,8 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/encoding/keys"
+	"rangefill/internal/cluster/verify"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -28,32 +27,7 @@ const (
 	// maxQueuedIndexCount bounds the indexes of unused tables that precede one for which a write waits.
 	maxQueuedIndexCount = 32
 	retryInterval       = 2 * time.Second
-	// A running verification is cancelled after maxFailedQuorumCheckCount consecutive failed checks.
-	quorumCheckInterval       = 10 * time.Second
-	maxFailedQuorumCheckCount = 5
 )
-
-// CheckAndMarkIndex is CheckIndex, and records in the catalog whether queries may read the index. It fails during a long outage.
-func CheckAndMarkIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string) (report *IndexReport, err error) {
-	err = runWhileAvailable(ctx, meta, []uint32{table.KeyspaceId, table.FindIndex(indexName).GetKeyspaceId()}, func(ctx context.Context) (err error) {
-		report, err = checkAndMarkIndexInSlot(ctx, meta, table, indexName, nil)
-		return err
-	})
-	return report, err
-}
-
-func checkAndMarkIndexInSlot(ctx context.Context, meta *metaclient.Client, table catalog.Table, indexName string, slot *verificationSlot) (*IndexReport, error) {
-	report, err := checkTableIndex(ctx, meta, table, indexName, slot)
-	index := table.FindIndex(indexName)
-	if err != nil || report.IsVerified && table.FindUnverifiedIndex(index) == nil {
-		return report, err
-	}
-	var failure *pb.UnverifiedIndex
-	if !report.IsVerified {
-		failure = &pb.UnverifiedIndex{IsMismatched: true, MayLackEntries: report.mayLackEntries}
-	}
-	return report, catalog.New(concurrency.System, meta.KV, meta).RecordVerification(ctx, table, index.KeyspaceId, report.Timestamp, failure)
-}
 
 // RunPendingVerifications verifies the indexes that wait for it while the worker with workerName is the owner,
 // until ctx ends. Two workers that verify one index only repeat work.
@@ -112,71 +86,31 @@ func RunPendingVerifications(ctx context.Context, meta *metaclient.Client, worke
 	_ = group.Wait() // Its only error is that of ctx.
 }
 
-// checkQuorums returns an error if a scan of the keyspaces would wait for dead stores, and occupy a slot and a snapshot meanwhile.
-func checkQuorums(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...uint32) error {
-	response, err := meta.ListStores(ctx)
-	if err != nil {
-		return err
-	}
-	isAlive := map[uint64]bool{}
-	for _, status := range response.Stores {
-		isAlive[status.Store.StoreId] = status.Store.IsAlive
-	}
-	for _, keyspaceID := range keyspaceIDs {
-		remainder := keys.MakeKeyspaceSpan(keyspaceID)
-		reports, err := meta.ListRanges(ctx, remainder)
-		if err != nil {
-			return err
-		}
-		for _, report := range reports {
-			descriptor := report.Route.Range
-			if descriptor.Span.ContainsKey(remainder.StartKey) && descriptor.HasQuorum(func(member *pb.Replica) bool { return isAlive[member.StoreId] }) {
-				remainder.StartKey = descriptor.Span.EndKey
-			}
-		}
-		if !remainder.IsEmpty() {
-			return fmt.Errorf("key=%x is in no range with a quorum of live stores", remainder.StartKey)
-		}
-	}
-	return nil
-}
-
-// checkIndexWhileAvailable is CheckAndMarkIndex, but fails during a long outage, so that its snapshot does not block garbage collection.
-func checkIndexWhileAvailable(ctx context.Context, meta *metaclient.Client, table catalog.Table, index *pb.Index, slot *verificationSlot) (report *IndexReport, err error) {
-	if err := checkQuorums(ctx, meta, table.KeyspaceId, index.KeyspaceId); err != nil {
+// checkAvailableIndex is CheckAndMarkIndex, but fails at once during an outage, so that it occupies no slot.
+func checkAvailableIndex(ctx context.Context, meta *metaclient.Client, table catalog.Table, index *pb.Index, slot *verificationSlot) (*IndexReport, error) {
+	if err := verify.CheckQuorums(ctx, meta, table.KeyspaceId, index.KeyspaceId); err != nil {
 		return nil, err
 	}
-	err = runWhileAvailable(ctx, meta, []uint32{table.KeyspaceId, index.KeyspaceId}, func(ctx context.Context) (err error) {
-		report, err = checkAndMarkIndexInSlot(ctx, meta, table, index.Name, slot)
-		return err
-	})
-	return report, err
+	return checkIndexInSlot(ctx, meta, table, index.Name, slot)
 }
 
-var errLongOutage = errors.New("a range stays unavailable")
-
-// runWhileAvailable cancels run with errLongOutage if a range of the keyspaces keeps lacking a quorum.
-func runWhileAvailable(ctx context.Context, meta *metaclient.Client, keyspaceIDs []uint32, run func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for failureCount := 0; concurrency.Sleep(ctx, concurrency.System, quorumCheckInterval) == nil; {
-			if err := checkQuorums(ctx, meta, keyspaceIDs...); err == nil {
-				failureCount = 0
-			} else if failureCount++; failureCount == maxFailedQuorumCheckCount {
-				cancel(fmt.Errorf("%w: %w", errLongOutage, err))
-			}
+// waitForActiveVerification keeps a new owner from repeating the job that its predecessor has submitted.
+func waitForActiveVerification(ctx context.Context, meta *metaclient.Client, tableID uint64, keyspaceID uint32) error {
+	client := queue.NewClient(concurrency.System, meta.KV)
+	jobs, err := client.ListActiveJobs(ctx, tableID)
+	for _, job := range jobs {
+		if job.Kind == pb.JobKind_JOB_KIND_INDEX_VERIFY && job.Indexes[0].KeyspaceId == keyspaceID {
+			return client.Wait(ctx, job.Id)
 		}
-	}()
-	err := run(ctx)
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
 	}
 	return err
 }
 
 // checkPendingIndex does nothing if the index no longer waits for a verification.
 func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uint64, keyspaceID uint32, slot *verificationSlot, logger *slog.Logger) error {
+	if err := waitForActiveVerification(ctx, meta, tableID, keyspaceID); err != nil {
+		return err
+	}
 	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTableByID(ctx, tableID)
 	if err != nil {
 		return err
@@ -185,7 +119,7 @@ func checkPendingIndex(ctx context.Context, meta *metaclient.Client, tableID uin
 		if index.KeyspaceId != keyspaceID {
 			continue
 		}
-		switch report, err := checkIndexWhileAvailable(ctx, meta, table, index, slot); {
+		switch report, err := checkAvailableIndex(ctx, meta, table, index, slot); {
 		case err != nil:
 			return err
 		case report.IsVerified:

@@ -1,4 +1,4 @@
-package verify
+package indexverify
 
 import (
 	"context"
@@ -15,7 +15,7 @@ const slotTimeSlice = 5 * time.Second
 
 // verificationSlot is one verification's share of a semaphore. It is released after slotIdleTimeout
 // without a renewal, so that a blocked verification keeps its results, but delays no other.
-// It is not safe for concurrent use.
+// A job never renews it, because the workers divide their slots among jobs. It is not safe for concurrent use.
 type verificationSlot struct {
 	slots *semaphore.Weighted
 	// expiry is active exactly while the slot is held.

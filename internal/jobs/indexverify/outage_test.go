@@ -1,4 +1,4 @@
-package verify
+package indexverify
 
 import (
 	"context"
@@ -52,7 +52,7 @@ func TestRunningVerificationEndsDuringLongOutage(t *testing.T) {
 		meta := metaclient.New(ctx, concurrency.System, metakvtest.NewMemory(concurrency.System), new(outageMeta))
 		index := &pb.Index{Name: "by_value", KeyspaceId: 2, State: pb.IndexState_INDEX_STATE_PUBLIC}
 
-		_, err := checkIndexWhileAvailable(ctx, meta, catalog.Table{Table: &pb.Table{KeyspaceId: 1, Indexes: []*pb.Index{index}}}, index, nil)
+		_, err := checkAvailableIndex(ctx, meta, catalog.Table{Table: &pb.Table{KeyspaceId: 1, Indexes: []*pb.Index{index}}}, index, nil)
 
 		require.ErrorContains(t, err, "in no range with a quorum")
 		_, err = CheckAndMarkIndex(ctx, meta, catalog.Table{Table: &pb.Table{KeyspaceId: 1, Indexes: []*pb.Index{index}}}, index.Name)

@@ -1,10 +1,11 @@
-package verify
+package indexverify
 
 import (
 	"context"
 	"encoding/hex"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -12,10 +13,13 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/verify"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
@@ -29,14 +33,18 @@ func makeFields(id, code int64) [][]byte {
 	return [][]byte{rowcodec.AppendInteger(nil, id), rowcodec.AppendInteger(nil, code)}
 }
 
-// loadTable creates shop.items with the rows (id, -id), from three processes' worth of shards.
-func loadTable(t *testing.T, meta *metaclient.Client) {
-	definition := &pb.Table{Database: "shop", Name: "items", PrimaryKey: []*pb.KeyPart{{}}}
+func makeColumns(t *testing.T) (columns []*pb.Column) {
 	for _, name := range []string{"id", "code"} {
 		column, err := rowcodec.MakeColumn(name, "bigint", false)
 		require.NoError(t, err)
-		definition.Columns = append(definition.Columns, column)
+		columns = append(columns, column)
 	}
+	return columns
+}
+
+// loadTable creates shop.items with the rows (id, -id), from three processes' worth of shards.
+func loadTable(t *testing.T, meta *metaclient.Client) {
+	definition := &pb.Table{Database: "shop", Name: "items", Columns: makeColumns(t), PrimaryKey: []*pb.KeyPart{{}}}
 	partitions := bulkload.Partitions{ShardCount: 3, WritePartition: func(ctx context.Context, partitionIndex int, writer *bulkload.Writer) error {
 		for id := int64(partitionIndex) * partitionRowCount; id < int64(partitionIndex+1)*partitionRowCount; id++ {
 			if err := writer.AddRow(ctx, rowcodec.AppendInteger(keys.AppendPrefix(nil, writer.GetKeyspaceID()), id), makeFields(id, -id)); err != nil {
@@ -64,7 +72,10 @@ func loadTable(t *testing.T, meta *metaclient.Client) {
 
 func TestPlantedMismatchesAreNamed(t *testing.T) {
 	ctx := t.Context()
-	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 2, GatewayCount: 1})
+	cluster := clustertest.Start(t, localcluster.Config{
+		MetaCount: 1, StoreCount: 3, WorkerCount: 2, GatewayCount: 1, LeaseTTL: 3 * time.Second,
+		Flags: map[node.Role][]string{node.RoleWorker: {"--checkpoint-rows=250", "--subtask-rows=10000", "--slots=2"}},
+	})
 	meta := clustertest.ConnectMeta(t, cluster)
 	loadTable(t, meta)
 	_, err := CheckIndex(ctx, meta, "shop", "items", "by_code")
@@ -106,64 +117,71 @@ func TestPlantedMismatchesAreNamed(t *testing.T) {
 		expectedMismatches = append(expectedMismatches, Mismatch{Kind: kind, Entry: encoder.FormatEntry(entry), Key: hex.EncodeToString(entry)})
 	}
 
-	// The result is the same with both workers, one, and none.
-	for _, worker := range append([]localcluster.Node{{}}, cluster.GetNodes(node.RoleWorker)...) {
-		if worker.Name != "" {
-			require.NoError(t, cluster.KillNode(worker.Name))
+	// The result is the same if no worker dies, the owner, or the last one.
+	election, err := meta.KV.Get(ctx, metakv.OwnerKey)
+	require.NoError(t, err)
+	ownerName := string(election.Value)
+	lastName := map[string]string{"worker-1": "worker-2", "worker-2": "worker-1"}[ownerName]
+	for _, victim := range []string{"", ownerName, lastName} {
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			report, err = CheckIndex(ctx, meta, "shop", "items", "by_code")
+			return err
+		})
+		if victim != "" {
+			require.Eventually(t, func() bool {
+				statuses, _ := queue.NewClient(concurrency.System, meta.KV).ListStatuses(ctx)
+				return slices.ContainsFunc(statuses, func(status *queue.JobStatus) bool { return status.Kind == "index_verify" && status.CheckpointCount > 0 })
+			}, time.Minute, time.Millisecond)
+			require.NoError(t, cluster.KillNode(victim))
 		}
-		report, err = CheckIndex(ctx, meta, "shop", "items", "by_code")
-		require.NoError(t, err)
+		require.NoError(t, group.Wait())
 		require.False(t, report.IsVerified)
 		require.False(t, report.IsTruncated)
 		require.ElementsMatch(t, expectedMismatches, report.Mismatches)
+		require.EqualValues(t, partitionCount*partitionRowCount, report.RowCount)
+		require.Equal(t, victim == lastName, report.JobID == 0)
 	}
 
-	replicas, err := CheckReplicas(ctx, meta, table.KeyspaceId)
+	transaction, err = txn.NewClient(kvclient.Connect(meta), meta.KV).Begin(ctx)
+	require.NoError(t, err)
+	require.NoError(t, transaction.Put(makeRowKey(1), makeTuple(1, -1)))
+	for id := int64(1000); id < 4000; id++ {
+		entry := makeEntry(id, -id)
+		require.NoError(t, transaction.DeleteEntry(entry))
+		expectedMismatches = append(expectedMismatches, Mismatch{Kind: Missing, Entry: encoder.FormatEntry(entry), Key: hex.EncodeToString(entry)})
+	}
+	require.NoError(t, transaction.Commit(ctx, nil))
+	report, err = CheckIndex(ctx, meta, "shop", "items", "by_code")
+	require.NoError(t, err)
+	require.True(t, report.IsTruncated)
+	require.Len(t, report.Mismatches, MaxMismatchCount)
+	require.Subset(t, expectedMismatches, report.Mismatches)
+
+	replicas, err := verify.CheckReplicas(ctx, meta, table.KeyspaceId)
 	require.NoError(t, err)
 	require.True(t, replicas.IsConsistent)
 	require.Equal(t, []int{partitionCount, 3 * partitionCount, 0}, []int{replicas.RangeCount, replicas.ReplicaCount, len(replicas.IncompleteRanges)})
 	require.NoError(t, cluster.KillNode(cluster.GetNodes(node.RoleStore)[0].Name))
-	replicas, err = CheckReplicas(ctx, meta, table.KeyspaceId)
+	replicas, err = verify.CheckReplicas(ctx, meta, table.KeyspaceId)
 	require.NoError(t, err)
 	require.Len(t, replicas.IncompleteRanges, partitionCount)
 }
 
-func TestNarrowingListsAMismatchWithinTheEntryLimit(t *testing.T) {
-	const entryCount, maxEntryCount = 300_000, 20
-	missingEntry := rowcodec.AppendInteger(nil, 12345)
-	filter := &pb.HashFilter{Prefixes: []uint64{0}, ChildBitCount: maxBucketBitCount}
-	for passCount := 1; ; passCount++ {
-		makeDigester := func() *spanDigester {
-			bucketCount := len(filter.Prefixes) << filter.ChildBitCount
-			return &spanDigester{filter: filter, response: &pb.DigestSpanResponse{Counts: make([]uint64, bucketCount), HashSums: make([]uint64, bucketCount)}}
-		}
-		expected, actual := makeDigester(), makeDigester()
-		for index := range int64(entryCount) {
-			entry := rowcodec.AppendInteger(nil, index)
-			if expected.addEntry(entry); !slices.Equal(entry, missingEntry) {
-				actual.addEntry(entry)
-			}
-		}
-		if filter.IsListing {
-			require.Equal(t, 3, passCount)
-			require.LessOrEqual(t, len(expected.response.Entries)+len(actual.response.Entries), maxEntryCount)
-			require.Equal(t, [][]byte{missingEntry}, subtractEntries(expected.response.Entries, actual.response.Entries))
-			return
-		}
-		var isTruncated bool
-		filter, isTruncated = narrowFilter(filter, passResult{expected: expected.response, actual: actual.response}, maxEntryCount)
-		require.False(t, isTruncated)
+func TestDuplicateAcrossSubtasksIsReported(t *testing.T) {
+	table := &pb.Table{KeyspaceId: 1, PrimaryKey: []*pb.KeyPart{{}}, Columns: makeColumns(t)}
+	comparison, err := newComparison(nil, table, &pb.Index{KeyspaceId: 2, IsUnique: true, Parts: []*pb.KeyPart{{ColumnIndex: 1}}})
+	require.NoError(t, err)
+	pass := makeFirstPass(1)
+	total := newDigest(pass)
+	var entry []byte
+	for id, code := range []int64{6, 7, 7} {
+		entry, err = comparison.encoder.AppendEntry(nil, rowcodec.AppendInteger(keys.AppendPrefix(nil, 1), int64(id)), makeFields(int64(id), code))
+		require.NoError(t, err)
+		digest := newDigest(pass)
+		digest.FirstEntry, digest.LastEntry = entry, entry
+		comparison.appendDigest(total, digest)
+		comparison.appendDigest(total, newDigest(pass))
 	}
-}
-
-func TestDifferentReplicaIsReported(t *testing.T) {
-	check := &replicaCheck{report: new(ReplicaReport)}
-	piece := &kvclient.Piece{Range: &pb.RangeDescriptor{RangeId: 9}, Span: keys.MakeKeyspaceSpan(1)}
-	check.recordRange(piece, []replicaResult{
-		{storeID: 1, checksum: &pb.RangeChecksum{RowCount: 5, Checksum: 1}},
-		{storeID: 2, checksum: &pb.RangeChecksum{RowCount: 5, Checksum: 1}},
-		{storeID: 3, checksum: &pb.RangeChecksum{RowCount: 5, Checksum: 2}},
-	})
-	require.Len(t, check.report.MismatchedRanges, 1)
-	require.Empty(t, check.report.IncompleteRanges)
+	require.Equal(t, [][]byte{entry}, total.DuplicateEntries)
 }

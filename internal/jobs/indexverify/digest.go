@@ -1,0 +1,146 @@
+package indexverify
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/entries"
+	"rangefill/internal/rpc/pb"
+)
+
+// maxListedBytes bounds each list of entries in a record.
+const maxListedBytes = 256 << 10
+
+// spanDigester adds scanned chunks to a digest.
+type spanDigester struct {
+	pass    *pb.VerificationPass
+	encoder *rowcodec.IndexEncoder
+	digest  *pb.EntryDigest
+
+	rows   block.Rows
+	fields [][]byte
+	entry  []byte
+	// chunkEntries and sortedEntries hold the current chunk of a unique index.
+	chunkEntries  block.Vector
+	sortedEntries [][]byte
+}
+
+// digestSpan adds the entries from the start of options.Span, in the table or in the index, up to reachedKey.
+// After an error, digest is invalid.
+func (comparison *comparison) digestSpan(ctx context.Context, pass *pb.VerificationPass, digest *pb.EntryDigest, options kvclient.ScanOptions) (reachedKey []byte, err error) {
+	encoder, err := rowcodec.NewIndexEncoder(comparison.table, comparison.index)
+	if err != nil {
+		return nil, err
+	}
+	digester := &spanDigester{pass: pass, encoder: encoder.WithContext(ctx), digest: digest, fields: make([][]byte, len(comparison.table.Columns))}
+	addChunk := digester.addIndexChunk
+	if options.Timestamp = pass.Timestamp; comparison.isTableSpan(options.Span) {
+		options.FieldIndexes, addChunk = encoder.GetFieldIndexes(), digester.addTableChunk
+	}
+	return comparison.kv.ScanBlocks(ctx, options, addChunk)
+}
+
+func (digester *spanDigester) addEntry(entry []byte) {
+	digest, hash := digester.digest, xxh3.Hash(entry)
+	digest.EntryCount++
+	digest.SizeBytes += uint64(len(entry))
+	if listedHashes := digester.pass.ListedHashes; len(listedHashes) > 0 {
+		if _, isListed := slices.BinarySearch(listedHashes, hash); isListed {
+			appendEntry(digest, &digest.ListedEntries, entry)
+		}
+	} else if hash <= digester.pass.MaxHash {
+		addHash(digest, hash)
+	}
+}
+
+// appendEntry copies entry to one of the digest's lists, unless that is full.
+func appendEntry(digest *pb.EntryDigest, list *[][]byte, entry []byte) {
+	if len(*list) >= maxListedHashCount {
+		digest.IsTruncated = true
+		return
+	}
+	sizeBytes := len(entry)
+	for _, listed := range *list {
+		sizeBytes += len(listed)
+	}
+	if sizeBytes > maxListedBytes {
+		digest.IsTruncated = true
+		return
+	}
+	*list = append(*list, bytes.Clone(entry))
+}
+
+// addTableChunk encodes row by row, as SQL writes do, so that it also checks the build's vectorized encoder.
+func (digester *spanDigester) addTableChunk(chunk *pb.ScanChunk) (err error) {
+	rows, fieldIndexes := &digester.rows, digester.encoder.GetFieldIndexes()
+	for _, rowBlock := range chunk.Blocks {
+		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
+			return err
+		}
+		if rows.Len() > 0 && len(rows.Fields) != len(fieldIndexes) {
+			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "a block has %d fields (expected %d)", len(rows.Fields), len(fieldIndexes))
+		}
+		for row := range rows.Len() {
+			for position, columnIndex := range fieldIndexes {
+				digester.fields[columnIndex] = rows.Fields[position].At(row)
+			}
+			if digester.entry, err = digester.encoder.AppendEntry(digester.entry[:0], rows.Keys.At(row), digester.fields); err != nil {
+				return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ENTRY, "row key %x: %v", rows.Keys.At(row), err)
+			}
+			digester.addEntry(digester.entry)
+		}
+	}
+	return nil
+}
+
+func (digester *spanDigester) addIndexChunk(chunk *pb.ScanChunk) error {
+	scanned := &digester.rows.Keys
+	digester.chunkEntries.Reset()
+	for _, rowBlock := range chunk.Blocks {
+		if err := entries.DecodeRowBlock(&digester.rows, rowBlock); err != nil {
+			return err
+		}
+		for row := range scanned.Len() {
+			digester.addEntry(scanned.At(row))
+		}
+		if digester.encoder.Descriptor.IsUnique {
+			digester.chunkEntries.AppendRange(scanned, 0, scanned.Len())
+		}
+	}
+	if digester.chunkEntries.Len() > 0 {
+		digester.findDuplicates()
+	}
+	return nil
+}
+
+// findDuplicates compares each entry of the chunk with its predecessor.
+func (digester *spanDigester) findDuplicates() {
+	sorted, digest := digester.sortedEntries[:0], digester.digest
+	for row := range digester.chunkEntries.Len() {
+		sorted = append(sorted, digester.chunkEntries.At(row))
+	}
+	slices.SortFunc(sorted, bytes.Compare)
+	previous := digest.LastEntry
+	for _, entry := range sorted {
+		if isDuplicate(digester.encoder, previous, entry) {
+			appendEntry(digest, &digest.DuplicateEntries, entry)
+		}
+		previous = entry
+	}
+	if len(digest.FirstEntry) == 0 {
+		digest.FirstEntry = bytes.Clone(sorted[0])
+	}
+	digest.LastEntry, digester.sortedEntries = bytes.Clone(previous), sorted
+}
+
+// isDuplicate relies on the parts' encodings being prefix-free.
+func isDuplicate(encoder *rowcodec.IndexEncoder, previous, entry []byte) bool {
+	prefix, hasNull := encoder.GetUniquePrefix(entry)
+	return !hasNull && len(previous) > 0 && bytes.HasPrefix(previous, prefix)
+}
