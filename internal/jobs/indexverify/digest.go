@@ -26,6 +26,8 @@ type spanDigester struct {
 	rows   block.Rows
 	fields [][]byte
 	entry  []byte
+	// hashes holds those of the current block.
+	hashes []uint64
 	// chunkEntries and sortedEntries hold the current chunk of a unique index.
 	chunkEntries  block.Vector
 	sortedEntries [][]byte
@@ -46,17 +48,24 @@ func (comparison *comparison) digestSpan(ctx context.Context, pass *pb.Verificat
 	return comparison.kv.ScanBlocks(ctx, options, addChunk)
 }
 
+// addEntry is followed by finishBlock.
 func (digester *spanDigester) addEntry(entry []byte) {
-	digest, hash := digester.digest, xxh3.Hash(entry)
-	digest.EntryCount++
-	digest.SizeBytes += uint64(len(entry))
+	hash := xxh3.Hash(entry)
+	digester.hashes = append(digester.hashes, hash)
+	digester.digest.SizeBytes += uint64(len(entry))
 	if listedHashes := digester.pass.ListedHashes; len(listedHashes) > 0 {
 		if _, isListed := slices.BinarySearch(listedHashes, hash); isListed {
-			appendEntry(digest, &digest.ListedEntries, entry)
+			appendEntry(digester.digest, &digester.digest.ListedEntries, entry)
 		}
-	} else if hash <= digester.pass.MaxHash {
-		addHash(digest, hash)
 	}
+}
+
+func (digester *spanDigester) finishBlock() {
+	if digester.pass.CellCount > 0 {
+		addHashes(digester.digest, digester.hashes, digester.pass.MaxHash, 1)
+	}
+	digester.digest.EntryCount += uint64(len(digester.hashes))
+	digester.hashes = digester.hashes[:0]
 }
 
 // appendEntry copies entry to one of the digest's lists, unless that is full.
@@ -95,6 +104,7 @@ func (digester *spanDigester) addTableChunk(chunk *pb.ScanChunk) (err error) {
 			}
 			digester.addEntry(digester.entry)
 		}
+		digester.finishBlock()
 	}
 	return nil
 }
@@ -109,6 +119,7 @@ func (digester *spanDigester) addIndexChunk(chunk *pb.ScanChunk) error {
 		for row := range scanned.Len() {
 			digester.addEntry(scanned.At(row))
 		}
+		digester.finishBlock()
 		if digester.encoder.Descriptor.IsUnique {
 			digester.chunkEntries.AppendRange(scanned, 0, scanned.Len())
 		}

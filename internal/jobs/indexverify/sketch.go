@@ -34,28 +34,32 @@ func newDigest(pass *pb.VerificationPass) *pb.EntryDigest {
 	return &pb.EntryDigest{HashSums: make([]uint64, cellCount), CheckSums: make([]uint32, cellCount), LevelSums: make([]uint32, levelCount<<counterBitCount)}
 }
 
-// locateHash returns the cells of hash among all cellCount, and a check value that no sum of hashes preserves.
-func locateHash(hash uint64, cellCount int) (first, second, third int, check uint32) {
+// locateHash returns the cells of hash in groups of groupLength, and a check value that no sum of hashes preserves.
+func locateHash(hash uint64, groupLength int) (first, second, third int, check uint32) {
 	high, low := bits.Mul64(hash^0xa0761d6478bd642f, hash^0xe7037ed1a0b428db)
-	mixed, groupLength := high^low, cellCount/groupCount
-	mask := groupLength - 1
+	mixed, mask := high^low, groupLength-1
 	return int(mixed) & mask, groupLength + int(mixed>>10)&mask, 2*groupLength + int(mixed>>20)&mask, uint32(mixed >> 32)
 }
 
-// addToCells subtracts hash if sign is -1.
-func addToCells(digest *pb.EntryDigest, hash uint64, sign int) (check uint32) {
-	hashSums, checkSums := digest.HashSums, digest.CheckSums
-	first, second, third, check := locateHash(hash, len(hashSums))
-	for _, cell := range [...]int{first, second, third} {
-		hashSums[cell] += uint64(sign) * hash
-		checkSums[cell] += uint32(sign) * check
+// addHashes adds those of hashes that are at most maxHash, or subtracts them if sign is -1.
+func addHashes(digest *pb.EntryDigest, hashes []uint64, maxHash uint64, sign int) {
+	hashSums, checkSums, levelSums := digest.HashSums, digest.CheckSums[:len(digest.HashSums)], digest.LevelSums
+	groupLength := len(hashSums) / groupCount
+	for _, hash := range hashes {
+		if hash > maxHash {
+			continue
+		}
+		first, second, third, check := locateHash(hash, groupLength)
+		level := int(hash%(1<<counterBitCount))*levelCount + bits.TrailingZeros64(hash>>counterBitCount|1<<(levelCount-1))
+		hash, check = uint64(sign)*hash, uint32(sign)*check
+		hashSums[first] += hash
+		hashSums[second] += hash
+		hashSums[third] += hash
+		checkSums[first] += check
+		checkSums[second] += check
+		checkSums[third] += check
+		levelSums[level] += check
 	}
-	return check
-}
-
-func addHash(digest *pb.EntryDigest, hash uint64) {
-	level := min(bits.TrailingZeros64(hash>>counterBitCount), levelCount-1)
-	digest.LevelSums[int(hash%(1<<counterBitCount))*levelCount+level] += addToCells(digest, hash, 1)
 }
 
 // addSketch subtracts other if sign is -1.
@@ -77,10 +81,10 @@ func decodeHashes(difference *pb.EntryDigest) (hashes []uint64, isComplete bool)
 		for cell := range cellCount {
 			for _, sign := range [...]int{1, -1} {
 				hash := uint64(sign) * difference.HashSums[cell]
-				first, second, third, check := locateHash(hash, cellCount)
+				first, second, third, check := locateHash(hash, cellCount/groupCount)
 				if uint32(sign)*check == difference.CheckSums[cell] && (cell == first || cell == second || cell == third) {
 					hashes = append(hashes, hash)
-					addToCells(difference, hash, -sign)
+					addHashes(difference, []uint64{hash}, math.MaxUint64, -sign)
 				}
 			}
 		}

@@ -21,8 +21,8 @@ func findListingPass(seed uint64, differenceCount int) (pass *pb.VerificationPas
 		sides := [2]*pb.EntryDigest{newDigest(pass), newDigest(pass)}
 		for index, hash := range hashes {
 			for side, digest := range sides {
-				if hash <= pass.MaxHash && (index >= differenceCount || index%2 == side) {
-					addHash(digest, hash)
+				if index >= differenceCount || index%2 == side {
+					addHashes(digest, []uint64{hash}, pass.MaxHash, 1)
 				}
 			}
 		}

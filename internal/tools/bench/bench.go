@@ -298,12 +298,14 @@ func (run *run) verifyIndexes(ctx context.Context) error {
 }
 
 func (run *run) verifyIndex(ctx context.Context, name string) error {
+	tracker := newUsageTracker(run.cluster)
 	verificationStart := time.Now()
 	result, err := indexverify.CheckIndex(ctx, run.client.Meta, workload.DatabaseName, workload.TableName, name)
 	if err != nil {
 		return fmt.Errorf("verify the index: %w", err)
 	}
 	run.report.VerifySeconds += time.Since(verificationStart).Seconds()
+	run.report.VerifyCPUSeconds += tracker.measureUsage().cpuSeconds
 	switch {
 	case !result.IsVerified:
 		return fmt.Errorf("the index differs from the table: %+v", result)

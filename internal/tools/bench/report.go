@@ -36,11 +36,12 @@ type Report struct {
 	// KeyBytesPerRow is the mean length of an entry, summed over the indexes.
 	KeyBytesPerRow float64 `json:"key_bytes_per_row"`
 
-	IsVerified    bool    `json:"is_verified"`
-	LoadSeconds   float64 `json:"load_seconds"`
-	BuildSeconds  float64 `json:"build_seconds"`
-	VerifySeconds float64 `json:"verify_seconds"`
-	RowsPerSecond float64 `json:"rows_per_second"`
+	IsVerified       bool    `json:"is_verified"`
+	LoadSeconds      float64 `json:"load_seconds"`
+	BuildSeconds     float64 `json:"build_seconds"`
+	VerifySeconds    float64 `json:"verify_seconds"`
+	VerifyCPUSeconds float64 `json:"verify_cpu_seconds"`
+	RowsPerSecond    float64 `json:"rows_per_second"`
 	// PhaseSeconds is found by polling, about every 20 ms.
 	PhaseSeconds map[string]float64 `json:"phase_seconds"`
 
