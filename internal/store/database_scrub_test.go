@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -42,4 +43,20 @@ func TestScrubRecordsDamagedTableThatNoRequestReads(t *testing.T) {
 			require.False(t, loadDatabaseDamage(fileSystem, "db", logger).isFound.Load())
 		})
 	}
+}
+
+func TestScrubKeepsDamageThatIsReportedDuringItsPass(t *testing.T) {
+	fileSystem, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	db, err := pebble.Open("db", makePebbleOptions(fileSystem, nil, logger))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	require.NoError(t, errors.Join(db.Set([]byte("key"), nil, pebble.Sync), db.Flush()))
+	damage := loadDatabaseDamage(fileSystem, "db", logger)
+	scrubOptions := makePebbleOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(errorfs.Op) error {
+		damage.recordDamage(pebble.ErrCorruption)
+		return nil
+	})), nil, logger)
+	require.NoError(t, databaseScrub{db, scrubOptions, "db", damage}.verifyTables(t.Context()))
+	require.True(t, damage.isFound.Load())
+	require.Nil(t, damage.scrubStartTime.Load())
 }
