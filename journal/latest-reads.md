@@ -31,6 +31,10 @@ through `ROLLBACK TO`. The prewrite fails on any version or lock record from r o
 tombstones derive from is still the newest. An entry changes only with its row, and needs no check. A unique guard keeps the timestamp of its
 search in the same way. A statement that would change its timestamp after a read runs again instead.
 
+**Nor is one that the client computes** (`snapshot_row_conflict`). The first version copied InnoDB, which lets `SELECT v`, another client's update and
+`UPDATE SET v = 110` commit. The independent model tester noted that 3983302 promised 1213 there. A row that a plain read has passed therefore has that
+read's timestamp as r, until a locking read returns it. Beyond 65,536 rows, a whole table counts as read.
+
 **The identity is still unique.** Every statement's timestamp comes from the oracle, and no write is sent before the last one. Locks,
 retries, lost replies and the rule that a prewrite waits only for older transactions see a transaction that began with its last statement.
 
@@ -49,6 +53,10 @@ blocks that insert, and one snapshot never saw it. So a statement records the sp
 prewrite, either all records have the same rows at the last timestamp, or all records and later keys are unchanged since the first record.
 Buffered keys are unchanged from their read to the commit. In both cases one snapshot explains every write. The cheaper test runs first.
 
+Beside a producer, that check failed 39 of 42 transactions of `SELECT ... WHERE c FOR UPDATE` and `UPDATE ... WHERE c` (measured), which had worked. A statement
+that repeats the condition of the table's last complete, non-empty read now reads at that read's timestamp. The rows that it misses are those whose inserts InnoDB
+would have blocked. Comparing whole rows instead of the columns read failed 48 of 128 other transactions.
+
 ## Gaps
 
 A transaction with a selected span locks all its keys, takes its commit timestamp c, and scans the span at c (`gap_validation`). A row
@@ -62,6 +70,7 @@ Validating every span would fail queue workers and starve copies. These rules na
 | Only spans into which the transaction inserts, or those of a locking read that found nothing | A worker that reads its queue to the end fails beside any producer. |
 | A span ends at the last key consumed | So does a worker with `LIMIT 1`. |
 | A changed row counts only if it satisfies the table's deterministic conjuncts | A condition without an index conflicts with every insert. |
+| A hashed row counts only if its key was probed | An anti-join that fills in missing rows starved beside unrelated inserts (measured). |
 | No span of an inner join or a plain copy, or of `IN` over a unique key | 3 of the 5 cases of `disjoint_writes_share_guard` failed (measured): a hash join scans more than InnoDB locks. |
 
 The spans are compared by reading them at both timestamps. Digests, as under `SERIALIZABLE`, would charge every read, and cannot apply a condition.

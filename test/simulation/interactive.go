@@ -42,7 +42,7 @@ func (attempt *transaction) beginStatement(ctx context.Context) *transactionReco
 	return record
 }
 
-// runStatements uses each row in one statement.
+// runStatements uses each row once.
 func (attempt *transaction) runStatements(ctx context.Context) (err error) {
 	world := attempt.gateway.world
 	var snapshot *transactionRecord
@@ -52,7 +52,7 @@ func (attempt *transaction) runStatements(ctx context.Context) (err error) {
 			if snapshot == nil {
 				snapshot = statement
 			}
-			_, err = attempt.readRow(ctx, attempt.GetSnapshot(), snapshot, rowID)
+			err = attempt.readSnapshotRow(ctx, snapshot, rowID)
 		} else {
 			err = attempt.updateLatestRow(ctx, statement, rowID)
 		}
@@ -77,6 +77,24 @@ func (attempt *transaction) readRow(ctx context.Context, view txn.View, reader *
 	fields := world.decodeRow(rowID, tuple)
 	reader.recordRead(getVersion(rowID, fields))
 	return fields, nil
+}
+
+// readSnapshotRow is a plain read, from which the client sometimes computes an update.
+func (attempt *transaction) readSnapshotRow(ctx context.Context, snapshot *transactionRecord, rowID int) error {
+	world := attempt.gateway.world
+	shown, err := attempt.readRow(ctx, attempt.GetSnapshot(), snapshot, rowID)
+	if err != nil || shown == nil {
+		return err
+	}
+	if attempt.RecordSnapshotRow(world.makeRowKey(rowID)); world.drawChance(0.5) {
+		return nil
+	}
+	latest, err := attempt.readRow(ctx, attempt.View, attempt.beginStatement(ctx), rowID)
+	if err != nil || latest == nil {
+		return err
+	}
+	attempt.record.recordRead(getVersion(rowID, shown))
+	return attempt.writeRow(ctx, rowID, latest, world.drawRow(rowID, latest, attempt.record), true)
 }
 
 // updateLatestRow is a write that reads one row, which may not match.

@@ -37,6 +37,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.StatementTimestamp:    "interactive_transactions",
 		faults.ConflictTimestamp:     "interactive_transactions",
 		faults.CommonTimestamp:       "interactive_transactions",
+		faults.SnapshotRowConflict:   "interactive_transactions",
 		faults.GapValidation:         "interactive_transactions",
 		faults.IndexOverlay:          "interactive_transactions",
 		faults.OldDiskCheck:          "disk_loss",

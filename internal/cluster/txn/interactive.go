@@ -6,6 +6,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,6 +30,9 @@ type interactiveState struct {
 	isTimestampExpired bool
 	// hasStatementRead is set once the current statement has read at the identity.
 	hasStatementRead bool
+	// reusedTimestamp is set by ReuseTimestamp for the current statement.
+	reusedTimestamp uint64
+	snapshotRows    snapshotRows
 }
 
 // BeginInteractive starts an interactive transaction and its first statement. checkTimestamp, whose error
@@ -46,8 +50,16 @@ func (client *Client) BeginInteractive(ctx context.Context, checkTimestamp func(
 func (transaction *Transaction) BeginStatement() {
 	if state := transaction.interactive; state != nil {
 		transaction.latestReads.finishStatement(transaction.identity.timestamp, transaction.writes)
+		state.reusedTimestamp = 0
 		state.isTimestampExpired, state.hasStatementRead = state.isTimestampExpired || !faults.IsDisabled(faults.StatementTimestamp), false
 	}
+}
+
+// ReuseTimestamp returns the view in which an earlier statement has read record, for a statement that repeats exactly that read.
+// InnoDB would have blocked the commits that this view lacks, so they count as later than the transaction.
+func (transaction *Transaction) ReuseTimestamp(record *ReadRecord) (_ View, isReused bool) {
+	transaction.interactive.reusedTimestamp = record.timestamp
+	return View{transaction: transaction, fixedTimestamp: record.timestamp}, record.timestamp != 0
 }
 
 // DiscardSnapshot makes the next read of the snapshot of an interactive transaction take a new one.
@@ -74,8 +86,8 @@ func (transaction *Transaction) RefreshSnapshot(ctx context.Context) error {
 // GetTimestamp returns the timestamp at which the view reads. A speculation must have ended.
 func (view View) GetTimestamp(ctx context.Context) (uint64, error) {
 	transaction, state := view.transaction, view.transaction.interactive
-	if state == nil {
-		return transaction.identity.timestamp, nil
+	if state == nil || view.fixedTimestamp != 0 {
+		return cmp.Or(view.fixedTimestamp, transaction.identity.timestamp), nil
 	}
 	transaction.snapshotMutex.Lock()
 	defer transaction.snapshotMutex.Unlock()

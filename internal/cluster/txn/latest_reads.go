@@ -5,6 +5,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/google/btree"
@@ -32,8 +33,10 @@ type ReadRecord struct {
 	Gaps GapRule
 	// MayMatch, unless nil, is false only for a row that the statement would have ignored. It is safe for concurrent use.
 	MayMatch func(tuple []byte) bool
+	// FieldIndexes, unless nil, are the only fields of a row on which the statement depends.
+	FieldIndexes []int
 
-	// timestamp is set when the statement ends.
+	// timestamp is set by the end of the statement.
 	timestamp uint64
 	spans     []*SpanRead
 	// rowKeys ascend once the statement has ended.
@@ -60,6 +63,9 @@ type latestReads struct {
 
 // AddReadRecord makes record part of the current statement. It is not called concurrently with another method.
 func (transaction *Transaction) AddReadRecord(record *ReadRecord) {
+	if transaction.interactive != nil {
+		record.timestamp = transaction.interactive.reusedTimestamp
+	}
 	transaction.latestReads.records = append(transaction.latestReads.records, record)
 }
 
@@ -89,6 +95,9 @@ func (record *ReadRecord) CountRow() {
 		record.rowCount++
 	}
 }
+
+// IsEmpty reports whether the reads have found no row. record must not be nil.
+func (record *ReadRecord) IsEmpty() bool { return record.rowCount == 0 }
 
 // AdvanceTo records the next result of the scan. key is nil at the end of the span.
 func (read *SpanRead) AdvanceTo(key []byte) {
@@ -148,7 +157,7 @@ func (reads *latestReads) finishStatement(timestamp uint64, writes *btree.BTreeG
 			}
 		}
 		slices.SortFunc(rowKeys, bytes.Compare)
-		record.timestamp, record.rowKeys = timestamp, slices.CompactFunc(rowKeys, bytes.Equal)
+		record.timestamp, record.rowKeys = cmp.Or(record.timestamp, timestamp), slices.CompactFunc(rowKeys, bytes.Equal)
 		record.spans = slices.DeleteFunc(record.spans, func(read *SpanRead) bool {
 			read.span, read.isExhausted = read.getPassedSpan(), true
 			return read.span.IsEmpty()

@@ -103,7 +103,7 @@ func (reads *latestReads) selectGaps(writes *btree.BTreeG[write]) (gaps []gap) {
 		if record.Gaps == GapsIgnored || faults.IsDisabled(faults.GapValidation) {
 			continue
 		}
-		selectsAll := record.Gaps == GapsOfEmptyResult && record.rowCount == 0
+		selectsAll := record.Gaps == GapsOfEmptyResult && record.IsEmpty()
 		for _, read := range record.spans {
 			if !read.hasGuard(writes) && (selectsAll || record.hasOwnInsert(read, writes)) {
 				gaps = append(gaps, gap{record, read})

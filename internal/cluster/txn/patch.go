@@ -17,12 +17,16 @@ const minPatchedRowBytes = 256
 func (transaction *Transaction) Update(key, value []byte, readFields, fields [][]byte) error {
 	var changedIndexes []int
 	for index := 0; len(value) >= minPatchedRowBytes && index < len(fields); index++ {
-		if !bytes.Equal(readFields[index], fields[index]) || (readFields[index] == nil) != (fields[index] == nil) {
+		if !isEqualField(readFields[index], fields[index]) {
 			changedIndexes = append(changedIndexes, index)
 			transaction.changedFieldBytes.Add(int64(len(fields[index])))
 		}
 	}
 	return transaction.addWrite(write{key: key, value: value, operation: pb.Operation_OPERATION_PUT, isRow: true, changedIndexes: changedIndexes})
+}
+
+func isEqualField(left, right []byte) bool {
+	return bytes.Equal(left, right) && (left == nil) == (right == nil)
 }
 
 // uniteChangedIndexes returns the changedIndexes of two consecutive writes of one row.

@@ -3,7 +3,9 @@ package txn
 import (
 	"bytes"
 	"context"
+	"slices"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -24,6 +26,17 @@ type readComparison struct {
 // isMatch is true for the empty value of an index entry or of a scan of keys.
 func (record *ReadRecord) isMatch(value []byte) bool {
 	return record.MayMatch == nil || len(value) == 0 || record.MayMatch(value)
+}
+
+func (record *ReadRecord) hasEqualFields(leftTuple, rightTuple []byte) bool {
+	if isEqual := bytes.Equal(leftTuple, rightTuple); isEqual || record.FieldIndexes == nil {
+		return isEqual
+	}
+	left, leftErr := keys.SplitTuple(nil, leftTuple)
+	right, rightErr := keys.SplitTuple(nil, rightTuple)
+	return leftErr == nil && rightErr == nil && !slices.ContainsFunc(record.FieldIndexes, func(index int) bool {
+		return index >= min(len(left), len(right)) || !isEqualField(left[index], right[index])
+	})
 }
 
 func (comparison readComparison) compareSpan(ctx context.Context, read *SpanRead) (err error) {
@@ -98,7 +111,7 @@ func (comparison readComparison) removePairs(unpaired map[string][]byte, recorde
 		if !comparison.record.isMatch(pair.Value) {
 			continue
 		}
-		if value, isPresent := unpaired[string(pair.Key)]; !comparison.isPhantomsOnly && (!isPresent || !bytes.Equal(value, pair.Value)) {
+		if value, isPresent := unpaired[string(pair.Key)]; !comparison.isPhantomsOnly && (!isPresent || !comparison.record.hasEqualFields(value, pair.Value)) {
 			return false
 		}
 		delete(unpaired, string(pair.Key))

@@ -64,7 +64,11 @@ func (transaction *Transaction) GetReadSetBytes() int {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
 	if transaction.reads == nil || transaction.reads.digests == nil {
-		return transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes
+		sizeBytes := transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes
+		if transaction.interactive != nil {
+			sizeBytes += len(transaction.interactive.snapshotRows.byKeyHash) * snapshotRowBytes
+		}
+		return sizeBytes
 	}
 	return transaction.reads.sizeBytes
 }

@@ -38,7 +38,7 @@ type write struct {
 	isNewEntry bool
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
 	changedIndexes []int
-	// readTimestamp is that of the statement that first buffered the key, or 0 in a speculative transaction.
+	// readTimestamp is that of the oldest read from which the write may derive, or 0 in a speculative transaction.
 	readTimestamp uint64
 }
 
@@ -173,9 +173,14 @@ func (transaction *Transaction) addWrite(added write) error {
 	}
 	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
 	previous, isPresent := transaction.writes.Get(added)
+	added.readTimestamp = transaction.getReadTimestamp(added, previous)
 	if isPresent {
 		switch {
 		case added.operation == pb.Operation_OPERATION_LOCK:
+			if added.readTimestamp < previous.readTimestamp {
+				previous.readTimestamp = added.readTimestamp
+				transaction.writes.ReplaceOrInsert(previous)
+			}
 			return nil
 		case previous.isNewEntry && added.operation == pb.Operation_OPERATION_DELETE:
 			// No snapshot has the entry, so it needs no tombstone. A hot row's group then writes two entries.
@@ -195,7 +200,6 @@ func (transaction *Transaction) addWrite(added write) error {
 	if sizeBytes > MaxTransactionBytes {
 		return fmt.Errorf("%w: the transaction writes more than %d bytes; split it into smaller transactions", ErrTooLarge, MaxTransactionBytes)
 	}
-	added.readTimestamp = cmp.Or(previous.readTimestamp, added.readTimestamp, transaction.identity.timestamp)
 	if isPresent {
 		added.key = previous.key
 		transaction.replacedBytes += previous.getSizeBytes()

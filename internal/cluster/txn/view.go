@@ -8,15 +8,19 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// View reads the stores at one timestamp, together with a transaction's own writes. The two views
+// View reads the stores at one timestamp, together with a transaction's own writes. The views
 // of a transaction differ only if it is interactive.
 type View struct {
 	transaction *Transaction
 	isSnapshot  bool
+	// fixedTimestamp is set by ReuseTimestamp.
+	fixedTimestamp uint64
 }
 
 // GetSnapshot returns the view that keeps the timestamp of its first read. No write may derive from it.
-func (transaction *Transaction) GetSnapshot() View { return View{transaction, true} }
+func (transaction *Transaction) GetSnapshot() View {
+	return View{transaction: transaction, isSnapshot: true}
+}
 
 // fixSnapshot fixes the snapshot's timestamp even for a read of only buffered rows.
 func (view View) fixSnapshot(ctx context.Context) (err error) {
@@ -105,10 +109,16 @@ func (view View) readKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyVa
 	return view.readStoredKeys(ctx, sortedKeys)
 }
 
-// readStoredKeys does not read a row again once it is locked: the commit fails if the row has changed.
+func (transaction *Transaction) hasStatementRead() bool {
+	transaction.snapshotMutex.Lock()
+	defer transaction.snapshotMutex.Unlock()
+	return transaction.interactive != nil && transaction.interactive.hasStatementRead
+}
+
+// readStoredKeys does not read a locked row again as the first read of a statement: the commit fails if the row has changed.
 func (view View) readStoredKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	transaction := view.transaction
-	if len(sortedKeys) == 1 && !view.isSnapshot {
+	if len(sortedKeys) == 1 && view == transaction.View && !transaction.hasStatementRead() {
 		if pairs, isCached := transaction.findLockedRow(sortedKeys[0]); isCached {
 			return pairs, nil
 		}

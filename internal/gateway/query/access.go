@@ -37,6 +37,10 @@ type tableAccess struct {
 	conjuncts []*predicate
 	// isRepeated is set if the consumer may stop after a few rows without a limit.
 	isRepeated bool
+	// isOnlyRead is as in sqltable.ReadOptions.
+	isOnlyRead bool
+	// hashedBy is set if the access is the input of that hash table.
+	hashedBy *hashLookup
 
 	// nextChoice, if not nil, is for the next run. lastChoice is that of the last run under EXPLAIN ANALYZE.
 	nextChoice, lastChoice *sqltable.Choice
@@ -55,7 +59,7 @@ type tableAccess struct {
 func (planner *planner) newTableAccess(member *source, consumer request) *tableAccess {
 	return &tableAccess{
 		table: member.table, member: member, query: makePathQuery(member, consumer), conjuncts: consumer.conjuncts,
-		isRepeated: consumer.isRepeated, isMeasured: planner.isMeasured,
+		isRepeated: consumer.isRepeated, isMeasured: planner.isMeasured, isOnlyRead: planner.readsOneTable() && !consumer.isRepeated,
 	}
 }
 
@@ -66,7 +70,9 @@ func estimateChoice(ctx *sql.Context, table *sqltable.Table, query accesspath.Qu
 }
 
 func (access *tableAccess) guessPath(ctx *sql.Context, row sql.Row) *sqltable.Choice {
-	access.query.Row = row
+	if access.query.Row = row; access.isOnlyRead {
+		access.table.ReuseEarlierRead(access)
+	}
 	return access.table.GuessChoice(ctx, &access.query)
 }
 
@@ -139,7 +145,7 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	defer memory.ReleaseAll(ctx)
 	reader, err := access.table.NewReader(ctx, choice, sqltable.ReadOptions{
 		ColumnIndexes: access.query.ColumnIndexes, MayStopEarly: access.isRepeated, IsWriteTarget: access.member.storedRow != 0,
-		Condition: access, IgnoresGaps: access.member.ignoresGaps,
+		Condition: access, IgnoresGaps: access.member.ignoresGaps, IsOnlyRead: access.isOnlyRead,
 		ChargeMemory: func(byteCount int64) error { return memory.SetBytes(ctx, byteCount) },
 	})
 	for err == nil {

@@ -96,6 +96,7 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 		if consumer.isRepeated {
 			access.uncorrelated = planner.newTableAccess(member, request{needed: consumer.needed, conjuncts: local})
 			access.hashed = planner.newHashLookup(planner.planFilter(access.uncorrelated, local), member.slots, consumer.needed, correlated)
+			access.uncorrelated.hashedBy = access.hashed
 		}
 		return subplan{planner.planFilter(access, consumer.conjuncts), access}
 	}

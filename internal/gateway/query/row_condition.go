@@ -2,12 +2,15 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/sqlengine/scalar"
 )
@@ -20,46 +23,89 @@ func (block *block) ignoreGaps() {
 	}
 }
 
-// CopyCondition implements sqltable.Condition. It omits the conjuncts whose value may change, or that depend on other tables.
-func (access *tableAccess) CopyCondition() func(sql.Row) bool {
-	var conditions []sql.Expression
-	// A cached plan replaces the values of its parameters.
-	values := map[*scalar.Parameter]scalar.Parameter{}
-	for _, conjunct := range access.conjuncts {
-		if !conjunct.hasSubquery && conjunct.slots.SubsetOf(access.member.slots) {
-			conditions = append(conditions, conjunct.Expression)
-			copyParameters(values, conjunct.Expression)
-		}
-	}
-	if len(conditions) == 0 {
-		return nil
-	}
+// maxProbedHashCount probes of a hash table stand for all keys.
+const maxProbedHashCount = 1 << 20
+
+// readsOneTable ignores the target of an INSERT.
+func (planner *planner) readsOneTable() bool {
+	_, isInsert := planner.syntax.(*ast.Insert)
+	return len(planner.subqueries) == 0 && (len(planner.tables) == 1 || isInsert && len(planner.tables) == 2)
+}
+
+// copiedConjuncts are conjuncts on one table with the values that their parameters had in one statement.
+type copiedConjuncts struct {
+	ctx        *sql.Context
+	conditions []sql.Expression
+	// description is empty if a conjunct was omitted, because its value may change or depends on another table.
+	description string
+}
+
+// copyConjuncts returns a function that completes the copy, which most transactions never need.
+func (access *tableAccess) copyConjuncts() func() copiedConjuncts {
 	var readSlots sql.ColSet
 	for _, index := range access.query.ColumnIndexes {
 		readSlots.Add(access.member.columns[index].slot)
 	}
-	// Most commits test no row.
-	getConditions := sync.OnceValues(func() (ctx *sql.Context, bound []sql.Expression) {
+	var conditions []sql.Expression
+	// A cached plan replaces the values of its parameters.
+	values := map[*scalar.Parameter]scalar.Parameter{}
+	for _, conjunct := range access.conjuncts {
+		if !conjunct.hasSubquery && conjunct.slots.SubsetOf(readSlots) {
+			conditions = append(conditions, conjunct.Expression)
+			copyParameters(values, conjunct.Expression)
+		}
+	}
+	conjunctCount := len(access.conjuncts)
+	return sync.OnceValue(func() (copied copiedConjuncts) {
 		// An expression caches its constants by process id, and no statement has this one.
-		ctx = sql.NewContext(context.Background(), sql.WithPid(math.MaxUint64))
+		ctx, texts := sql.NewContext(context.Background(), sql.WithPid(math.MaxUint64)), []string{}
 		for _, condition := range conditions {
 			withLiterals := replaceParameters(ctx, condition, func(parameter *scalar.Parameter) sql.Expression { return values[parameter].Literal })
-			if withLiterals != nil && scalar.IsDeterministic(ctx, withLiterals) && findSlots(condition).SubsetOf(readSlots) {
-				bound = append(bound, replaceParameters(ctx, condition, func(parameter *scalar.Parameter) sql.Expression { return new(values[parameter]) }))
+			if withLiterals != nil && scalar.IsDeterministic(ctx, withLiterals) {
+				withValues := replaceParameters(ctx, condition, func(parameter *scalar.Parameter) sql.Expression { return new(values[parameter]) })
+				copied.conditions, texts = append(copied.conditions, withValues), append(texts, withLiterals.String())
 			}
 		}
-		return ctx, bound
+		if copied.ctx = ctx; len(texts) == conjunctCount {
+			copied.description = fmt.Sprintf("%q", texts)
+		}
+		return copied
 	})
-	firstSlot := int(access.member.columns[0].slot)
+}
+
+// CopyDescription implements sqltable.Condition.
+func (access *tableAccess) CopyDescription() func() string {
+	getConjuncts := access.copyConjuncts()
+	return func() string { return getConjuncts().description }
+}
+
+// CopyCondition implements sqltable.Condition. A row in a hash table also needs a key that the statement has probed.
+func (access *tableAccess) CopyCondition() func(sql.Row) bool {
+	var storedKeys []sortKey
+	var probedHashes map[uint64]struct{}
+	if lookup := access.hashedBy; lookup != nil && len(lookup.storedKeys) > 0 && !slices.ContainsFunc(lookup.storedKeys, isComputedKey) {
+		lookup.probedHashes = map[uint64]struct{}{}
+		storedKeys, probedHashes = lookup.storedKeys, lookup.probedHashes
+	} else if !slices.ContainsFunc(access.conjuncts, func(conjunct *predicate) bool { return conjunct.slots.SubsetOf(access.member.slots) }) {
+		return nil
+	}
+	getConjuncts, firstSlot := access.copyConjuncts(), int(access.member.columns[0].slot)
 	return func(columns sql.Row) bool {
-		ctx, bound := getConditions()
-		row := append(make(sql.Row, firstSlot, firstSlot+len(columns)), columns...)
-		return !slices.ContainsFunc(bound, func(condition sql.Expression) bool {
-			result, err := sql.EvaluateCondition(ctx, condition, row)
+		copied, row := getConjuncts(), append(make(sql.Row, firstSlot, firstSlot+len(columns)), columns...)
+		if storedKeys != nil && len(probedHashes) < maxProbedHashCount {
+			key, _, err := appendKeys(copied.ctx, nil, storedKeys, row)
+			if _, isProbed := probedHashes[xxh3.Hash(key)]; !isProbed && err == nil {
+				return false
+			}
+		}
+		return !slices.ContainsFunc(copied.conditions, func(condition sql.Expression) bool {
+			result, err := sql.EvaluateCondition(copied.ctx, condition, row)
 			return err == nil && result != true
 		})
 	}
 }
+
+func isComputedKey(key sortKey) bool { return getFieldSlot(key.value) == 0 }
 
 func copyParameters(values map[*scalar.Parameter]scalar.Parameter, root sql.Expression) {
 	if parameter, isParameter := root.(*scalar.Parameter); isParameter {

@@ -48,6 +48,8 @@ type editor struct {
 	duplicate    [][]byte
 	duplicateKey *accesspath.Key
 	spellings    spellingLog
+	// duplicates is nil until recordDuplicate needs it.
+	duplicates *txn.ReadRecord
 }
 
 // changeRow replaces the row before, whose key is oldKey, with after. Either may be nil. It returns the change that holds after.
@@ -187,7 +189,7 @@ func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, 
 		if err != nil {
 			return err
 		}
-		editor.statement.recordDuplicate(existingKey)
+		editor.recordDuplicate(existingKey)
 		editor.duplicate, editor.duplicateKey = existing, key
 		return editor.makeDuplicateError(key, newKey, fields)
 	}

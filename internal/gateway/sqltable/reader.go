@@ -48,6 +48,8 @@ type Reader struct {
 	options    ReadOptions
 	isLocking  bool
 	prefetched *prefetchedReads
+	// recordsSnapshotRows is set while the transaction needs the keys of the rows that a plain read returns.
+	recordsSnapshotRows bool
 
 	// spans have not been started; scans have, and the first of them is being returned.
 	spans         []*pb.Span
@@ -76,6 +78,8 @@ type ReadOptions struct {
 	Condition Condition
 	// IgnoresGaps is set if a write need not exclude other inserts of matching rows.
 	IgnoresGaps bool
+	// IsOnlyRead is set if the statement reads no other table.
+	IsOnlyRead bool
 	// ChargeMemory, unless nil, receives the bytes of the batches and of the next row before ReadRow decodes that.
 	ChargeMemory func(byteCount int64) error
 }
@@ -107,6 +111,7 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		// The locks of an autocommit query would be released at once.
 		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
 	}
+	reader.recordsSnapshotRows = !statement.transaction.isAutocommit && reader.view == statement.transaction.started.GetSnapshot()
 	if path.RowLimit > 0 {
 		reader.batchSize = int(min(path.RowLimit, maxBatchSize))
 	}
@@ -117,12 +122,16 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 // stored row has no tuple if the path is a covering index.
 func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored StoredRow, err error) {
 	if stored.key, stored.tuple, err = reader.readFields(ctx); err != nil {
+		if err == io.EOF {
+			reader.recordCompleteRead()
+		}
 		return stored, reader.statement.recordError(err)
 	}
 	if err := reader.statement.checkReadRow(ctx, reader.table.schema, stored); err != nil {
 		return stored, reader.statement.recordError(err)
 	}
 	reader.record.CountRow()
+	reader.recordsSnapshotRows = reader.recordsSnapshotRows && reader.statement.transaction.started.RecordSnapshotRow(stored.key)
 	// A row that the statement keeps must not keep its whole page.
 	if reader.isLocking {
 		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, slices.Clone(stored.key))
@@ -154,7 +163,7 @@ func (reader *Reader) GetBatchBytes() int {
 	return max(reader.scanBytes, reader.pageBytes) + reader.tupleBytes
 }
 
-// readFields loads the next row into fields. For an entry, it returns the row key only if the reader is locking.
+// readFields loads the next row into fields. For an entry, it returns the row key only if the reader needs it.
 func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err error) {
 	switch encoder := reader.path.Key.Encoder; {
 	case reader.path.IsRowKeyList || !reader.path.IsCovering:
@@ -163,7 +172,7 @@ func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err
 		rowKey, tuple, err = reader.scanNextKey(ctx)
 	default:
 		entry, _, err := reader.scanNextKey(ctx)
-		if err == nil && reader.isLocking {
+		if err == nil && (reader.isLocking || reader.recordsSnapshotRows) {
 			rowKey, err = encoder.AppendRowKey(nil, entry)
 		}
 		if err != nil {

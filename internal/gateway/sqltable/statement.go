@@ -55,8 +55,8 @@ type Statement struct {
 	firstSchema     *Schema
 	firstRow        StoredRow
 	readRecords     []readRecord
-	// duplicates is nil until recordDuplicate needs it.
-	duplicates *txn.ReadRecord
+	// reusedView is set by ReuseEarlierRead.
+	reusedView txn.View
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
 	hasSetInsertID bool
 	storageError   error
@@ -152,6 +152,9 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	}
 	var lockMemory sqlmemory.Reservation
 	for _, rowKey := range statement.lockedRowKeys {
+		if !statement.IsWrite {
+			started.RecordLockedRow(rowKey)
+		}
 		previousBytes := started.GetMemoryBytes()
 		if err := started.Lock(rowKey); err != nil {
 			return err

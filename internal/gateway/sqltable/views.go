@@ -3,6 +3,7 @@ package sqltable
 // As in InnoDB, a write and a locking read see the latest commits, and any other query sees the snapshot.
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -15,6 +16,8 @@ import (
 type Condition interface {
 	// CopyCondition returns a test of a row, indexed by column, that stays valid after the statement. It may return nil.
 	CopyCondition() func(values sql.Row) (mayMatch bool)
+	// CopyDescription returns a function whose results are equal only for conditions that select the same rows, or are empty.
+	CopyDescription() func() string
 }
 
 // getView returns what the statement reads of table.
@@ -26,7 +29,41 @@ func (statement *Statement) getView(table *Table) txn.View {
 	if transaction.Isolation == Serializable && !transaction.isAutocommit {
 		transaction.started.RequireLatestReads()
 	}
-	return transaction.started.View
+	return cmp.Or(statement.reusedView, transaction.started.View)
+}
+
+// completeRead is a statement's read of all rows of one table that satisfy a condition.
+type completeRead struct {
+	record *txn.ReadRecord
+	// describeCondition is a result of Condition.CopyDescription.
+	describeCondition func() string
+}
+
+// ReuseEarlierRead precedes the reads of a statement whose only condition is condition. If the last such statement
+// on the table had the same one, this one sees the same rows, as it would under InnoDB's locks.
+func (table *Table) ReuseEarlierRead(condition Condition) {
+	statement := table.session.GetStatement()
+	earlier, isPresent := statement.transaction.completeReads[table.schema]
+	if !isPresent || !statement.IsWrite && !table.isLocking {
+		return
+	}
+	if description := earlier.describeCondition(); description != "" && description == condition.CopyDescription()() {
+		if view, isReused := statement.transaction.started.ReuseTimestamp(earlier.record); isReused {
+			statement.reusedView = view
+		}
+	}
+}
+
+// recordCompleteRead follows the reader's last row.
+func (reader *Reader) recordCompleteRead() {
+	transaction := reader.statement.transaction
+	if reader.record == nil || transaction.isAutocommit || !reader.options.IsOnlyRead || reader.path.IsRowKeyList || reader.record.IsEmpty() {
+		return
+	}
+	if transaction.completeReads == nil {
+		transaction.completeReads = map[*Schema]completeRead{}
+	}
+	transaction.completeReads[reader.table.schema] = completeRead{reader.record, reader.options.Condition.CopyDescription()}
 }
 
 // makeScanOptions returns the options that every scan of key needs.
@@ -63,9 +100,13 @@ func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, o
 			return existing.ReadRecord
 		}
 	}
-	record := &txn.ReadRecord{Gaps: selectValue(table.isLocking, txn.GapsOfEmptyResult, selectValue(options.IgnoresGaps, txn.GapsIgnored, txn.GapsOfOwnInserts))}
+	record := &txn.ReadRecord{Gaps: selectValue(table.isLocking, txn.GapsOfEmptyResult, txn.GapsOfOwnInserts), FieldIndexes: append([]int{}, options.ColumnIndexes...)}
 	if options.Condition != nil && !path.IsRowKeyList {
 		record.MayMatch = transaction.makeTupleTest(table.schema, options.ColumnIndexes, options.Condition.CopyCondition())
+	}
+	// The target of a join has gaps only if a condition of its own limits them.
+	if options.IgnoresGaps && !table.isLocking && (!options.IsWriteTarget || !path.IsRestricted() && record.MayMatch == nil) {
+		record.Gaps = txn.GapsIgnored
 	}
 	statement.readRecords = append(statement.readRecords, readRecord{record, options.Condition, options.IsWriteTarget})
 	transaction.started.AddReadRecord(record)
@@ -105,18 +146,18 @@ func (transaction *Transaction) makeTupleTest(schema *Schema, columnIndexes []in
 	}
 }
 
-// recordDuplicate makes the commit validate the existing row on which the statement's outcome depends.
-func (statement *Statement) recordDuplicate(rowKey []byte) {
-	switch transaction := statement.transaction; {
+// recordDuplicate makes the commit validate the unique values of the existing row on which the statement's outcome depends.
+func (editor *editor) recordDuplicate(rowKey []byte) {
+	switch transaction := editor.statement.transaction; {
 	case transaction.isAutocommit || transaction.Isolation == ReadCommitted:
 	case transaction.Isolation == Serializable:
 		transaction.started.RequireLatestReads()
 	default:
-		if statement.duplicates == nil {
-			statement.duplicates = &txn.ReadRecord{}
-			transaction.started.AddReadRecord(statement.duplicates)
+		if editor.duplicates == nil {
+			editor.duplicates = &txn.ReadRecord{FieldIndexes: editor.schema.listUniqueFields()}
+			transaction.started.AddReadRecord(editor.duplicates)
 		}
-		statement.duplicates.AddRowKeys(rowKey)
+		editor.duplicates.AddRowKeys(rowKey)
 	}
 }
 
@@ -137,4 +178,17 @@ func (editor *editor) checkDuplicate(ctx context.Context, existing [][]byte) err
 		}
 	}
 	return transaction.started.CheckDuplicate(ctx, rowKey, entries)
+}
+
+// listUniqueFields returns the fields of the unique secondary indexes, and never nil.
+func (schema *Schema) listUniqueFields() []int {
+	fieldIndexes := []int{}
+	for _, key := range schema.maintainedIndexes {
+		for _, index := range key.Encoder.GetFieldIndexes() {
+			if key.Descriptor.IsUnique {
+				fieldIndexes = append(fieldIndexes, int(index))
+			}
+		}
+	}
+	return fieldIndexes
 }

@@ -45,7 +45,7 @@ COMMIT => error 1213
 BEGIN
 INSERT INTO other SELECT id, v FROM t WHERE v = 2
 b> INSERT INTO t (id, v) VALUES (5, 2)
-DELETE FROM t WHERE v = 2
+DELETE FROM t WHERE v BETWEEN 2 AND 3
 COMMIT => error 1213
 BEGIN
 DELETE FROM t WHERE k = 8
@@ -114,4 +114,74 @@ BEGIN
 SELECT v FROM other WHERE id = 1 => 90
 b> INSERT INTO t (id, k) VALUES (100, 100)
 DELETE FROM t WHERE k = 100
+COMMIT => error 1213
+
+-- A write of a row that a plain read has returned loses no update, unless a locking read has returned it since.
+CREATE TABLE jobs (id INT PRIMARY KEY, state INT, name INT UNIQUE, v INT, KEY by_state (state))
+INSERT INTO jobs VALUES (1, 0, 1, 100), (2, 0, 2, 100)
+BEGIN
+SELECT v FROM jobs WHERE id = 1 => 100
+b> UPDATE jobs SET v = v + 10 WHERE id = 1
+UPDATE jobs SET v = 110 WHERE id = 1
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(*) FROM jobs FORCE INDEX (by_state) WHERE state = 0 => 2
+b> UPDATE jobs SET v = v + 10
+SELECT v FROM jobs WHERE id = 1 FOR UPDATE => 120
+UPDATE jobs SET v = 121 WHERE id = 1
+COMMIT
+BEGIN
+SELECT COUNT(*) FROM jobs FORCE INDEX (by_state) WHERE state = 0 => 2
+b> UPDATE jobs SET v = v + 10
+UPDATE jobs SET state = 1 WHERE id = 2
+COMMIT => error 1213
+
+-- A repeated condition finds the same rows, as if the other inserts had waited.
+BEGIN
+SELECT id FROM jobs WHERE state = 0 ORDER BY id FOR UPDATE => 1 | 2
+b> INSERT INTO jobs VALUES (3, 0, 3, 0), (4, 4, 4, 0)
+INSERT INTO other VALUES (200, 0)
+UPDATE jobs SET state = 1 WHERE state = 0
+COMMIT
+BEGIN
+INSERT INTO other SELECT id + 200, v FROM jobs WHERE state = 1
+b> INSERT INTO jobs VALUES (5, 1, 5, 0)
+DELETE FROM jobs WHERE state = 1
+COMMIT
+BEGIN
+UPDATE jobs SET v = 1 WHERE state = 0
+b> INSERT INTO jobs VALUES (6, 4, 6, 0)
+UPDATE jobs SET v = 1 WHERE state = 4
+COMMIT
+SELECT id, state, v FROM jobs ORDER BY id => 3,0,1 | 4,4,1 | 5,1,0 | 6,4,1
+
+-- Columns that a statement has not read, and keys that a hash join has not probed, do not conflict.
+BEGIN
+INSERT INTO other SELECT 300, state FROM jobs WHERE id = 3
+INSERT IGNORE INTO jobs VALUES (9, 0, 3, 0)
+b> UPDATE jobs SET v = v + 1
+INSERT INTO other SELECT 301, state FROM jobs WHERE id = 4
+INSERT IGNORE INTO jobs VALUES (9, 0, 4, 0)
+COMMIT
+BEGIN
+INSERT INTO jobs (id, v) SELECT other.id, other.id FROM other LEFT JOIN jobs ON jobs.v = other.id WHERE jobs.id IS NULL AND other.id >= 300
+b> INSERT INTO jobs (id, v) VALUES (10, -1)
+COMMIT
+BEGIN
+INSERT INTO jobs (id, v) SELECT other.id, other.id FROM other LEFT JOIN jobs ON jobs.v = other.id WHERE jobs.id IS NULL AND other.id >= 200
+b> INSERT INTO jobs (id, v) VALUES (11, 201)
+COMMIT => error 1213
+
+-- The target of a join that matches nothing has gaps too.
+BEGIN
+UPDATE jobs JOIN (SELECT 0 AS zero) AS constants ON v = zero SET v = 1 WHERE state = 7
+b> INSERT INTO jobs (id, state, v) VALUES (12, 7, 0)
+INSERT INTO jobs (id, state, v) VALUES (13, 7, 0)
+COMMIT => error 1213
+
+-- An index and its table agree on a row whose lock is lost.
+BEGIN
+SELECT state FROM jobs WHERE id = 3 FOR UPDATE => 0
+b> UPDATE jobs SET state = 8 WHERE id = 3
+SELECT id, v FROM jobs FORCE INDEX (by_state) WHERE state = 8 FOR UPDATE => 3,2
 COMMIT => error 1213

@@ -49,11 +49,6 @@ BEGIN
 SELECT v FROM other WHERE id = 1 => 3
 b> UPDATE other SET v = 4 WHERE id = 1
 INSERT INTO other VALUES (1, 0) ON DUPLICATE KEY UPDATE v = 3
-COMMIT
-BEGIN
-INSERT INTO other VALUES (1, 0) ON DUPLICATE KEY UPDATE v = 3
-SELECT ROW_COUNT() => 0
-b> UPDATE other SET v = 4 WHERE id = 1
 COMMIT => error 1213
 
 -- A multi-table UPDATE fails instead of skipping a row that has the hash of another.

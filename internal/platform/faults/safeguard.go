@@ -36,6 +36,7 @@ const (
 	StatementTimestamp    Safeguard = "statement_timestamp"
 	ConflictTimestamp     Safeguard = "conflict_timestamp"
 	CommonTimestamp       Safeguard = "common_timestamp"
+	SnapshotRowConflict   Safeguard = "snapshot_row_conflict"
 	GapValidation         Safeguard = "gap_validation"
 	IndexOverlay          Safeguard = "index_overlay"
 	// Without CommitRecord, a gateway stages its commits, so that their recovery can be tested.

@@ -1,0 +1,82 @@
+package txn
+
+// A client may compute a write from a row that it has read from the snapshot. Such a row conflicts with every
+// version since that read, although the write itself reads the latest one. InnoDB would lose the other update.
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// maxSnapshotRowCount rows are recorded singly. A further one stands for all rows of its table.
+	maxSnapshotRowCount = 1 << 16
+	snapshotRowBytes    = 48
+)
+
+// snapshotRows has the timestamps at which the client has last seen rows. It is not safe for concurrent use.
+type snapshotRows struct {
+	// byKeyHash has 0 for a row that a locking read has returned since. It takes precedence over byKeyspaceID.
+	byKeyHash    map[xxh3.Uint128]uint64
+	byKeyspaceID map[uint32]uint64
+}
+
+// RecordSnapshotRow follows the read of a row from the snapshot of an interactive transaction. It
+// returns false if the statement need not record further rows of that table.
+func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRows bool) {
+	state := transaction.interactive
+	if state == nil || faults.IsDisabled(faults.SnapshotRowConflict) {
+		return false
+	}
+	rows := &state.snapshotRows
+	if rows.byKeyHash == nil {
+		rows.byKeyHash, rows.byKeyspaceID = map[xxh3.Uint128]uint64{}, map[uint32]uint64{}
+	}
+	if len(rows.byKeyHash) < maxSnapshotRowCount {
+		rows.byKeyHash[xxh3.Hash128(rowKey)] = state.snapshotTimestamp
+		return true
+	}
+	if keyspaceID := keys.GetKeyspaceID(rowKey); rows.byKeyspaceID[keyspaceID] == 0 {
+		rows.byKeyspaceID[keyspaceID] = state.snapshotTimestamp
+	}
+	return false
+}
+
+// RecordLockedRow follows a locking read that has returned the latest version of a row to the client.
+func (transaction *Transaction) RecordLockedRow(rowKey []byte) {
+	if state := transaction.interactive; state.findSnapshotRead(rowKey) != 0 {
+		state.snapshotRows.byKeyHash[xxh3.Hash128(rowKey)] = 0
+	}
+}
+
+// findSnapshotRead returns 0 unless the client has last seen the row in a snapshot. state may be nil.
+func (state *interactiveState) findSnapshotRead(rowKey []byte) (timestamp uint64) {
+	if state == nil || state.snapshotRows.byKeyHash == nil {
+		return 0
+	}
+	if timestamp, isPresent := state.snapshotRows.byKeyHash[xxh3.Hash128(rowKey)]; isPresent {
+		return timestamp
+	}
+	return state.snapshotRows.byKeyspaceID[keys.GetKeyspaceID(rowKey)]
+}
+
+// getReadTimestamp returns the readTimestamp of added, which replaces previous. previous is the zero value for a new key.
+func (transaction *Transaction) getReadTimestamp(added, previous write) uint64 {
+	timestamp, state := transaction.identity.timestamp, transaction.interactive
+	if previous.key != nil && (previous.operation != pb.Operation_OPERATION_LOCK || state == nil) {
+		return cmp.Or(previous.readTimestamp, timestamp)
+	}
+	bounds := [4]uint64{previous.readTimestamp, added.readTimestamp}
+	if state != nil && added.isRow && added.readTimestamp == 0 {
+		bounds[2], bounds[3] = state.reusedTimestamp, state.findSnapshotRead(added.key)
+	}
+	for _, bound := range bounds {
+		timestamp = min(timestamp, cmp.Or(bound, timestamp))
+	}
+	return timestamp
+}
