@@ -41,7 +41,15 @@ BEGIN
 INSERT INTO t VALUES (5)
 CREATE TABLE t (id INT) => error 1050
 ROLLBACK
-b> SELECT id FROM t => 1 | 2 | 3 | 4 | 5
+BEGIN
+INSERT INTO t VALUES (6)
+OPTIMIZE TABLE t => error 1235
+ROLLBACK
+BEGIN
+INSERT INTO t VALUES (7)
+SET PASSWORD = '' => error 1235
+ROLLBACK
+b> SELECT id FROM t => 1 | 2 | 3 | 4 | 5 | 6 | 7
 DELETE FROM t
 
 -- These leave the transaction open.

@@ -25,6 +25,11 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		return 0, sqlerror.NewNotSupported("^ and || in one statement under PIPES_AS_CONCAT; use CONCAT")
 	case source.matchesAt(0, "CHECK", "TABLE"):
 		return 0, sqlerror.NewNotSupported("CHECK TABLE; run `rangefill index verify`")
+	case source.matchesAt(0, "OPTIMIZE|REPAIR", "TABLE|TABLES|LOCAL|NO_WRITE_TO_BINLOG"), source.matchesAt(0, "CACHE|LOAD", "INDEX"):
+		// The parser would report a syntax error, which has no implicit commit.
+		return 0, sqlerror.NewNotSupported("OPTIMIZE TABLE, REPAIR TABLE and key caches")
+	case source.matchesAt(0, "SET", "PASSWORD"):
+		return 0, sqlerror.NewNotSupported("SET PASSWORD; use ALTER USER")
 	case source.matchesAt(0, "CREATE|ALTER", routines), source.matchesAt(0, "CREATE|ALTER", "DEFINER") && source.countMatches(routines) > 0:
 		return 0, sqlerror.NewNotSupported("triggers, stored routines and events")
 	case source.matchesAt(0, "COMMIT|ROLLBACK") && source.countMatches("AND", "CHAIN")+source.countMatches("COMMIT|ROLLBACK|WORK|CHAIN", "RELEASE") > 0:
