@@ -58,6 +58,7 @@ type Options struct {
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
 	redirectLibraryLogs()
 	cluster := sqltable.NewCluster(environment.Meta, environment.Config.LeaseTTL)
+	cluster.Leases.GatewayName = fmt.Sprintf("%s (%s)", environment.Config.Name, environment.Config.AdvertiseAddress)
 	executor, err := sqlexec.NewExecutor(cluster, environment.RootPassword)
 	if err == nil {
 		err = applyLimits(&options, executor)

@@ -34,7 +34,7 @@ func (fixture *fixture) startJob(statement string, jobCount int) (connectionID s
 	connectionID, waitForResult = fixture.startStatement(statement)
 	waitUntil(fixture, func() bool {
 		count, err := queryText(fixture.Context(), fixture.getSession("b"),
-			"SELECT COUNT(*) FROM rangefill.jobs WHERE state NOT IN ('public', 'rolled_back') AND table_name = '"+fixture.database+".t'")
+			"SELECT COUNT(*) FROM rangefill.jobs WHERE kind = 'index_build' AND state NOT IN ('public', 'rolled_back') AND table_name = '"+fixture.database+".t'")
 		return err == nil && count == fmt.Sprint(jobCount)
 	})
 	return connectionID, waitForResult

@@ -42,7 +42,6 @@ var reproductions = map[string]reproduction{
 	"former_meta_members_exit_after_recovery":  {isSlow: true, isRacy: true},
 	"previous_definition_is_inconsistent":      {isSlow: true},
 	"apply_lag_delays_failover":                {isSlow: true, isRacy: true},
-	"unique_build_admits_plain_duplicate":      {},
 	"rare_forms_are_rejected":                  {},
 }
 

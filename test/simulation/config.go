@@ -43,6 +43,12 @@ type Workload struct {
 	IsBulkLoaded bool
 	// StagesCommits creates the staged locks that data of format 3 can hold.
 	StagesCommits bool
+	// CyclesIndexes changes an index continuously, beside transactions that span those changes. It requires BuildCount = 0.
+	CyclesIndexes bool
+	// The share of those transactions, and of their writers that then stay open for over a lease.
+	SpanningProbability, LongWriterProbability float64
+	// ForbidsSchemaFailures checks G8, in a run without faults.
+	ForbidsSchemaFailures bool
 	// ReportsLatency lets the transactions pace the builds.
 	ReportsLatency bool
 	// Each gateway has SessionCount sessions, which wait for a mean of StatementInterval between transactions.
@@ -79,6 +85,8 @@ type Faults struct {
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.
 	ExpiredLeaseProbability float64
+	// These delay the extension of a retained schema lease, and a list that has one.
+	LateRetentionProbability, LateLeaseListProbability float64
 	// LateIngestProbability delays an ingest between the check of its claim and its proposal.
 	LateIngestProbability float64
 	// PreemptionProbability applies whenever a task is about to run.
@@ -146,6 +154,7 @@ type Statistics struct {
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
 	EmptyDiskCount, RemovedStoreCount                                                 int
+	NewerVersionWriteCount, RetainedWriterCount, ReplacementCount                     int
 	StepCount, SimulatedSeconds                                                       int
 }
 

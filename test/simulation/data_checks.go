@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
@@ -29,8 +30,8 @@ func (attempt *transaction) compareIndexesWithTable(ctx context.Context) error {
 		attempt.record.recordRead(getVersion(rowID, fields))
 	}
 	rows = slices.DeleteFunc(rows, func(fields row) bool { return fields == nil })
-	for _, index := range attempt.lease.Table.Indexes {
-		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
+	for _, index := range attempt.getTable().Indexes {
+		if index.State != pb.IndexState_INDEX_STATE_PUBLIC || !catalog.IsIndexReadable(index, attempt.GetMinTimestamp()) {
 			continue
 		}
 		var entries [][]byte
@@ -94,8 +95,8 @@ func (world *world) checkFinalState(ctx context.Context, checker *gateway) error
 	if err != nil && !world.isTableDropped {
 		return err
 	}
-	if world.isTableDropped {
-		if err := world.retryUntilSuccess(ctx, "drop the retired keyspaces", world.checkNoRetiredKeyspace); err != nil {
+	for _, prefix := range []string{txn.RetiredKeyspacePrefix, "dropped-indexes/"} {
+		if err := world.retryUntilSuccess(ctx, "delete the dropped keyspaces", func(ctx context.Context) error { return world.checkNoKey(ctx, prefix) }); err != nil {
 			return err
 		}
 	}
@@ -112,16 +113,16 @@ func (world *world) checkFinalState(ctx context.Context, checker *gateway) error
 	world.countCompactedReplicas()
 	return errors.Join(err, world.retryUntilSuccess(ctx, "read the table and its indexes", func(ctx context.Context) error {
 		return checker.runExplicit(ctx, func(attempt *transaction) error {
-			if attempt.lease.Table.Version != table.Version {
-				return fmt.Errorf("leased version=%d (expected %d)", attempt.lease.Table.Version, table.Version)
+			if attempt.getTable().Version != table.Version {
+				return fmt.Errorf("leased version=%d (expected %d)", attempt.getTable().Version, table.Version)
 			}
 			return attempt.compareIndexesWithTable(ctx)
 		})
 	}))
 }
 
-func (world *world) checkNoRetiredKeyspace(ctx context.Context) error {
-	entries, _, err := world.metadata.List(ctx, txn.RetiredKeyspacePrefix)
+func (world *world) checkNoKey(ctx context.Context, prefix string) error {
+	entries, _, err := world.metadata.List(ctx, prefix)
 	if len(entries) > 0 {
 		return fmt.Errorf("key %q remains", entries[0].Key)
 	}

@@ -34,9 +34,10 @@ type gateway struct {
 // transaction is one attempt.
 type transaction struct {
 	*txn.Transaction
-	gateway *gateway
-	lease   *catalog.Lease
-	record  *transactionRecord
+	gateway      *gateway
+	reference    catalog.Reference
+	isAutocommit bool
+	record       *transactionRecord
 	// stallsInCommit makes the commit slow while it holds its locks.
 	stallsInCommit bool
 	// commitTimestamp is the last one that the commit has tried.
@@ -70,7 +71,7 @@ func (gateway *gateway) runExplicit(ctx context.Context, body func(*transaction)
 
 // runQuery reads one row without a timestamp, and sometimes another one.
 func (gateway *gateway) runQuery(ctx context.Context, rowID int) (err error) {
-	attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction()}
+	attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction(), isAutocommit: true}
 	if attempt.Transaction, err = gateway.transactions.BeginQuery(ctx, attempt.checkLease); err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (gateway *gateway) overtakeCommit(ctx context.Context, rowID int) {
 func (gateway *gateway) runAutocommit(ctx context.Context, body func(*transaction) error) (err error) {
 	var plan *txn.RetryPlan
 	for range maxAttemptCount {
-		attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction()}
+		attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction(), isAutocommit: true}
 		if plan == nil {
 			attempt.Transaction, err = gateway.transactions.BeginSpeculative(ctx, attempt.checkLease)
 		} else {
@@ -129,16 +130,13 @@ func (gateway *gateway) runAutocommit(ctx context.Context, body func(*transactio
 }
 
 func (attempt *transaction) checkLease(timestamp uint64) error {
-	if attempt.lease == nil {
-		return nil
-	}
-	return attempt.lease.CheckTimestamp(timestamp)
+	return attempt.reference.CheckTimestamp(timestamp)
 }
 
 func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transaction) error) (err error) {
 	gateway := attempt.gateway
-	if attempt.lease, err = gateway.leases.Acquire(ctx, databaseName, tableName, attempt.GetMinTimestamp()); err == nil {
-		defer attempt.lease.Release()
+	if err = attempt.useTable(ctx, attempt.GetMinTimestamp(), false); err == nil {
+		defer attempt.reference.Release()
 		err = body(attempt)
 	}
 	if err != nil {
@@ -160,7 +158,9 @@ func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transac
 			return err
 		})
 	}
-	attempt.recordOutcome(err)
+	if attempt.recordOutcome(err); !attempt.isAutocommit {
+		gateway.world.checkSchemaFailure(err)
+	}
 	return err
 }
 
@@ -218,6 +218,9 @@ func getRowID(rowKey []byte) int { return int(rowcodec.DecodeInteger(rowKey[keys
 // writeRow replaces previous by next. Unless isRead, the row is inserted on the condition that it is absent.
 func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, next row, isRead bool) error {
 	world := attempt.gateway.world
+	if err := attempt.useTable(ctx, attempt.GetMinTimestamp(), true); err != nil {
+		return err
+	}
 	attempt.record.recordWrite(getVersion(rowID, previous), getVersion(rowID, next))
 	switch rowKey := world.makeRowKey(rowID); {
 	case next == nil:
@@ -229,7 +232,7 @@ func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, n
 	default:
 		requireNoError(attempt.Insert(rowKey, mustSucceed(world.codec.MakeTuple(next))))
 	}
-	for _, index := range attempt.lease.Table.Indexes {
+	for _, index := range attempt.getTable().Indexes {
 		if err := attempt.writeEntries(ctx, index, rowID, world.makeEntry(index, previous), world.makeEntry(index, next)); err != nil {
 			return err
 		}
@@ -238,7 +241,7 @@ func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, n
 }
 
 func (attempt *transaction) writeEntries(ctx context.Context, index *pb.Index, rowID int, oldEntry, newEntry []byte) error {
-	if bytes.Equal(oldEntry, newEntry) {
+	if index.IsAbandoned || bytes.Equal(oldEntry, newEntry) {
 		return nil
 	}
 	if oldEntry != nil {
@@ -255,14 +258,16 @@ func (attempt *transaction) writeEntries(ctx context.Context, index *pb.Index, r
 		return nil
 	}
 	requireNoError(attempt.LockEntry(prefix))
-	return attempt.visitSpan(ctx, &pb.Span{StartKey: prefix, EndKey: keys.MakePrefixEnd(prefix)}, txn.ScanOptions{IsKeysOnly: true}, func(entry, _ []byte) error {
+	options := txn.ScanOptions{IsKeysOnly: true, MinTimestamp: catalog.GetMinSearchTimestamp(attempt.getTable(), index)}
+	entries := attempt.Scan(&pb.Span{StartKey: prefix, EndKey: keys.MakePrefixEnd(prefix)}, options)
+	return visitPairs(ctx, entries, func(entry, _ []byte) error {
 		otherKey := mustSucceed(encoder.AppendRowKey(nil, entry))
 		if getRowID(otherKey) == rowID {
 			return nil
 		}
 		// Until the index is public, only the row is authoritative.
 		tuple, _, err := attempt.Get(ctx, otherKey)
-		if bytes.HasPrefix(world.makeEntry(index, world.decodeRow(getRowID(otherKey), tuple)), prefix) {
+		if bytes.HasPrefix(world.makeEntry(index, world.decodeRow(getRowID(otherKey), tuple)), prefix) || entries.IsAheadOfView() {
 			return errDuplicateEntry
 		}
 		return err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"time"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
@@ -129,8 +130,8 @@ func (attempt *transaction) compareOwnIndexes(ctx context.Context, view txn.View
 		rows = append(rows, world.decodeRow(getRowID(key), tuple))
 		return nil
 	})
-	for _, index := range attempt.lease.Table.Indexes {
-		if err != nil || index.State != pb.IndexState_INDEX_STATE_PUBLIC || index.PublicTimestamp > attempt.GetMinTimestamp() {
+	for _, index := range attempt.getTable().Indexes {
+		if err != nil || index.State != pb.IndexState_INDEX_STATE_PUBLIC || !catalog.IsIndexReadable(index, attempt.GetMinTimestamp()) {
 			continue
 		}
 		options := txn.ScanOptions{IsKeysOnly: true, Index: &txn.Index{

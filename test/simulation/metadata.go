@@ -84,11 +84,13 @@ func (client *metadataClient) List(ctx context.Context, prefix string) ([]metakv
 	if prefix == metakv.ReaderHoldPrefix && client.world.config.HasExpiredHolds && client.world.areFaultsActive {
 		result.entries = nil
 	}
+	client.delayLeaseList(ctx, prefix, result.entries)
 	return result.entries, result.revision, err
 }
 
 // Commit implements metakv.Store.
 func (client *metadataClient) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
+	client.delayRetention(ctx, operations)
 	if client.onCommit != nil {
 		client.onCommit(ctx)
 		defer client.onCommit(ctx)

@@ -36,7 +36,45 @@ func useSlowTransactions(config *Config) {
 	config.StallProbability, config.LargeTransactionProbability, config.SessionCount = 0.2, 0.1, 8
 }
 
+func useIndexCycles(config *Config) {
+	config.CyclesIndexes, config.BuildCount, config.SpanningProbability, config.LongWriterProbability, config.FaultDuration = true, 0, 0.4, 0.15, 12*time.Second
+	config.RowCount, config.SessionCount, config.StallProbability, config.LargeTransactionProbability, config.ReportsLatency = 20, 4, 0, 0, false
+}
+
+// useLongWriters leaves out the other writers, with which most long ones would conflict.
+func useLongWriters(config *Config) {
+	useIndexCycles(config)
+	config.SpanningProbability, config.LongWriterProbability, config.HotRowProbability, config.SessionCount, config.FaultDuration = 1, 1, 0, 2, 30*time.Second
+}
+
 var scenarios = map[string]scenario{
+	"index_changes": {
+		adjust: func(config *Config) {
+			useIndexCycles(config)
+			config.ForbidsSchemaFailures = true
+		},
+		getCounts: func(total Statistics) []int {
+			return []int{total.NewerVersionWriteCount, total.RetainedWriterCount, total.ReplacementCount}
+		},
+	},
+	"late_lease_lists": {
+		faults:    Faults{LateLeaseListProbability: 0.5},
+		adjust:    useLongWriters,
+		getCounts: func(total Statistics) []int { return []int{total.RetainedWriterCount} },
+	},
+	"late_lease_extensions": {
+		faults:    Faults{LateRetentionProbability: 0.7},
+		adjust:    useLongWriters,
+		getCounts: func(total Statistics) []int { return []int{total.RetainedWriterCount} },
+	},
+	"index_changes_under_faults": {
+		faults: Faults{
+			FaultInterval: 1500 * time.Millisecond, GatewayWeight: 3, WorkerWeight: 3, MetaWeight: 1, ControlWeight: 2, CommitFaultProbability: 0.01,
+			LossProbability: 0.002, LongDelayProbability: 0.002, PreemptionProbability: 0.05,
+		},
+		adjust:    useIndexCycles,
+		getCounts: func(total Statistics) []int { return []int{total.RetainedWriterCount, total.ReplacementCount} },
+	},
 	"worker_faults": {
 		faults:    Faults{WorkerWeight: 1, CommitFaultProbability: 0.08},
 		getCounts: func(total Statistics) []int { return []int{total.OwnerReturnCount, total.RestartCount} },

@@ -214,6 +214,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	for buildIndex := range world.config.BuildCount {
 		world.startClient(func(ctx context.Context) { world.buildIndexes(ctx, buildIndex) })
 	}
+	if world.config.CyclesIndexes {
+		world.startClient(world.cycleIndexes)
+	}
 	world.phase = "wait for the jobs"
 	_ = world.client.sleep(ctx, world.config.FaultDuration)
 	world.endFaults()

@@ -82,6 +82,8 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		if gateway.runExplicit(ctx, makeUpdate(world.drawRowIDs(largeRowCount))) == nil {
 			world.statistics.LargeCommitCount++
 		}
+	case world.config.CyclesIndexes && world.drawFault(world.config.SpanningProbability):
+		gateway.runSpanningTransaction(ctx)
 	case world.drawChance(world.config.InteractiveProbability):
 		gateway.runInteractive(ctx)
 	case choice < 7:

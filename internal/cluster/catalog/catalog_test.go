@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/cluster/txn"
@@ -42,6 +43,8 @@ func (cluster *fakeCluster) CreateKeyspace(ctx context.Context, lease metakv.Lea
 	_, err := cluster.store.Commit(ctx, nil, metakv.PutWithLease(metakv.MakeKeyspaceKey(keyspaceID), nil, lease))
 	return keyspaceID, err
 }
+
+func (*fakeCluster) RequireFeature(context.Context, clusterversion.Feature) error { return nil }
 
 func (*fakeCluster) PersistPosition(context.Context, *pb.PersistPositionRequest) error { return nil }
 
@@ -115,9 +118,16 @@ func (fixture *fixture) getTimestamp() uint64 {
 }
 
 func (fixture *fixture) acquireLease(manager *LeaseManager, name string) *Lease {
-	lease, err := manager.Acquire(fixture.ctx, "shop", name, fixture.getTimestamp())
+	lease, err := acquireForStatement(fixture.ctx, manager, "shop", name, fixture.getTimestamp())
 	require.NoError(fixture.t, err)
 	return lease
+}
+
+// acquireForStatement returns the lease of an autocommit query.
+func acquireForStatement(ctx context.Context, manager *LeaseManager, database, table string, readTimestamp uint64) (*Lease, error) {
+	var reference Reference
+	err := manager.UpdateReference(ctx, &reference, Access{Database: database, Table: table, ReadTimestamp: readTimestamp, IsRetryable: true})
+	return reference.Lease, err
 }
 
 func (fixture *fixture) publishNext(current Table) Table {
@@ -228,7 +238,7 @@ func TestVersionIsNotUsedBeforeItsActivation(t *testing.T) {
 		manager, _ := fixture.startGateway(false)
 		startTimestamp := fixture.getTimestamp()
 		fixture.publishNext(fixture.orders)
-		_, err := manager.Acquire(fixture.ctx, "shop", "orders", startTimestamp)
+		_, err := acquireForStatement(fixture.ctx, manager, "shop", "orders", startTimestamp)
 		require.ErrorIs(t, err, ErrSchemaChanged)
 	})
 }
@@ -297,7 +307,7 @@ func TestAbandonedReplacementIsUndone(t *testing.T) {
 		_, err := fixture.withEmptyKeyspaces(fixture.ctx, fixture.orders.Table, func(next *pb.Table, lease metakv.LeaseID) (Table, error) {
 			return fixture.ReplaceKeyspaces(fixture.ctx, fixture.orders, Replacement{Next: next, Lease: lease, Check: func(ctx context.Context) error {
 				require.NoError(t, fixture.store.RevokeLease(ctx, lease))
-				_, err := manager.Acquire(ctx, "shop", "orders", fixture.getTimestamp())
+				_, err := acquireForStatement(ctx, manager, "shop", "orders", fixture.getTimestamp())
 				require.ErrorIs(t, err, ErrSchemaChanged)
 				return nil
 			}})

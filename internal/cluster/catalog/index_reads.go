@@ -26,7 +26,7 @@ func (lease *Lease) IsSuperseded() bool {
 }
 
 // CheckIndexRead follows each read through index, which is verified in the lease's version. It fails with
-// ErrSchemaChanged if the index has been marked or removed since, because a loss does not wait for an expired lease.
+// ErrSchemaChanged if the index has been marked or deleted since, because a loss does not wait for an expired lease.
 func (lease *Lease) CheckIndexRead(ctx context.Context, index *pb.Index) error {
 	if lease.isRecentlyRenewed() {
 		return nil
@@ -35,9 +35,13 @@ func (lease *Lease) CheckIndexRead(ctx context.Context, index *pb.Index) error {
 	if err != nil && !errors.Is(err, ErrTableNotFound) {
 		return err
 	}
-	if !slices.ContainsFunc(current.GetIndexes(), func(latest *pb.Index) bool {
-		return latest.KeyspaceId == index.KeyspaceId && latest.VerifiedTimestamp == index.VerifiedTimestamp && current.FindUnverifiedIndex(latest) == nil
-	}) {
+	var isIntact bool
+	if position := slices.IndexFunc(current.GetIndexes(), func(latest *pb.Index) bool { return latest.KeyspaceId == index.KeyspaceId }); position >= 0 {
+		isIntact = current.Indexes[position].VerifiedTimestamp == index.VerifiedTimestamp && current.FindUnverifiedIndex(index) == nil
+	} else if isIntact, err = lease.manager.catalog.isKeptForReaders(ctx, index); err != nil {
+		return err
+	}
+	if !isIntact {
 		return fmt.Errorf("%w: index %s of %s was dropped or marked as unverified after version %d",
 			ErrSchemaChanged, index.Name, lease.Table.GetQualifiedName(), lease.Table.Version)
 	}

@@ -15,12 +15,11 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
-	// DefaultLeaseTTL is how long a dead gateway or an open transaction delays a schema change.
+	// DefaultLeaseTTL is how long a dead gateway delays a schema change, and an open transaction any but an index change.
 	DefaultLeaseTTL = 10 * time.Second
 	renewalsPerTTL  = 4
 	// maxIdleRenewalCount is the number of renewals without a transaction after which a lease is released.
@@ -44,10 +43,15 @@ type Lease struct {
 	grantPrefix string
 	// expiryTimestamp is 0 until the grant is confirmed.
 	expiryTimestamp atomic.Uint64
+	// hasOutdatedIndexes means that an index change has superseded the lease, and stops new pins. isRelinquished
+	// means that the gateway has then given it up. Both are written under the manager's mutex.
+	hasOutdatedIndexes, isRelinquished atomic.Bool
 
 	// The manager's mutex guards the fields below.
 	referenceCount   int
 	idleRenewalCount int
+	// pinCounts holds the number of pinning references by connection id.
+	pinCounts map[uint32]int
 	// renewalUptime precedes the timestamp from which expiryTimestamp was computed.
 	renewalUptime time.Duration
 	// isRenewalSkipped makes the next transaction renew the lease first.
@@ -65,17 +69,38 @@ func (lease *Lease) CheckTimestamp(timestamp uint64) error {
 		return fmt.Errorf("%w: the lease on version %d of %s expired (timestamp=%d, expected < %d)",
 			ErrSchemaChanged, lease.Table.Version, lease.Table.GetQualifiedName(), timestamp, expiry)
 	}
+	if lease.isRelinquished.Load() {
+		return fmt.Errorf("%w: the indexes of %s have changed since version %d", ErrSchemaChanged, lease.Table.GetQualifiedName(), lease.Table.Version)
+	}
 	return nil
 }
 
-// Release returns the reference from one Acquire. The transaction has finished its commit.
+// Release returns one reference.
 func (lease *Lease) Release() {
-	manager := lease.manager
-	manager.condition.Lock()
-	defer manager.condition.Unlock()
-	lease.referenceCount--
-	if lease.referenceCount == 0 && lease.isSuperseded {
-		manager.startDeletion(lease)
+	lease.manager.condition.Lock()
+	defer lease.manager.condition.Unlock()
+	lease.removeReference()
+}
+
+// removeReference requires the manager's mutex.
+func (lease *Lease) removeReference() {
+	if lease.referenceCount--; !lease.isSuperseded {
+		return
+	}
+	if lease.referenceCount == 0 {
+		lease.manager.startDeletion(lease)
+	}
+	lease.manager.condition.Broadcast()
+}
+
+// replaceExpiry returns the operations that raise the lease's expiry in etcd. holders is empty unless the lease is retained.
+func (lease *Lease) replaceExpiry(expiry uint64, holders []byte) []metakv.Operation {
+	previousExpiry := lease.expiryTimestamp.Load()
+	if previousExpiry >= expiry {
+		return nil
+	}
+	return []metakv.Operation{
+		metakv.Put(lease.grantPrefix+strconv.FormatUint(expiry, 10), holders), metakv.Delete(lease.grantPrefix + strconv.FormatUint(previousExpiry, 10)),
 	}
 }
 
@@ -88,6 +113,9 @@ func makeTableName(database, table string) tableName {
 // LeaseManager caches the catalog for one gateway. It makes no etcd request for a transaction on a
 // table in recent use. Its watch only speeds up schema changes; safety rests on the leases.
 type LeaseManager struct {
+	// GatewayName tells an operator where the connections of a retained lease are. It is set before Run.
+	GatewayName string
+
 	catalog *Catalog
 	ttl     time.Duration
 	mirror  *metakv.Mirror
@@ -99,6 +127,7 @@ type LeaseManager struct {
 	// loadingNames holds the names for which a grant or an urgent renewal is in progress.
 	loadingNames  map[tableName]bool
 	deletionCount int
+	isStopped     bool
 }
 
 // NewLeaseManager returns a manager whose leases last ttl (0 = DefaultLeaseTTL). The caller runs Run.
@@ -125,13 +154,13 @@ func (manager *LeaseManager) Run(ctx context.Context) {
 	})
 	group.Go(func() error {
 		for concurrency.Sleep(ctx, runtime, recoveryInterval) == nil {
-			if err := manager.catalog.recoverOfflineTables(ctx); err != nil && ctx.Err() == nil {
-				slog.Warn("failed to recover offline tables", "error", err)
+			if err := errors.Join(manager.catalog.recoverOfflineTables(ctx), manager.catalog.deleteDroppedIndexes(ctx, false)); err != nil && ctx.Err() == nil {
+				slog.Warn("failed to recover offline tables or to delete dropped indexes", "error", err)
 			}
 		}
 		return nil
 	})
-	for concurrency.Sleep(ctx, runtime, min(manager.ttl, DefaultLeaseTTL)/renewalsPerTTL) == nil {
+	for concurrency.Sleep(ctx, runtime, manager.getRenewalInterval()) == nil {
 		manager.renewLeases(ctx)
 	}
 	_ = group.Wait()
@@ -139,10 +168,16 @@ func (manager *LeaseManager) Run(ctx context.Context) {
 	defer cancel()
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
+	manager.isStopped = true
+	manager.condition.Broadcast()
 	for _, lease := range manager.listLeases() {
 		manager.supersedeLease(lease)
 	}
 	_ = manager.condition.WaitUntil(ctx, func() bool { return manager.deletionCount == 0 })
+}
+
+func (manager *LeaseManager) getRenewalInterval() time.Duration {
+	return min(manager.ttl, DefaultLeaseTTL) / renewalsPerTTL
 }
 
 // GetDatabase is Catalog.GetDatabase without an etcd request for a database that exists. It may
@@ -166,20 +201,14 @@ func (manager *LeaseManager) GetTable(ctx context.Context, database, table strin
 	return manager.catalog.GetTable(ctx, database, table)
 }
 
-// Acquire returns a reference to the table's version for a transaction that started at
-// startTimestamp. It waits while a bulk load has the table offline. It fails with ErrTableNotFound,
-// or with ErrSchemaChanged if the version is newer than the transaction.
-func (manager *LeaseManager) Acquire(ctx context.Context, database, table string, startTimestamp uint64) (*Lease, error) {
-	name := makeTableName(database, table)
+// acquireLease adds a reference to a lease that covers startTimestamp. It waits while a bulk load has the table
+// offline, and fails with ErrTableNotFound.
+func (manager *LeaseManager) acquireLease(ctx context.Context, name tableName, startTimestamp uint64) (*Lease, error) {
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
 	for {
 		lease := manager.leases[name]
 		if lease != nil && !lease.isRenewalSkipped && startTimestamp < lease.expiryTimestamp.Load() {
-			if startTimestamp < lease.Table.ActivationTimestamp && !faults.IsDisabled(faults.ActivationTimestamp) {
-				return nil, fmt.Errorf("%w: version %d of %s is newer than the transaction's snapshot",
-					ErrSchemaChanged, lease.Table.Version, lease.Table.GetQualifiedName())
-			}
 			lease.referenceCount++
 			lease.idleRenewalCount = 0
 			return lease, nil
@@ -237,7 +266,7 @@ func (manager *LeaseManager) newLease(ctx context.Context, table Table) (*Lease,
 	}
 	return &Lease{
 		Table: table, manager: manager, name: makeTableName(table.Database, table.Name),
-		grantPrefix: makeGrantPrefix(table.TableId, table.Version, grantTimestamp),
+		grantPrefix: makeGrantPrefix(table.TableId, table.Version, grantTimestamp), pinCounts: map[uint32]int{},
 	}, nil
 }
 
@@ -275,10 +304,8 @@ func (manager *LeaseManager) extendLease(ctx context.Context, leases ...*Lease) 
 func (manager *LeaseManager) writeExpiry(ctx context.Context, leases []*Lease, expiry uint64, renewalUptime time.Duration) error {
 	var pending change
 	for _, lease := range leases {
-		if previousExpiry := lease.expiryTimestamp.Load(); previousExpiry < expiry {
-			pending.conditions = append(pending.conditions, lease.Table.RequireCurrent())
-			pending.operations = append(pending.operations,
-				metakv.Put(lease.grantPrefix+strconv.FormatUint(expiry, 10), nil), metakv.Delete(lease.grantPrefix+strconv.FormatUint(previousExpiry, 10)))
+		if operations := lease.replaceExpiry(expiry, nil); len(operations) > 0 {
+			pending.conditions, pending.operations = append(pending.conditions, lease.Table.RequireCurrent()), append(pending.operations, operations...)
 		}
 	}
 	result, _, err := manager.catalog.commitOperations(ctx, pending.conditions, pending.operations...)
@@ -401,6 +428,8 @@ func (manager *LeaseManager) supersedeLease(lease *Lease) {
 	}
 	if lease.referenceCount == 0 {
 		manager.startDeletion(lease)
+	} else {
+		manager.startRetention(lease)
 	}
 }
 
@@ -411,7 +440,7 @@ func (manager *LeaseManager) startDeletion(lease *Lease) {
 		// After one TTL the lease has expired, and the next schema change deletes it.
 		ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), manager.ttl)
 		defer cancel()
-		_, _, _ = manager.catalog.commitOperations(ctx, nil, metakv.DeletePrefix(lease.grantPrefix))
+		_, _, _ = manager.catalog.commitOperations(ctx, nil, metakv.DeletePrefix(lease.grantPrefix), metakv.Delete(lease.makeIndexReaderKey()))
 		manager.condition.Lock()
 		defer manager.condition.Unlock()
 		manager.deletionCount--

@@ -2,10 +2,9 @@ package catalog
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"slices"
 
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -17,7 +16,13 @@ func setReadTimestamps(current, next *pb.Table) {
 	}
 	for _, index := range next.Indexes {
 		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(current, index.KeyspaceId) {
-			index.PublicTimestamp = next.ActivationTimestamp
+			// A build may name an earlier timestamp at which its index was complete.
+			if index.PublicTimestamp == 0 || !slices.ContainsFunc(current.GetIndexes(), index.HasSameKeyspace) {
+				index.PublicTimestamp = next.ActivationTimestamp
+			}
+		} else if index.State != pb.IndexState_INDEX_STATE_PUBLIC && hasPublicIndex(current, index.KeyspaceId) {
+			// The timestamp tells a drop from a build, and an index of an earlier format has none.
+			index.PublicTimestamp = max(index.PublicTimestamp, 1)
 		}
 	}
 	for _, index := range current.GetIndexes() {
@@ -33,33 +38,20 @@ func hasPublicIndex(table *pb.Table, keyspaceID uint32) bool {
 	})
 }
 
-// AcquireForReading is Acquire, and also accepts a version that is newer than the snapshot if it has
-// the same rows. readOnlyView is then that version without the indexes that the snapshot must not
-// read, and the transaction must not write the table.
-func (manager *LeaseManager) AcquireForReading(ctx context.Context, database, table string, startTimestamp uint64) (lease *Lease, readOnlyView *pb.Table, err error) {
-	lease, changeError := manager.Acquire(ctx, database, table, startTimestamp)
-	if !errors.Is(changeError, ErrSchemaChanged) {
-		return lease, nil, changeError
+// IsIndexReadable reports whether a public index matches its table at readTimestamp.
+func IsIndexReadable(index *pb.Index, readTimestamp uint64) bool {
+	return readTimestamp >= max(index.PublicTimestamp, index.VerifiedTimestamp) || faults.IsDisabled(faults.ActivationTimestamp)
+}
+
+// GetMinSearchTimestamp returns the oldest snapshot in which a writer may search a unique index for a duplicate.
+// It is 0 before the validation of a build, which finds the duplicates that a search has missed.
+func GetMinSearchTimestamp(table *pb.Table, index *pb.Index) uint64 {
+	switch {
+	case faults.IsDisabled(faults.DuplicateSearchTimestamp):
+		return 0
+	case index.State == pb.IndexState_INDEX_STATE_VALIDATING:
+		return table.ActivationTimestamp
+	default:
+		return max(index.PublicTimestamp, index.VerifiedTimestamp)
 	}
-	for err = changeError; errors.Is(err, ErrSchemaChanged); {
-		var timestamp uint64
-		if timestamp, err = manager.catalog.cluster.GetTimestamp(ctx); err == nil {
-			lease, err = manager.Acquire(ctx, database, table, timestamp)
-		}
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	if startTimestamp < cmp.Or(lease.Table.ReadableTimestamp, lease.Table.ActivationTimestamp) {
-		lease.Release()
-		return nil, nil, changeError
-	}
-	readOnlyView = lease.Table.CloneVT()
-	readOnlyView.Indexes = slices.DeleteFunc(readOnlyView.Indexes, func(index *pb.Index) bool { return index.PublicTimestamp > startTimestamp })
-	for _, index := range readOnlyView.Indexes {
-		if index.VerifiedTimestamp > startTimestamp {
-			setUnverifiedMark(readOnlyView, index, &pb.UnverifiedIndex{})
-		}
-	}
-	return lease, readOnlyView, nil
 }

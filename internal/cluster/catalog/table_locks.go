@@ -109,7 +109,7 @@ func (locks *TableLocks) AcquireAll(ctx context.Context) error {
 		versions[index], locks.lockIDByTableID[tableID] = locked.Version, locked.Locks[0].HolderId
 	}
 	for index, tableID := range tableIDs {
-		if err := catalog.WaitForOlderLeases(ctx, tableID, versions[index]); err != nil {
+		if err := catalog.WaitForGateways(ctx, tableID, versions[index]); err != nil {
 			return err
 		}
 	}
@@ -194,7 +194,7 @@ func (catalog *Catalog) revokeWriteLocks(ctx context.Context, expired *pb.TableL
 			}
 		})
 		if err == nil {
-			err = catalog.WaitForOlderLeases(ctx, revokedTableID, revoked.Version)
+			err = catalog.WaitForGateways(ctx, revokedTableID, revoked.Version)
 		}
 		if err != nil && !errors.Is(err, ErrTableNotFound) {
 			return err

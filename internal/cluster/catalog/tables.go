@@ -28,14 +28,11 @@ func (table Table) RequireCurrent() metakv.Condition {
 // GetQualifiedName returns DATABASE.TABLE.
 func (table Table) GetQualifiedName() string { return table.Database + "." + table.Name }
 
-// FindIndex returns the index with the name, in any state, or nil.
-func (table Table) FindIndex(name string) *pb.Index {
-	for _, index := range table.Indexes {
-		if strings.EqualFold(index.Name, name) {
-			return index
-		}
-	}
-	return nil
+// CopyWithoutIndexes returns a copy of the version without the indexes that have the keyspaces of removed.
+func (table Table) CopyWithoutIndexes(removed []*pb.Index) Table {
+	table.Table = table.CloneVT()
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *pb.Index) bool { return slices.ContainsFunc(removed, index.HasSameKeyspace) })
+	return table
 }
 
 // FindSameIndex returns the index that has the name of earlier, which is from an older version, or
@@ -180,13 +177,15 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 		pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(record.Key, record.ModRevision))
 		pending.operations = append(pending.operations, metakv.AdoptKeyspace(keyspaceID)...)
 	}
-	for _, keyspaceID := range currentIDs {
+	for position, keyspaceID := range currentIDs {
 		switch {
 		case slices.Contains(nextIDs, keyspaceID):
 		case current.KeyspaceId != next.GetKeyspaceId():
 			pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID), txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 		default:
-			pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
+			if err := catalog.addIndexRemoval(ctx, pending, current, current.Indexes[position-1], timestamp); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -264,6 +263,9 @@ func (catalog *Catalog) PublishTable(ctx context.Context, current Table, next *p
 }
 
 func (catalog *Catalog) publishVersion(ctx context.Context, current Table, next *pb.Table, pending change) (Table, error) {
+	if err := catalog.prepareRetention(ctx, &pending, current, next); err != nil {
+		return Table{}, err
+	}
 	if err := catalog.WaitForOlderLeases(ctx, current.TableId, current.Version); err != nil {
 		return Table{}, err
 	}
@@ -291,7 +293,7 @@ func (catalog *Catalog) updateTable(ctx context.Context, getCurrent func() (Tabl
 		}
 		published, err := catalog.PublishTable(ctx, current, next, nil)
 		if err == nil {
-			return published, catalog.WaitForOlderLeases(ctx, published.TableId, published.Version)
+			return published, catalog.WaitForGateways(ctx, published.TableId, published.Version)
 		}
 		if !isUnappliedConflict(err) {
 			return Table{}, err

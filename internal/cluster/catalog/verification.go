@@ -73,7 +73,7 @@ func (catalog *Catalog) updateMarks(ctx context.Context, tableID uint64, update 
 			current, err = catalog.PublishTable(ctx, current, next, nil)
 		}
 		if err == nil {
-			return catalog.WaitForOlderLeases(ctx, tableID, current.Version)
+			return catalog.WaitForGateways(ctx, tableID, current.Version)
 		}
 		if !errors.Is(err, ErrConflict) {
 			return err
@@ -104,6 +104,10 @@ func (catalog *Catalog) MarkAllIndexesUnverified(ctx context.Context) error {
 		})
 	}
 	if err := group.Wait(); err != nil {
+		return err
+	}
+	// A dropped index cannot be marked.
+	if err := catalog.deleteDroppedIndexes(ctx, true); err != nil {
 		return err
 	}
 	// After a jump of the oracle, a lease has expired while isRecentlyRenewed still holds.

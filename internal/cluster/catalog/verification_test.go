@@ -100,10 +100,10 @@ func TestSnapshotFromBeforeVerificationDoesNotReadIndex(t *testing.T) {
 		earlierTimestamp := fixture.getTimestamp()
 		fixture.recordResult(fixture.readOrders(), nil)
 		manager, _ := fixture.startGateway(false)
-		lease, view, err := manager.AcquireForReading(fixture.ctx, "shop", "orders", earlierTimestamp)
-		require.NoError(t, err)
-		defer lease.Release()
-		require.Empty(t, lease.Table.UnverifiedIndexes)
-		require.NotNil(t, view.FindUnverifiedIndex(view.Indexes[0]))
+		var reference Reference
+		require.NoError(t, manager.UpdateReference(fixture.ctx, &reference, Access{Database: "shop", Table: "orders", ReadTimestamp: earlierTimestamp}))
+		defer reference.Release()
+		require.Empty(t, reference.Lease.Table.UnverifiedIndexes)
+		require.False(t, IsIndexReadable(reference.Lease.Table.Indexes[0], earlierTimestamp))
 	})
 }

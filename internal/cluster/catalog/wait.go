@@ -1,9 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,8 +14,11 @@ import (
 	"rangefill/internal/platform/faults"
 )
 
-// maxWaitInterval bounds one wait for an expiry, in case the oracle runs faster than the local clock.
-const maxWaitInterval = time.Second
+const (
+	// maxWaitInterval bounds one wait for an expiry, in case the oracle runs faster than the local clock.
+	maxWaitInterval      = time.Second
+	maxNamedGatewayCount = 8
+)
 
 func makeTableLeasePrefix(tableID uint64) string { return makeIDKey(leasePrefix, tableID) + "/" }
 
@@ -24,54 +28,104 @@ func makeGrantPrefix(tableID, version, grantTimestamp uint64) string {
 	return fmt.Sprintf("%s%d/%d/", makeTableLeasePrefix(tableID), version, grantTimestamp)
 }
 
-func parseLeaseKey(key string) (version, expiryTimestamp uint64, err error) {
-	parts := strings.Split(strings.TrimPrefix(key, leasePrefix), "/")
-	if len(parts) != 4 {
-		return 0, 0, fmt.Errorf("schema lease key %q has %d parts (expected 4)", key, len(parts))
-	}
-	if version, err = strconv.ParseUint(parts[1], 10, 64); err == nil {
-		expiryTimestamp, err = strconv.ParseUint(parts[3], 10, 64)
-	}
-	return version, expiryTimestamp, err
+// leaseRecord is one key under leasePrefix.
+type leaseRecord struct {
+	key                                      string
+	version, grantTimestamp, expiryTimestamp uint64
+	// holders names the connections for which the lease is retained, or is empty.
+	holders string
 }
 
-// WaitForOlderLeases returns once no transaction that uses a version below version can get a valid
-// commit timestamp, and no new transaction can use one. version must already be published.
+// listOlderLeases returns the records below version, and the revision of the list.
+func (catalog *Catalog) listOlderLeases(ctx context.Context, tableID, version uint64) (records []leaseRecord, revision int64, err error) {
+	prefix := makeTableLeasePrefix(tableID)
+	entries, revision, err := catalog.store.List(ctx, prefix)
+	for _, entry := range entries {
+		record := leaseRecord{key: entry.Key, holders: string(entry.Value)}
+		if _, err := fmt.Sscanf(entry.Key[len(prefix):], "%d/%d/%d", &record.version, &record.grantTimestamp, &record.expiryTimestamp); err != nil {
+			return nil, 0, fmt.Errorf("parse schema lease key %q: %w", entry.Key, err)
+		}
+		if record.version < version {
+			records = append(records, record)
+		}
+	}
+	return records, revision, err
+}
+
+// DescribeOlderLeases tells an operator what WaitForOlderLeases is waiting for.
+func (catalog *Catalog) DescribeOlderLeases(ctx context.Context, tableID, version uint64) string {
+	// After an error the description is only less specific.
+	records, _, _ := catalog.listOlderLeases(ctx, tableID, version)
+	var holders []string
+	for _, record := range records {
+		if record.holders != "" && len(holders) < maxNamedGatewayCount && !slices.Contains(holders, record.holders) {
+			holders = append(holders, record.holders)
+		}
+	}
+	if len(holders) == 0 {
+		return fmt.Sprintf("an old transaction or an unreachable gateway holds a schema lease below version %d", version)
+	}
+	return "an old transaction holds a schema lease: " + strings.Join(holders, "; ")
+}
+
+// WaitForOlderLeases returns once no transaction that uses a version below version can get a valid commit timestamp.
+// After an index change, that takes until the older writers have ended. version must already be published.
 func (catalog *Catalog) WaitForOlderLeases(ctx context.Context, tableID, version uint64) error {
+	return catalog.waitForLeases(ctx, tableID, version, true)
+}
+
+// WaitForGateways returns once no new transaction can use a version below version, which must already be published.
+// Unless version is an index change, it equals WaitForOlderLeases. It takes at most one lease TTL.
+func (catalog *Catalog) WaitForGateways(ctx context.Context, tableID, version uint64) error {
+	return catalog.waitForLeases(ctx, tableID, version, false)
+}
+
+// removeRetainedLeases also removes the earlier keys of their grants.
+func removeRetainedLeases(records []leaseRecord) []leaseRecord {
+	isRetained := map[uint64]bool{}
+	for _, record := range records {
+		isRetained[record.grantTimestamp] = isRetained[record.grantTimestamp] || record.holders != ""
+	}
+	return slices.DeleteFunc(records, func(record leaseRecord) bool { return isRetained[record.grantTimestamp] })
+}
+
+func (catalog *Catalog) waitForLeases(ctx context.Context, tableID, version uint64, includesRetained bool) error {
 	if faults.IsDisabled(faults.SchemaLeaseWait) {
 		return nil
 	}
-	prefix := makeTableLeasePrefix(tableID)
-	for {
-		entries, revision, err := catalog.store.List(ctx, prefix)
-		if err != nil {
+	// Only a timestamp from before the list proves an expiry, because a retained lease may be extended after the list.
+	for earlierTimestamp := uint64(0); ; {
+		records, revision, err := catalog.listOlderLeases(ctx, tableID, version)
+		if !includesRetained {
+			records = removeRetainedLeases(records)
+		}
+		if err != nil || len(records) == 0 {
 			return err
 		}
-		var deletions []metakv.Operation
-		var lastExpiry uint64
-		for _, entry := range entries {
-			leaseVersion, expiryTimestamp, err := parseLeaseKey(entry.Key)
-			if err != nil {
-				return err
-			}
-			if leaseVersion < version {
-				deletions, lastExpiry = append(deletions, metakv.Delete(entry.Key)), max(lastExpiry, expiryTimestamp)
-			}
+		lastExpiry := slices.MaxFunc(records, func(left, right leaseRecord) int { return cmp.Compare(left.expiryTimestamp, right.expiryTimestamp) }).expiryTimestamp
+		if earlierTimestamp >= lastExpiry {
+			return catalog.deleteLeases(ctx, records)
 		}
-		if len(deletions) == 0 {
-			return nil
-		}
-		currentTimestamp, err := catalog.cluster.GetTimestamp(ctx)
-		if err != nil {
+		if earlierTimestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
 			return err
 		}
-		if currentTimestamp >= lastExpiry {
-			_, _, err := catalog.commitOperations(ctx, nil, deletions[:min(len(deletions), metakv.MaxOperationCount)]...)
-			return err
+		if earlierTimestamp < lastExpiry {
+			remaining := keys.GetWallTime(lastExpiry).Sub(keys.GetWallTime(earlierTimestamp)) + time.Millisecond
+			catalog.waitForChange(ctx, makeTableLeasePrefix(tableID), revision, min(remaining, maxWaitInterval))
+		} else if faults.IsDisabled(faults.LeaseRelisting) {
+			return catalog.deleteLeases(ctx, records)
 		}
-		remaining := keys.GetWallTime(lastExpiry).Sub(keys.GetWallTime(currentTimestamp)) + time.Millisecond
-		catalog.waitForChange(ctx, prefix, revision, min(remaining, maxWaitInterval))
 	}
+}
+
+// deleteLeases leaves the records that exceed one transaction to the next wait.
+func (catalog *Catalog) deleteLeases(ctx context.Context, expired []leaseRecord) error {
+	var deletions []metakv.Operation
+	for _, record := range expired[:min(len(expired), metakv.MaxOperationCount)] {
+		deletions = append(deletions, metakv.Delete(record.key))
+	}
+	_, _, err := catalog.commitOperations(ctx, nil, deletions...)
+	return err
 }
 
 // waitForChange returns after a change under prefix, a failure of the watch, or timeout.

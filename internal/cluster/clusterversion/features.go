@@ -8,3 +8,13 @@ var DualPasswordHashes = Feature{Name: "a password for both authentication plugi
 
 // VerificationJobs is pb.JobKind_JOB_KIND_INDEX_VERIFY.
 var VerificationJobs = Feature{Name: "index verification as a job", MinVersion: 6}
+
+// LeaseRetention lets gateways extend the schema leases of transactions that span an index change. An
+// earlier node would not wait for such an extension.
+var LeaseRetention = Feature{Name: "the retention of schema leases", MinVersion: 6}
+
+// CombinedIndexChanges are the jobs that drop several indexes or replace some. An earlier owner would run only a part of one.
+var CombinedIndexChanges = Feature{Name: "DROP INDEX together with another clause", MinVersion: 6}
+
+// AbandonedIndexes is pb.Index.IsAbandoned.
+var AbandonedIndexes = Feature{Name: "an index that writes ignore during its drop", MinVersion: 6}

@@ -42,6 +42,12 @@ func RetireKeyspace(keyspaceID uint32, timestamp uint64) metakv.Operation {
 	return metakv.Put(fmt.Sprintf("%s%010d", RetiredKeyspacePrefix, keyspaceID), metakv.EncodeNumber(timestamp))
 }
 
+// HasSnapshotBefore reports whether the reader hold of a client is below timestamp. Holds lag by about maintenanceInterval.
+func HasSnapshotBefore(ctx context.Context, metadata metakv.Store, timestamp uint64) (bool, error) {
+	_, holds, err := listNumbers(ctx, metadata, metakv.ReaderHoldPrefix)
+	return len(holds) > 0 && slices.Min(holds) < timestamp, err
+}
+
 // GarbageCollectorOptions configures RunGarbageCollector.
 type GarbageCollectorOptions struct {
 	// Retention is how long old versions are kept when no reader needs them. 0 = DefaultRetention.
@@ -92,8 +98,8 @@ func (collector *garbageCollector) waitForWork(ctx context.Context, interval tim
 }
 
 // listNumbers returns the decimal values of the keys with the prefix, in key order.
-func (collector *garbageCollector) listNumbers(ctx context.Context, prefix string) ([]metakv.Entry, []uint64, error) {
-	entries, _, err := collector.metadata.List(ctx, prefix)
+func listNumbers(ctx context.Context, metadata metakv.Store, prefix string) ([]metakv.Entry, []uint64, error) {
+	entries, _, err := metadata.List(ctx, prefix)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -116,7 +122,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err != nil {
 		return 0, err
 	}
-	_, holds, err := collector.listNumbers(ctx, metakv.ReaderHoldPrefix)
+	_, holds, err := listNumbers(ctx, collector.metadata, metakv.ReaderHoldPrefix)
 	if err != nil {
 		return 0, err
 	}
@@ -124,7 +130,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	for _, hold := range holds {
 		safePoint = min(safePoint, hold)
 	}
-	retired, retirementTimestamps, err := collector.listNumbers(ctx, RetiredKeyspacePrefix)
+	retired, retirementTimestamps, err := listNumbers(ctx, collector.metadata, RetiredKeyspacePrefix)
 	if err != nil {
 		return 0, err
 	}
@@ -214,7 +220,7 @@ func ignoreDroppedKeyspace(err error) error {
 }
 
 func (collector *garbageCollector) publishSafePoint(ctx context.Context, safePoint uint64) error {
-	entries, published, err := collector.listNumbers(ctx, metakv.SafePointKey)
+	entries, published, err := listNumbers(ctx, collector.metadata, metakv.SafePointKey)
 	if err != nil {
 		return err
 	}

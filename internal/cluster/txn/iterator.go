@@ -23,6 +23,8 @@ type ScanOptions struct {
 	IsKeysOnly bool
 	// FirstPageRowCount is the size of the first request; later ones grow. 0 = 32.
 	FirstPageRowCount int
+	// MinTimestamp replaces the timestamp of the view if that is lower. The oracle has issued it.
+	MinTimestamp uint64
 	// CheckPage, if set, runs after each page has been read. Its error fails the scan.
 	CheckPage func(ctx context.Context) error
 	// Index is required for an exact scan of a secondary index in an interactive transaction with writes.
@@ -35,7 +37,8 @@ type Iterator struct {
 	view    View
 	options ScanOptions
 	// err is a failure of Scan.
-	err error
+	err           error
+	isAheadOfView bool
 	// writtenRows is set if writes is the overlay of an index.
 	writtenRows *btree.BTreeG[write]
 
@@ -108,6 +111,9 @@ func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err erro
 	}
 }
 
+// IsAheadOfView reports whether the last page was read at ScanOptions.MinTimestamp, and may hold commits that the view lacks.
+func (iterator *Iterator) IsAheadOfView() bool { return iterator.isAheadOfView }
+
 // GetUnreadBytes returns the size of the pairs that have been fetched and not yet returned.
 func (iterator *Iterator) GetUnreadBytes() int { return iterator.unreadBytes }
 
@@ -136,8 +142,9 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	}
 	ctx, cancel := transaction.makeOperationContext(ctx)
 	defer cancel()
+	iterator.isAheadOfView = timestamp < iterator.options.MinTimestamp
 	request := &pb.ScanRequest{
-		Timestamp: timestamp, Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
+		Timestamp: max(timestamp, iterator.options.MinTimestamp), Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
 		IsReverse: iterator.options.IsReverse, IsKeysOnly: iterator.options.IsKeysOnly,
 	}
 	page, unreadSpan, err := transaction.client.kv.ScanPage(ctx, request)

@@ -31,6 +31,8 @@ const (
 type ReadRecord struct {
 	// Gaps may change until the statement ends.
 	Gaps GapRule
+	// MinTimestamp is the oldest timestamp at which the reads can be repeated: an index is incomplete before it.
+	MinTimestamp uint64
 	// MayMatch, unless nil, is false only for a row that the statement would have ignored. It is safe for concurrent use.
 	MayMatch func(tuple []byte) bool
 	// FieldIndexes, unless nil, are the only fields of a row on which the statement depends.

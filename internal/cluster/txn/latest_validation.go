@@ -36,6 +36,9 @@ func (transaction *Transaction) checkCommonTimestamp(ctx context.Context, writes
 		return nil
 	}
 	firstTimestamp := records[0].timestamp
+	if slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
+		return transaction.compareRecords(ctx, lastTimestamp)
+	}
 	var laterKeys [][]byte
 	writes.Ascend(func(buffered write) bool {
 		if buffered.isConflictChecked() && buffered.readTimestamp > firstTimestamp {

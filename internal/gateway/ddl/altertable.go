@@ -3,7 +3,6 @@ package ddl
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -17,7 +16,7 @@ import (
 )
 
 // alterTable runs one kind of change, because each kind is atomic only by itself: any number of
-// added indexes, one dropped index, or any number of renames and visibility changes.
+// added and dropped indexes, or any number of renames and visibility changes.
 func (change *Change) alterTable(ctx *sql.Context, alter *ast.AlterTable, visibilityChanges []sqlparse.VisibilityChange) error {
 	table, err := change.getAuthorizedTable(ctx, alter.Table, ast.AuthType_INDEX)
 	if err != nil {
@@ -25,17 +24,17 @@ func (change *Change) alterTable(ctx *sql.Context, alter *ast.AlterTable, visibi
 	}
 	clauses := map[string][]*ast.DDL{}
 	for _, clause := range alter.Statements {
-		if clause.IndexSpec.Type == ast.PrimaryStr {
+		action := strings.ToLower(clause.IndexSpec.Action)
+		if clause.IndexSpec.Type == ast.PrimaryStr || action == ast.DropStr && clause.IndexSpec.ToName.EqualString(accesspath.PrimaryKeyName) {
 			return sqlerror.NewNotSupported("changing the primary key")
 		}
-		action := strings.ToLower(clause.IndexSpec.Action)
 		clauses[action] = append(clauses[action], clause)
 	}
 	switch clauseCount := len(alter.Statements) + len(visibilityChanges); clauseCount {
 	case 0:
 		return nil
 	case len(clauses[ast.CreateStr]):
-		return change.hideFurtherDuplicates(ctx, table.Table, change.addIndexes(ctx, table, alter.Statements))
+		return change.hideFurtherDuplicates(ctx, table.Table, change.addIndexes(ctx, table, alter.Statements, nil))
 	case len(clauses[ast.RenameStr]) + len(visibilityChanges):
 		_, err := change.Catalog.UpdateNamedTable(ctx, table, func(next *pb.Table) error {
 			return changeIndexes(table, next, alter.Statements, visibilityChanges)
@@ -44,31 +43,13 @@ func (change *Change) alterTable(ctx *sql.Context, alter *ast.AlterTable, visibi
 	case len(clauses["disable"]) + len(clauses["enable"]):
 		// As in InnoDB. mysqldump writes these clauses around the rows of every table.
 		return sqlerror.DowngradeError(ctx, true, sqlerror.IllegalOption, fmt.Errorf("the indexes of %s are always maintained", table.Name))
-	case 1:
-		if len(clauses[ast.DropStr]) == 1 {
+	case len(clauses[ast.DropStr]) + len(clauses[ast.CreateStr]):
+		if clauseCount == 1 {
 			return change.dropIndex(ctx, table, alter.Statements[0])
 		}
+		return change.hideFurtherDuplicates(ctx, table.Table, change.replaceIndexes(ctx, table, clauses[ast.DropStr], clauses[ast.CreateStr]))
 	}
 	return sqlerror.NewNotSupported("DROP INDEX or ADD INDEX together with other changes; use separate statements")
-}
-
-func (change *Change) dropIndex(ctx *sql.Context, table catalog.Table, clause *ast.DDL) error {
-	name := clause.IndexSpec.ToName.String()
-	if strings.EqualFold(name, accesspath.PrimaryKeyName) {
-		return sqlerror.NewNotSupported("changing the primary key")
-	}
-	remaining := table.CloneVT()
-	remaining.Indexes = slices.DeleteFunc(remaining.Indexes, func(index *pb.Index) bool { return strings.EqualFold(index.Name, name) })
-	if !remaining.IsAutoIncrementIndexed() {
-		return sql.ErrWrongAutoKey.New()
-	}
-	err := change.Jobs.DropIndex(ctx, table.Table, name)
-	if failure, ok := errors.AsType[*pb.JobFailure](err); ok {
-		return sqlerror.DowngradeError(ctx, clause.IfExists && failure.Kind == pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, sqlerror.KeyNotDropped, err)
-	} else if err != nil {
-		return err
-	}
-	return change.waitForGateways(ctx, table.TableId)
 }
 
 // waitForGateways returns once every new transaction, on any gateway, uses the current version.
@@ -80,7 +61,7 @@ func (change *Change) waitForGateways(ctx *sql.Context, tableID uint64) error {
 	} else if err != nil {
 		return err
 	}
-	return tables.WaitForOlderLeases(ctx, tableID, current.Version)
+	return tables.WaitForGateways(ctx, tableID, current.Version)
 }
 
 // changeIndexes edits table. It fails if a name has passed to another index since the statement read resolved.

@@ -17,11 +17,15 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
-const cancelJobTimeout = time.Minute
+const (
+	cancelJobTimeout = time.Minute
+	// rollbackTimeout limits how long a killed statement waits for the rollback, which an older writer can delay without limit.
+	rollbackTimeout = 10 * time.Second
+)
 
 // addIndexes waits for a job, which continues if the client or this gateway goes away. A statement
-// that repeats an active job returns that job's outcome.
-func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL) error {
+// that repeats an active job returns that job's outcome. The job also drops replaced.
+func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL, replaced []*pb.Index) error {
 	for {
 		// The jobs are read first, so that none can finish unseen between the two reads.
 		jobs, err := change.Jobs.ListActiveJobs(ctx, table.TableId)
@@ -29,14 +33,19 @@ func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses 
 			return err
 		}
 		for _, job := range jobs {
-			if clauses, err = change.joinJob(ctx, table, job, clauses); err != nil {
+			remaining, err := change.joinJob(ctx, table, job, clauses)
+			if err != nil {
 				return err
+			}
+			if len(remaining) < len(clauses) {
+				clauses = remaining
+				replaced = slices.DeleteFunc(replaced, func(index *pb.Index) bool { return slices.ContainsFunc(job.ReplacedIndexes, index.HasSameKeyspace) })
 			}
 		}
 		if table, err = change.Catalog.GetTableByID(ctx, table.TableId); err != nil {
 			return err
 		}
-		err = change.buildIndexes(ctx, table, clauses)
+		err = change.buildIndexes(ctx, table.CopyWithoutIndexes(replaced), clauses, replaced)
 		if err == nil {
 			return change.waitForGateways(ctx.WithContext(change.ConnectionContext), table.TableId)
 		}
@@ -83,7 +92,8 @@ func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job
 	return remaining, err
 }
 
-func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL) error {
+// buildIndexes is given a table without the indexes of replaced.
+func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL, replaced []*pb.Index) error {
 	definition := table.CloneVT()
 	for _, clause := range clauses {
 		if existing := table.FindIndex(clause.IndexSpec.ToName.String()); existing != nil && clause.IfNotExists {
@@ -101,33 +111,54 @@ func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clause
 			return err
 		}
 		// The state is for checkDefinition only; the job sets it.
-		index.State = pb.IndexState_INDEX_STATE_WRITE_ONLY
+		index.State = pb.IndexState_INDEX_STATE_PUBLIC
 		definition.Indexes = append(definition.Indexes, index)
 	}
 	added := definition.Indexes[len(table.Indexes):]
-	if err := checkDefinition(definition); err != nil || len(added) == 0 {
+	if err := checkDefinition(definition); err != nil {
 		return err
 	}
+	if len(added) == 0 {
+		return change.dropPublicIndexes(ctx, table, replaced)
+	}
 	warnAboutRedundantIndexes(ctx, definition, len(table.Indexes))
-	jobs := change.Jobs
 	// KILL QUERY ends ctx but not the connection's context, so the job's id and outcome stay known.
-	connectionContext := change.ConnectionContext
-	jobID, err := jobs.Submit(connectionContext, table.Table, added)
+	jobID, err := change.Jobs.Submit(change.ConnectionContext, table.Table, added, replaced...)
 	if err != nil {
 		return err
 	}
+	return change.awaitJob(func() error {
+		if err := change.Jobs.Wait(ctx, jobID); err == nil || !errors.Is(context.Cause(ctx), sqlerror.ErrKilled) {
+			return err
+		}
+		return change.cancelBuild(ctx, jobID)
+	})
+}
+
+// awaitJob lets a disconnection of the client end wait.
+func (change *Change) awaitJob(wait func() error) error {
 	change.IsAwaitingJob.Store(true)
 	defer change.IsAwaitingJob.Store(false)
-	if err = jobs.Wait(ctx, jobID); err == nil || !errors.Is(context.Cause(ctx), sqlerror.ErrKilled) {
-		return err
-	}
+	return wait()
+}
+
+// cancelBuild returns the outcome of the job of a killed statement.
+func (change *Change) cancelBuild(ctx context.Context, jobID uint64) error {
 	// KILL CONNECTION also ends the connection's context.
 	cancelContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelJobTimeout)
 	defer cancel()
-	if err := jobs.Cancel(cancelContext, jobID); err != nil && !errors.Is(err, queue.ErrInvalidState) {
+	if err := change.Jobs.Cancel(cancelContext, jobID); errors.Is(err, queue.ErrInvalidState) {
+		// Only a build that has succeeded refuses a cancel.
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return jobs.Wait(connectionContext, jobID)
+	waitContext, cancelWait := context.WithTimeout(change.ConnectionContext, rollbackTimeout)
+	defer cancelWait()
+	if failure, isFinished := errors.AsType[*pb.JobFailure](change.Jobs.Wait(waitContext, jobID)); isFinished {
+		return failure
+	}
+	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_CANCELLED, "job %d was cancelled, and its rollback continues", jobID)
 }
 
 // hideFurtherDuplicates leaves one duplicate value in the error of a build, as MySQL does, unless the account may read the table.

@@ -100,7 +100,8 @@ func (plan *Plan) ListAccesses() (accesses []Access) {
 // GetReusableSchema returns the version of the plan's only table if the plan keeps no state and may run
 // again with other values of its parameters, except those of LIMIT. Otherwise it returns nil.
 func (plan *Plan) GetReusableSchema() *sqltable.Schema {
-	if planner := plan.planner; len(planner.tables) == 1 && planner.tables[0].table != nil && len(planner.subqueries) == 0 && !planner.readsParameters {
+	if planner := plan.planner; len(planner.tables) == 1 && planner.tables[0].table != nil && planner.tables[0].table.HasReusablePlan() &&
+		len(planner.subqueries) == 0 && !planner.readsParameters {
 		return planner.tables[0].table.GetSchema()
 	}
 	return nil

@@ -18,7 +18,7 @@ func TestSecondDropTableWaitsForOlderLeases(t *testing.T) {
 	ctx, cluster := harness.NewContext(), harness.executor.cluster
 	require.Empty(t, harness.run(ctx, "CREATE TABLE t (id INT PRIMARY KEY)"))
 	// A manager that does not run keeps its lease until the expiry, as a paused gateway does.
-	_, err := catalog.NewLeaseManager(cluster.Catalog, 3*time.Second).Acquire(ctx, "mydb", "t", 0)
+	err := catalog.NewLeaseManager(cluster.Catalog, 3*time.Second).UpdateReference(ctx, new(catalog.Reference), catalog.Access{Database: "mydb", Table: "t"})
 	require.ErrorIs(t, err, catalog.ErrSchemaChanged)
 	var firstDrop errgroup.Group
 	firstDrop.Go(func() error { return cluster.Catalog.DropTable(t.Context(), "mydb", "t") })

@@ -61,6 +61,12 @@ func (harness *harness) setIndexState(t *testing.T, state pb.IndexState) {
 		return nil
 	})
 	require.NoError(t, err)
+	// With a PublicTimestamp the state would be that of a drop.
+	_, err = tables.UpdateTable(t.Context(), table.TableId, func(next *pb.Table) error {
+		next.Indexes[0].PublicTimestamp = 0
+		return nil
+	})
+	require.NoError(t, err)
 }
 
 const readEntries = "SELECT v, id FROM t FORCE INDEX (i)"

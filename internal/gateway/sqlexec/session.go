@@ -154,6 +154,7 @@ func (session *Session) EnterDatabase(database string) (restore func()) {
 
 func (session *Session) beginMetadataStatement(allowsCachedSchema bool) {
 	session.statement = session.executor.cluster.NewTransaction(true, nil).NewStatement(sqltable.StatementKind{IsMetadataOnly: true, AllowsCachedSchema: allowsCachedSchema})
+	session.statement.OpenTransaction = session.transaction
 }
 
 // SelectDatabase is USE.
@@ -206,7 +207,7 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
 	session.forwarding.statement, session.forwarding.bindings = statement, bindings
 	defer func() { session.forwarding.statement, session.forwarding.bindings = nil, nil }()
-	var kind sqltable.StatementKind
+	kind := sqltable.StatementKind{IsLocking: statement.IsLocking}
 	switch tree := statement.Tree.(type) {
 	case *ast.Select:
 		kind.IsSimpleQuery = statement.IsCacheable && len(tree.From) == 1

@@ -339,6 +339,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 // runStatement adds all of a statement's changes to transaction, or none.
 func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	failedAttempt := session.statement
+	transaction.ConnectionID = session.ID()
 	session.statement = transaction.NewStatement(kind)
 	session.statement.ReuseGeneratedValues(failedAttempt)
 	session.statement.Locks = session.tableLocks

@@ -194,7 +194,7 @@ func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, ke
 	if err := editor.requireCompleteIndex(ctx, key); err != nil {
 		return nil, err
 	}
-	if !change.isChecked || !isPublic(key) {
+	if !change.isChecked || !isEnforced(key) {
 		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, change: change})
 	}
 	// The guard makes two transactions that add one value conflict; neither sees the other's entry.
@@ -220,7 +220,7 @@ func (editor *editor) checkUnique(ctx context.Context, check uniqueCheck) error 
 	switch {
 	case other == nil:
 		return err
-	case editor.statement.HandlesDuplicates && !isPublic(check.key):
+	case editor.statement.HandlesDuplicates && !isEnforced(check.key):
 		return editor.admitDuplicate(ctx, check.key)
 	case change.isGenerated && schema.getInsertID(other) == schema.getInsertID(change.after):
 		return ErrGeneratedValueTaken
@@ -237,8 +237,9 @@ func (editor *editor) checkUnique(ctx context.Context, check uniqueCheck) error 
 func (editor *editor) admitDuplicate(ctx context.Context, key *accesspath.Key) error {
 	table := editor.schema.Descriptor
 	if key.Descriptor.State == pb.IndexState_INDEX_STATE_WRITE_ONLY {
-		// An index that is being dropped is still public in the previous version.
-		return editor.statement.transaction.cluster.Catalog.WaitForOlderLeases(ctx, table.TableId, table.Version)
+		// An earlier owner drops an index of an old format without a PublicTimestamp, and the previous version has it as public.
+		// Delete with clusterversion.Previous.
+		return editor.statement.transaction.cluster.Catalog.WaitForGateways(ctx, table.TableId, table.Version)
 	}
 	if err := concurrency.Sleep(ctx, concurrency.System, lockPollInterval); err != nil {
 		return err
@@ -249,7 +250,8 @@ func (editor *editor) admitDuplicate(ctx context.Context, key *accesspath.Key) e
 // findStoredRow returns a row of the transaction that has a unique value and is not excluded, or nil.
 func (editor *editor) findStoredRow(ctx context.Context, key *accesspath.Key, prefix []byte, isExcluded func(rowKey []byte) bool) ([][]byte, error) {
 	span := &pb.Span{StartKey: prefix, EndKey: keys.MakeSpanEnd(prefix)}
-	entries := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true})
+	minTimestamp := catalog.GetMinSearchTimestamp(editor.schema.Descriptor, key.Descriptor)
+	entries := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true, MinTimestamp: minTimestamp})
 	for {
 		entry, _, err := entries.Next(ctx)
 		if err != nil || entry == nil {
@@ -271,6 +273,9 @@ func (editor *editor) findStoredRow(ctx context.Context, key *accesspath.Key, pr
 		}
 		if err != nil || bytes.Equal(storedPrefix, prefix) {
 			return fields, err
+		}
+		if entries.IsAheadOfView() {
+			return nil, &txn.ConflictError{Reason: "another transaction has stored a value of key " + key.Descriptor.Name + " that this one writes"}
 		}
 	}
 }

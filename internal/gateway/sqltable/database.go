@@ -1,8 +1,8 @@
 package sqltable
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -111,18 +111,28 @@ func (database *database) GetTableInsensitiveAsOf(ctx *sql.Context, name string,
 	return database.getTable(ctx, name, options)
 }
 
+// resolveTable returns the version with which the statement plans a reference to a table.
+func (statement *Statement) resolveTable(ctx *sql.Context, database, name string, options sqlparse.TableOptions) (schema *Schema, unreadable unreadableKeys, err error) {
+	transaction := statement.transaction
+	used := transaction.findTable(database, name)
+	if !options.IsIndexListing && (!statement.IsMetadataOnly && statement.listedTables == nil || used != nil && used.needsLeasedPlan) {
+		if schema, err = transaction.getSchema(ctx, database, name); err == nil {
+			unreadable, err = statement.findUnreadableKeys(ctx, schema, options.IsLocking)
+		}
+		return schema, unreadable, err
+	}
+	if listed, isListed := statement.listedTables[[2]string{strings.ToLower(database), name}]; isListed {
+		// The engine fails if a listed table has been dropped since.
+		schema, err = transaction.cluster.schemas.getSchema(listed.Table)
+	} else {
+		schema, err = statement.getUnleasedSchema(ctx, database, name)
+	}
+	return schema, unreadableKeys{former: cmp.Or(statement.OpenTransaction, transaction).listUsedKeys(database, name)}, err
+}
+
 func (database *database) getTable(ctx *sql.Context, name string, options sqlparse.TableOptions) (sql.Table, bool, error) {
 	statement := getStatement(ctx)
-	var schema *Schema
-	var err error
-	if listed, isListed := statement.listedTables[[2]string{strings.ToLower(database.Name()), name}]; isListed {
-		// The engine fails if a listed table has been dropped since.
-		schema, err = database.cluster.schemas.getSchema(listed.Table)
-	} else if statement.IsMetadataOnly || statement.listedTables != nil || options.IsIndexListing {
-		schema, err = statement.getUnleasedSchema(ctx, database.Name(), name)
-	} else {
-		schema, err = statement.transaction.getSchema(ctx, database.Name(), name)
-	}
+	schema, unreadable, err := statement.resolveTable(ctx, database.Name(), name, options)
 	switch {
 	case errors.Is(err, catalog.ErrTableNotFound):
 		return nil, false, nil
@@ -131,11 +141,8 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 	case options.IsIndexListing:
 		return newIndexListing(ctx, schema), true, nil
 	}
-	table, err := newTable(ctx.Session.(Session), schema, options)
-	if err != nil && schema.isReadOnlyView {
-		// A hint may name an index that a new snapshot can read.
-		return nil, false, statement.recordError(fmt.Errorf("%w: %s", catalog.ErrSchemaChanged, err.Error()))
-	} else if err != nil {
+	table, err := newTable(ctx.Session.(Session), schema, unreadable, options)
+	if err != nil {
 		return nil, false, err
 	}
 	return table, true, nil

@@ -18,7 +18,7 @@ func (schema *Schema) hasUncertainOrder(first, later *accesspath.Key) bool {
 	}
 	hasUnknownRank := func(part *rowcodec.KeyPart) bool { return !part.HasColumnNullability() }
 	return slices.ContainsFunc(slices.Concat(first.GetDeclaredParts(), later.GetDeclaredParts()), hasUnknownRank) ||
-		first.Descriptor.PublicTimestamp > later.Descriptor.PublicTimestamp && slices.Index(schema.publicKeys, later) < slices.Index(schema.publicKeys, first)
+		first.Descriptor.PublicTimestamp > later.Descriptor.PublicTimestamp && slices.Index(schema.maintainedIndexes, later) < slices.Index(schema.maintainedIndexes, first)
 }
 
 // checkUpsertTarget fails if MySQL may update another row than editor.duplicate for the new row fields.

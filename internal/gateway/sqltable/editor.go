@@ -154,7 +154,7 @@ func (editor *editor) setUniquePrefixes(ctx context.Context, change, owner *rowC
 	if editor.byUniquePrefix == nil {
 		editor.byUniquePrefix = map[string]*rowChange{}
 	}
-	for _, key := range editor.schema.publicKeys[1:] {
+	for _, key := range editor.schema.duplicateSearchKeys[1:] {
 		if prefix, err := getUniquePrefix(ctx, key, change.rowKey, change.after); err != nil {
 			return err
 		} else if prefix != nil {
@@ -165,8 +165,8 @@ func (editor *editor) setUniquePrefixes(ctx context.Context, change, owner *rowC
 }
 
 // findDuplicate sets editor.duplicate for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE and returns
-// error 1062, if there is such a row. The row at oldKey is being replaced. An index that is not
-// public may still be rolled back, so it never decides which row a statement changes.
+// error 1062, if there is such a row. The row at oldKey is being replaced. An index that is being
+// built may still be rolled back, so it never decides which row a statement changes.
 func (editor *editor) findDuplicate(ctx context.Context, oldKey, newKey []byte, fields [][]byte) error {
 	for index, key := range editor.schema.duplicateSearchKeys {
 		existing, err := editor.findConflictingRow(ctx, key, oldKey, newKey, fields)
@@ -247,4 +247,9 @@ func (editor *editor) readRow(ctx context.Context, rowKey []byte) ([][]byte, err
 
 func isPublic(key *accesspath.Key) bool {
 	return key.Descriptor.State == pb.IndexState_INDEX_STATE_PUBLIC
+}
+
+// isEnforced also holds in the first version of a drop, because older transactions may still rely on the uniqueness.
+func isEnforced(key *accesspath.Key) bool {
+	return isPublic(key) || key.Descriptor.State == pb.IndexState_INDEX_STATE_WRITE_ONLY && key.Descriptor.PublicTimestamp != 0
 }

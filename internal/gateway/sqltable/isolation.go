@@ -24,6 +24,9 @@ const (
 
 // BeginStatement precedes each statement of an open transaction.
 func (transaction *Transaction) BeginStatement(ctx context.Context) error {
+	for position := range transaction.tables {
+		transaction.tables[position].needsLeasedPlan = false
+	}
 	switch {
 	case transaction.started == nil:
 	case transaction.Isolation != ReadCommitted:

@@ -132,7 +132,7 @@ func (editor *editor) checkOtherSpellings(ctx context.Context, key *accesspath.K
 }
 
 func (editor *editor) checkSpanForValue(ctx context.Context, key *accesspath.Key, span *pb.Span, change *rowChange) error {
-	pairs := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true})
+	pairs := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true, MinTimestamp: key.Descriptor.VerifiedTimestamp})
 	for {
 		found, _, err := pairs.Next(ctx)
 		if err != nil || found == nil {

@@ -41,7 +41,7 @@ func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error
 		if !editor.schema.hasRowID {
 			rowKeys = append(rowKeys, rowKey)
 		}
-		for _, key := range editor.schema.publicKeys[1:] {
+		for _, key := range editor.schema.duplicateSearchKeys[1:] {
 			if prefix, err := getUniquePrefix(ctx, key, rowKey, fields); err != nil {
 				return err
 			} else if prefix != nil {

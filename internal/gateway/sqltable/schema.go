@@ -2,9 +2,9 @@
 // and index entries through transactions, and maintains indexes in every schema state.
 //
 // Invariants:
-//   - A transaction uses one version of each table, under a schema lease that it holds until it
-//     ends, and commits only below the expiry of all its leases.
-//   - Only public indexes are read for a query. Every index that is not absent has entries removed;
+//   - From its first write or locking read of a table on, a transaction uses one version of it, and commits
+//     only below the expiry of that version's schema lease.
+//   - Only public indexes are read for a query. Every index that is not absent or abandoned has entries removed;
 //     from write_only on it also has entries added.
 //   - A statement does not read its own writes. They reach the transaction together, when the
 //     statement has succeeded.
@@ -46,15 +46,13 @@ type Schema struct {
 	// publicKeys are the primary key and the public indexes. readableKeys omits those whose entries may be
 	// wrong, and visibleKeys also the invisible ones.
 	publicKeys, readableKeys, visibleKeys []*accesspath.Key
-	// duplicateSearchKeys is publicKeys in MySQL's order, which decides the row that an upsert changes.
+	// duplicateSearchKeys are the keys for which isEnforced holds, in MySQL's order, which decides the row that an upsert changes.
 	duplicateSearchKeys []*accesspath.Key
 	// generatedColumn is the index of the AUTO_INCREMENT column, or -1.
 	generatedColumn int
 	hasRowID        bool
 	// allowsEqualIDs is set if that column has no unique key of its own.
 	allowsEqualIDs bool
-	// isReadOnlyView is set if the indexes that are newer than a transaction's snapshot are omitted.
-	isReadOnlyView bool
 }
 
 // NewSchema prepares a table version.
@@ -68,9 +66,9 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	schema.hasRowID = slices.ContainsFunc(descriptor.Columns, (*pb.Column).GetIsHidden)
 	schema.describeColumns()
 	schema.primaryKey = accesspath.NewPrimaryKey(codec)
-	schema.publicKeys = []*accesspath.Key{schema.primaryKey}
+	schema.publicKeys, schema.duplicateSearchKeys = []*accesspath.Key{schema.primaryKey}, []*accesspath.Key{schema.primaryKey}
 	for _, index := range descriptor.Indexes {
-		if index.State == pb.IndexState_INDEX_STATE_ABSENT {
+		if index.State == pb.IndexState_INDEX_STATE_ABSENT || index.IsAbandoned {
 			continue
 		}
 		key, err := accesspath.NewIndexKey(codec, index)
@@ -82,6 +80,9 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 		if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
 			schema.publicKeys = append(schema.publicKeys, key)
 		}
+		if isEnforced(key) {
+			schema.duplicateSearchKeys = append(schema.duplicateSearchKeys, key)
+		}
 	}
 	schema.readableKeys = slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool {
 		return slices.ContainsFunc(key.GetDeclaredParts(), (*rowcodec.KeyPart).DependsOnCurrentDate)
@@ -90,7 +91,6 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	schema.allowsEqualIDs = schema.generatedColumn >= 0 && !slices.ContainsFunc(schema.FindKeysLedBy(schema.generatedColumn), func(key *accesspath.Key) bool {
 		return key.Descriptor.IsUnique && len(key.Descriptor.Parts) == 1
 	})
-	schema.duplicateSearchKeys = slices.Clone(schema.publicKeys)
 	slices.SortStableFunc(schema.duplicateSearchKeys[1:], func(left, right *accesspath.Key) int {
 		return schema.getSearchRank(left) - schema.getSearchRank(right)
 	})
@@ -171,6 +171,10 @@ func (schema *Schema) FindKeysLedBy(columnIndex int) []*accesspath.Key {
 	return slices.DeleteFunc(slices.Clone(schema.publicKeys), func(key *accesspath.Key) bool {
 		return len(key.Parts) == 0 || !key.Parts[0].IsWholeColumn() || int(key.Parts[0].Descriptor.ColumnIndex) != columnIndex
 	})
+}
+
+func (schema *Schema) hasVersionOf(descriptor *pb.Table) bool {
+	return schema.Descriptor.TableId == descriptor.TableId && schema.Descriptor.Version == descriptor.Version
 }
 
 func findKey(candidates []*accesspath.Key, name string) *accesspath.Key {

@@ -223,7 +223,8 @@ func (sequence *sequence) readCounter(ctx context.Context) (metakv.Entry, uint64
 // readGreatestValue reads the column from the end of a key that it leads. CREATE TABLE and DROP
 // INDEX ensure that there is one; if it is unverified, all rows are read. It returns 0 if the column has no positive value.
 func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error) {
-	transaction := sequence.cluster.NewTransaction(true, nil)
+	// An autocommit transaction would fail if an index changed just after its start.
+	transaction := sequence.cluster.NewTransaction(false, nil)
 	defer transaction.Rollback()
 	schema, err := transaction.getSchema(ctx, sequence.table.Database, sequence.table.Name)
 	if err != nil {
@@ -237,7 +238,10 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 		return 0, sql.ErrWrongAutoKey.New()
 	}
 	path := accesspath.NewFullScan(schema.primaryKey)
-	if leadingKeys = slices.DeleteFunc(leadingKeys, schema.isUnverified); len(leadingKeys) > 0 {
+	isUnreadable := func(key *accesspath.Key) bool {
+		return schema.isUnverified(key) || !catalog.IsIndexReadable(key.Descriptor, transaction.started.GetMinTimestamp())
+	}
+	if leadingKeys = slices.DeleteFunc(leadingKeys, isUnreadable); len(leadingKeys) > 0 {
 		path = accesspath.NewFullScan(leadingKeys[0])
 		path.IsReverse, path.RowLimit = !path.Key.Parts[0].Descriptor.IsDescending, 1
 	}

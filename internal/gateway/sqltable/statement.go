@@ -26,6 +26,8 @@ type StatementKind struct {
 	// HandlesDuplicates is set for IGNORE, REPLACE and ON DUPLICATE KEY UPDATE.
 	HandlesDuplicates bool
 	IsWrite, IsInsert bool
+	// IsLocking is set for a statement with FOR UPDATE or FOR SHARE.
+	IsLocking bool
 }
 
 // Statement is the state of one execution of a statement.
@@ -33,6 +35,8 @@ type Statement struct {
 	StatementKind
 	// Locks are the table locks of the statement's session, or nil.
 	Locks *catalog.TableLocks
+	// OpenTransaction, if set, is the transaction that will execute a statement that is only being described.
+	OpenTransaction *Transaction
 	// permitted lists the accesses for which the table locks have been checked.
 	permitted []tableAccess
 	// checkedSchemas lists the tables for which checkWrittenValues has run.
@@ -68,14 +72,14 @@ func (transaction *Transaction) NewStatement(kind StatementKind) *Statement {
 	return transaction.statement
 }
 
-// IsCurrent reports whether schema is the version that the statement's transaction uses.
+// IsCurrent reports whether the statement uses the version in schema, and may read all its public indexes.
 func (statement *Statement) IsCurrent(ctx context.Context, schema *Schema) bool {
 	if statement.IsMetadataOnly {
 		current, err := statement.getUnleasedSchema(ctx, schema.Descriptor.Database, schema.Descriptor.Name)
 		return err == nil && current == schema
 	}
 	leased, err := statement.transaction.getSchema(ctx, schema.Descriptor.Database, schema.Descriptor.Name)
-	return err == nil && leased == schema
+	return err == nil && leased == schema && len(schema.listNewerKeys(statement.transaction.started.GetMinTimestamp())) == 0
 }
 
 // getUnleasedSchema returns a version that serves only to describe the table.
@@ -105,7 +109,10 @@ func (statement *Statement) requireLease(ctx context.Context, schema *Schema, is
 	planned := schema.Descriptor
 	statement.transaction.hasUsedTable = true
 	leased, err := statement.transaction.getSchema(ctx, planned.Database, planned.Name)
-	if err == nil && (leased.Descriptor.TableId != planned.TableId || leased.Descriptor.Version != planned.Version || leased.isReadOnlyView != schema.isReadOnlyView) {
+	if err == nil && statement.needsLeasedPlan(planned) {
+		err = ErrStatementOutdated
+	}
+	if err == nil && !leased.hasVersionOf(planned) {
 		err = fmt.Errorf("%w: table %s changed while the statement was planned", catalog.ErrSchemaChanged, planned.Name)
 	}
 	if err == nil {

@@ -17,8 +17,10 @@ type Table struct {
 	// session supplies the statement, because a cached plan outlives the one that built it.
 	session Session
 	// candidates are the keys that the statement may read; the index hints have been applied.
-	candidates []*accesspath.Key
-	isLocking  bool
+	candidates     []*accesspath.Key
+	unreadable     unreadableKeys
+	hasIgnoredHint bool
+	isLocking      bool
 }
 
 var (
@@ -29,16 +31,19 @@ var (
 	_ sql.CommentedTable     = (*Table)(nil)
 )
 
-func newTable(session Session, schema *Schema, options sqlparse.TableOptions) (*Table, error) {
+func newTable(session Session, schema *Schema, unreadable unreadableKeys, options sqlparse.TableOptions) (*Table, error) {
 	table := &Table{
 		schema: schema, session: session, candidates: schema.visibleKeys,
-		isLocking: options.IsLocking,
+		unreadable: unreadable, isLocking: options.IsLocking,
 	}
 	if session.UsesInvisibleIndexes() {
 		table.candidates = schema.readableKeys
 	}
 	if len(schema.Descriptor.UnverifiedIndexes) > 0 {
 		table.candidates = slices.DeleteFunc(slices.Clone(table.candidates), schema.isUnverified)
+	}
+	if len(unreadable.newer) > 0 {
+		table.candidates = slices.DeleteFunc(slices.Clone(table.candidates), unreadable.isNewer)
 	}
 	var named []*accesspath.Key
 	for _, name := range options.HintIndexNames {
@@ -47,6 +52,10 @@ func newTable(session Session, schema *Schema, options sqlparse.TableOptions) (*
 			if options.Hint == sqlparse.HintForce {
 				return nil, schema.makeUnverifiedIndexError(unverified)
 			}
+			continue
+		}
+		if key == nil && (findKey(unreadable.newer, name) != nil || findKey(unreadable.former, name) != nil) {
+			options.Hint, table.hasIgnoredHint = selectValue(options.Hint == sqlparse.HintIgnore, options.Hint, ""), true
 			continue
 		}
 		if key == nil {
@@ -70,6 +79,11 @@ func newTable(session Session, schema *Schema, options sqlparse.TableOptions) (*
 
 // GetSchema returns the table version that the statement uses.
 func (table *Table) GetSchema() *Schema { return table.schema }
+
+// HasReusablePlan reports whether other transactions on the same version may choose among the same keys.
+func (table *Table) HasReusablePlan() bool {
+	return len(table.unreadable.newer) == 0 && !table.hasIgnoredHint
+}
 
 // Name implements sql.Table.
 func (table *Table) Name() string { return table.schema.Descriptor.Name }
@@ -137,7 +151,7 @@ func (table *Table) GetUniqueColumnIndexes() (keys [][]int) {
 				columnIndexes = append(columnIndexes, int(part.Descriptor.ColumnIndex))
 			}
 		}
-		if key.Descriptor.IsUnique && len(columnIndexes) == len(key.Descriptor.Parts) {
+		if key.Descriptor.IsUnique && len(columnIndexes) == len(key.Descriptor.Parts) && !table.unreadable.isNewer(key) {
 			keys = append(keys, columnIndexes)
 		}
 	}

@@ -49,6 +49,8 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 type Transaction struct {
 	// Isolation is set before Start.
 	Isolation Isolation
+	// ConnectionID names the transaction to an index change that waits for it.
+	ConnectionID uint32
 	// CheckCommit, if set, runs on any goroutine once the commit timestamp is issued. Its error aborts the commit.
 	CheckCommit func() error
 
@@ -70,11 +72,6 @@ type Transaction struct {
 	completeReads map[*Schema]completeRead
 	// conditionMutex serializes the commit's evaluations of a Condition, whose expressions cache their constants.
 	conditionMutex sync.Mutex
-}
-
-type leasedTable struct {
-	lease  *catalog.Lease
-	schema *Schema
 }
 
 type savepoint struct {
@@ -141,15 +138,6 @@ func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, 
 	return transaction.started, err
 }
 
-func (transaction *Transaction) checkLeases(timestamp uint64) error {
-	for _, table := range transaction.tables {
-		if err := table.lease.CheckTimestamp(timestamp); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (transaction *Transaction) checkCommitTimestamp(timestamp uint64) error {
 	if transaction.CheckCommit != nil {
 		if err := transaction.CheckCommit(); err != nil {
@@ -158,28 +146,6 @@ func (transaction *Transaction) checkCommitTimestamp(timestamp uint64) error {
 		}
 	}
 	return transaction.checkLeases(timestamp)
-}
-
-// getSchema returns the version of a table that the transaction uses.
-func (transaction *Transaction) getSchema(ctx context.Context, database, name string) (*Schema, error) {
-	for _, table := range transaction.tables {
-		if descriptor := table.schema.Descriptor; catalog.IsSameName(descriptor.Name, name) && catalog.IsSameName(descriptor.Database, database) {
-			if table.schema.isReadOnlyView && !transaction.isReading() {
-				return nil, fmt.Errorf("%w: the indexes of %s are newer than the transaction's snapshot", catalog.ErrSchemaChanged, name)
-			}
-			return table.schema, nil
-		}
-	}
-	started, err := transaction.Start(ctx)
-	if err != nil {
-		return nil, err
-	}
-	table, err := transaction.leaseTable(ctx, database, name, started.GetMinTimestamp())
-	if err != nil {
-		return nil, err
-	}
-	transaction.tables = append(transaction.tables, table)
-	return table.schema, nil
 }
 
 // Commit ends the transaction, whatever it returns. Only after txn.ErrOutcomeUnknown may a failed
@@ -216,10 +182,7 @@ func (transaction *Transaction) Rollback() {
 	if transaction.started != nil {
 		transaction.started.Rollback()
 	}
-	for _, table := range transaction.tables {
-		table.lease.Release()
-	}
-	transaction.tables = nil
+	transaction.releaseLeases()
 }
 
 // CreateSavepoint replaces any savepoint of the same name.

@@ -34,17 +34,18 @@ func (schema *Schema) makeUnverifiedIndexError(key *accesspath.Key) error {
 
 // checkIndexRead follows each read through key, before its result is used.
 func (statement *Statement) checkIndexRead(ctx context.Context, schema *Schema, key *accesspath.Key) error {
-	if lease := statement.findLease(schema); lease != nil && key.Encoder != nil {
+	if key.Encoder == nil {
+		return nil
+	}
+	if lease := statement.findLease(schema); lease != nil {
 		return lease.CheckIndexRead(ctx, key.Descriptor)
 	}
 	return nil
 }
 
 func (statement *Statement) findLease(schema *Schema) *catalog.Lease {
-	for _, table := range statement.transaction.tables {
-		if table.lease.Table.TableId == schema.Descriptor.TableId {
-			return table.lease
-		}
+	if table := statement.transaction.findTable(schema.Descriptor.Database, schema.Descriptor.Name); table != nil {
+		return table.reference.Lease
 	}
 	return nil
 }

@@ -95,12 +95,15 @@ func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, o
 	if transaction.isAutocommit && (!statement.IsWrite || options.IsWriteTarget || path.IsUniqueLookup || path.IsRowKeyList) {
 		return nil
 	}
+	minTimestamp := max(path.Key.Descriptor.PublicTimestamp, path.Key.Descriptor.VerifiedTimestamp)
 	for _, existing := range statement.readRecords {
 		if existing.condition == options.Condition {
+			existing.MinTimestamp = max(existing.MinTimestamp, minTimestamp)
 			return existing.ReadRecord
 		}
 	}
 	record := &txn.ReadRecord{Gaps: selectValue(table.isLocking, txn.GapsOfEmptyResult, txn.GapsOfOwnInserts), FieldIndexes: append([]int{}, options.ColumnIndexes...)}
+	record.MinTimestamp = minTimestamp
 	if options.Condition != nil && !path.IsRowKeyList {
 		record.MayMatch = transaction.makeTupleTest(table.schema, options.ColumnIndexes, options.Condition.CopyCondition())
 	}

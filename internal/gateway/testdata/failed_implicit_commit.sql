@@ -19,7 +19,7 @@ BEGIN
 UPDATE migration_locks SET is_locked = 1 WHERE is_locked = 0
 b> BEGIN
 b> UPDATE migration_locks SET is_locked = 1 WHERE is_locked = 0
-CREATE INDEX by_code ON currencies (code)
+TRUNCATE TABLE currencies
 b> UPDATE currencies SET code = 1 => error 1213
 b> UPDATE migration_locks SET is_locked = 0 => error 1213
 b> BEGIN

@@ -35,12 +35,12 @@ CREATE TABLE repeated (id INT PRIMARY KEY, v INT)
 INSERT INTO repeated VALUES (1, 7), (2, 7), (3, 7), (4, 8), (5, 9), (6, 9), (7, NULL), (8, NULL)
 CREATE UNIQUE INDEX by_value ON repeated (v) ~> error 1062 .*'7' for key 'repeated.by_value'; also duplicated: "9"$
 
--- A snapshot reads a table that has gained an index since, but neither uses that index nor writes.
+-- A snapshot reads a table that has gained an index since, and does not use that index.
 START TRANSACTION WITH CONSISTENT SNAPSHOT
 b> DELETE FROM repeated WHERE id = 1
 b> CREATE INDEX by_value ON repeated (v)
 SELECT id FROM repeated WHERE v = 7 ORDER BY id => 1 | 2 | 3
-INSERT INTO repeated VALUES (9, 7) => error 1213
+INSERT INTO repeated VALUES (9, 7)
 ROLLBACK
 SELECT id FROM repeated WHERE v = 7 ORDER BY id => 2 | 3
 START TRANSACTION WITH CONSISTENT SNAPSHOT

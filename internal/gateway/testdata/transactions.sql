@@ -87,7 +87,9 @@ CREATE TABLE other (id INT PRIMARY KEY)
 BEGIN
 SELECT * FROM other
 b> CREATE INDEX third ON t (id, v)
-SELECT id FROM t FORCE INDEX (third) => error 1213
+SELECT id FROM t FORCE INDEX (third) => 1 | 2
+EXPLAIN PLAN SELECT id FROM t FORCE INDEX (third) !~> third
+COMMIT
 
 -- A table lock excludes the sessions of every gateway.
 LOCK TABLES t WRITE

@@ -32,7 +32,7 @@ func planJob(ctx context.Context, driver *owner.Driver, planner *pipeline.Planne
 	if table.IsOffline {
 		return errors.Join(driver.SetWaitReason(ctx, "the table is offline during a bulk load"), catalog.ErrConflict)
 	}
-	if err := checkNewIndexes(table, driver.Job.Indexes); err != nil {
+	if err := checkNewIndexes(table, driver.Job); err != nil {
 		return err
 	}
 	indexes := driver.Job.CloneVT().Indexes
@@ -66,7 +66,7 @@ func publishDeleteOnly(ctx context.Context, driver *owner.Driver, table catalog.
 		if current.KeyspaceId != table.KeyspaceId {
 			return catalog.ErrConflict
 		}
-		if err := checkNewIndexes(current, indexes); err != nil {
+		if err := checkNewIndexes(current, driver.Job); err != nil {
 			return err
 		}
 		next := driver.Job.CloneVT()
@@ -84,7 +84,12 @@ func publishDeleteOnly(ctx context.Context, driver *owner.Driver, table catalog.
 	}
 }
 
-func checkNewIndexes(table catalog.Table, indexes []*pb.Index) error {
+func checkNewIndexes(current catalog.Table, job *pb.Job) error {
+	replaced, failure := schemachange.FindDroppedIndexes(current, job.TableName, job.ReplacedIndexes, job.Indexes)
+	if failure != nil {
+		return failure
+	}
+	table, indexes := current.CopyWithoutIndexes(replaced), job.Indexes
 	for position, index := range indexes {
 		hasSameName := func(other *pb.Index) bool { return strings.EqualFold(other.Name, index.Name) }
 		if table.FindIndex(index.Name) != nil || slices.ContainsFunc(indexes[:position], hasSameName) {

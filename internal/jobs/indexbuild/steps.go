@@ -122,7 +122,14 @@ func superviseValidation(ctx context.Context, driver *owner.Driver) error {
 }
 
 // publishPublic makes the indexes public, the job done and its runs garbage in one transaction.
-func publishPublic(ctx context.Context, driver *owner.Driver) error {
+func publishPublic(ctx context.Context, driver *owner.Driver) (err error) {
+	var readableTimestamp uint64
+	isReplacement := len(driver.Job.ReplacedIndexes) > 0
+	if isReplacement {
+		if readableTimestamp, err = waitForOlderSnapshots(ctx, driver); err != nil {
+			return err
+		}
+	}
 	table, err := schemachange.WaitForSingleVersion(ctx, driver)
 	if err != nil {
 		return err
@@ -135,6 +142,9 @@ func publishPublic(ctx context.Context, driver *owner.Driver) error {
 	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "public in schema version %d", table.Version+1)
 	if err := faults.Reach(ctx, "owner.before_publish"); err != nil {
 		return err
+	}
+	if isReplacement {
+		return publishReplacement(ctx, driver, table, final, readableTimestamp)
 	}
 	return schemachange.PublishJob(ctx, driver, table, final)
 }

@@ -1,4 +1,4 @@
-// Package indexdrop is the job of DROP INDEX. It takes one index back through its schema states.
+// Package indexdrop is the job of DROP INDEX. It takes indexes back through their schema states.
 //
 // Invariant: the job is irreversible. It fails only before its first schema version.
 package indexdrop
@@ -7,8 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/jobs/owner"
@@ -25,7 +23,7 @@ var removal = schemachange.Removal{
 		if state != pb.IndexState_INDEX_STATE_DELETE_ONLY {
 			return nil
 		}
-		return resolveStagedRows(ctx, driver, table, indexes[0].KeyspaceId)
+		return resolveStagedRows(ctx, driver, table, indexes)
 	},
 }
 
@@ -41,7 +39,7 @@ func (Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 	case pb.JobStep_JOB_STEP_PLAN:
 		return startRemoval(ctx, driver)
 	case pb.JobStep_JOB_STEP_DROP:
-		return removal.AdvanceRemoval(ctx, driver)
+		return advanceRemoval(ctx, driver)
 	default:
 		return driver.RejectStep()
 	}
@@ -53,7 +51,7 @@ func (Kind) RollBackJob(_ context.Context, driver *owner.Driver) error { return 
 // RunSubtask implements worker.Kind. A drop has no subtasks.
 func (Kind) RunSubtask(_ context.Context, task *worker.Execution) error { return task.RejectSubtask() }
 
-// startRemoval finds the index that the statement named, and takes it one state back.
+// startRemoval finds the indexes that the statement named, and takes them one state back.
 func startRemoval(ctx context.Context, driver *owner.Driver) error {
 	table, err := schemachange.WaitForSingleVersion(ctx, driver)
 	if errors.Is(err, catalog.ErrTableNotFound) {
@@ -61,7 +59,7 @@ func startRemoval(ctx context.Context, driver *owner.Driver) error {
 	} else if err != nil {
 		return err
 	}
-	index, failure := findDroppableIndex(table, driver.Job.TableName, driver.Job.Indexes[0])
+	indexes, failure := schemachange.FindDroppedIndexes(table, driver.Job.TableName, driver.Job.Indexes, nil)
 	if failure.GetKind() == pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED {
 		if err := waitForEarlierBuilds(ctx, driver, table); err != nil {
 			return err
@@ -76,9 +74,7 @@ func startRemoval(ctx context.Context, driver *owner.Driver) error {
 		return driver.WriteJob(ctx, final, nil)
 	}
 	next := driver.Job.CloneVT()
-	next.Step, next.WaitReason, next.Indexes[0] = pb.JobStep_JOB_STEP_DROP, "", index.CloneVT()
-	// The record must fit in a transaction beside a table definition of any size.
-	next.Indexes[0].Comment = ""
+	next.Step, next.WaitReason, next.Indexes = pb.JobStep_JOB_STEP_DROP, "", indexes
 	return removal.PublishPreviousState(ctx, driver, table, next)
 }
 
@@ -100,23 +96,4 @@ func waitForEarlierBuilds(ctx context.Context, driver *owner.Driver, table catal
 		return owner.ErrConflict
 	}
 	return err
-}
-
-// findDroppableIndex repeats the checks of DROP INDEX, since the table may have changed while the job waited.
-func findDroppableIndex(table catalog.Table, tableName string, submitted *pb.Index) (*pb.Index, *pb.JobFailure) {
-	if !strings.EqualFold(table.GetQualifiedName(), tableName) {
-		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement renamed table %s to %s; nothing was dropped", tableName, table.GetQualifiedName())
-	}
-	index := table.FindSameIndex(submitted)
-	if index == nil && table.FindIndex(submitted.Name).GetState() == pb.IndexState_INDEX_STATE_PUBLIC {
-		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement gave the name %q to another index; nothing was dropped", submitted.Name)
-	} else if index == nil {
-		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, "table %s has no index %q", table.GetQualifiedName(), submitted.Name)
-	}
-	remaining := table.CloneVT()
-	remaining.Indexes = slices.DeleteFunc(remaining.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId })
-	if table.IsAutoIncrementIndexed() && !remaining.IsAutoIncrementIndexed() {
-		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED, "index %q is the last key of the AUTO_INCREMENT column", index.Name)
-	}
-	return index, nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/platform/concurrency"
@@ -19,13 +18,13 @@ const quorumCheckInterval = 5 * time.Second
 // index as staged, and could thus commit a row below a snapshot that has missed its entry.
 //
 // If the index has lost a quorum, some rows cannot be resolved. It is then deleted once no such snapshot is in use.
-func resolveStagedRows(ctx context.Context, driver *owner.Driver, table *pb.Table, indexKeyspaceID uint32) error {
+func resolveStagedRows(ctx context.Context, driver *owner.Driver, table *pb.Table, indexes []*pb.Index) error {
 	resolveErr := driver.RunWithWaitReason(ctx, "a range of the table is unavailable or locked by a transaction", func() error {
 		resolveContext, cancel := context.WithCancel(ctx)
 		group, _ := concurrency.NewGroup(ctx, driver.Runtime, 0)
 		group.Go(func() error {
 			for concurrency.Sleep(resolveContext, driver.Runtime, quorumCheckInterval) == nil {
-				if hasLostQuorum, _ := driver.HasRangeWithoutQuorum(resolveContext, indexKeyspaceID); hasLostQuorum {
+				if hasLostQuorum, _ := hasIndexWithoutQuorum(resolveContext, driver, indexes); hasLostQuorum {
 					cancel()
 				}
 			}
@@ -38,14 +37,20 @@ func resolveStagedRows(ctx context.Context, driver *owner.Driver, table *pb.Tabl
 	if resolveErr == nil {
 		return nil
 	}
-	if hasLostQuorum, err := driver.HasRangeWithoutQuorum(ctx, indexKeyspaceID); !hasLostQuorum {
+	if hasLostQuorum, err := hasIndexWithoutQuorum(ctx, driver, indexes); !hasLostQuorum {
 		return errors.Join(resolveErr, err)
 	}
-	holds, _, err := driver.Metadata.List(ctx, metakv.ReaderHoldPrefix)
-	for _, hold := range holds {
-		if timestamp, err := metakv.DecodeNumber(hold); err != nil || timestamp < table.ActivationTimestamp {
-			return errors.Join(resolveErr, err)
+	if hasOlder, err := txn.HasSnapshotBefore(ctx, driver.Metadata, table.ActivationTimestamp); hasOlder || err != nil {
+		return errors.Join(resolveErr, err)
+	}
+	return nil
+}
+
+func hasIndexWithoutQuorum(ctx context.Context, driver *owner.Driver, indexes []*pb.Index) (bool, error) {
+	for _, index := range indexes {
+		if hasLostQuorum, err := driver.HasRangeWithoutQuorum(ctx, index.KeyspaceId); hasLostQuorum || err != nil {
+			return hasLostQuorum, err
 		}
 	}
-	return err
+	return false, nil
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
@@ -49,6 +50,8 @@ func (allocator *keyspaceAllocator) CreateKeyspace(ctx context.Context, lease me
 	_, err := allocator.store.Commit(ctx, nil, metakv.PutWithLease(metakv.MakeKeyspaceKey(keyspaceID), nil, lease))
 	return keyspaceID, err
 }
+
+func (*keyspaceAllocator) RequireFeature(context.Context, clusterversion.Feature) error { return nil }
 
 func (*keyspaceAllocator) PersistPosition(context.Context, *pb.PersistPositionRequest) error {
 	return nil

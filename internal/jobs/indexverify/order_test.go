@@ -75,9 +75,9 @@ func TestTablesInUseAreVerifiedFirst(t *testing.T) {
 
 		gateway := catalog.NewLeaseManager(tables, 0)
 		go gateway.Run(ctx)
-		lease, _, err := gateway.AcquireForReading(ctx, "shop", "orders", uint64(allocator.lastID.Add(1)))
-		require.NoError(t, err)
-		defer lease.Release()
+		var reference catalog.Reference
+		require.NoError(t, gateway.UpdateReference(ctx, &reference, catalog.Access{Database: "shop", Table: "orders", ReadTimestamp: uint64(allocator.lastID.Add(1))}))
+		defer reference.Release()
 		time.Sleep(15 * time.Second)
 		require.Positive(t, attempts.lineCount.Load())
 	})

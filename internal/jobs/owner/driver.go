@@ -239,12 +239,12 @@ func (driver *Driver) WritePages(ctx context.Context, operations []metakv.Operat
 }
 
 // PublishTable stores next and the operations in one transaction with table, the successor of the version current.
-func (driver *Driver) PublishTable(ctx context.Context, current catalog.Table, table *pb.Table, next *pb.Job, operations ...metakv.Operation) error {
-	conditions, jobOperations, err := driver.prepareWrite(ctx, next)
+func (driver *Driver) PublishTable(ctx context.Context, current catalog.Table, table *pb.Table, next *pb.Job, conditions []metakv.Condition, operations ...metakv.Operation) error {
+	jobConditions, jobOperations, err := driver.prepareWrite(ctx, next)
 	if err != nil {
 		return err
 	}
-	published, err := driver.Catalog.PublishTable(ctx, current, table, conditions, append(jobOperations, operations...)...)
+	published, err := driver.Catalog.PublishTable(ctx, current, table, append(jobConditions, conditions...), append(jobOperations, operations...)...)
 	if err == nil {
 		driver.Job, driver.modRevision = next, published.Revision
 	}
@@ -253,12 +253,19 @@ func (driver *Driver) PublishTable(ctx context.Context, current catalog.Table, t
 
 // RunWithWaitReason calls wait, which must not use driver.Job, and shows reason if that takes long.
 func (driver *Driver) RunWithWaitReason(ctx context.Context, reason string, wait func() error) error {
+	return driver.RunWithChangingWaitReason(ctx, func(context.Context) string { return reason }, wait)
+}
+
+// RunWithChangingWaitReason is RunWithWaitReason with a reason that is read periodically.
+func (driver *Driver) RunWithChangingWaitReason(ctx context.Context, getReason func(context.Context) string, wait func() error) error {
 	timerContext, cancelTimer := context.WithCancel(ctx)
 	group, _ := concurrency.NewGroup(ctx, driver.Runtime, 0)
 	group.Go(func() error {
-		if concurrency.Sleep(timerContext, driver.Runtime, waitReportDelay) == nil {
-			// If this fails, so does the step's next write.
-			_ = driver.SetWaitReason(ctx, reason)
+		for concurrency.Sleep(timerContext, driver.Runtime, waitReportDelay) == nil {
+			// If this write fails, so does the step's next one.
+			if reason := getReason(timerContext); timerContext.Err() != nil || driver.SetWaitReason(ctx, reason) != nil {
+				break
+			}
 		}
 		return nil
 	})

@@ -32,12 +32,12 @@ func NewClient(runtime concurrency.Runtime, store metakv.Store) *Client {
 }
 
 // Submit queues one job that builds all indexes in one scan and makes them public together. The
-// owner sets their keyspace ids and states.
-func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb.Index) (jobID uint64, err error) {
+// owner sets their keyspace ids and states. It starts the drop of replaced in the same transaction.
+func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb.Index, replaced ...*pb.Index) (jobID uint64, err error) {
 	if len(indexes) == 0 || len(indexes) > pb.MaxIndexCount {
 		return 0, fmt.Errorf("a job has %d indexes, expected 1 to %d", len(indexes), pb.MaxIndexCount)
 	}
-	job := &pb.Job{}
+	job := &pb.Job{ReplacedIndexes: replaced}
 	for _, index := range indexes {
 		index = index.CloneVT()
 		index.KeyspaceId, index.State, index.Encoding = 0, pb.IndexState_INDEX_STATE_ABSENT, pb.CurrentKeyEncoding
@@ -55,10 +55,8 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 	if err != nil {
 		return err
 	}
-	candidates := table.Indexes
-	isPublic := slices.ContainsFunc(candidates, func(index *pb.Index) bool {
-		return hasName(index) && index.State == pb.IndexState_INDEX_STATE_PUBLIC
-	})
+	index := table.FindIndex(indexName)
+	isPublic := index.GetState() == pb.IndexState_INDEX_STATE_PUBLIC
 	for _, job := range jobs {
 		if isPublic || job.Kind != pb.JobKind_JOB_KIND_INDEX_BUILD || !slices.ContainsFunc(job.Indexes, hasName) {
 			continue
@@ -70,23 +68,27 @@ func (client *Client) DropIndex(ctx context.Context, table *pb.Table, indexName 
 		if err != nil || finished.State == pb.JobState_JOB_STATE_ROLLED_BACK {
 			return err
 		}
-		candidates = finished.Indexes
+		index = finished.Indexes[slices.IndexFunc(finished.Indexes, hasName)]
 		break
 	}
-	position := slices.IndexFunc(candidates, hasName)
-	if position < 0 {
+	if index == nil {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, "table %s.%s has no index %q", table.Database, table.Name, indexName)
 	}
-	jobID, err := client.SubmitDrop(ctx, table, candidates[position])
+	jobID, err := client.SubmitDrop(ctx, table, index)
 	if err != nil {
 		return err
 	}
 	return client.Wait(ctx, jobID)
 }
 
-// SubmitDrop queues a job that removes index. For the last index of an AUTO_INCREMENT column, it waits for the table's earlier builds.
-func (client *Client) SubmitDrop(ctx context.Context, table *pb.Table, index *pb.Index) (jobID uint64, err error) {
-	return client.SubmitJob(ctx, table, &pb.Job{Kind: pb.JobKind_JOB_KIND_INDEX_DROP, IsIrreversible: true, Indexes: []*pb.Index{index}})
+// SubmitDrop queues a job that removes indexes. For the last index of an AUTO_INCREMENT column, it waits for the table's earlier builds.
+func (client *Client) SubmitDrop(ctx context.Context, table *pb.Table, indexes ...*pb.Index) (jobID uint64, err error) {
+	return client.SubmitJob(ctx, table, MakeDropJob(indexes...))
+}
+
+// MakeDropJob returns the job of SubmitDrop.
+func MakeDropJob(indexes ...*pb.Index) *pb.Job {
+	return &pb.Job{Kind: pb.JobKind_JOB_KIND_INDEX_DROP, IsIrreversible: true, Indexes: indexes}
 }
 
 // ListActiveJobs returns the unfinished jobs of a table.
@@ -105,20 +107,12 @@ func (client *Client) ListActiveJobs(ctx context.Context, tableID uint64) (jobs 
 
 // SubmitJob completes and queues job, whose kind the cluster version must allow. If table is not nil, the job fails once it is dropped.
 func (client *Client) SubmitJob(ctx context.Context, table *pb.Table, job *pb.Job) (jobID uint64, err error) {
-	if table != nil {
-		job.TableId, job.TableName = table.TableId, table.Database+"."+table.Name
-	}
-	job.RequestId, job.Counters = client.runtime.Uint64(), &pb.JobCounters{}
-	job.CreatedUnixMilliseconds = client.runtime.Now().UnixMilli()
 	for {
-		counter, lastID, err := client.readNumber(ctx, lastJobIDKey)
+		conditions, operations, err := client.PrepareSubmission(ctx, table, job)
 		if err != nil {
 			return 0, err
 		}
-		job.Id = lastID + 1
-		result, err := CommitUntilKnown(ctx, client.runtime, client.store,
-			[]metakv.Condition{metakv.RequireModifiedAt(lastJobIDKey, counter.ModRevision)},
-			metakv.Put(lastJobIDKey, strconv.AppendUint(nil, job.Id, 10)), metakv.Put(MakeJobKey(job.Id), encodeJob(job)))
+		result, err := CommitUntilKnown(ctx, client.runtime, client.store, conditions, operations...)
 		if err != nil || result.IsApplied {
 			return job.Id, err
 		}
@@ -130,12 +124,27 @@ func (client *Client) SubmitJob(ctx context.Context, table *pb.Table, job *pb.Jo
 	}
 }
 
-// Wait returns nil once the job has succeeded. After a rollback it returns the cause, a
+// PrepareSubmission completes job and returns the etcd transaction that queues it. That fails if another job takes the id first.
+func (client *Client) PrepareSubmission(ctx context.Context, table *pb.Table, job *pb.Job) ([]metakv.Condition, []metakv.Operation, error) {
+	if table != nil {
+		job.TableId, job.TableName = table.TableId, table.Database+"."+table.Name
+	}
+	counter, lastID, err := client.readNumber(ctx, lastJobIDKey)
+	job.Id, job.RequestId, job.Counters = lastID+1, client.runtime.Uint64(), &pb.JobCounters{}
+	job.CreatedUnixMilliseconds = client.runtime.Now().UnixMilli()
+	return []metakv.Condition{metakv.RequireModifiedAt(lastJobIDKey, counter.ModRevision)},
+		[]metakv.Operation{metakv.Put(lastJobIDKey, strconv.AppendUint(nil, job.Id, 10)), metakv.Put(MakeJobKey(job.Id), encodeJob(job))}, err
+}
+
+// Wait returns nil once the job, and the drop of the indexes that it replaces, has succeeded. After a rollback it returns the cause, a
 // *pb.JobFailure. The job continues if ctx ends.
 func (client *Client) Wait(ctx context.Context, jobID uint64) error {
 	job, err := client.WaitForFinalRecord(ctx, jobID)
 	if err == nil && job.Failure != nil {
 		return job.Failure
+	}
+	if err == nil && job.DropJobId != 0 {
+		return client.Wait(ctx, job.DropJobId)
 	}
 	return err
 }

@@ -7,12 +7,13 @@ package schemachange
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -22,8 +23,10 @@ func WaitForSingleVersion(ctx context.Context, driver *owner.Driver) (catalog.Ta
 	if err != nil {
 		return table, err
 	}
-	reason := fmt.Sprintf("an old transaction or an unreachable gateway holds a schema lease below version %d", table.Version)
-	return table, driver.RunWithWaitReason(ctx, reason, func() error {
+	getReason := func(ctx context.Context) string {
+		return driver.Catalog.DescribeOlderLeases(ctx, table.TableId, table.Version)
+	}
+	return table, driver.RunWithChangingWaitReason(ctx, getReason, func() error {
 		return driver.Catalog.WaitForOlderLeases(ctx, table.TableId, table.Version)
 	})
 }
@@ -31,17 +34,22 @@ func WaitForSingleVersion(ctx context.Context, driver *owner.Driver) (catalog.Ta
 // PublishJob stores next in one transaction with the next version of the table, in which the job's
 // indexes have the states that they have in next.
 func PublishJob(ctx context.Context, driver *owner.Driver, current catalog.Table, next *pb.Job, operations ...metakv.Operation) error {
+	return driver.PublishTable(ctx, current, ApplyIndexStates(current, next.Indexes).Table, next, nil, operations...)
+}
+
+// ApplyIndexStates returns a copy of current in which indexes have their states.
+func ApplyIndexStates(current catalog.Table, indexes []*pb.Index) catalog.Table {
 	table := current.CloneVT()
-	for _, index := range next.Indexes {
+	for _, index := range indexes {
 		position := slices.IndexFunc(table.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId })
 		if position < 0 {
 			table.Indexes = append(table.Indexes, index)
 		} else {
-			table.Indexes[position].State = index.State
+			table.Indexes[position].State, table.Indexes[position].IsAbandoned = index.State, index.IsAbandoned
 		}
 	}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *pb.Index) bool { return index.State == pb.IndexState_INDEX_STATE_ABSENT })
-	return driver.PublishTable(ctx, current, table, next, operations...)
+	return catalog.Table{Table: table}
 }
 
 // SetIndexStates changes the states that PublishJob publishes.
@@ -72,10 +80,10 @@ func (removal Removal) AdvanceRemoval(ctx context.Context, driver *owner.Driver)
 
 // PublishPreviousState is AdvanceRemoval for a result of WaitForSingleVersion, and for the job's next record.
 func (removal Removal) PublishPreviousState(ctx context.Context, driver *owner.Driver, table catalog.Table, next *pb.Job) (err error) {
-	highestState := pb.IndexState_INDEX_STATE_ABSENT
+	highestState, isAbandoned := pb.IndexState_INDEX_STATE_ABSENT, true
 	for _, index := range table.Indexes {
 		if slices.ContainsFunc(next.Indexes, func(other *pb.Index) bool { return other.KeyspaceId == index.KeyspaceId }) {
-			highestState = max(highestState, index.State)
+			highestState, isAbandoned = max(highestState, index.State), isAbandoned && index.IsAbandoned
 		}
 	}
 	if highestState == pb.IndexState_INDEX_STATE_ABSENT {
@@ -84,14 +92,21 @@ func (removal Removal) PublishPreviousState(ctx context.Context, driver *owner.D
 	if err := removal.BeforeVersion(ctx, driver, table.Table, next.Indexes, highestState); err != nil {
 		return err
 	}
-	switch highestState {
-	case pb.IndexState_INDEX_STATE_DELETE_ONLY:
+	// Delete with clusterversion.Previous.
+	mustAbandon, err := driver.Catalog.IsFeatureEnabled(ctx, clusterversion.AbandonedIndexes)
+	if err != nil {
+		return err
+	}
+	switch mustAbandon = mustAbandon && !faults.IsDisabled(faults.AbandonedIndex); {
+	case highestState == pb.IndexState_INDEX_STATE_DELETE_ONLY && (isAbandoned || !mustAbandon):
 		if next, err = driver.MakeFinalRecord(ctx, removal.FinalState); err != nil {
 			return err
 		}
 		SetIndexStates(next, pb.IndexState_INDEX_STATE_ABSENT)
-	case pb.IndexState_INDEX_STATE_WRITE_ONLY:
-		SetIndexStates(next, pb.IndexState_INDEX_STATE_DELETE_ONLY)
+	case highestState <= pb.IndexState_INDEX_STATE_WRITE_ONLY:
+		for _, index := range next.Indexes {
+			index.State, index.IsAbandoned = pb.IndexState_INDEX_STATE_DELETE_ONLY, mustAbandon
+		}
 	default:
 		SetIndexStates(next, pb.IndexState_INDEX_STATE_WRITE_ONLY)
 	}

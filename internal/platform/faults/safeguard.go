@@ -39,6 +39,15 @@ const (
 	SnapshotRowConflict   Safeguard = "snapshot_row_conflict"
 	GapValidation         Safeguard = "gap_validation"
 	IndexOverlay          Safeguard = "index_overlay"
+	// These eight belong to transactions that span an index change.
+	AbandonedIndex           Safeguard = "abandoned_index"
+	LeaseRetention           Safeguard = "lease_retention"
+	DroppedIndexRetention    Safeguard = "dropped_index_retention"
+	CurrentReadIndexes       Safeguard = "current_read_indexes"
+	RetentionConfirmation    Safeguard = "retention_confirmation"
+	LeaseRelisting           Safeguard = "lease_relisting"
+	CurrentWriteIndexes      Safeguard = "current_write_indexes"
+	DuplicateSearchTimestamp Safeguard = "duplicate_search_timestamp"
 	// Without CommitRecord, a gateway stages its commits, so that their recovery can be tested.
 	CommitRecord Safeguard = "commit_record"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.

@@ -808,7 +808,11 @@ type Job struct {
 	//
 	//	*Job_VerificationPass
 	//	*Job_VerificationResult
-	Details       isJob_Details `protobuf_oneof:"details"`
+	Details isJob_Details `protobuf_oneof:"details"`
+	// The indexes that cease to be public in the version that makes those of a build public.
+	ReplacedIndexes []*Index `protobuf:"bytes,40,rep,name=replaced_indexes,json=replacedIndexes,proto3" json:"replaced_indexes,omitempty"`
+	// The job that then removes replaced_indexes.
+	DropJobId     uint64 `protobuf:"varint,41,opt,name=drop_job_id,json=dropJobId,proto3" json:"drop_job_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1024,20 @@ func (x *Job) GetVerificationResult() *VerificationResult {
 		}
 	}
 	return nil
+}
+
+func (x *Job) GetReplacedIndexes() []*Index {
+	if x != nil {
+		return x.ReplacedIndexes
+	}
+	return nil
+}
+
+func (x *Job) GetDropJobId() uint64 {
+	if x != nil {
+		return x.DropJobId
+	}
+	return 0
 }
 
 type isJob_Details interface {
@@ -1524,7 +1542,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xac\b\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\x89\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1555,7 +1573,9 @@ const file_job_proto_rawDesc = "" +
 	"\x04kind\x18\x15 \x01(\x0e2\x12.rangefill.JobKindR\x04kind\x12'\n" +
 	"\x0fis_irreversible\x18\x16 \x01(\bR\x0eisIrreversible\x12J\n" +
 	"\x11verification_pass\x18\x17 \x01(\v2\x1b.rangefill.VerificationPassH\x00R\x10verificationPass\x12P\n" +
-	"\x13verification_result\x18\x18 \x01(\v2\x1d.rangefill.VerificationResultH\x00R\x12verificationResultB\t\n" +
+	"\x13verification_result\x18\x18 \x01(\v2\x1d.rangefill.VerificationResultH\x00R\x12verificationResult\x12;\n" +
+	"\x10replaced_indexes\x18( \x03(\v2\x10.rangefill.IndexR\x0freplacedIndexes\x12\x1e\n" +
+	"\vdrop_job_id\x18) \x01(\x04R\tdropJobIdB\t\n" +
 	"\adetails\"\xd6\x06\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
@@ -1691,19 +1711,20 @@ var file_job_proto_depIdxs = []int32{
 	0,  // 10: rangefill.Job.kind:type_name -> rangefill.JobKind
 	18, // 11: rangefill.Job.verification_pass:type_name -> rangefill.VerificationPass
 	19, // 12: rangefill.Job.verification_result:type_name -> rangefill.VerificationResult
-	4,  // 13: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	17, // 14: rangefill.Subtask.span:type_name -> rangefill.Span
-	17, // 15: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	12, // 16: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	9,  // 17: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
-	6,  // 18: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	17, // 19: rangefill.Run.span:type_name -> rangefill.Span
-	12, // 20: rangefill.Run.parts:type_name -> rangefill.RunPart
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 13: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
+	4,  // 14: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
+	17, // 15: rangefill.Subtask.span:type_name -> rangefill.Span
+	17, // 16: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	12, // 17: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	9,  // 18: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	6,  // 19: rangefill.Subtask.events:type_name -> rangefill.JobEvent
+	17, // 20: rangefill.Run.span:type_name -> rangefill.Span
+	12, // 21: rangefill.Run.parts:type_name -> rangefill.RunPart
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_job_proto_init() }

@@ -172,6 +172,7 @@ func (m *Job) CloneVT() *Job {
 	r.FinishedUnixMilliseconds = m.FinishedUnixMilliseconds
 	r.Kind = m.Kind
 	r.IsIrreversible = m.IsIrreversible
+	r.DropJobId = m.DropJobId
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*Index, len(rhs))
 		for k, v := range rhs {
@@ -188,6 +189,13 @@ func (m *Job) CloneVT() *Job {
 	}
 	if m.Details != nil {
 		r.Details = m.Details.(interface{ CloneVT() isJob_Details }).CloneVT()
+	}
+	if rhs := m.ReplacedIndexes; rhs != nil {
+		tmpContainer := make([]*Index, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReplacedIndexes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -637,6 +645,26 @@ func (this *Job) EqualVT(that *Job) bool {
 		return false
 	}
 	if this.IsIrreversible != that.IsIrreversible {
+		return false
+	}
+	if len(this.ReplacedIndexes) != len(that.ReplacedIndexes) {
+		return false
+	}
+	for i, vx := range this.ReplacedIndexes {
+		vy := that.ReplacedIndexes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Index{}
+			}
+			if q == nil {
+				q = &Index{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.DropJobId != that.DropJobId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1308,6 +1336,27 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.DropJobId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropJobId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.ReplacedIndexes) > 0 {
+		for iNdEx := len(m.ReplacedIndexes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReplacedIndexes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.IsIrreversible {
 		i--
@@ -2167,6 +2216,15 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Details.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if len(m.ReplacedIndexes) > 0 {
+		for _, e := range m.ReplacedIndexes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.DropJobId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DropJobId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3912,6 +3970,59 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				m.Details = &Job_VerificationResult{VerificationResult: v}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedIndexes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedIndexes = append(m.ReplacedIndexes, &Index{})
+			if err := m.ReplacedIndexes[len(m.ReplacedIndexes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropJobId", wireType)
+			}
+			m.DropJobId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DropJobId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,9 @@
 package pb
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	// CurrentKeyEncoding is the encoding of every new keyspace.
@@ -12,6 +15,19 @@ const (
 // HasSameKey reports whether two indexes have the same parts and uniqueness.
 func (index *Index) HasSameKey(other *Index) bool {
 	return index.IsUnique == other.IsUnique && slices.EqualFunc(index.Parts, other.Parts, (*KeyPart).EqualVT)
+}
+
+// HasSameKeyspace reports whether two descriptors are those of one index.
+func (index *Index) HasSameKeyspace(other *Index) bool { return index.KeyspaceId == other.KeyspaceId }
+
+// FindIndex returns the index with the name, in any state, or nil. Of an index and its replacement, it returns the public one.
+func (table *Table) FindIndex(name string) (found *Index) {
+	for _, index := range table.Indexes {
+		if strings.EqualFold(index.Name, name) && (found == nil || index.State == IndexState_INDEX_STATE_PUBLIC) {
+			found = index
+		}
+	}
+	return found
 }
 
 // FindUnverifiedIndex returns the mark of an index whose entries may be wrong, or nil.

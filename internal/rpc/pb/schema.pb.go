@@ -406,12 +406,14 @@ type Index struct {
 	State       IndexState  `protobuf:"varint,6,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
 	Comment     string      `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
 	Encoding    KeyEncoding `protobuf:"varint,8,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
-	// The activation timestamp of the version in which a build made the index public.
+	// The oldest snapshot that may read the index. It is 0 until the index is public, and stays during a drop.
 	PublicTimestamp uint64 `protobuf:"varint,20,opt,name=public_timestamp,json=publicTimestamp,proto3" json:"public_timestamp,omitempty"`
 	// The snapshot at which a requested verification passed. An older snapshot must not read the index.
 	VerifiedTimestamp uint64 `protobuf:"varint,21,opt,name=verified_timestamp,json=verifiedTimestamp,proto3" json:"verified_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set with the INDEX_STATE_DELETE_ONLY of a drop or a rollback. The next version deletes the keyspace, so no transaction writes it.
+	IsAbandoned   bool `protobuf:"varint,25,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -512,6 +514,13 @@ func (x *Index) GetVerifiedTimestamp() uint64 {
 		return x.VerifiedTimestamp
 	}
 	return 0
+}
+
+func (x *Index) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
 }
 
 // UnverifiedIndex marks an index whose entries may be wrong. Writes maintain it, and no query reads it.
@@ -992,7 +1001,7 @@ const file_schema_proto_rawDesc = "" +
 	"\rprefix_length\x18\x03 \x01(\rR\fprefixLength\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x04 \x01(\tR\n" +
-	"expression\"\xfb\x02\n" +
+	"expression\"\x9e\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -1004,7 +1013,8 @@ const file_schema_proto_rawDesc = "" +
 	"\acomment\x18\a \x01(\tR\acomment\x122\n" +
 	"\bencoding\x18\b \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\x12)\n" +
 	"\x10public_timestamp\x18\x14 \x01(\x04R\x0fpublicTimestamp\x12-\n" +
-	"\x12verified_timestamp\x18\x15 \x01(\x04R\x11verifiedTimestamp\"\xa6\x01\n" +
+	"\x12verified_timestamp\x18\x15 \x01(\x04R\x11verifiedTimestamp\x12!\n" +
+	"\fis_abandoned\x18\x19 \x01(\bR\visAbandoned\"\xa6\x01\n" +
 	"\x0fUnverifiedIndex\x12\x1f\n" +
 	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
 	"keyspaceId\x12#\n" +

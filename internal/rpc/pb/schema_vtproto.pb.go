@@ -79,6 +79,7 @@ func (m *Index) CloneVT() *Index {
 	r.Encoding = m.Encoding
 	r.PublicTimestamp = m.PublicTimestamp
 	r.VerifiedTimestamp = m.VerifiedTimestamp
+	r.IsAbandoned = m.IsAbandoned
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*KeyPart, len(rhs))
 		for k, v := range rhs {
@@ -371,6 +372,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if this.VerifiedTimestamp != that.VerifiedTimestamp {
+		return false
+	}
+	if this.IsAbandoned != that.IsAbandoned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -848,6 +852,18 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAbandoned {
+		i--
+		if m.IsAbandoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.VerifiedTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedTimestamp))
@@ -1479,6 +1495,9 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if m.VerifiedTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedTimestamp))
+	}
+	if m.IsAbandoned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2385,6 +2404,26 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAbandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAbandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,6 +82,7 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 				if lockingTables == nil {
 					lockingTables, forUpdateTables = map[*ast.AliasedTableExpr]bool{}, map[*ast.AliasedTableExpr]bool{}
 				}
+				statement.IsLocking = true
 				collectTables(lockingTables, node.From...)
 				if node.Lock.Type == ast.ForUpdateStr {
 					collectTables(forUpdateTables, node.From...)

@@ -27,6 +27,8 @@ type Statement struct {
 	ParserOptions ast.ParserOptions
 	// IsCacheable is set if a plan for the statement depends on no values but those of LimitParameters.
 	IsCacheable bool
+	// IsLocking is set if any query in the statement has FOR UPDATE or FOR SHARE.
+	IsLocking bool
 	// IsTemplate is set if the parameters are the literals that Parameterize has replaced.
 	IsTemplate bool
 	// IsDumpQuery is set for the SELECT with which mysqldump and mariadb-dump read rows.

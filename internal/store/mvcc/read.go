@@ -57,7 +57,11 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 			continue
 		}
 		if reportsVersions {
-			response.ConflictTimestamp = max(response.ConflictTimestamp, view.State.SafePoint, rangestate.FindSegment(view.State, key).GetTimestamp()+1)
+			response.ConflictTimestamp = max(response.ConflictTimestamp, view.State.SafePoint)
+			// A segment above the safe point is an ingest, which is no commit.
+			if !request.IsVersionsOnly {
+				response.ConflictTimestamp = max(response.ConflictTimestamp, rangestate.FindSegment(view.State, key).GetTimestamp()+1)
+			}
 			if isValid {
 				response.ConflictTimestamp = max(response.ConflictTimestamp, cursor.timestamp+1)
 			}

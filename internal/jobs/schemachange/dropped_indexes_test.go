@@ -1,4 +1,4 @@
-package indexdrop
+package schemachange
 
 import (
 	"testing"
@@ -23,8 +23,10 @@ func TestDropRemovesOnlyTheIndexThatItsStatementNamed(t *testing.T) {
 		"swapped with an equal key": {[]*pb.Index{makeIndex("old", 2, 1), makeIndex("k", 3, 1)}, 0},
 		"swapped and truncated":     {[]*pb.Index{makeIndex("old", 8, 1), makeIndex("k", 9, 2)}, 0},
 	} {
-		index, failure := findDroppableIndex(catalog.Table{Table: &pb.Table{Database: "d", Name: "t", Indexes: test.indexes}}, "d.t", makeIndex("k", 2, 1))
-		require.Equal(t, test.expectedKeyspaceID, index.GetKeyspaceId(), name)
-		require.Equal(t, index == nil, failure != nil, name)
+		table := catalog.Table{Table: &pb.Table{Database: "d", Name: "t", Indexes: test.indexes}}
+		dropped, failure := FindDroppedIndexes(table, "d.t", []*pb.Index{makeIndex("k", 2, 1)}, nil)
+		if require.Equal(t, test.expectedKeyspaceID == 0, failure != nil, name); failure == nil {
+			require.Equal(t, test.expectedKeyspaceID, dropped[0].KeyspaceId, name)
+		}
 	}
 }
