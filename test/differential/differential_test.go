@@ -35,6 +35,7 @@ var (
 	duration        = flag.Duration("duration", 0, "time after which no further seed starts; 0 = no limit")
 	statementCount  = flag.Int("statements", 1000, "executions for each seed")
 	workerCount     = flag.Int("workers", 4, "seeds that run at once")
+	shardedSeedStep = flag.Uint64("sharded-seed-step", 3, "the multiples of this seed have sharded tables and indexes in the cluster")
 	outputDirectory = flag.String("output-directory", "", "if set, receives SEED.sql, which recreates the tables and lists each statement that was not answered as by MySQL")
 )
 
@@ -142,6 +143,10 @@ func (trial *trial) openSessions(ctx context.Context, reference, gateway *sql.DB
 			if index < 2 && strings.HasPrefix(text, "ALTER") {
 				continue
 			}
+			if index > 0 && trial.isSharded() {
+				text = trial.addShards(text, index)
+				fmt.Fprintf(&trial.script, "-- session=%d\t%.2000s\n", index, text)
+			}
 			if _, err := trial.sessions[index].ExecContext(ctx, text); err != nil {
 				return fmt.Errorf("seed=%d session=%d: %.300s: %w", trial.seed, index, text, markReferenceError(index, err))
 			}
@@ -150,8 +155,23 @@ func (trial *trial) openSessions(ctx context.Context, reference, gateway *sql.DB
 	return nil
 }
 
+func (trial *trial) isSharded() bool { return trial.idStep > 1 }
+
+// addShards shards the table that a statement creates, or three of the indexes that it adds.
+func (trial *trial) addShards(text string, sessionIndex int) string {
+	shardCount := []int{2, 3, 7, 40}[(len(text)+sessionIndex)%4]
+	if strings.HasPrefix(text, "CREATE TABLE") {
+		return fmt.Sprint(text, " PARTITION BY KEY () PARTITIONS ", shardCount)
+	}
+	return strings.ReplaceAll(text, ", ADD INDEX", fmt.Sprintf(` SECONDARY_ENGINE_ATTRIBUTE '{"shards": %d}', ADD INDEX`, shardCount))
+}
+
 func (trial *trial) runSeed(ctx context.Context, reference, gateway *sql.DB) error {
 	defer trial.closeSessions(ctx)
+	// Consecutive ids would share a shard.
+	if trial.idStep = 1; trial.seed%*shardedSeedStep == 0 {
+		trial.idStep = 5
+	}
 	err := trial.openSessions(ctx, reference, gateway, trial.makeSetup())
 	// A snapshot for each statement costs the cluster most of its time.
 	if err == nil && trial.seed%8 != 0 {

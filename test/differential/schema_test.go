@@ -78,6 +78,8 @@ type column struct {
 // schema has the tables t0, t1 and t2, and large, whose rows are too many for a path to go unestimated.
 // All have the same column names. The types in a column have one family, and those of text one collation.
 type schema struct {
+	// idStep is the distance between the ids of the first rows.
+	idStep int
 	*rand.Rand
 	tables []relation
 }
@@ -168,7 +170,7 @@ func (schema *schema) makeSetup() (statements []string) {
 			rowCount = largeRowCount
 		}
 		for _, id := range schema.Perm(rowCount) {
-			rows = append(rows, schema.makeRow(table, id))
+			rows = append(rows, schema.makeRow(table, id*schema.idStep))
 		}
 		for range 4 {
 			indexes = append(indexes, schema.makeIndex(table))

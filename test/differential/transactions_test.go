@@ -73,8 +73,12 @@ func (run *interleaving) runSeed(gateway *sql.DB, seed uint64) {
 		run.executeOnBoth(session, "CREATE DATABASE IF NOT EXISTS "+database, "USE "+database)
 	}
 	for _, table := range []string{"a", "b"} {
-		run.executeOnBoth(sessions[0], "CREATE TABLE "+table+" (id INT PRIMARY KEY, k INT, u INT, v INT, KEY by_k (k), UNIQUE KEY by_u (u))",
-			"INSERT INTO "+table+" VALUES (1, 1, 1, 1), (3, 3, 3, 3), (5, 5, 5, 5), (7, 7, NULL, 7)")
+		if seed%*shardedSeedStep == 0 {
+			run.createShardedTable(sessions[0], table)
+		} else {
+			run.executeOnBoth(sessions[0], "CREATE TABLE "+table+" (id INT PRIMARY KEY, k INT, u INT, v INT, KEY by_k (k), UNIQUE KEY by_u (u))")
+		}
+		run.executeOnBoth(sessions[0], "INSERT INTO "+table+" VALUES (1, 1, 1, 1), (3, 3, 3, 3), (5, 5, 5, 5), (7, 7, NULL, 7)")
 	}
 	session := sessions[0]
 	for range interleavedStepCount {
@@ -108,6 +112,15 @@ func (run *interleaving) runSeed(gateway *sql.DB, seed uint64) {
 			require.Equal(run, run.getAnswer(session.reference, text), run.getAnswer(session.gateway, text), strings.Join(append(run.trace, text), "\n"))
 		}
 	}
+}
+
+// createShardedTable uses fractional digits to put consecutive values into different shards. MySQL gets no partitions.
+func (run *interleaving) createShardedTable(session *sessionPair, table string) {
+	text := fmt.Sprintf("CREATE TABLE %s (id DECIMAL(9,2) PRIMARY KEY, k INT, u DECIMAL(9,2), v INT, KEY by_k (k) %s, UNIQUE KEY by_u (u) %[2]s)",
+		table, `SECONDARY_ENGINE_ATTRIBUTE '{"shards": 3}'`)
+	run.trace = append(run.trace, text)
+	require.Equal(run, "0", run.getAnswer(session.reference, text))
+	require.Equal(run, "0", run.getAnswer(session.gateway, text+" PARTITION BY KEY () PARTITIONS 4"))
 }
 
 func (run *interleaving) openConnection(pool *sql.DB) *sql.Conn {

@@ -14,7 +14,7 @@ import (
 
 // hashDefinition omits the name, which RENAME INDEX changes.
 func hashDefinition(index *pb.Index) uint64 {
-	encoded, _ := (&pb.Index{Parts: index.Parts, IsUnique: index.IsUnique}).MarshalVT() // An Index always encodes.
+	encoded, _ := (&pb.Index{Parts: index.Parts, IsUnique: index.IsUnique, ShardCount: index.ShardCount}).MarshalVT() // An Index always encodes.
 	hash := fnv.New64a()
 	hash.Write(encoded)
 	return hash.Sum64()

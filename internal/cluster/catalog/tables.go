@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
@@ -315,11 +316,11 @@ func (catalog *Catalog) withEmptyKeyspaces(ctx context.Context, definition *pb.T
 		_ = session.Close(closeContext)
 	}()
 	table := CopyWithCurrentEncodings(definition)
-	if table.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
+	if table.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), keys.AddShardBoundaries(nil, table.ShardCount), true); err != nil {
 		return Table{}, err
 	}
 	for _, index := range table.Indexes {
-		if index.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
+		if index.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), keys.AddShardBoundaries(nil, index.ShardCount), true); err != nil {
 			return Table{}, err
 		}
 	}

@@ -53,6 +53,8 @@ type SpanRead struct {
 	// lastKey is the last key that the scan has returned.
 	lastKey                            []byte
 	isReverse, isKeysOnly, isExhausted bool
+	// firstShard is nil, or the first read of the same values in another shard.
+	firstShard *SpanRead
 }
 
 // latestReads are a transaction's records, in the order of their statements.
@@ -100,6 +102,13 @@ func (record *ReadRecord) CountRow() {
 
 // IsEmpty reports whether the reads have found no row. record must not be nil.
 func (record *ReadRecord) IsEmpty() bool { return record.rowCount == 0 }
+
+// JoinGap records that previous has read the same values in another shard, so that an insert into either span selects both.
+func (read *SpanRead) JoinGap(previous *SpanRead) {
+	if read != nil {
+		read.firstShard = cmp.Or(previous.firstShard, previous)
+	}
+}
 
 // AdvanceTo records the next result of the scan. key is nil at the end of the span.
 func (read *SpanRead) AdvanceTo(key []byte) {

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/bits"
@@ -107,8 +108,14 @@ func (reads *latestReads) selectGaps(writes *btree.BTreeG[write]) (gaps []gap) {
 			continue
 		}
 		selectsAll := record.Gaps == GapsOfEmptyResult && record.IsEmpty()
+		hasOwnInsert := map[*SpanRead]bool{}
 		for _, read := range record.spans {
-			if !read.hasGuard(writes) && (selectsAll || record.hasOwnInsert(read, writes)) {
+			if !selectsAll && record.hasOwnInsert(read, writes) {
+				hasOwnInsert[cmp.Or(read.firstShard, read)] = true
+			}
+		}
+		for _, read := range record.spans {
+			if !read.hasGuard(writes) && (selectsAll || hasOwnInsert[cmp.Or(read.firstShard, read)]) {
 				gaps = append(gaps, gap{record, read})
 			}
 		}

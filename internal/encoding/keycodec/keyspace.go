@@ -3,7 +3,7 @@
 // A row key is the table's keyspace id and the encoded primary key. An index entry has no value; its key is the
 // index's keyspace id, the encoded key parts, the encoded primary key, and a tuple with the original of every part
 // whose encoding is a collation weight string. An original is NULL if the weights give it, as they do for lowercase
-// ASCII, and empty for uppercase ASCII.
+// ASCII, and empty for uppercase ASCII. In a sharded keyspace, a shard index follows the keyspace id (shards.go).
 //
 // Invariants:
 //   - A key part's encoding is prefix-free and ordered as MySQL orders the values, with NULL
@@ -19,56 +19,71 @@ import (
 	"rangefill/internal/encoding/keys"
 )
 
-// Keyspace builds and parses the keys of one table or index.
-type Keyspace struct {
-	id uint32
-	// prefixLength is the offset of the first part in a key.
-	prefixLength int
-	// parts are the declared ones. In storedParts, those of table follow them.
-	parts, storedParts []*Part
-	// table is nil unless the keys are index entries.
-	table *Keyspace
+// KeyFormat holds all that decides the keys of a table or an index.
+type KeyFormat struct {
+	KeyspaceID uint32
+	// ShardCount is 0 unless the keyspace is sharded.
+	ShardCount uint32
+	IsUnique   bool
+	// Parts are the declared ones.
+	Parts []*Part
+	// Table is nil unless the keys are index entries.
+	Table *Keyspace
 }
 
-// NewKeyspace returns the codec of an index on table or, if table is nil, of a table's row keys.
-func NewKeyspace(id uint32, parts []*Part, table *Keyspace) *Keyspace {
-	keyspace := &Keyspace{id: id, prefixLength: keys.PrefixLength, parts: parts, storedParts: parts, table: table}
-	if table != nil {
-		keyspace.storedParts = slices.Concat(parts, table.parts)
+// Keyspace builds and parses the keys of one table or index.
+type Keyspace struct {
+	KeyFormat
+	// prefixLength is the offset of the first part in a key.
+	prefixLength int
+	// storedParts are Parts and then those of Table.
+	storedParts []*Part
+}
+
+// NewKeyspace returns the codec of a table's row keys or of an index.
+func NewKeyspace(format KeyFormat) *Keyspace {
+	keyspace := &Keyspace{KeyFormat: format, storedParts: format.Parts}
+	if keyspace.prefixLength = len(keyspace.AppendPrefix(nil)); format.Table != nil {
+		keyspace.storedParts = slices.Concat(format.Parts, format.Table.Parts)
 	}
 	return keyspace
 }
 
-// AppendPrefix appends the bytes that precede the first part.
+// AppendPrefix appends the bytes that precede the first part in the first shard.
 func (keyspace *Keyspace) AppendPrefix(destination []byte) []byte {
-	return keys.AppendPrefix(destination, keyspace.id)
+	if destination = keys.AppendPrefix(destination, keyspace.KeyspaceID); keyspace.ShardCount > 0 {
+		return append(destination, 0)
+	}
+	return destination
 }
 
 // AppendKey appends a row key, or the entry of the row with rowKey. partFields has a valid field for each declared
 // part. For an entry, those of the primary key follow, of which the parts that are ordered by bytes are not read.
 func (keyspace *Keyspace) AppendKey(destination []byte, partFields [][]byte, rowKey []byte) []byte {
+	start := len(destination)
 	destination = keyspace.AppendPrefix(destination)
 	var originalBuffer [4][]byte
 	originals := originalBuffer[:0]
-	for partIndex, part := range keyspace.parts {
+	for partIndex, part := range keyspace.Parts {
 		var isDecodable bool
 		if destination, isDecodable = part.appendField(destination, partFields[partIndex]); isDecodable {
 			originals = append(originals, nil)
-		} else if part.weights != nil && keyspace.table != nil {
+		} else if part.weights != nil && keyspace.Table != nil {
 			originals = append(originals, part.getOriginal(partFields[partIndex]))
 		}
 	}
-	if keyspace.table != nil {
-		destination = append(destination, rowKey[keyspace.table.prefixLength:]...)
-		for partIndex, part := range keyspace.table.parts {
+	if keyspace.Table != nil {
+		destination = append(destination, rowKey[keyspace.Table.prefixLength:]...)
+		for partIndex, part := range keyspace.Table.Parts {
 			if part.weights != nil {
-				originals = append(originals, part.getOriginal(partFields[len(keyspace.parts)+partIndex]))
+				originals = append(originals, part.getOriginal(partFields[len(keyspace.Parts)+partIndex]))
 			}
 		}
 		for _, original := range originals {
 			destination = keys.AppendField(destination, original)
 		}
 	}
+	keyspace.assignShard(destination[start:])
 	return destination
 }
 
@@ -76,7 +91,7 @@ func (keyspace *Keyspace) AppendKey(destination []byte, partFields [][]byte, row
 // original the key lacks, it returns the encoding.
 func (keyspace *Keyspace) DecodeRowKey(rowKey []byte) (partFields [][]byte, err error) {
 	remainder := rowKey[min(len(rowKey), keyspace.prefixLength):]
-	for _, part := range keyspace.parts {
+	for _, part := range keyspace.Parts {
 		length, _, err := part.measureEncoding(remainder)
 		if err != nil {
 			return nil, err
@@ -108,7 +123,7 @@ func skipParts(entry []byte, offset int, parts []*Part) (end int, hasNull bool, 
 // GetUniquePrefix returns the keyspace id and the declared parts of entry. Two entries violate
 // UNIQUE if their prefixes are equal and have no NULL. A malformed entry is its own prefix.
 func (keyspace *Keyspace) GetUniquePrefix(entry []byte) (prefix []byte, hasNull bool) {
-	end, hasNull, err := skipParts(entry, keyspace.prefixLength, keyspace.parts)
+	end, hasNull, err := skipParts(entry, keyspace.prefixLength, keyspace.Parts)
 	if err != nil {
 		return entry, false
 	}
@@ -117,15 +132,17 @@ func (keyspace *Keyspace) GetUniquePrefix(entry []byte) (prefix []byte, hasNull 
 
 // AppendRowKey appends the key of the row that entry refers to.
 func (keyspace *Keyspace) AppendRowKey(destination, entry []byte) ([]byte, error) {
-	start, _, err := skipParts(entry, keyspace.prefixLength, keyspace.parts)
+	start, _, err := skipParts(entry, keyspace.prefixLength, keyspace.Parts)
 	if err != nil {
 		return nil, err
 	}
-	end, _, err := skipParts(entry, start, keyspace.table.parts)
+	end, _, err := skipParts(entry, start, keyspace.Table.Parts)
 	if err != nil {
 		return nil, err
 	}
-	return append(keyspace.table.AppendPrefix(destination), entry[start:end]...), nil
+	extended := append(keyspace.Table.AppendPrefix(destination), entry[start:end]...)
+	keyspace.Table.assignShard(extended[len(destination):])
+	return extended, nil
 }
 
 // DecodeParts appends the field of each of an entry's declared parts, and then those of the primary key.

@@ -38,8 +38,8 @@ func TestUUIDEncodingIsOrderedLikeWeightsAndDecodes(t *testing.T) {
 			reference := makeTextPart(t, collation, format)
 			format.MaxCharacterCount = uuidLength
 			part := makeTextPart(t, collation, format)
-			table := NewKeyspace(1, []*Part{part}, nil)
-			index := NewKeyspace(2, []*Part{part}, table)
+			table := NewKeyspace(KeyFormat{Parts: []*Part{part}})
+			index := NewKeyspace(KeyFormat{Parts: []*Part{part}, Table: table})
 			require.Len(t, part.Append(nil, []byte("a1000000-0f00-0000-0000-00000000000a")), 1+uuidEncodingBytes)
 			texts := makeNearUUIDs(random)
 			for _, text := range texts {

@@ -34,18 +34,23 @@ func (keyspace *Keyspace) AppendEntries(entries *block.Vector, partFields []*blo
 	defer joined.Reset()
 	columns.usedCount, columns.encoding = 0, keyspace.AppendPrefix(columns.encoding[:0])
 	joined.AddConstant(columns.encoding...)
-	for partIndex, part := range keyspace.parts {
+	for partIndex, part := range keyspace.Parts {
 		if !columns.addPart(part, partFields[partIndex]) {
 			return false
 		}
 	}
-	joined.AddVector(rowKeys, keyspace.table.prefixLength)
+	joined.AddVector(rowKeys, keyspace.Table.prefixLength)
 	for partIndex, part := range keyspace.storedParts {
 		if part.weights != nil {
 			columns.addOriginals(part, partFields[partIndex])
 		}
 	}
-	return joined.AppendValues(entries, rowKeys.Len(), keys.MaxKeyBytes)
+	firstIndex := entries.Len()
+	isAppended := joined.AppendValues(entries, rowKeys.Len(), keys.MaxKeyBytes)
+	for index := firstIndex; keyspace.ShardCount > 0 && index < entries.Len(); index++ {
+		keyspace.assignShard(entries.At(index))
+	}
+	return isAppended
 }
 
 func (columns *columnEncoder) takeVector() *block.Vector {

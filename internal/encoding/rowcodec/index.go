@@ -41,7 +41,9 @@ func (table *Table) NewIndexEncoder(index *pb.Index) (*IndexEncoder, error) {
 		return nil, fmt.Errorf("index %s: %w", index.Name, err)
 	}
 	encoder := &IndexEncoder{Descriptor: index, Parts: parts, table: table, entryParts: slices.Concat(parts, table.PrimaryKey)}
-	encoder.Keyspace = keycodec.NewKeyspace(index.KeyspaceId, listCodecs(parts), table.Keyspace)
+	encoder.Keyspace = keycodec.NewKeyspace(keycodec.KeyFormat{
+		KeyspaceID: index.KeyspaceId, ShardCount: index.ShardCount, IsUnique: index.IsUnique, Parts: listCodecs(parts), Table: table.Keyspace,
+	})
 	for partIndex, part := range encoder.entryParts {
 		if part.expression != nil {
 			encoder.fieldIndexes = append(encoder.fieldIndexes, part.expression.columnIndexes...)

@@ -40,7 +40,9 @@ func NewTable(descriptor *pb.Table) (*Table, error) {
 	}
 	var err error
 	table.PrimaryKey, err = table.makeKeyParts(&pb.Index{Parts: descriptor.PrimaryKey, IsUnique: true, Encoding: descriptor.PrimaryKeyEncoding})
-	table.Keyspace = keycodec.NewKeyspace(descriptor.KeyspaceId, listCodecs(table.PrimaryKey), nil)
+	table.Keyspace = keycodec.NewKeyspace(keycodec.KeyFormat{
+		KeyspaceID: descriptor.KeyspaceId, ShardCount: descriptor.ShardCount, IsUnique: true, Parts: listCodecs(table.PrimaryKey),
+	})
 	return table, err
 }
 

@@ -83,7 +83,7 @@ type Query struct {
 // Path is a way to read a table.
 type Path struct {
 	Key *Key
-	// Spans are ascending and disjoint.
+	// Spans are disjoint, and ascend by their values. In a sharded key, consecutive ones may have the same values.
 	Spans []*pb.Span
 	// IsRowKeyList is set if the start of each span is a complete row key, and IsUniqueLookup if each span is expected to have at most one row.
 	IsRowKeyList, IsUniqueLookup bool
@@ -146,7 +146,7 @@ func toInteger(value bool) int {
 
 // NewFullScan returns the path that reads all of a key.
 func NewFullScan(key *Key) *Path {
-	return &Path{Key: key, Spans: []*pb.Span{keys.MakeKeyspaceSpan(key.Descriptor.KeyspaceId)}}
+	return makePath(key, nil)
 }
 
 func planPath(ctx *sql.Context, query *Query, key *Key) *Path {
@@ -205,6 +205,7 @@ func makePath(key *Key, restrictions []restriction) *Path {
 	if hasRareSpans {
 		slices.SortFunc(path.Spans, func(left, right *pb.Span) int { return bytes.Compare(left.StartKey, right.StartKey) })
 	}
+	path.distributeSpans()
 	return path
 }
 

@@ -121,6 +121,9 @@ func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clause
 	if len(added) == 0 {
 		return change.dropPublicIndexes(ctx, table, replaced)
 	}
+	if err := change.checkShardsEnabled(ctx, definition); err != nil {
+		return err
+	}
 	warnAboutRedundantIndexes(ctx, definition, len(table.Indexes))
 	// KILL QUERY ends ctx but not the connection's context, so the job's id and outcome stay known.
 	jobID, err := change.Jobs.Submit(change.ConnectionContext, table.Table, added, replaced...)

@@ -60,7 +60,10 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 		return err
 	}
 	definition.Database, definition.Name = database.Name, create.Table.Name.String()
-	if err := cmp.Or(sqlparse.CheckIdentifier(definition.Name), checkDefinition(definition)); err != nil {
+	if err := cmp.Or(sqlparse.CheckIdentifier(definition.Name), applyPartitioning(definition, statement.Partitioning), checkDefinition(definition)); err != nil {
+		return err
+	}
+	if err := change.checkShardsEnabled(ctx, definition); err != nil {
 		return err
 	}
 	if err := checkTableRoundTrip(ctx, change.PlanStatement, definition, database); err != nil {
@@ -82,7 +85,8 @@ func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb.T
 	copied := source.CloneVT()
 	return &pb.Table{
 		Columns: copied.Columns, PrimaryKey: copied.PrimaryKey, Checks: copied.Checks, Collation: copied.Collation, Comment: copied.Comment,
-		Indexes: slices.DeleteFunc(copied.Indexes, func(index *pb.Index) bool { return index.State != pb.IndexState_INDEX_STATE_PUBLIC }),
+		ShardCount: copied.ShardCount,
+		Indexes:    slices.DeleteFunc(copied.Indexes, func(index *pb.Index) bool { return index.State != pb.IndexState_INDEX_STATE_PUBLIC }),
 	}, nil
 }
 
@@ -274,6 +278,9 @@ func setPrimaryKey(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, 
 	primary := &pb.Index{Name: accesspath.PrimaryKeyName}
 	if err := defineIndex(ctx, primary, definition, key); err != nil {
 		return err
+	}
+	if primary.ShardCount > 0 {
+		return sqlerror.NewNotSupported("SECONDARY_ENGINE_ATTRIBUTE on a primary key; use PARTITION BY KEY () PARTITIONS %d", primary.ShardCount)
 	}
 	for _, part := range primary.Parts {
 		if part.Expression != "" || primary.IsInvisible || primary.Comment != "" {

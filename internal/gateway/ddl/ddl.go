@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -34,6 +35,8 @@ type Change struct {
 	// IsAwaitingJob is set while the statement only waits for a job, which would continue without it.
 	IsAwaitingJob *atomic.Bool
 	PlanStatement Planner
+	// RequireFeature fails unless the cluster version has a feature.
+	RequireFeature func(context.Context, clusterversion.Feature) error
 }
 
 // Planner has the SQL engine bind and analyze a statement.

@@ -80,6 +80,11 @@ func defineIndex(ctx *sql.Context, index *pb.Index, table *pb.Table, spec *ast.I
 		switch name := strings.ToLower(option.Name); {
 		case name == "comment":
 			index.Comment = string(option.Value.Val)
+		case name == "secondary_engine_attribute":
+			var err error
+			if index.ShardCount, err = parseShardAttribute(option.Value.Val); err != nil {
+				return err
+			}
 		case name == "visible" || name == "invisible":
 			index.IsInvisible = name == "invisible"
 		case name != "using" || !isOrderedType(option.Using):

@@ -135,6 +135,9 @@ func checkTableRoundTrip(ctx *sql.Context, planStatement Planner, definition *pb
 		restored, _, err = makeDefinition(scalar.WithExistingDefinition(ctx), planStatement, statement, database)
 	}
 	if err == nil {
+		err = applyPartitioning(restored, statement.Partitioning)
+	}
+	if err == nil {
 		restoredText, err = formatDefinition(ctx, restored)
 	}
 	if err != nil {
@@ -151,7 +154,7 @@ func checkTableRoundTrip(ctx *sql.Context, planStatement Planner, definition *pb
 // of expressions, whose text differs if an earlier version stored it.
 func omitExpressionTexts(table *pb.Table) *pb.Table {
 	table = table.CloneVT()
-	reduced := &pb.Table{Name: table.Name, Columns: table.Columns, PrimaryKey: table.PrimaryKey, Collation: table.Collation, Comment: table.Comment}
+	reduced := &pb.Table{Name: table.Name, Columns: table.Columns, PrimaryKey: table.PrimaryKey, Collation: table.Collation, Comment: table.Comment, ShardCount: table.ShardCount}
 	for _, column := range table.Columns {
 		column.DefaultExpression = fmt.Sprint(column.DefaultExpression != "")
 	}
@@ -162,7 +165,9 @@ func omitExpressionTexts(table *pb.Table) *pb.Table {
 		for _, part := range index.Parts {
 			part.Expression = fmt.Sprint(part.Expression != "")
 		}
-		reduced.Indexes = append(reduced.Indexes, &pb.Index{Name: index.Name, Parts: index.Parts, IsUnique: index.IsUnique, IsInvisible: index.IsInvisible, Comment: index.Comment})
+		reduced.Indexes = append(reduced.Indexes, &pb.Index{
+			Name: index.Name, Parts: index.Parts, IsUnique: index.IsUnique, IsInvisible: index.IsInvisible, Comment: index.Comment, ShardCount: index.ShardCount,
+		})
 	}
 	return reduced
 }

@@ -45,7 +45,7 @@ func (session *Session) waitForStoreMajority(ctx *sql.Context) error {
 
 func (session *Session) newSchemaChange() *ddl.Change {
 	return &ddl.Change{
-		Resolver: session.newResolver(), Jobs: session.executor.jobs,
+		Resolver: session.newResolver(), Jobs: session.executor.jobs, RequireFeature: session.executor.cluster.RequireFeature,
 		ConnectionContext: session.process.parent, IsAwaitingJob: &session.process.isAwaitingBuild,
 		PlanStatement: func(ctx *sql.Context, statement *sqlparse.Statement) (sql.Node, error) {
 			node, _, err := session.planStatement(ctx, statement, nil)

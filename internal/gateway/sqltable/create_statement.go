@@ -107,7 +107,8 @@ func (printer *definitionPrinter) formatTable(indexes []*pb.Index, nextValue str
 	clauses = slices.DeleteFunc(clauses, func(clause string) bool { return clause == "" })
 	body := "  " + strings.Join(clauses, ",\n  ") + strings.Join(printer.omittedClauses, "")
 	return sql.DefaultMySQLSchemaFormatter.GenerateCreateTableStatement(table.Name, []string{body}, "", nextValue,
-		schema.Collation.CharacterSet().Name(), schema.Collation.Name(), "") + formatComment(" COMMENT=", table.Comment)
+		schema.Collation.CharacterSet().Name(), schema.Collation.Name(), "") + formatComment(" COMMENT=", table.Comment) +
+		selectValue(table.ShardCount == 0, "", fmt.Sprintf("\n/*!50100 PARTITION BY KEY ()\nPARTITIONS %d */", table.ShardCount))
 }
 
 func formatComment(keyword, comment string) string {
@@ -174,7 +175,8 @@ func (printer *definitionPrinter) formatIndex(stored *pb.Index) string {
 // FormatIndex returns the clause of CREATE TABLE for an index whose expressions are from scalar.FormatKeyExpression.
 func FormatIndex(table *pb.Table, index *pb.Index) string {
 	return selectValue(index.IsUnique, "UNIQUE KEY ", "KEY ") + sqlparse.QuoteIdentifier(index.Name) + " " + formatKeyParts(table, index.Parts) +
-		formatComment(" COMMENT ", index.Comment) + selectValue(index.IsInvisible, " /*!80000 INVISIBLE */", "")
+		formatComment(" COMMENT ", index.Comment) + selectValue(index.IsInvisible, " /*!80000 INVISIBLE */", "") +
+		selectValue(index.ShardCount == 0, "", fmt.Sprintf(` /*!80021 SECONDARY_ENGINE_ATTRIBUTE '{"shards": %d}' */`, index.ShardCount))
 }
 
 func formatKeyParts(table *pb.Table, parts []*pb.KeyPart) string {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
@@ -55,6 +56,9 @@ type Reader struct {
 	spans         []*pb.Span
 	scans         []*spanScan
 	scanBatchSize int
+	// lastSpan and lastRead are those of the last started scan.
+	lastSpan *pb.Span
+	lastRead *txn.SpanRead
 
 	// rowKeys are the rest of the current batch of row lookups. tuples belong to the first of them.
 	rowKeys, tuples [][]byte
@@ -63,7 +67,7 @@ type Reader struct {
 
 	// scanBytes and tupleBytes are the sizes of the current batches.
 	scanBytes, tupleBytes int
-	// pageBytes is the size of the largest page of a scan so far.
+	// pageBytes is the size of the largest page of a scan so far, times the number of merged scans.
 	pageBytes int
 }
 
@@ -232,7 +236,7 @@ func (reader *Reader) startScans(ctx context.Context) error {
 	reader.scanBytes = 0
 	options := reader.statement.makeScanOptions(ctx, reader.table.schema, reader.path.Key, reader.options.ColumnIndexes)
 	options.IsReverse, options.FirstPageRowCount, options.CheckPage = reader.path.IsReverse, reader.getFirstPageRowCount(), reader.checkIndexRead
-	for len(reader.scans) < reader.scanBatchSize && len(reader.spans) > 0 {
+	for len(reader.spans) > 0 && (len(reader.scans) < reader.scanBatchSize || reader.mustStartNextShard()) {
 		span := reader.takeSpan()
 		pairs, isPrefetched := reader.prefetched.findPairs(span)
 		if reader.path.IsReverse {
@@ -240,6 +244,10 @@ func (reader *Reader) startScans(ctx context.Context) error {
 			slices.Reverse(pairs)
 		}
 		scan := &spanScan{prefetched: pairs, read: reader.record.AddSpan(span, options)}
+		if reader.lastSpan != nil && reader.path.HaveSameValues(reader.lastSpan, span) {
+			scan.read.JoinGap(reader.lastRead)
+		}
+		reader.lastSpan, reader.lastRead = span, scan.read
 		if !isPrefetched {
 			scan.iterator = reader.view.Scan(span, options)
 		}
@@ -258,11 +266,18 @@ func (reader *Reader) startScans(ctx context.Context) error {
 			reader.scanBytes += len(scan.value) + scan.iterator.GetUnreadBytes()
 		}
 	}
+	if reader.path.NeedsMerge() {
+		slices.SortFunc(reader.scans, reader.compareScans)
+	}
 	return err
 }
 
 // getFirstPageRowCount returns 0 for the default, which is small.
 func (reader *Reader) getFirstPageRowCount() int {
+	if limit := reader.path.RowLimit; limit > 0 && reader.path.NeedsMerge() {
+		// Few shards hold more than twice their share of the rows, or than two blocks.
+		return int(min(limit, 2*(min(limit, maxBatchSize)/int64(reader.path.Key.Keyspace.ShardCount)+keycodec.ShardBlockLength)+1))
+	}
 	if reader.path.RowLimit == 0 && !reader.options.MayStopEarly && len(reader.path.Spans) == 1 {
 		return unlimitedPageRowCount
 	}
@@ -278,7 +293,9 @@ func (reader *Reader) scanNextKey(ctx context.Context) (key, value []byte, err e
 		case len(reader.scans) == 0:
 			err = reader.startScans(ctx)
 		case reader.scans[0].isReturned:
-			err = reader.scans[0].fetchNextRow(ctx)
+			if err = reader.scans[0].fetchNextRow(ctx); reader.path.NeedsMerge() {
+				reader.reorderFirstScan()
+			}
 		case reader.scans[0].key == nil:
 			reader.scans[0], reader.scans = nil, reader.scans[1:]
 		default:
@@ -286,7 +303,8 @@ func (reader *Reader) scanNextKey(ctx context.Context) (key, value []byte, err e
 				readEntryCount.Inc()
 			}
 			if scan := reader.scans[0]; scan.iterator != nil {
-				reader.pageBytes = max(reader.pageBytes, len(scan.value)+scan.iterator.GetUnreadBytes())
+				pageCount := selectValue(reader.path.NeedsMerge(), min(len(reader.scans), int(reader.path.Key.Keyspace.ShardCount)), 1)
+				reader.pageBytes = max(reader.pageBytes, len(scan.value)+pageCount*scan.iterator.GetUnreadBytes())
 			}
 			reader.scans[0].isReturned = true
 			return reader.scans[0].key, reader.scans[0].value, nil

@@ -243,7 +243,7 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 	}
 	if leadingKeys = slices.DeleteFunc(leadingKeys, isUnreadable); len(leadingKeys) > 0 {
 		path = accesspath.NewFullScan(leadingKeys[0])
-		path.IsReverse, path.RowLimit = !path.Key.Parts[0].Descriptor.IsDescending, 1
+		path.IsOrdered, path.IsReverse, path.RowLimit = true, !path.Key.Parts[0].Descriptor.IsDescending, 1
 	}
 	path.IsCovering = true
 	// The statement that needs the value checks the table locks, which its own session may hold.

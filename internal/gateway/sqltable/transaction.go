@@ -26,6 +26,8 @@ type Cluster struct {
 	Transactions *txn.Client
 	Metadata     metakv.Store
 	Gate         *clusterversion.Gate
+	// RequireFeature does not lag behind the cluster version, as Gate may.
+	RequireFeature func(context.Context, clusterversion.Feature) error
 
 	schemas   schemaCache
 	estimator estimator
@@ -40,7 +42,7 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	client := kvclient.Connect(meta).EnablePrefetch()
 	return &Cluster{
 		Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
-		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, Gate: meta.Gate, estimator: estimator{client: client},
+		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, Gate: meta.Gate, RequireFeature: meta.RequireFeature, estimator: estimator{client: client},
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/jobs/queue"
@@ -35,21 +34,7 @@ func createBackfillSubtasks(ctx context.Context, driver *owner.Driver) error {
 	if err != nil {
 		return err
 	}
-	// Rows above the last key are written after the barrier, so appends cannot prolong the scan.
-	tableSpan := keys.MakeKeyspaceSpan(table.KeyspaceId)
-	var lastKey []byte
-	err = driver.RunWithWaitReason(ctx, "the table's last range is unavailable or locked by a transaction", func() (err error) {
-		lastKey, err = driver.KV.GetLastKey(ctx, tableSpan, barrierTimestamp)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	tableSpan.EndKey = tableSpan.StartKey
-	if lastKey != nil {
-		tableSpan.EndKey = keys.MakeSuccessor(lastKey)
-	}
-	return pipeline.StartSubtasks(ctx, driver, tableSpan, barrierTimestamp)
+	return pipeline.StartTableSubtasks(ctx, driver, table.Table, barrierTimestamp)
 }
 
 func selectUniqueIndexes(job *pb.Job) []*pb.Index {

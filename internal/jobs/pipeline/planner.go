@@ -120,11 +120,14 @@ func createKeyspaces(ctx context.Context, cluster owner.Cluster, lease metakv.Le
 		return nil, err
 	}
 	plan := &queue.Plan{ScanKeys: layout.ScanKeys}
-	for _, suffixes := range layout.PartitionSuffixes {
+	for targetIndex, suffixes := range layout.PartitionSuffixes {
 		partitionsPerRange := min(max((len(suffixes)+1)/(minRangesPerStore*max(len(stores), 1)), 1), maxPartitionsPerRange)
 		var splitSuffixes [][]byte
 		for suffix := partitionsPerRange - 1; suffix < len(suffixes); suffix += partitionsPerRange {
 			splitSuffixes = append(splitSuffixes, suffixes[suffix])
+		}
+		if shardCounts := layout.Sample.ShardCounts; shardCounts != nil {
+			splitSuffixes = keys.AddShardBoundaries(splitSuffixes, shardCounts[targetIndex])
 		}
 		keyspaceID, err := cluster.CreateKeyspace(ctx, lease, splitSuffixes, false)
 		if err != nil {

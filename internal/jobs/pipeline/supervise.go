@@ -15,11 +15,15 @@ import (
 // StartSubtasks writes the scan and ingest subtasks, and moves the job to JOB_STEP_BACKFILL. Every ingested
 // record gets barrierTimestamp.
 func StartSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan *pb.Span, barrierTimestamp uint64) error {
+	return startBoundedSubtasks(ctx, driver, sourceSpan, nil, barrierTimestamp)
+}
+
+func startBoundedSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan *pb.Span, shardEndKeys [][]byte, barrierTimestamp uint64) error {
 	subtasks := owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, sourceSpan, driver.Plan.ScanKeys, 1)
 	scanCount := len(subtasks)
 	subtasks = append(subtasks, MakeTargetSubtasks(driver, pb.SubtaskKind_SUBTASK_KIND_INGEST, driver.Plan.ListKeyspaceIDs())...)
 	return driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
-		next.Step, next.BarrierTimestamp, next.SourceSpan = pb.JobStep_JOB_STEP_BACKFILL, barrierTimestamp, sourceSpan
+		next.Step, next.BarrierTimestamp, next.SourceSpan, next.ShardEndKeys = pb.JobStep_JOB_STEP_BACKFILL, barrierTimestamp, sourceSpan, shardEndKeys
 		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "scan started with %d scan and %d ingest subtasks", scanCount, len(subtasks)-scanCount)
 	})
 }

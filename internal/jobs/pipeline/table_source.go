@@ -36,7 +36,11 @@ type TableSource struct{ Encoder RowEncoder }
 func (source TableSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit uint64, run *Run) (reachedKey []byte, err error) {
 	task := run.task
 	options := kvclient.ScanOptions{
-		Span: span, FieldIndexes: source.Encoder.GetFieldIndexes(), RowLimit: min(rowLimit, cmp.Or(task.maxScanRowCount, rowLimit)), JobID: task.Job.Id,
+		Span:         findNextScanSpan(span, task.Job.ShardEndKeys),
+		FieldIndexes: source.Encoder.GetFieldIndexes(), RowLimit: min(rowLimit, cmp.Or(task.maxScanRowCount, rowLimit)), JobID: task.Job.Id,
+	}
+	if options.Span == nil {
+		return span.EndKey, nil
 	}
 	if options.Timestamp, err = task.KV.GetTimestamp(ctx); err != nil {
 		return nil, err

@@ -29,6 +29,8 @@ type Sample struct {
 	Positions *block.Vector
 	// Records holds, per target, their distinct records, ascending. The keyspace id in a record is arbitrary.
 	Records []*block.Vector
+	// ShardCounts holds the shard count of each target. It may be nil if none is sharded.
+	ShardCounts []uint32
 	// ReadBytesPerRow is what a scan reads of a row. It is at least 1.
 	ReadBytesPerRow uint64
 	// GetKey returns a record without its payload. It is nil if no record has one.
@@ -70,6 +72,9 @@ func (sampler *TableSampler) SampleRows(ctx context.Context, rowCount, maxBytes 
 		sample, err := sampleTable(ctx, sampler.KV, sampler.size.Parts, sampler.Table, sampler.Indexes, int(rowCount), maxBytes)
 		if err != nil {
 			return nil, err
+		}
+		for _, index := range sampler.Indexes {
+			sample.ShardCounts = append(sample.ShardCounts, index.ShardCount)
 		}
 		sampler.sample = sample
 	}

@@ -787,6 +787,8 @@ type Job struct {
 	BarrierTimestamp uint64 `protobuf:"varint,11,opt,name=barrier_timestamp,json=barrierTimestamp,proto3" json:"barrier_timestamp,omitempty"`
 	// The positions to scan. Those of a table are its row keys.
 	SourceSpan *Span `protobuf:"bytes,12,opt,name=source_span,json=sourceSpan,proto3" json:"source_span,omitempty"`
+	// For each shard of a sharded table, a key from which the shard had no row at barrier_timestamp.
+	ShardEndKeys [][]byte `protobuf:"bytes,55,rep,name=shard_end_keys,json=shardEndKeys,proto3" json:"shard_end_keys,omitempty"`
 	// Subtasks with an id from 1 to subtask_count are active. Others belong to an unfinished write.
 	SubtaskCount uint64 `protobuf:"varint,13,opt,name=subtask_count,json=subtaskCount,proto3" json:"subtask_count,omitempty"`
 	// The owner resumes such a job once there is space.
@@ -927,6 +929,13 @@ func (x *Job) GetBarrierTimestamp() uint64 {
 func (x *Job) GetSourceSpan() *Span {
 	if x != nil {
 		return x.SourceSpan
+	}
+	return nil
+}
+
+func (x *Job) GetShardEndKeys() [][]byte {
+	if x != nil {
+		return x.ShardEndKeys
 	}
 	return nil
 }
@@ -1542,7 +1551,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\x89\t\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xaf\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1559,7 +1568,8 @@ const file_job_proto_rawDesc = "" +
 	" \x01(\v2\x12.rangefill.JobPlanR\x04plan\x12+\n" +
 	"\x11barrier_timestamp\x18\v \x01(\x04R\x10barrierTimestamp\x120\n" +
 	"\vsource_span\x18\f \x01(\v2\x0f.rangefill.SpanR\n" +
-	"sourceSpan\x12#\n" +
+	"sourceSpan\x12$\n" +
+	"\x0eshard_end_keys\x187 \x03(\fR\fshardEndKeys\x12#\n" +
 	"\rsubtask_count\x18\r \x01(\x04R\fsubtaskCount\x122\n" +
 	"\x16is_paused_by_full_disk\x18\x0e \x01(\bR\x12isPausedByFullDisk\x12\x1f\n" +
 	"\vwait_reason\x18\x0f \x01(\tR\n" +

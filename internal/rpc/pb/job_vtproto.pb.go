@@ -180,6 +180,15 @@ func (m *Job) CloneVT() *Job {
 		}
 		r.Indexes = tmpContainer
 	}
+	if rhs := m.ShardEndKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ShardEndKeys = tmpContainer
+	}
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*JobEvent, len(rhs))
 		for k, v := range rhs {
@@ -666,6 +675,15 @@ func (this *Job) EqualVT(that *Job) bool {
 	}
 	if this.DropJobId != that.DropJobId {
 		return false
+	}
+	if len(this.ShardEndKeys) != len(that.ShardEndKeys) {
+		return false
+	}
+	for i, vx := range this.ShardEndKeys {
+		vy := that.ShardEndKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1336,6 +1354,17 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.ShardEndKeys) > 0 {
+		for iNdEx := len(m.ShardEndKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ShardEndKeys[iNdEx])
+			copy(dAtA[i:], m.ShardEndKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShardEndKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.DropJobId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropJobId))
@@ -2225,6 +2254,12 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.DropJobId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DropJobId))
+	}
+	if len(m.ShardEndKeys) > 0 {
+		for _, b := range m.ShardEndKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4023,6 +4058,38 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardEndKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardEndKeys = append(m.ShardEndKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ShardEndKeys[len(m.ShardEndKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

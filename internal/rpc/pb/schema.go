@@ -12,9 +12,9 @@ const (
 	MaxIndexCount = 64
 )
 
-// HasSameKey reports whether two indexes have the same parts and uniqueness.
+// HasSameKey reports whether two indexes have the same parts, uniqueness and shard count.
 func (index *Index) HasSameKey(other *Index) bool {
-	return index.IsUnique == other.IsUnique && slices.EqualFunc(index.Parts, other.Parts, (*KeyPart).EqualVT)
+	return index.IsUnique == other.IsUnique && index.ShardCount == other.ShardCount && slices.EqualFunc(index.Parts, other.Parts, (*KeyPart).EqualVT)
 }
 
 // HasSameKeyspace reports whether two descriptors are those of one index.

@@ -406,6 +406,8 @@ type Index struct {
 	State       IndexState  `protobuf:"varint,6,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
 	Comment     string      `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
 	Encoding    KeyEncoding `protobuf:"varint,8,opt,name=encoding,proto3,enum=rangefill.KeyEncoding" json:"encoding,omitempty"`
+	// The number of hash shards of the entries, or 0. It is fixed for the life of a keyspace.
+	ShardCount uint32 `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The oldest snapshot that may read the index. It is 0 until the index is public, and stays during a drop.
 	PublicTimestamp uint64 `protobuf:"varint,20,opt,name=public_timestamp,json=publicTimestamp,proto3" json:"public_timestamp,omitempty"`
 	// The snapshot at which a requested verification passed. An older snapshot must not read the index.
@@ -500,6 +502,13 @@ func (x *Index) GetEncoding() KeyEncoding {
 		return x.Encoding
 	}
 	return KeyEncoding_KEY_ENCODING_V1
+}
+
+func (x *Index) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 func (x *Index) GetPublicTimestamp() uint64 {
@@ -750,6 +759,8 @@ type Table struct {
 	Locks              []*TableLock `protobuf:"bytes,32,rep,name=locks,proto3" json:"locks,omitempty"`
 	Checks             []*Check     `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
 	PrimaryKeyEncoding KeyEncoding  `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
+	// The number of hash shards of the rows, or 0. It is fixed for the life of the table.
+	ShardCount uint32 `protobuf:"varint,16,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The name and the keyspace have not changed since this timestamp, so a snapshot at or after it may
 	// read the rows. 0 = activation_timestamp.
 	ReadableTimestamp uint64 `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
@@ -897,6 +908,13 @@ func (x *Table) GetPrimaryKeyEncoding() KeyEncoding {
 	return KeyEncoding_KEY_ENCODING_V1
 }
 
+func (x *Table) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 func (x *Table) GetReadableTimestamp() uint64 {
 	if x != nil {
 		return x.ReadableTimestamp
@@ -1001,7 +1019,7 @@ const file_schema_proto_rawDesc = "" +
 	"\rprefix_length\x18\x03 \x01(\rR\fprefixLength\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x04 \x01(\tR\n" +
-	"expression\"\x9e\x03\n" +
+	"expression\"\xbf\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -1011,7 +1029,9 @@ const file_schema_proto_rawDesc = "" +
 	"\fis_invisible\x18\x05 \x01(\bR\visInvisible\x12+\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x18\n" +
 	"\acomment\x18\a \x01(\tR\acomment\x122\n" +
-	"\bencoding\x18\b \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\x12)\n" +
+	"\bencoding\x18\b \x01(\x0e2\x16.rangefill.KeyEncodingR\bencoding\x12\x1f\n" +
+	"\vshard_count\x18\t \x01(\rR\n" +
+	"shardCount\x12)\n" +
 	"\x10public_timestamp\x18\x14 \x01(\x04R\x0fpublicTimestamp\x12-\n" +
 	"\x12verified_timestamp\x18\x15 \x01(\x04R\x11verifiedTimestamp\x12!\n" +
 	"\fis_abandoned\x18\x19 \x01(\bR\visAbandoned\"\xa6\x01\n" +
@@ -1033,7 +1053,7 @@ const file_schema_proto_rawDesc = "" +
 	"\bis_write\x18\x02 \x01(\bR\aisWrite\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12,\n" +
-	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xaf\x06\n" +
+	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xd0\x06\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -1053,7 +1073,9 @@ const file_schema_proto_rawDesc = "" +
 	"is_offline\x18\f \x01(\bR\tisOffline\x12*\n" +
 	"\x05locks\x18  \x03(\v2\x14.rangefill.TableLockR\x05locks\x12(\n" +
 	"\x06checks\x18\x0e \x03(\v2\x10.rangefill.CheckR\x06checks\x12H\n" +
-	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x12-\n" +
+	"\x14primary_key_encoding\x18\x0f \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x12\x1f\n" +
+	"\vshard_count\x18\x10 \x01(\rR\n" +
+	"shardCount\x12-\n" +
 	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\x120\n" +
 	"\x14index_drop_timestamp\x18) \x01(\x04R\x12indexDropTimestamp\x12I\n" +
 	"\x12unverified_indexes\x18\x1e \x03(\v2\x1a.rangefill.UnverifiedIndexR\x11unverifiedIndexes\x126\n" +

@@ -77,6 +77,7 @@ func (m *Index) CloneVT() *Index {
 	r.State = m.State
 	r.Comment = m.Comment
 	r.Encoding = m.Encoding
+	r.ShardCount = m.ShardCount
 	r.PublicTimestamp = m.PublicTimestamp
 	r.VerifiedTimestamp = m.VerifiedTimestamp
 	r.IsAbandoned = m.IsAbandoned
@@ -176,6 +177,7 @@ func (m *Table) CloneVT() *Table {
 	r.Comment = m.Comment
 	r.IsOffline = m.IsOffline
 	r.PrimaryKeyEncoding = m.PrimaryKeyEncoding
+	r.ShardCount = m.ShardCount
 	r.ReadableTimestamp = m.ReadableTimestamp
 	r.IndexDropTimestamp = m.IndexDropTimestamp
 	r.IsVerificationTracked = m.IsVerificationTracked
@@ -366,6 +368,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if this.Encoding != that.Encoding {
+		return false
+	}
+	if this.ShardCount != that.ShardCount {
 		return false
 	}
 	if this.PublicTimestamp != that.PublicTimestamp {
@@ -576,6 +581,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		}
 	}
 	if this.PrimaryKeyEncoding != that.PrimaryKeyEncoding {
+		return false
+	}
+	if this.ShardCount != that.ShardCount {
 		return false
 	}
 	if this.ReadableTimestamp != that.ReadableTimestamp {
@@ -878,6 +886,11 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Encoding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Encoding))
@@ -1225,6 +1238,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.PrimaryKeyEncoding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimaryKeyEncoding))
 		i--
@@ -1490,6 +1510,9 @@ func (m *Index) SizeVT() (n int) {
 	if m.Encoding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Encoding))
 	}
+	if m.ShardCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
+	}
 	if m.PublicTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublicTimestamp))
 	}
@@ -1635,6 +1658,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.PrimaryKeyEncoding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrimaryKeyEncoding))
+	}
+	if m.ShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
 	}
 	if m.ReadableTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadableTimestamp))
@@ -2362,6 +2388,25 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Encoding |= KeyEncoding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardCount", wireType)
+			}
+			m.ShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3300,6 +3345,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PrimaryKeyEncoding |= KeyEncoding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardCount", wireType)
+			}
+			m.ShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

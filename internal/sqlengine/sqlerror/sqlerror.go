@@ -89,6 +89,8 @@ const (
 	StatementTooDeep       Code = 1436
 	TooManyStatements      Code = 1461
 	AutoIncrementFailed    Code = 1467
+	TooManyPartitions      Code = 1499
+	NoPartitions           Code = 1504
 	AutoIncrementConflict  Code = 1869
 	NoDatabaseGrant        Code = 1141
 	NoTableGrant           Code = 1147

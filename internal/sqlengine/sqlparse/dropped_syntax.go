@@ -77,7 +77,7 @@ func checkDroppedSyntax(tree ast.Statement, source *source) error {
 		return checkInsertQualifiers(tree, source)
 	case *ast.DDL, *ast.AlterTable:
 		if source.countMatches("PARTITION", "BY") > 0 {
-			return sqlerror.NewNotSupported("PARTITION BY; tables are split into ranges automatically")
+			return errUnsupportedPartitioning
 		}
 	}
 	return nil

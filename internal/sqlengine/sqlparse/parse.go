@@ -39,7 +39,9 @@ type Statement struct {
 	VisibilityChanges []VisibilityChange
 	// UnlocksAccount is set for ALTER USER ... ACCOUNT UNLOCK, whose clause Tree lacks.
 	UnlocksAccount bool
-	isForwardable  bool
+	// Partitioning is nil unless a CREATE TABLE has that clause, which Text and Tree lack.
+	Partitioning  *Partitioning
+	isForwardable bool
 	// spellingSource is nil unless rewriteFunctionSpellings has edited it to produce Text.
 	spellingSource *source
 }

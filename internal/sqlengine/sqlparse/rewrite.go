@@ -34,6 +34,8 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		return 0, sqlerror.NewNotSupported("triggers, stored routines and events")
 	case source.matchesAt(0, "COMMIT|ROLLBACK") && source.countMatches("AND", "CHAIN")+source.countMatches("COMMIT|ROLLBACK|WORK|CHAIN", "RELEASE") > 0:
 		return 0, sqlerror.NewNotSupported("AND CHAIN and RELEASE")
+	case source.matchesAt(0, "ALTER", "TABLE") && source.countMatches("PARTITION", "BY") > 0:
+		return 0, errUnsupportedPartitioning
 	case source.matchesAt(0, "ALTER", "TABLE"), source.matchesAt(0, "CREATE|DROP", "INDEX"), source.matchesAt(0, "CREATE", "UNIQUE|FULLTEXT|SPATIAL", "INDEX"):
 		wrapKeyExpressions(source, 1)
 		if err := rewriteQuerySyntax(source); err != nil {
@@ -47,6 +49,7 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		statement.UnlocksAccount = true
 		source.replaceTokens(len(source.tokens)-2, 2, "")
 	case source.matchesAt(0, "CREATE", "TABLE"):
+		statement.Partitioning = extractPartitioning(source)
 		wrapKeyExpressions(source, 2)
 		separateUniqueKeys(source)
 	case source.matchesAt(0, "SHOW", "SCHEMAS", "LIKE|WHERE"):
