@@ -114,6 +114,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 				Retention: server.options.GCRetention, IsKeyLost: leader.isKeyLost, LossConfirmationDelay: lossConfirmationDelay,
 			})
 		})
+		runTask(func(ctx context.Context) { leader.catalog.WatchShardCounts(ctx, leader.scheduler.SetShardCounts) })
 		runTask(leader.scheduler.Run)
 		_ = server.runtime.NewEvent().Wait(ctx)
 		return nil

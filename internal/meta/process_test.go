@@ -165,4 +165,14 @@ func TestEmptiedRangesMergeAndSplitRangesStay(t *testing.T) {
 		require.Len(t, cluster.listRanges(1), 5)
 	}
 	cluster.requireRowCount(database, 370)
+
+	_, err = database.ExecContext(cluster.ctx, "CREATE TABLE shop.sharded (id INT PRIMARY KEY) PARTITION BY KEY () PARTITIONS 2")
+	require.NoError(t, err)
+	shards := cluster.listRanges(2)
+	require.Len(t, shards, 2)
+	require.NoError(t, rangeadmin.New(cluster.client).Merge(cluster.ctx, shards[0].Route, shards[1].Route))
+	cluster.waitUntil("the merged shards are split again", func() bool {
+		current := cluster.listRanges(2)
+		return len(current) == 2 && current[1].Route.Range.RangeId != shards[1].Route.Range.RangeId
+	})
 }

@@ -79,6 +79,7 @@ func (leader *leader) applyQueuedReports() error {
 
 func (leader *leader) applyReports(reports []*pb.RangeReport) {
 	leader.directory.Update(reports, concurrency.GetMonotonicTime(leader.runtime))
+	leader.scheduler.RequestSplits(reports)
 	keyspaceIDs := make([]uint32, len(reports))
 	for index, report := range reports {
 		keyspaceIDs[index] = keys.GetKeyspaceID(report.Route.Range.Span.StartKey)

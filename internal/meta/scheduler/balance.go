@@ -13,7 +13,11 @@ import (
 
 // isImbalanced reports whether moving one unit from source to target is worthwhile. The thresholds
 // are above the noise that random moves cause.
-func isImbalanced(sourceInKeyspace, targetInKeyspace, sourceTotal, targetTotal int) bool {
+func (planner *planner) isImbalanced(sourceInKeyspace, targetInKeyspace, sourceTotal, targetTotal int) bool {
+	if planner.isPlanningLastRanges {
+		// The fullest store limits the inserts of all shards.
+		return sourceInKeyspace-targetInKeyspace >= 2
+	}
 	return sourceInKeyspace-targetInKeyspace >= max(4, sourceInKeyspace/5) ||
 		sourceInKeyspace > targetInKeyspace && sourceTotal-targetTotal >= max(3, sourceTotal/10)
 }
@@ -38,7 +42,7 @@ func (planner *planner) planBalancing(entry *directory.Entry) *operation {
 		}
 	}
 	operation := planner.planReplicaMove(descriptor, entry.Report.SizeBytes)
-	if operation == nil && load == nil {
+	if operation == nil && (load == nil || planner.isPlanningLastRanges) {
 		operation = planner.planLeaderTransfer(entry.Report.Route)
 	}
 	if operation != nil && planner.now.Sub(entry.ChangeTime) < balanceCooldown {
@@ -79,7 +83,7 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor, sizeByte
 
 func (planner *planner) planMoveFromSource(descriptor *pb.RangeDescriptor, sizeBytes uint64, source *plannedStore, sourceZoneCount int) *operation {
 	mayImproveZones := sourceZoneCount > 0 && planner.hasSeveralZones
-	if !mayImproveZones && !isImbalanced(source.inKeyspace.ReplicaCount, planner.minKeyspaceReplicaCount, source.total.ReplicaCount, planner.minReplicaCount) {
+	if !mayImproveZones && !planner.isImbalanced(source.inKeyspace.ReplicaCount, planner.minKeyspaceReplicaCount, source.total.ReplicaCount, planner.minReplicaCount) {
 		return nil
 	}
 	keptVoters := slices.DeleteFunc(rangeadmin.ListVoters(descriptor), func(storeID uint64) bool { return storeID == source.StoreId })
@@ -89,7 +93,7 @@ func (planner *planner) planMoveFromSource(descriptor *pb.RangeDescriptor, sizeB
 		}
 		zoneCount := planner.countInZone(store, keptVoters)
 		return zoneCount < sourceZoneCount || zoneCount == sourceZoneCount &&
-			isImbalanced(source.inKeyspace.ReplicaCount, store.inKeyspace.ReplicaCount, source.total.ReplicaCount, store.total.ReplicaCount)
+			planner.isImbalanced(source.inKeyspace.ReplicaCount, store.inKeyspace.ReplicaCount, source.total.ReplicaCount, store.total.ReplicaCount)
 	})
 	if target == nil {
 		return nil
@@ -114,7 +118,10 @@ func (planner *planner) planLeaderTransfer(route *pb.RangeRoute) *operation {
 	var target *plannedStore
 	for _, replica := range route.Range.Replicas {
 		store := planner.stores[replica.StoreId]
-		if store.canLeadRange(route.Range) && isImbalanced(source.inKeyspace.LeaderCount, store.inKeyspace.LeaderCount, source.total.LeaderCount, store.total.LeaderCount) &&
+		if load := planner.rangeLoads[route.Range.RangeId]; load != nil && store.total.RequestRate+int(load.RequestsPerSecond) >= source.total.RequestRate {
+			continue // planBusyRange could undo this transfer.
+		}
+		if store.canLeadRange(route.Range) && planner.isImbalanced(source.inKeyspace.LeaderCount, store.inKeyspace.LeaderCount, source.total.LeaderCount, store.total.LeaderCount) &&
 			(target == nil || store.inKeyspace.LeaderCount < target.inKeyspace.LeaderCount) {
 			target = store
 		}

@@ -90,7 +90,7 @@ func (planner *planner) planMerges(entries []*directory.Entry) {
 	for index, right := range entries[1:] {
 		left := entries[index]
 		if left.Report.SizeBytes+right.Report.SizeBytes >= limit || !bytes.Equal(left.GetRange().Span.EndKey, right.GetRange().Span.StartKey) ||
-			!planner.isMergeable(left) || !planner.isMergeable(right) {
+			planner.isLastOfShard(left) || !planner.isMergeable(left) || !planner.isMergeable(right) {
 			continue
 		}
 		store := planner.stores[left.GetRange().Replicas[0].StoreId]

@@ -34,6 +34,7 @@ const (
 	reasonSplit          reason = "split"
 	reasonMerge          reason = "merge"
 	reasonSplitLoad      reason = "split_load"
+	reasonSplitShard     reason = "split_shard"
 	reasonSpreadLoad     reason = "spread_load"
 	reasonBalanceReplica reason = "balance_replicas"
 	reasonBalanceLeader  reason = "balance_leaders"
@@ -97,12 +98,16 @@ type planner struct {
 	// busyTimes outlives the pass. It holds, by range id, when a range was last busy.
 	busyTimes     map[uint64]time.Time
 	getMergeLimit func(keyspaceID uint32) uint64
+	// shardCounts holds the sharded keyspaces by id.
+	shardCounts map[uint32]uint32
 
 	// stores is indexed by store id. Ids are dense and start at 1.
 	stores          []*plannedStore
 	availableStores []*plannedStore
 	hasSeveralZones bool
 	operations      []*operation
+	// isPlanningLastRanges is true while the stores' inKeyspace counts only the last range of each shard.
+	isPlanningLastRanges bool
 	// hasDeferredWork is true if a later pass may find work even though nothing changes.
 	hasDeferredWork bool
 	// The lowest replica counts among availableStores let most ranges skip the search for a target.
@@ -149,7 +154,7 @@ func (planner *planner) planOperations(snapshot directory.Snapshot, stores []reg
 	planner.planDiskMoves(keyspaces)
 	for _, entries := range keyspaces {
 		planner.planMerges(entries)
-		planner.planKeyspace(entries, planner.planBalancing)
+		planner.planKeyspaceBalancing(entries)
 	}
 }
 
@@ -256,10 +261,8 @@ func (planner *planner) planRequiredChange(entry *directory.Entry) *operation {
 			return operation
 		}
 	}
-	if leader := planner.findStore(entry.Report.Route.LeaderStoreId); leader != nil && entry.Report.SizeBytes > planner.options.RangeMaxBytes {
-		// Parts are half to three quarters full, so they do not split again at once.
-		partCount := int(min(entry.Report.SizeBytes/(planner.options.RangeMaxBytes/2+1), maxSplitPartCount))
-		return &operation{reason: reasonSplit, partCount: max(partCount, 2), storeID: leader.StoreId}
+	if planner.findStore(entry.Report.Route.LeaderStoreId) != nil {
+		return cmp.Or(planner.planShardSplit(entry), planner.options.planSizeSplit(entry.Report))
 	}
 	return nil
 }

@@ -22,12 +22,13 @@ const testRangeMaxBytes = 1000
 
 // model is a cluster in which operations complete at once.
 type model struct {
-	directory  *directory.Directory
-	stores     []registry.Store
-	now        time.Time
-	rangeCount uint64
-	mergeLimit uint64
-	busyTimes  map[uint64]time.Time
+	directory   *directory.Directory
+	stores      []registry.Store
+	now         time.Time
+	rangeCount  uint64
+	mergeLimit  uint64
+	shardCounts map[uint32]uint32
+	busyTimes   map[uint64]time.Time
 }
 
 func newModel(storeCount, zoneCount int) *model {
@@ -62,7 +63,7 @@ func (model *model) addRange(keyspaceID uint32, storeIDs ...uint64) *pb.RangeRep
 func (model *model) planOperations() []*operation {
 	pass := planner{
 		options: Options{ReplicaCount: 3, RangeMaxBytes: testRangeMaxBytes, MergeDelay: time.Minute}, now: model.now, pending: map[uint64]*operation{},
-		shouldBalance: true, busyTimes: model.busyTimes, getMergeLimit: func(uint32) uint64 { return model.mergeLimit },
+		shouldBalance: true, shardCounts: model.shardCounts, busyTimes: model.busyTimes, getMergeLimit: func(uint32) uint64 { return model.mergeLimit },
 	}
 	pass.planOperations(model.directory.TakeSnapshot(), model.stores)
 	return pass.operations

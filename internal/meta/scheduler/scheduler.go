@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,8 +83,10 @@ type Config struct {
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
-	config      Config
-	mergeLimits *metakv.Mirror
+	config          Config
+	mergeLimits     *metakv.Mirror
+	shardCounts     atomic.Pointer[map[uint32]uint32]
+	requestedSplits *concurrency.Queue[*operation]
 
 	// removalMutex makes the check and the change of one removal step atomic.
 	removalMutex concurrency.Mutex
@@ -98,8 +101,14 @@ type Scheduler struct {
 func New(config Config) *Scheduler {
 	return &Scheduler{
 		config: config, removalMutex: concurrency.NewMutex(config.Runtime), pending: map[uint64]*operation{},
-		mergeLimits: metakv.NewMirror(config.Runtime, config.Store, metakv.MergeLimitPrefix, nil),
+		mergeLimits:     metakv.NewMirror(config.Runtime, config.Store, metakv.MergeLimitPrefix, nil),
+		requestedSplits: concurrency.NewQueue[*operation](config.Runtime, maxRequestedSplitCount),
 	}
+}
+
+// SetShardCounts takes ownership of a map from the id of each sharded keyspace to its shard count. No range is balanced or merged before the first call.
+func (scheduler *Scheduler) SetShardCounts(shardCounts map[uint32]uint32) {
+	scheduler.shardCounts.Store(&shardCounts)
 }
 
 // Run plans and executes operations until ctx ends.
@@ -109,6 +118,7 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 	executions.Go(func() { scheduler.detectLostStores(ctx) })
 	executions.Go(func() { scheduler.mergeLimits.Run(ctx) })
 	executions.Go(func() { scheduler.recordMergeLimits(ctx) })
+	executions.Go(func() { scheduler.runRequestedSplits(ctx) })
 	slots, busyTimes := map[uint64]*concurrency.Semaphore{}, map[uint64]time.Time{}
 	startTime := concurrency.GetMonotonicTime(scheduler.config.Runtime)
 	var lastPassTime time.Time
@@ -130,7 +140,9 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, concurrency.GetMonotonicTime(scheduler.config.Runtime)
 		pass := planner{
 			options: scheduler.config.Options, now: lastPassTime, pending: pending, busyTimes: busyTimes, getMergeLimit: scheduler.getMergeLimit,
-			shouldBalance: concurrency.GetElapsedTime(scheduler.config.Runtime, startTime) > warmUpDuration,
+		}
+		if shardCounts := scheduler.shardCounts.Load(); shardCounts != nil {
+			pass.shardCounts, pass.shouldBalance = *shardCounts, concurrency.GetElapsedTime(scheduler.config.Runtime, startTime) > warmUpDuration
 		}
 		pass.planOperations(snapshot, stores)
 		passSeconds.Observe(concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime).Seconds())
@@ -138,19 +150,33 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		hasWork = pass.hasDeferredWork || len(pass.pending) > 0
 
 		for _, operation := range pass.operations {
-			if slots[operation.storeID] == nil {
-				slots[operation.storeID] = concurrency.NewSemaphore(scheduler.config.Runtime, maxRunningPerStore)
+			if scheduler.tryAddPending(operation) {
+				storeSlots := scheduler.getStoreSlots(slots, operation.storeID)
+				executions.Go(func() { scheduler.runOperation(ctx, operation, storeSlots) })
 			}
-			storeSlots := slots[operation.storeID]
-			storeSlots.SetSlotCount(getSlotCount(scheduler.config.GetBudget()))
-			scheduler.mutex.Lock()
-			for _, rangeID := range operation.listRangeIDs() {
-				scheduler.pending[rangeID] = operation
-			}
-			scheduler.mutex.Unlock()
-			executions.Go(func() { scheduler.runOperation(ctx, operation, storeSlots) })
 		}
 	}
+}
+
+func (scheduler *Scheduler) getStoreSlots(slots map[uint64]*concurrency.Semaphore, storeID uint64) *concurrency.Semaphore {
+	if slots[storeID] == nil {
+		slots[storeID] = concurrency.NewSemaphore(scheduler.config.Runtime, maxRunningPerStore)
+	}
+	slots[storeID].SetSlotCount(getSlotCount(scheduler.config.GetBudget()))
+	return slots[storeID]
+}
+
+// tryAddPending reports false if one of the operation's ranges has another operation.
+func (scheduler *Scheduler) tryAddPending(operation *operation) bool {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	if slices.ContainsFunc(operation.listRangeIDs(), func(rangeID uint64) bool { return scheduler.pending[rangeID] != nil }) {
+		return false
+	}
+	for _, rangeID := range operation.listRangeIDs() {
+		scheduler.pending[rangeID] = operation
+	}
+	return true
 }
 
 func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operation, slots *concurrency.Semaphore) {
@@ -203,7 +229,7 @@ func (scheduler *Scheduler) executeOperation(ctx context.Context, operation *ope
 		_, err = admin.SplitEvenly(ctx, route, operation.partCount)
 	case reasonMerge:
 		err = admin.Merge(ctx, route, operation.rightRoute)
-	case reasonSplitLoad:
+	case reasonSplitLoad, reasonSplitShard:
 		_, err = admin.Split(ctx, route, [][]byte{operation.splitKey})
 	case reasonBalanceLeader, reasonSpreadLoad:
 		err = admin.TransferLeader(ctx, route, operation.storeID)

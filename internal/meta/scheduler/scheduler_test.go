@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -40,5 +42,23 @@ func TestQueuedOperationSendsNothingToDeadReceiver(t *testing.T) {
 		require.ErrorIs(t, scheduler.executeOperation(t.Context(), transfer), errDeadReceiver)
 		require.ErrorIs(t, scheduler.executeOperation(t.Context(), move), errDeadReceiver)
 		require.False(t, scheduler.hasDeadReceiver(removal), "the removal of a surplus voter needs only a quorum")
+	})
+}
+
+func TestOversizedReportStartsSplitWithoutPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Without the range in its directory, the split ends before it needs a store, and stays pending for retryDelay.
+		scheduler := New(Config{
+			Options: Options{RangeMaxBytes: testRangeMaxBytes}, Runtime: concurrency.System, Directory: directory.New(),
+			GetBudget: pacing.NewController(concurrency.System).GetBudget, Logger: slog.New(slog.DiscardHandler),
+		})
+		go scheduler.runRequestedSplits(t.Context())
+		model := newModel(3, 1)
+		full, oversized := model.addRange(1, 1, 2, 3), model.addRange(1, 1, 2, 3)
+		full.SizeBytes, oversized.SizeBytes = testRangeMaxBytes, testRangeMaxBytes+1
+		scheduler.RequestSplits([]*pb.RangeReport{full, oversized})
+		synctest.Wait()
+		require.True(t, scheduler.tryAddPending(&operation{route: full.Route}))
+		require.False(t, scheduler.tryAddPending(&operation{route: oversized.Route}))
 	})
 }
