@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/meta/events"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
@@ -119,6 +120,9 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 		printRangeProblem(output, problem)
 	}
 	printUnverifiedIndexes(output, status.UnverifiedIndexes)
+	for _, limit := range status.AppendLimits {
+		printAppendLimit(output, limit)
+	}
 	if status.ClusterVersion != 0 && status.ClusterVersion < clusterversion.Current {
 		fmt.Fprintf(output, "\nThe upgrade is not finalized: cluster_version=%d, so the features of version %d are disabled\n"+
 			"  Next step: once every node runs this binary, run `rangefill cluster finalize-upgrade`\n", status.ClusterVersion, clusterversion.Current)
@@ -135,6 +139,15 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 		fmt.Fprintf(output, "SQL:\tmysql -h %s -P %s -u %s -p\"$(cat %s)\"\n", host, port, status.SQLUser, passwordPath)
 		fmt.Fprintf(output, "Dashboard:\thttp://%s/ (the same user and password)\n", gateway.HTTPAddress)
 	}
+}
+
+func printAppendLimit(output io.Writer, limit admin.AppendLimit) {
+	lastStep := ""
+	if limit.Index == accesspath.PrimaryKeyName {
+		lastStep = "; then stop the writes, copy the rows and rename the tables"
+	}
+	fmt.Fprintf(output, "\nAppend-limited: one range of %s %s receives %s requests/s with ascending or descending keys\n  Next step: %s%s\n",
+		escapeText(limit.Table), escapeText(limit.Index), formatCount(limit.RequestsPerSecond), escapeText(limit.Statement), lastStep)
 }
 
 func printUnverifiedIndexes(output io.Writer, indexes []admin.UnverifiedIndex) {

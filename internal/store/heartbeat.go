@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -134,6 +135,12 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load(), ScrubAgeMilliseconds: store.getScrubAgeMilliseconds()}
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
+	// Delete with clusterversion.Previous.
+	if !store.Meta.Gate.IsEnabled(clusterversion.ShardedKeys) {
+		for _, load := range statistics.RangeLoads {
+			load.AppendedKeyspaceId, load.AppendedBytesPerSecond = 0, 0
+		}
+	}
 	statistics.IsDatabaseDamaged = store.damage.isFound.Load()
 	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.IsWriteStalled()
 	ctx, cancel := sender.store.runtime.WithTimeout(ctx, heartbeatTimeout)

@@ -19,5 +19,5 @@ var CombinedIndexChanges = Feature{Name: "DROP INDEX together with another claus
 // AbandonedIndexes is pb.Index.IsAbandoned.
 var AbandonedIndexes = Feature{Name: "an index that writes ignore during its drop", MinVersion: 6}
 
-// ShardedKeys is the shard_count of a table or an index.
+// ShardedKeys is the shard_count of a table or an index, and the report of appends in pb.RangeLoad.
 var ShardedKeys = Feature{Name: "a sharded key", MinVersion: 6}

@@ -38,6 +38,7 @@ type Status struct {
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// UnverifiedIndexes serve no query.
 	UnverifiedIndexes []UnverifiedIndex `json:"unverified_indexes"`
+	AppendLimits      []AppendLimit     `json:"append_limits"`
 	// MajorityProblem says why schema and account changes wait, or is empty.
 	MajorityProblem string `json:"majority_problem,omitempty"`
 	// Warning says why the fields that come from the meta nodes are missing, or is empty.
@@ -178,6 +179,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	})
 	status.RangeCount, status.MajorityProblem = view.stores.GetRangeCount(), view.stores.GetMajorityProblem()
 	status.ClusterVersion, status.UnverifiedIndexes = view.version, listUnverifiedIndexes(view.tables)
+	status.AppendLimits = listAppendLimits(view.tables, view.stores.GetStores())
 	status.addRangeHealth(view.stores.GetHealth())
 	for index := range status.Nodes {
 		member := &status.Nodes[index]

@@ -1776,9 +1776,12 @@ type RangeLoad struct {
 	RangeId           uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	RequestsPerSecond uint64                 `protobuf:"varint,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Unset if no key divides the requests.
-	SplitKey      []byte `protobuf:"bytes,3,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitKey []byte `protobuf:"bytes,3,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	// These are set if most requests insert keys at a position that moves, so that no split divides them.
+	AppendedKeyspaceId     uint32 `protobuf:"varint,4,opt,name=appended_keyspace_id,json=appendedKeyspaceId,proto3" json:"appended_keyspace_id,omitempty"`
+	AppendedBytesPerSecond uint64 `protobuf:"varint,5,opt,name=appended_bytes_per_second,json=appendedBytesPerSecond,proto3" json:"appended_bytes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RangeLoad) Reset() {
@@ -1830,6 +1833,20 @@ func (x *RangeLoad) GetSplitKey() []byte {
 		return x.SplitKey
 	}
 	return nil
+}
+
+func (x *RangeLoad) GetAppendedKeyspaceId() uint32 {
+	if x != nil {
+		return x.AppendedKeyspaceId
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetAppendedBytesPerSecond() uint64 {
+	if x != nil {
+		return x.AppendedBytesPerSecond
+	}
+	return 0
 }
 
 type HeartbeatRequest struct {
@@ -3158,11 +3175,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x13apply_lag_range_ids\x18, \x03(\x04R\x10applyLagRangeIds\"D\n" +
 	"\fLaggingVoter\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x04R\astoreId\"s\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId\"\xe0\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\xfe\x04\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\x120\n" +
+	"\x14appended_keyspace_id\x18\x04 \x01(\rR\x12appendedKeyspaceId\x129\n" +
+	"\x19appended_bytes_per_second\x18\x05 \x01(\x04R\x16appendedBytesPerSecond\"\xfe\x04\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +

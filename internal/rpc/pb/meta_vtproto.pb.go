@@ -615,6 +615,8 @@ func (m *RangeLoad) CloneVT() *RangeLoad {
 	r := new(RangeLoad)
 	r.RangeId = m.RangeId
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.AppendedKeyspaceId = m.AppendedKeyspaceId
+	r.AppendedBytesPerSecond = m.AppendedBytesPerSecond
 	if rhs := m.SplitKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1930,6 +1932,12 @@ func (this *RangeLoad) EqualVT(that *RangeLoad) bool {
 		return false
 	}
 	if string(this.SplitKey) != string(that.SplitKey) {
+		return false
+	}
+	if this.AppendedKeyspaceId != that.AppendedKeyspaceId {
+		return false
+	}
+	if this.AppendedBytesPerSecond != that.AppendedBytesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4259,6 +4267,16 @@ func (m *RangeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppendedBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppendedBytesPerSecond))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AppendedKeyspaceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppendedKeyspaceId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.SplitKey) > 0 {
 		i -= len(m.SplitKey)
 		copy(dAtA[i:], m.SplitKey)
@@ -6080,6 +6098,12 @@ func (m *RangeLoad) SizeVT() (n int) {
 	l = len(m.SplitKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AppendedKeyspaceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendedKeyspaceId))
+	}
+	if m.AppendedBytesPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendedBytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10882,6 +10906,44 @@ func (m *RangeLoad) UnmarshalVT(dAtA []byte) error {
 				m.SplitKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppendedKeyspaceId", wireType)
+			}
+			m.AppendedKeyspaceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppendedKeyspaceId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppendedBytesPerSecond", wireType)
+			}
+			m.AppendedBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppendedBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -26,14 +27,22 @@ const (
 	minPartDivisor = 4
 )
 
+// loadSample describes the sampled requests of one range.
+type loadSample struct {
+	// keys are in the order of their requests.
+	keys [][]byte
+	// putCount requests have written putBytes.
+	putCount, putBytes int
+}
+
 // loadTracker finds the busy ranges that a store leads, and where to split them.
 type loadTracker struct {
 	isBusy atomic.Bool
 
 	mutex       sync.Mutex
 	windowStart time.Time
-	// samples holds keys by range id, in the order of their requests.
-	samples     map[uint64][][]byte
+	// samples is indexed by range id.
+	samples     map[uint64]loadSample
 	sampleCount int
 	// loads describes the previous window.
 	loads []*pb.RangeLoad
@@ -45,8 +54,14 @@ func (tracker *loadTracker) recordRequest(random rand.Source, request *pb.KVRequ
 	}
 	// Commits follow their prewrites, and other requests are rare.
 	var key []byte
+	putBytes := 0
 	if mutations := request.GetPrewrite().GetMutations(); len(mutations) > 0 {
 		key = mutations[rand.New(random).IntN(len(mutations))].GetKey()
+		for _, mutation := range mutations {
+			if mutation.GetOperation() == pb.Operation_OPERATION_PUT {
+				putBytes += len(mutation.GetKey()) + len(mutation.GetValue())
+			}
+		}
 	} else if readKeys := request.GetGet().GetKeys(); len(readKeys) > 0 {
 		key = readKeys[rand.New(random).IntN(len(readKeys))]
 	} else if currentKey := request.GetGetCurrent(); currentKey != nil {
@@ -56,8 +71,9 @@ func (tracker *loadTracker) recordRequest(random rand.Source, request *pb.KVRequ
 	}
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if rangeID := request.Header.GetRangeId(); tracker.samples != nil && tracker.sampleCount < maxLoadSampleCount {
-		tracker.samples[rangeID] = append(tracker.samples[rangeID], bytes.Clone(key))
+	if rangeID := request.Header.GetRangeId(); len(key) >= keys.PrefixLength && tracker.samples != nil && tracker.sampleCount < maxLoadSampleCount {
+		sample := tracker.samples[rangeID]
+		tracker.samples[rangeID] = loadSample{append(sample.keys, bytes.Clone(key)), sample.putCount + min(putBytes, 1), sample.putBytes + putBytes}
 		tracker.sampleCount++
 	}
 }
@@ -70,13 +86,19 @@ func (tracker *loadTracker) getLoads(now time.Time) []*pb.RangeLoad {
 		defer tracker.mutex.Unlock()
 		return tracker.loads
 	}
-	tracker.windowStart, tracker.samples, tracker.sampleCount = now, map[uint64][][]byte{}, 0
+	tracker.windowStart, tracker.samples, tracker.sampleCount = now, map[uint64]loadSample{}, 0
 	tracker.mutex.Unlock()
 
 	var loads []*pb.RangeLoad
-	for rangeID, sampledKeys := range samples {
-		if rate := float64(len(sampledKeys)*loadSampleInterval) / duration.Seconds(); rate >= minReportedRate {
-			loads = append(loads, &pb.RangeLoad{RangeId: rangeID, RequestsPerSecond: uint64(rate), SplitKey: chooseLoadSplitKey(sampledKeys)})
+	computeRate := func(sampledCount int) uint64 {
+		return uint64(float64(sampledCount*loadSampleInterval) / duration.Seconds())
+	}
+	for rangeID, sample := range samples {
+		if rate := computeRate(len(sample.keys)); rate >= minReportedRate {
+			load := &pb.RangeLoad{RangeId: rangeID, RequestsPerSecond: rate, SplitKey: chooseLoadSplitKey(sample.keys)}
+			if loads = append(loads, load); load.SplitKey == nil && sample.hasMostlyDistinctPuts() {
+				load.AppendedKeyspaceId, load.AppendedBytesPerSecond = keys.GetKeyspaceID(sample.keys[0]), computeRate(sample.putBytes)
+			}
 		}
 	}
 	slices.SortFunc(loads, func(left, right *pb.RangeLoad) int { return cmp.Compare(left.RangeId, right.RangeId) })
@@ -87,6 +109,12 @@ func (tracker *loadTracker) getLoads(now time.Time) []*pb.RangeLoad {
 		return load.RequestsPerSecond >= minBusyRate || tracker.isBusy.Load() && load.RequestsPerSecond >= minBusyRate/2
 	}))
 	return loads
+}
+
+// hasMostlyDistinctPuts distinguishes inserts from reads, and from the updates of a few rows.
+func (sample loadSample) hasMostlyDistinctPuts() bool {
+	distinctKeys := slices.CompactFunc(slices.SortedFunc(slices.Values(sample.keys), bytes.Compare), bytes.Equal)
+	return 2*min(sample.putCount, len(distinctKeys)) > len(sample.keys)
 }
 
 // chooseLoadSplitKey returns the key that divides the earlier half of sampledKeys most evenly, if it

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -65,4 +66,29 @@ func TestLoadTrackerCountsAutocommitLookups(t *testing.T) {
 	loads := tracker.getLoads(startTime.Add(loadWindow))
 	require.Len(t, loads, 1)
 	require.NotNil(t, loads[0].SplitKey)
+}
+
+func TestLoadTrackerReportsOnlyAppends(t *testing.T) {
+	const requestCount, valueBytes = 100_000, 988
+	for name, test := range map[string]struct {
+		makeSuffix func(index uint64) uint64
+		isAppend   bool
+	}{
+		"ascending":  {func(index uint64) uint64 { return index }, true},
+		"descending": {func(index uint64) uint64 { return ^index }, true},
+		"scattered":  {func(index uint64) uint64 { return index * 0x9e3779b97f4a7c15 }, false},
+		"one row":    {func(uint64) uint64 { return 1 }, false},
+	} {
+		var tracker loadTracker
+		startTime, value := time.Now(), make([]byte, valueBytes)
+		tracker.getLoads(startTime)
+		for index := range uint64(requestCount) {
+			put := &pb.Mutation{Operation: pb.Operation_OPERATION_PUT, Key: binary.BigEndian.AppendUint64(keys.AppendPrefix(nil, 9), test.makeSuffix(index)), Value: value}
+			tracker.recordRequest(concurrency.System, &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{Mutations: []*pb.Mutation{put}}}})
+		}
+		load := tracker.getLoads(startTime.Add(loadWindow))[0]
+		if require.Equal(t, test.isAppend, load.AppendedKeyspaceId == 9, name); test.isAppend {
+			require.InEpsilon(t, 1000*requestCount/loadWindow.Seconds(), load.AppendedBytesPerSecond, 0.2, name)
+		}
+	}
 }
