@@ -54,6 +54,8 @@ type sequence struct {
 	maxValue uint64
 	// requestedCount is the number of values that the holder of lock and its waiters need.
 	requestedCount atomic.Uint64
+	// requestedMinimum is the greatest minimum of advanceSequence. One write to etcd serves all its waiting calls.
+	requestedMinimum atomic.Uint64
 	// writeCount numbers the writes of reserveBlock.
 	writeCount atomic.Uint64
 
@@ -158,7 +160,13 @@ func (sequence *sequence) writeCounter(ctx context.Context, previous metakv.Entr
 
 // advanceSequence makes this gateway, and every block reserved later, generate values above value.
 func (cluster *Cluster) advanceSequence(ctx context.Context, schema *Schema, columnIndex int, value uint64) error {
-	_, err := cluster.getSequence(schema, columnIndex).takeValues(ctx, schema, addSaturating(value, 1), 0)
+	sequence, minimum := cluster.getSequence(schema, columnIndex), addSaturating(value, 1)
+	for known := uint64(0); known < minimum && !sequence.requestedMinimum.CompareAndSwap(known, minimum); {
+		known = sequence.requestedMinimum.Load()
+	}
+	_, err := sequence.takeValues(ctx, schema, minimum, 0)
+	// A statement that was killed while it waited must not raise a later block.
+	sequence.requestedMinimum.CompareAndSwap(minimum, 0)
 	return err
 }
 
@@ -185,6 +193,7 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 		end := addSaturating(start, sequence.requestedCount.Load())
 		writeCount := sequence.writeCount.Add(1)
 		if allowsSpareValues {
+			end = max(end, sequence.requestedMinimum.Load())
 			end += min(sequence.usedCount/usedValueDivisor, (sequence.maxValue-min(end, sequence.maxValue))/remainingValueDivisor)
 		}
 		if entry.Exists() && addSaturating(start, count) <= counter {
