@@ -31,6 +31,7 @@ func addDatasetFlags(command *cobra.Command, dataset *workload.Dataset, rangeCou
 	flags.IntVar(&dataset.PaddingColumnCount, "padding-columns", 1, "number of columns that share the padding; 55 gives 60 columns in all")
 	flags.StringVar((*string)(&dataset.Keys), "keys", string(workload.IntegerKeys), "integer, text (customer_id is an email address) or uuid (id and customer_id are UUIDs)")
 	flags.Float64Var(&dataset.HotCustomerShare, "hot-customer-share", 0, "share of the rows that one customer owns, such as 0.4")
+	flags.Uint32Var(&dataset.KeyShardCount, "key-shards", 0, "number of hash shards of the primary key, as in PARTITION BY KEY; 0 = none")
 	addSeedFlag(command, &dataset.Seed)
 }
 

@@ -18,6 +18,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"rangefill/internal/encoding/keys"
 )
 
 // The names of the table and of the index that the benchmarks build on it.
@@ -80,6 +82,8 @@ type Dataset struct {
 	PaddingColumnCount int `json:"padding_columns,omitempty"`
 	// HotCustomerShare is the share of the rows that customer 1 owns on top of its Zipf share.
 	HotCustomerShare float64 `json:"hot_customer_share,omitempty"`
+	// KeyShardCount is the number of hash shards of the primary key, or 0.
+	KeyShardCount uint32 `json:"key_shards,omitempty"`
 }
 
 // Validate checks the limits of the fields.
@@ -97,6 +101,8 @@ func (dataset Dataset) Validate() error {
 		return fmt.Errorf("--row-bytes=%d must be from 0 to %d", dataset.RowBytes, maxRowBytes)
 	case dataset.PaddingColumnCount < 0 || dataset.PaddingColumnCount > maxPaddingCount:
 		return fmt.Errorf("--padding-columns=%d must be from 1 to %d", dataset.PaddingColumnCount, maxPaddingCount)
+	case dataset.KeyShardCount > keys.MaxShardCount:
+		return fmt.Errorf("--key-shards=%d must be from 0 to %d", dataset.KeyShardCount, keys.MaxShardCount)
 	case !(dataset.HotCustomerShare >= 0 && dataset.HotCustomerShare <= 1):
 		return fmt.Errorf("--hot-customer-share=%g must be from 0 to 1", dataset.HotCustomerShare)
 	}

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/operator/bulkload"
@@ -30,7 +32,7 @@ const (
 // LoadOptions configures Load.
 type LoadOptions struct {
 	Dataset Dataset
-	// RangeCount is reduced to the number of rows. 0 = from the table's size.
+	// RangeCount is reduced to the number of rows, and rounded to a multiple of Dataset.KeyShardCount. 0 = from the table's size.
 	RangeCount int
 	// With several shards, one process per shard loads at the same time, with otherwise equal options.
 	Shard Shard
@@ -64,7 +66,8 @@ func createTable(ctx context.Context, meta *metaclient.Client, options LoadOptio
 	if rangeCount > maxRangeCount {
 		return fmt.Errorf("--ranges=%d must be at most %d", options.RangeCount, maxRangeCount)
 	}
-	loader, err := newLoader(dataset, min(rangeCount, dataset.RowCount))
+	keyShardCount := uint64(max(dataset.KeyShardCount, 1))
+	loader, err := newLoader(dataset, max(min(rangeCount, dataset.RowCount)/keyShardCount, 1))
 	if err != nil {
 		return err
 	}
@@ -72,8 +75,8 @@ func createTable(ctx context.Context, meta *metaclient.Client, options LoadOptio
 	if options.State.IsWrittenBySQL() {
 		partitions.WritePartition = func(context.Context, int, *bulkload.Writer) error { return nil }
 	}
-	for partitionIndex := uint64(1); partitionIndex < loader.partitionCount; partitionIndex++ {
-		partitions.SplitSuffixes = append(partitions.SplitSuffixes, loader.appendKeySuffix(nil, loader.appendID(nil, loader.getFirstRowNumber(partitionIndex))))
+	for partitionIndex := uint64(1); partitionIndex < keyShardCount*loader.partitionCount; partitionIndex++ {
+		partitions.SplitSuffixes = append(partitions.SplitSuffixes, loader.makeSplitSuffix(partitionIndex))
 	}
 	_, err = bulkload.CreateTable(ctx, meta, loader.definition, partitions)
 	if errors.Is(err, catalog.ErrTableExists) && options.Shard.getCount() == 1 {
@@ -87,14 +90,15 @@ func createTable(ctx context.Context, meta *metaclient.Client, options LoadOptio
 
 type loader struct {
 	*generator
-	definition     *pb.Table
-	codec          *rowcodec.Table
+	definition *pb.Table
+	codec      *rowcodec.Table
+	// partitionCount is that of each shard of the primary key.
 	partitionCount uint64
 }
 
 func newLoader(dataset Dataset, partitionCount uint64) (*loader, error) {
 	definition := &pb.Table{Database: DatabaseName, Name: TableName, Comment: dataset.formatComment(), PrimaryKey: []*pb.KeyPart{{ColumnIndex: 0}}}
-	definition.PrimaryKeyEncoding = pb.CurrentKeyEncoding
+	definition.PrimaryKeyEncoding, definition.ShardCount = pb.CurrentKeyEncoding, dataset.KeyShardCount
 	definition.Collation = rowcodec.DefaultCollation.Name()
 	for _, column := range dataset.getColumns() {
 		descriptor, err := rowcodec.MakeColumn(column.name, column.sqlType, column.nullPercent > 0)
@@ -115,9 +119,9 @@ func (loader *loader) fillExistingTable(ctx context.Context, meta *metaclient.Cl
 	if err != nil {
 		return err
 	}
-	if len(table.Indexes) > 0 || !slices.EqualFunc(table.Columns, loader.definition.Columns, (*pb.Column).EqualVT) ||
+	if len(table.Indexes) > 0 || table.ShardCount != loader.KeyShardCount || !slices.EqualFunc(table.Columns, loader.definition.Columns, (*pb.Column).EqualVT) ||
 		!slices.EqualFunc(table.PrimaryKey, loader.definition.PrimaryKey, (*pb.KeyPart).EqualVT) {
-		return fmt.Errorf("%w with an index or other columns: %s", catalog.ErrTableExists, QualifiedTableName)
+		return fmt.Errorf("%w with an index, other columns or other shards: %s", catalog.ErrTableExists, QualifiedTableName)
 	}
 	load, err := bulkload.Begin(ctx, meta, kvclient.Connect(meta))
 	if err != nil {
@@ -152,30 +156,61 @@ func (loader *loader) appendID(destination []byte, rowNumber uint64) []byte {
 	return rowcodec.AppendInteger(destination, int64(rowNumber))
 }
 
-func (loader *loader) appendKeySuffix(destination, id []byte) []byte {
-	if loader.Keys == UUIDKeys {
-		return loader.codec.PrimaryKey[0].Append(destination, id)
+// makeSplitSuffix returns the first key of a partition, without the keyspace id.
+func (loader *loader) makeSplitSuffix(partitionIndex uint64) (suffix []byte) {
+	if loader.KeyShardCount > 0 {
+		suffix = []byte{byte(partitionIndex / loader.partitionCount)}
 	}
-	return append(destination, id...)
+	if partitionIndex%loader.partitionCount == 0 {
+		return suffix
+	}
+	return loader.codec.PrimaryKey[0].Append(suffix, loader.appendID(nil, loader.getFirstRowNumber(partitionIndex%loader.partitionCount)))
+}
+
+// iterateRowNumbers yields the rows of a partition in key order.
+func (loader *loader) iterateRowNumbers(partitionIndex uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		shardIndex, indexInShard := uint32(partitionIndex/loader.partitionCount), partitionIndex%loader.partitionCount
+		first, end, isInShard := loader.getFirstRowNumber(indexInShard), loader.getFirstRowNumber(indexInShard+1), true
+		var id, key []byte
+		for rowNumber := first; rowNumber < end; rowNumber++ {
+			if loader.KeyShardCount > 0 && (rowNumber == first || rowNumber%keycodec.ShardBlockLength == 0 || loader.Keys == UUIDKeys) {
+				id = loader.appendID(id[:0], rowNumber)
+				key = loader.codec.Keyspace.AppendKey(key[:0], [][]byte{id}, nil)
+				isInShard = keys.FindShard(key, loader.KeyShardCount) == shardIndex
+			}
+			if isInShard && !yield(rowNumber) {
+				return
+			}
+		}
+	}
 }
 
 func (loader *loader) writePartition(ctx context.Context, partitionIndex int, writer *bulkload.Writer) error {
-	endRowNumber := loader.getFirstRowNumber(uint64(partitionIndex) + 1)
-	batchRowCount := uint64(max(batchBytes/loader.getMeanRowBytes(), 1))
+	rowNumbers := make([]uint64, 0, max(batchBytes/loader.getMeanRowBytes(), 1))
 	rows := &block.Rows{Fields: make([]block.Vector, len(loader.definition.Columns))}
-	for rowNumber := loader.getFirstRowNumber(uint64(partitionIndex)); rowNumber < endRowNumber; rowNumber += batchRowCount {
-		if err := loader.generateRows(ctx, rows, writer.GetKeyspaceID(), rowNumber, int(min(batchRowCount, endRowNumber-rowNumber))); err != nil {
+	writeBatch := func() error {
+		if err := loader.generateRows(ctx, rows, writer.GetKeyspaceID(), rowNumbers); err != nil || len(rowNumbers) == 0 {
 			return err
 		}
-		if err := writer.AddRows(ctx, rows); err != nil {
-			return err
+		rowNumbers = rowNumbers[:0]
+		return writer.AddRows(ctx, rows)
+	}
+	for rowNumber := range loader.iterateRowNumbers(uint64(partitionIndex)) {
+		if rowNumbers = append(rowNumbers, rowNumber); len(rowNumbers) == cap(rowNumbers) {
+			if err := writeBatch(); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return writeBatch()
 }
 
 // generateRows replaces the contents of rows, which has one field per column.
-func (loader *loader) generateRows(ctx context.Context, rows *block.Rows, keyspaceID uint32, firstRowNumber uint64, rowCount int) (err error) {
+func (loader *loader) generateRows(ctx context.Context, rows *block.Rows, keyspaceID uint32, rowNumbers []uint64) (err error) {
+	rowCount, format := len(rowNumbers), loader.codec.Keyspace.KeyFormat
+	format.KeyspaceID = keyspaceID
+	keyspace := keycodec.NewKeyspace(format)
 	rows.Keys.Reset()
 	for index := range rows.Fields {
 		rows.Fields[index].Reset()
@@ -184,12 +219,10 @@ func (loader *loader) generateRows(ctx context.Context, rows *block.Rows, keyspa
 	statuses := rows.Fields[3].ExtendUniform(rowCount, integerWidth)
 	amounts := rows.Fields[4].ExtendUniform(rowCount, integerWidth)
 	var extraValues []any
-	key := keys.AppendPrefix(nil, keyspaceID)
-	var field []byte
-	for row := range rowCount {
-		rowNumber := firstRowNumber + uint64(row)
+	var key, field []byte
+	for row, rowNumber := range rowNumbers {
 		field = loader.appendID(field[:0], rowNumber)
-		key = loader.appendKeySuffix(key[:keys.PrefixLength], field)
+		key = keyspace.AppendKey(key[:0], [][]byte{field}, nil)
 		rows.Keys.Append(key)
 		rows.Fields[0].Append(field)
 		order := loader.makeOrder(rowNumber)

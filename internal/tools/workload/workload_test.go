@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"compress/flate"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
 )
 
 func TestGeneratedKeysAscendAndMatchTheCodec(t *testing.T) {
@@ -24,7 +27,7 @@ func TestGeneratedKeysAscendAndMatchTheCodec(t *testing.T) {
 		require.Equal(t, dataset, parsed)
 
 		rows := &block.Rows{Fields: make([]block.Vector, 60)}
-		require.NoError(t, loader.generateRows(t.Context(), rows, 0, 1, 1000))
+		require.NoError(t, loader.generateRows(t.Context(), rows, 0, listRowNumbers(1000)))
 		var padding []byte
 		for row := range rows.Len() {
 			fields, err := loader.codec.SplitTuple(nil, rows.AppendTuple(nil, row))
@@ -50,7 +53,7 @@ func TestFreightRowsHaveTheStatedShape(t *testing.T) {
 	require.NoError(t, err)
 	rows := &block.Rows{Fields: make([]block.Vector, len(loader.definition.Columns))}
 	require.Len(t, rows.Fields, 62)
-	require.NoError(t, loader.generateRows(t.Context(), rows, 0, 1, rowCount))
+	require.NoError(t, loader.generateRows(t.Context(), rows, 0, listRowNumbers(rowCount)))
 	totalBytes, nullCount := 0, 0
 	for index := range rows.Fields {
 		for row := range rowCount {
@@ -127,4 +130,29 @@ func TestWindowWaitsForItsSlowestOperation(t *testing.T) {
 	traffic.recordOutcome(first, 0, errBacklog)
 	require.Len(t, windows, 2)
 	require.Equal(t, []float64{0, 1}, []float64{windows[0].ServedShare, windows[1].ServedShare})
+}
+
+func TestShardedPartitionsHoldEveryRowOnce(t *testing.T) {
+	const rowCount, shardCount, partitionsPerShard = 1000, 3, 4
+	for _, keyKind := range []KeyKind{IntegerKeys, UUIDKeys} {
+		loader, err := newLoader(Dataset{RowCount: rowCount, Keys: keyKind, KeyShardCount: shardCount}, partitionsPerShard)
+		require.NoError(t, err)
+		rows, loadedCount := &block.Rows{Fields: make([]block.Vector, standardColumnCount)}, 0
+		for partitionIndex := range uint64(shardCount * partitionsPerShard) {
+			require.NoError(t, loader.generateRows(t.Context(), rows, 0, slices.Collect(loader.iterateRowNumbers(partitionIndex))))
+			suffixes := &pb.Span{StartKey: loader.makeSplitSuffix(partitionIndex), EndKey: loader.makeSplitSuffix(partitionIndex + 1)}
+			for row := range rows.Len() {
+				require.True(t, suffixes.ContainsKey(rows.Keys.At(row)[keys.PrefixLength:]), "keys=%s partition_index=%d", keyKind, partitionIndex)
+			}
+			loadedCount += rows.Len()
+		}
+		require.Equal(t, rowCount, loadedCount)
+	}
+}
+
+func listRowNumbers(rowCount uint64) (rowNumbers []uint64) {
+	for index := range rowCount {
+		rowNumbers = append(rowNumbers, index+1)
+	}
+	return rowNumbers
 }
