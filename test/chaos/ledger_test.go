@@ -45,6 +45,7 @@ func formatAccountCondition(account int) string {
 // with the product.
 type ledger struct {
 	cluster                       *testCluster
+	tableOptions, indexOptions    string
 	isUniqueIndexPublic           atomic.Bool
 	lastRequestID, duplicateCount atomic.Int64
 	// outcomes maps a request id to the history.Outcome of its transaction.
@@ -55,16 +56,23 @@ type ledger struct {
 // primary key, transactions over two tables, savepoints, AUTO_INCREMENT and contended unique values.
 func TestLedgerUnderFaults(t *testing.T) {
 	requireFullRun(t)
-	runSeeds(t, runLedgerSeed)
+	runSeeds(t, func(t *testing.T, seed uint64) { runLedgerSeed(t, seed, &ledger{}) })
 }
 
-func runLedgerSeed(t *testing.T, seed uint64) {
+func TestShardedLedgerUnderFaults(t *testing.T) {
+	requireFullRun(t)
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		runLedgerSeed(t, seed, &ledger{tableOptions: " PARTITION BY KEY () PARTITIONS 5", indexOptions: ` SECONDARY_ENGINE_ATTRIBUTE '{"shards": 3}'`})
+	})
+}
+
+func runLedgerSeed(t *testing.T, seed uint64, ledger *ledger) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	cluster := startCluster(t, clusterOptions{
 		storeCount: 4, rowCount: 1000, rangeCount: 1, seed: seed,
 		metaFlags: []string{"--gc-retention=1s"}, workerFlags: []string{"--checkpoint-rows=2000"},
 	})
-	ledger := &ledger{cluster: cluster}
+	ledger.cluster = cluster
 	ledger.loadAccounts()
 	cluster.setRowLimit(10_000)
 	stopChurn := cluster.startChurn(20)
@@ -84,7 +92,7 @@ func runLedgerSeed(t *testing.T, seed uint64) {
 	})
 	cluster.background.Go(injections.Wait)
 	for _, name := range []string{"by_email", "by_balance"} {
-		cluster.executeSchemaChange(ledgerIndexes[name], indexExistsErrorNumber)
+		cluster.executeSchemaChange(ledgerIndexes[name]+ledger.indexOptions, indexExistsErrorNumber)
 		ledger.isUniqueIndexPublic.Store(true)
 	}
 	cluster.executeIdempotent("ALTER TABLE bank.accounts ALTER INDEX by_balance VISIBLE")
@@ -106,15 +114,15 @@ func (ledger *ledger) loadAccounts() {
 		rows = append(rows, fmt.Sprintf("('%s', %d, '%s%d', 0)", ledgerRegions[account%len(ledgerRegions)], account, emailPrefixes[account%len(emailPrefixes)], account))
 	}
 	ledger.cluster.executeAll(ledger.cluster.openSession(0, false), "CREATE DATABASE bank",
-		"CREATE TABLE bank.accounts (region VARCHAR(8), number INT, email VARCHAR(64), balance DECIMAL(14) NOT NULL, PRIMARY KEY (region, number))",
-		"CREATE TABLE bank.transfers (id BIGINT AUTO_INCREMENT PRIMARY KEY, request_id BIGINT, source INT, target INT, amount INT, KEY (request_id))",
+		"CREATE TABLE bank.accounts (region VARCHAR(8), number INT, email VARCHAR(64), balance DECIMAL(14) NOT NULL, PRIMARY KEY (region, number))"+ledger.tableOptions,
+		"CREATE TABLE bank.transfers (id BIGINT AUTO_INCREMENT PRIMARY KEY, request_id BIGINT, source INT, target INT, amount INT, KEY (request_id)"+ledger.indexOptions+")"+ledger.tableOptions,
 		"INSERT INTO bank.accounts VALUES "+strings.Join(rows, ","))
 	ledger.cluster.runCommand("range", "split", "--table", "bank.accounts", "--count", "10")
 
 	// A duplicate that differs in case and accent, in another range, rolls the build back.
 	session := ledger.cluster.openSession(0, false)
 	ledger.cluster.executeAll(session, "INSERT INTO bank.accounts VALUES ('zz', -1, 'RENÉ0', 0)")
-	_, err := session.Execute(ledger.cluster.makeStepContext(), ledgerIndexes["by_email"])
+	_, err := session.Execute(ledger.cluster.makeStepContext(), ledgerIndexes["by_email"]+ledger.indexOptions)
 	require.EqualValues(ledger.cluster.t, history.DuplicateKeyErrorNumber, history.GetErrorNumber(err), "error=%v", err)
 	ledger.cluster.executeAll(session, "DELETE FROM bank.accounts WHERE region = 'ZZ'")
 }

@@ -39,6 +39,8 @@ type Config struct {
 // Workload describes the table and its transactions.
 type Workload struct {
 	RowCount, MaxPayloadBytes int
+	// ShardCount is that of the table and of the built indexes.
+	ShardCount uint32
 	// IsBulkLoaded puts the first rows in base instead of delta.
 	IsBulkLoaded bool
 	// StagesCommits creates the staged locks that data of format 3 can hold.

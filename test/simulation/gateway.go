@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/platform/concurrency"
@@ -213,7 +214,12 @@ func visitPairs(ctx context.Context, iterator *txn.Iterator, visit func(key, val
 	}
 }
 
-func getRowID(rowKey []byte) int { return int(rowcodec.DecodeInteger(rowKey[keys.PrefixLength:])) }
+func getRowID(rowKey []byte) int {
+	if len(rowKey) == keys.ShardedPrefixLength+rowcodec.FixedFieldBytes {
+		return int(rowcodec.DecodeInteger(rowKey[keys.ShardedPrefixLength:])) / keycodec.ShardBlockLength
+	}
+	return int(rowcodec.DecodeInteger(rowKey[keys.PrefixLength:]))
+}
 
 // writeRow replaces previous by next. Unless isRead, the row is inserted on the condition that it is absent.
 func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, next row, isRead bool) error {

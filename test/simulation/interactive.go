@@ -4,6 +4,7 @@ package simulation
 // readers of their own. If it commits writes, all its statements together must also have read one snapshot.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -161,15 +162,22 @@ func (attempt *transaction) insertIntoGap(ctx context.Context) {
 	world := attempt.gateway.world
 	firstID := world.random.IntN(world.getRowIDCount())
 	endID := min(firstID+gapRowCount, world.getRowIDCount())
-	span, isExpected := &pb.Span{StartKey: world.makeRowKey(firstID), EndKey: world.makeRowKey(endID)}, map[int]bool{}
+	spans, isExpected := world.listRowSpans(firstID, endID), map[int]bool{}
 	err := attempt.runAndCommit(ctx, func(*transaction) error {
 		reads := &txn.ReadRecord{Gaps: txn.GapsOfOwnInserts}
 		attempt.AddReadRecord(reads)
-		reads.AddSpan(span, txn.ScanOptions{}).AdvanceTo(nil)
-		err := attempt.visitSpan(ctx, span, txn.ScanOptions{}, func(key, _ []byte) error {
-			isExpected[getRowID(key)] = true
-			return nil
-		})
+		var err error
+		var previous *txn.SpanRead
+		for _, span := range spans {
+			read := reads.AddSpan(span, txn.ScanOptions{})
+			if read.AdvanceTo(nil); previous != nil {
+				read.JoinGap(previous)
+			}
+			previous, err = read, cmp.Or(err, attempt.visitSpan(ctx, span, txn.ScanOptions{}, func(key, _ []byte) error {
+				isExpected[getRowID(key)] = true
+				return nil
+			}))
+		}
 		if err == nil {
 			err = attempt.gateway.sleep(ctx, world.drawDuration(0, maxStatementGap))
 		}
@@ -181,9 +189,12 @@ func (attempt *transaction) insertIntoGap(ctx context.Context) {
 		}
 		return errors.Join(err, errGapIsFull)
 	})
-	for err == nil && !span.IsEmpty() {
+	for err == nil && len(spans) > 0 {
 		var page []*pb.KeyValue
-		page, span, err = attempt.gateway.kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: attempt.commitTimestamp, Span: span, IsKeysOnly: true})
+		page, spans[0], err = attempt.gateway.kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: attempt.commitTimestamp, Span: spans[0], IsKeysOnly: true})
+		if spans[0].IsEmpty() {
+			spans = spans[1:]
+		}
 		world.statistics.GapCheckCount++
 		for _, pair := range page {
 			if !isExpected[getRowID(pair.Key)] {
@@ -191,4 +202,13 @@ func (attempt *transaction) insertIntoGap(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// listRowSpans returns one span for each shard that may have a row in [firstID, endID).
+func (world *world) listRowSpans(firstID, endID int) []*pb.Span {
+	keyspace := world.codec.Keyspace
+	makeBound := func(rowID int) []byte {
+		return append(keyspace.AppendPrefix(nil), keyspace.TrimPrefix(world.makeRowKey(rowID))...)
+	}
+	return keyspace.AppendShardSpans(nil, &pb.Span{StartKey: makeBound(firstID), EndKey: makeBound(endID)})
 }

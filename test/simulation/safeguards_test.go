@@ -47,6 +47,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.CommonTimestamp:          "interactive_transactions",
 		faults.SnapshotRowConflict:      "interactive_transactions",
 		faults.GapValidation:            "interactive_transactions",
+		faults.ShardedGap:               "sharded_keys",
 		faults.IndexOverlay:             "interactive_transactions",
 		faults.OldDiskCheck:             "disk_loss",
 		faults.LogDamageCheck:           "disk_loss",

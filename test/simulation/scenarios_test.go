@@ -147,6 +147,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.InteractiveCommitCount, total.GapCheckCount} },
 	},
+	"sharded_keys": {
+		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, WorkerWeight: 1, StoreWeight: 1, ChurnInterval: 500 * time.Millisecond},
+		adjust: func(config *Config) {
+			config.ShardCount, config.InteractiveProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 3, 0.7, 16, 4, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.GapCheckCount, total.MergeCount} },
+	},
 	"hot_rows": {
 		faults:    Faults{FaultInterval: 500 * time.Millisecond, GatewayWeight: 2, StoreWeight: 1, ChurnInterval: 300 * time.Millisecond},
 		adjust:    func(config *Config) { config.HotRowProbability, config.RowCount = 0.5, 8 },

@@ -242,6 +242,7 @@ func (world *world) buildIndexes(ctx context.Context, buildIndex int) {
 		{Name: fmt.Sprint("customer_", buildIndex), Parts: []*pb.KeyPart{{ColumnIndex: customerColumn}, {ColumnIndex: codeColumn, IsDescending: true}}},
 		{Name: fmt.Sprint("code_", buildIndex), Parts: []*pb.KeyPart{{ColumnIndex: codeColumn}}, IsUnique: true},
 	}
+	indexes[0].ShardCount, indexes[1].ShardCount = world.config.ShardCount, world.config.ShardCount
 	indexes = drawElement(world.scheduler, [][]*pb.Index{indexes[:1], indexes[:1], indexes[1:], indexes})
 	_ = world.client.sleep(ctx, world.drawDuration(0, world.config.FaultDuration/4))
 	jobID, err := world.jobs.Submit(ctx, world.table, indexes)

@@ -3,7 +3,9 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"slices"
 
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/operator/bulkload"
@@ -56,7 +58,11 @@ func encodeInteger(value int) []byte { return rowcodec.AppendInteger(nil, int64(
 
 func (fields row) getInteger(column int) int { return int(rowcodec.DecodeInteger(fields[column])) }
 
+// makeRowKey gives each row of a sharded table a block of its own, so that consecutive rows are in different shards.
 func (world *world) makeRowKey(rowID int) []byte {
+	if world.config.ShardCount > 0 {
+		return world.codec.Keyspace.AppendKey(nil, [][]byte{encodeInteger(rowID * keycodec.ShardBlockLength)}, nil)
+	}
 	return append(keys.AppendPrefix(nil, world.table.KeyspaceId), encodeInteger(rowID)...)
 }
 
@@ -130,7 +136,9 @@ func (world *world) createTable(ctx context.Context, loader *gateway) error {
 	for rowID := initialRowsPerRange; rowID < world.config.RowCount; rowID += initialRowsPerRange {
 		splitSuffixes = append(splitSuffixes, encodeInteger(rowID))
 	}
-	world.table = makeTableDefinition()
+	if world.table = makeTableDefinition(); world.config.ShardCount > 0 {
+		world.table.ShardCount, splitSuffixes = world.config.ShardCount, keys.AddShardBoundaries(nil, world.config.ShardCount)
+	}
 	if world.table.KeyspaceId, err = load.CreateKeyspace(ctx, splitSuffixes); err != nil {
 		return err
 	}
@@ -163,8 +171,9 @@ func (world *world) ingestRows(ctx context.Context, writer *bulkload.Writer, row
 	if err := writer.StartSpan(ctx, keys.MakeKeyspaceSpan(world.table.KeyspaceId)); err != nil {
 		return err
 	}
-	for rowID, fields := range rows {
-		if err := writer.AddRow(ctx, world.makeRowKey(rowID), fields); err != nil {
+	makeKey := func(fields row) []byte { return world.makeRowKey(fields.getInteger(idColumn)) }
+	for _, fields := range slices.SortedFunc(slices.Values(rows), func(left, right row) int { return bytes.Compare(makeKey(left), makeKey(right)) }) {
+		if err := writer.AddRow(ctx, makeKey(fields), fields); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/google/btree"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -105,7 +106,7 @@ func (record *ReadRecord) IsEmpty() bool { return record.rowCount == 0 }
 
 // JoinGap records that previous has read the same values in another shard, so that an insert into either span selects both.
 func (read *SpanRead) JoinGap(previous *SpanRead) {
-	if read != nil {
+	if read != nil && !faults.IsDisabled(faults.ShardedGap) {
 		read.firstShard = cmp.Or(previous.firstShard, previous)
 	}
 }

@@ -39,6 +39,8 @@ const (
 	SnapshotRowConflict   Safeguard = "snapshot_row_conflict"
 	GapValidation         Safeguard = "gap_validation"
 	IndexOverlay          Safeguard = "index_overlay"
+	// ShardedGap: an insert into one shard of a gap validates all its shards.
+	ShardedGap Safeguard = "sharded_gap"
 	// These eight belong to transactions that span an index change.
 	AbandonedIndex           Safeguard = "abandoned_index"
 	LeaseRetention           Safeguard = "lease_retention"
