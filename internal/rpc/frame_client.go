@@ -34,6 +34,8 @@ type FrameClient struct {
 	pool       *Pool
 	config     FrameClientConfig
 	duplicator faults.Duplicator
+	// readCount rises whenever a connection opens or receives bytes.
+	readCount atomic.Uint64
 	// current is nil while there is neither a connection nor a dial. mutex guards the start of a dial.
 	current atomic.Pointer[FrameConn]
 	mutex   sync.Mutex
@@ -78,6 +80,15 @@ func (client *FrameClient) FlushLazily() {
 	}
 }
 
+// sendPing dials if necessary. Like a message, the ping makes a silent connection fail.
+func (client *FrameClient) sendPing() {
+	connection := client.getConnection()
+	connection.mutex.Lock()
+	connection.hasPendingMessage = true
+	connection.mutex.Unlock()
+	connection.sendControlFrame(pingHeader)
+}
+
 func (client *FrameClient) getConnection() *FrameConn {
 	if connection := client.current.Load(); connection != nil {
 		return connection
@@ -86,7 +97,7 @@ func (client *FrameClient) getConnection() *FrameConn {
 	defer client.mutex.Unlock()
 	connection := client.current.Load()
 	if connection == nil {
-		connection = &FrameConn{isMonitored: true}
+		connection = &FrameConn{isMonitored: true, readCount: &client.readCount}
 		client.current.Store(connection)
 		dialDelay := max(minReconnectionBackoff-time.Since(client.dialTime), 0)
 		client.dialTime = time.Now().Add(dialDelay)
@@ -99,6 +110,7 @@ func (client *FrameClient) runConnection(connection *FrameConn, dialDelay time.D
 	ctx := client.pool.lifetime
 	secure, err := client.dialPeer(ctx, dialDelay)
 	if err == nil {
+		client.readCount.Add(1)
 		secure.moveToPoller(client.config.Poller)
 		connection.mutex.Lock()
 		connection.secure = secure

@@ -54,6 +54,8 @@ type FrameConn struct {
 	// silentTickCount is 0 if something was received since the last write, and otherwise 1 more than
 	// the monitor's ticks since the first such write.
 	silentTickCount atomic.Int32
+	// readCount, if set, is that of the FrameClient.
+	readCount *atomic.Uint64
 	// poller, if set, reads the socket.
 	poller *poller.Poller
 

@@ -86,7 +86,9 @@ func (source *frameSource) reportDrained() {
 func (source *frameSource) Read(buffer []byte) (int, error) {
 	connection := source.connection
 	count, err := connection.secure.Read(buffer)
-	connection.silentTickCount.Store(0)
+	if connection.silentTickCount.Store(0); count > 0 && connection.readCount != nil {
+		connection.readCount.Add(1)
+	}
 	if source.unacknowledgedBytes += count; source.unacknowledgedBytes >= chunkBytes {
 		source.unacknowledgedBytes = 0
 		connection.sendControlFrame(pongHeader)

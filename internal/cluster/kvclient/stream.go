@@ -3,6 +3,7 @@ package kvclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+var errStoreSuspected = errors.New("the store answers no ping")
+
 // kvResult is the outcome of one request.
 type kvResult struct {
 	response *pb.KVResponse
@@ -22,10 +25,11 @@ type kvResult struct {
 // resultChannels holds empty channels with a capacity of 1.
 var resultChannels = sync.Pool{New: func() any { return make(chan kvResult, 1) }}
 
-// kvStream carries all KV requests to one store. A failed connection fails the waiting calls.
+// kvStream carries all KV requests to one store. A failed connection or a suspected store fails the waiting calls.
 type kvStream struct {
 	storeID uint64
 	frames  *rpc.FrameClient
+	monitor *rpc.PeerMonitor
 	// prewriteCount calls of flushPrewrite await their response, and unflushedCount have followed the last flushRequests.
 	prewriteCount, unflushedCount atomic.Int64
 	// largePrewriteLock is a mutex with a cancellable wait, which admits large prewrites in order.
@@ -69,7 +73,9 @@ func (stream *kvStream) startCall(ctx context.Context, request *pb.KVRequest) st
 	stream.lastID++
 	request.RequestId, stream.calls[stream.lastID] = stream.lastID, results
 	stream.mutex.Unlock()
-	if err := stream.queueRequest(ctx, request); err != nil {
+	if stream.monitor.ExpectResponse(); stream.monitor.IsSuspected() {
+		stream.finishCall(request.RequestId, kvResult{err: stream.describeFailure(errStoreSuspected)})
+	} else if err := stream.queueRequest(ctx, request); err != nil {
 		stream.finishCall(request.RequestId, kvResult{err: cmp.Or(ctx.Err(), stream.describeFailure(err))})
 	}
 	// Other transactions may be queued behind the owner of a row lock.
@@ -144,6 +150,7 @@ func (transport *networkTransport) getStream(storeID uint64) *kvStream {
 		OnFrame:        stream.handleResponse,
 		OnFailure:      stream.failCalls,
 	})
+	stream.monitor = &rpc.PeerMonitor{Client: stream.frames, HasPendingRequests: stream.hasCalls, OnSuspicion: func() { stream.failCalls(errStoreSuspected, true) }}
 	actual, _ := transport.streams.LoadOrStore(storeID, stream)
 	return actual.(*kvStream)
 }
@@ -155,6 +162,12 @@ func (stream *kvStream) handleResponse(frame []byte) error {
 	}
 	stream.finishCall(response.RequestId, kvResult{response: response})
 	return nil
+}
+
+func (stream *kvStream) hasCalls() bool {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	return len(stream.calls) > 0
 }
 
 // finishCall does nothing if the call has finished.
