@@ -27,6 +27,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -47,6 +48,8 @@ type Config struct {
 	MaxLogBytes uint64
 	// GetDiskUsage returns a recent measurement without blocking. It may be nil, and returns nil if there is none.
 	GetDiskUsage func() *vfs.DiskUsage
+	// TickInterval is the nominal time between two ticks.
+	TickInterval time.Duration
 	// Seed determines all random choices. It must differ between the processes of a store.
 	Seed    uint64
 	Storage Storage
@@ -96,6 +99,8 @@ type Core struct {
 	// snapshotTicks holds the last tick at which each voter's snapshot was under way.
 	snapshotTicks map[snapshotTarget]uint64
 	earlyMessages map[uint64]*earlyMessages
+	// releasedPreVotes are handled outside the calls that have released them.
+	releasedPreVotes []receivedMessage
 	// fileFetches holds, by file name and range id, the appends that wait for a file.
 	fileFetches map[string]map[uint64]receivedMessage
 	// installs holds the spans that snapshots are overwriting, by range id.
@@ -165,6 +170,7 @@ func (core *Core) RunIteration(events []func()) (err error) {
 		core.isTickDue = false
 		core.handleTick()
 	}
+	core.handleReleasedPreVotes()
 	for index := 0; index < len(core.dirtyReplicas); index++ {
 		core.dirtyReplicas[index].processPendingWork()
 	}

@@ -32,6 +32,8 @@ type election struct {
 	nextCampaignTick  uint64
 	// idleCampaignTick further delays a campaign for which no request waits.
 	idleCampaignTick uint64
+	// deferredPreVote is the latest pre-vote since the last message of the leader, or nil.
+	deferredPreVote *receivedMessage
 	// transferEndTick is 0 unless this leader is handing over.
 	transferEndTick uint64
 	// nextHandOverTick is the earliest tick of a transfer because of a slow disk.
@@ -92,6 +94,7 @@ func (election *election) recordLeader(leaderID, storeID uint64) {
 		election.replica.requests.restartReads()
 	}
 	election.silentTicks, election.campaignCount, election.nextCampaignTick, election.isLeaderSuspected = 0, 0, 0, false
+	election.deferredPreVote = nil
 }
 
 // suspectLeader makes a follower check at its next tick that the group has a leader.
@@ -105,6 +108,7 @@ func (election *election) forgetLeader() {
 	replica := election.replica
 	election.leaderID = 0
 	election.suspectLeader()
+	election.releasePreVote()
 	members := replica.getDescriptor().Replicas
 	var rank uint64
 	for offset := range uint64(len(members)) {
@@ -112,7 +116,7 @@ func (election *election) forgetLeader() {
 		if member.ReplicaId == replica.ReplicaID {
 			break
 		}
-		if member.Role != membership.Learner && replica.core.peers.isStoreAlive(member.StoreId) {
+		if member.Role != membership.Learner && !replica.core.peers.isStoreSuspected(member.StoreId) {
 			rank++
 		}
 	}
@@ -158,11 +162,12 @@ func (election *election) admitVoteRequest(message receivedMessage) bool {
 	replica.processRaftOutput()
 	record := replica.log.Record
 	isPreVote := message.getRaftType() == raftpb.MsgPreVote
-	if isPreVote && election.leaderID != 0 && election.leaderID != message.FromReplicaId {
+	if isPreVote && election.leaderID != 0 && election.leaderID != message.FromReplicaId && !election.isLeaderStoreSuspected() {
 		// A working leader is not disturbed. The candidate learns of it, or a follower checks on it.
 		if replica.IsLeader() {
 			replica.handleStatusRequest(message)
 		} else {
+			election.deferredPreVote = new(message)
 			election.suspectLeader()
 			replica.requestStatus(replica.findStoreID(election.leaderID), election.leaderID)
 		}
@@ -187,12 +192,13 @@ func (election *election) admitVoteRequest(message receivedMessage) bool {
 	}
 	election.leaderID = 0
 	election.suspectLeader()
-	if !candidate.IsBefore(own) {
-		if isPreVote {
-			election.nextCampaignTick = max(election.nextCampaignTick, replica.core.tick+minCampaignTicks)
-		} else {
-			election.postponeCampaign(2)
-		}
+	switch isBehind := candidate.IsBefore(own); {
+	case isPreVote && isBehind:
+		election.campaignIfDue() // Of two survivors, only this one can win.
+	case isPreVote:
+		election.nextCampaignTick = max(election.nextCampaignTick, replica.core.tick+minCampaignTicks)
+	case !isBehind:
+		election.postponeCampaign(2)
 	}
 	return true
 }
@@ -231,10 +237,11 @@ func (election *election) isBetterSuccessor(replicaID, otherID uint64) bool {
 	return election.replica.replication.getMatchIndex(replicaID) > election.replica.replication.getMatchIndex(otherID)
 }
 
-// canTakeOver reports whether a member has no apply lag and needs no snapshot.
+// canTakeOver reports whether a member is not suspected, has no apply lag and needs no snapshot.
 func (election *election) canTakeOver(replicaID uint64) bool {
 	replica := election.replica
-	return !slices.Contains(election.laggingReplicaIDs, replicaID) && replica.replication.getMatchIndex(replicaID) >= replica.log.Record.TruncatedIndex
+	return !replica.core.peers.isStoreSuspected(replica.findStoreID(replicaID)) && !slices.Contains(election.laggingReplicaIDs, replicaID) &&
+		replica.replication.getMatchIndex(replicaID) >= replica.log.Record.TruncatedIndex
 }
 
 // ChooseSuccessor returns the member to which a leader should hand over, or nil.

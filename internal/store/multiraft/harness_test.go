@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,7 +111,7 @@ func (store *testStore) writeReplica(descriptor *pb.RangeDescriptor, entries []*
 
 func (store *testStore) startStore(proof RestartProof) {
 	store.core = New(Config{
-		StoreID: store.storeID, Proof: proof, MaxLogBytes: 1 << 20, Seed: store.cluster.random.Uint64(),
+		StoreID: store.storeID, Proof: proof, MaxLogBytes: 1 << 20, TickInterval: 100 * time.Millisecond, Seed: store.cluster.random.Uint64(),
 		StartSequences: store.startSequences, Storage: store, Driver: store, Logger: slog.New(slog.DiscardHandler),
 		GetDiskUsage: func() *vfs.DiskUsage { return store.diskUsage },
 	})

@@ -5,12 +5,13 @@ import (
 	"maps"
 	"slices"
 
+	"rangefill/internal/platform/failuredetector"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
-	// probeIntervalTicks separates the probes of a store that owes a reply.
+	// probeIntervalTicks separates the probes of a dead store. One that owes a reply is probed at every tick.
 	probeIntervalTicks = 3
 	// peerTimeoutTicks is the time without a round trip after which a store counts as dead.
 	peerTimeoutTicks = 15
@@ -41,6 +42,7 @@ type peer struct {
 	receivedTick uint64
 	// expectedEchoTick is the tick of the oldest message that the peer has not echoed. 0 = none.
 	expectedEchoTick uint64
+	timeout          failuredetector.Timeout
 	isDead           bool
 	// hasSeenThisProcess means that the peer ignores the earlier processes of this store.
 	hasSeenThisProcess bool
@@ -147,7 +149,7 @@ func (peers *peerSet) tickPeers() {
 		if waitedTicks > peerTimeoutTicks {
 			peers.markPeerDead(target)
 		}
-		if waitedTicks%probeIntervalTicks == 0 {
+		if !target.isDead || waitedTicks%probeIntervalTicks == 0 {
 			peers.getOutgoingBatch(target).IsProbe = true
 		}
 	}
@@ -275,8 +277,7 @@ func (peers *peerSet) acceptBatch(sender *peer, batch *pb.RaftBatch) bool {
 	sender.isDiskFull, sender.isDiskExhausted, sender.syncMicroseconds = batch.IsDiskFull, batch.IsDiskExhausted, batch.SyncMicroseconds
 	// A dead peer must echo a recent tick: under a one-way partition it repeats an old one.
 	if batch.EchoedTick >= sender.expectedEchoTick && batch.EchoedTick <= tick && (!sender.isDead || batch.EchoedTick+peerTimeoutTicks >= tick) {
-		sender.expectedEchoTick = 0
-		if sender.isDead {
+		if peers.recordEcho(sender); sender.isDead {
 			peers.markPeerAlive(sender)
 		}
 	}

@@ -209,7 +209,7 @@ func (queue *requestQueue) admitRequest(pending *Request) (isReady bool, rejecti
 			return false, rejection
 		}
 	}
-	if replica.election.leaderID != 0 && !replica.core.peers.isStoreAlive(replica.findStoreID(replica.election.leaderID)) {
+	if replica.election.isLeaderStoreSuspected() {
 		replica.election.forgetLeader()
 	}
 	isLeader, addsData := replica.IsLeader(), command.GetData().GetPrewrite() != nil || command.GetData().GetIngest() != nil
@@ -221,6 +221,7 @@ func (queue *requestQueue) admitRequest(pending *Request) (isReady bool, rejecti
 		return false, nil
 	case !isLeader && pending.Mode != ReadFromAnyReplica:
 		replica.election.isLeaderSuspected = true
+		replica.election.probeLeaderStore()
 		return false, replica.makeNotLeaderError()
 	case replica.election.hasInheritedApplyLag():
 		return false, nil

@@ -97,8 +97,7 @@ func (replica *Replica) tickFollower() {
 		replica.quiesce()
 		return
 	}
-	if replica.election.leaderID != 0 &&
-		(replica.election.silentTicks > leaderTimeoutTicks || !replica.core.peers.isStoreAlive(replica.findStoreID(replica.election.leaderID))) {
+	if replica.election.leaderID != 0 && replica.election.silentTicks > leaderTimeoutTicks || replica.election.isLeaderStoreSuspected() {
 		replica.election.forgetLeader()
 	}
 	if replica.election.leaderID != 0 {

@@ -118,7 +118,7 @@ func Open(config Config) (*Manager, error) {
 	}
 	core := multiraft.New(multiraft.Config{
 		StoreID: config.StoreID, ProcessID: config.ProcessID, MaxLogBytes: cmp.Or(config.MaxLogBytes, 16<<20), Seed: config.Runtime.Uint64(),
-		Proof: config.RestartProof, GetDiskUsage: config.GetDiskUsage,
+		Proof: config.RestartProof, GetDiskUsage: config.GetDiskUsage, TickInterval: config.TickInterval,
 		StartSequences: config.StartSequences, Storage: manager.storage, Driver: coreDriver{manager}, Logger: config.Logger,
 	})
 	manager.eventLoop, manager.registry, manager.status = newEventLoop(&manager.config, core), &core.Registry, &core.Status
