@@ -36,6 +36,8 @@ type FrameClient struct {
 	duplicator faults.Duplicator
 	// readCount rises whenever a connection opens or receives bytes.
 	readCount atomic.Uint64
+	// failedReadCount is 1 more than readCount while the latest dial has failed.
+	failedReadCount atomic.Uint64
 	// current is nil while there is neither a connection nor a dial. mutex guards the start of a dial.
 	current atomic.Pointer[FrameConn]
 	mutex   sync.Mutex
@@ -46,6 +48,14 @@ type FrameClient struct {
 // NewFrameClient returns a client whose connections end with the pool.
 func (pool *Pool) NewFrameClient(config FrameClientConfig) *FrameClient {
 	return &FrameClient{pool: pool, config: config}
+}
+
+// NewProbeClient returns a client that only pings the meta node at address. onFailure is as in FrameClientConfig.
+func (pool *Pool) NewProbeClient(address string, onFailure func(err error, wasConnected bool)) *FrameClient {
+	return pool.NewFrameClient(FrameClientConfig{
+		Protocol: LeaderProbeProtocol, ResolveAddress: func(context.Context) (string, error) { return address, nil },
+		OnFrame: func([]byte) error { return nil }, OnFailure: onFailure,
+	})
 }
 
 // Queue is FrameConn.Queue.
@@ -118,6 +128,8 @@ func (client *FrameClient) runConnection(connection *FrameConn, dialDelay time.D
 		defer context.AfterFunc(ctx, func() { connection.Close(ErrPoolClosed) })()
 		connection.Flush()
 		err = connection.Receive(client.config.OnFrame, client.config.OnDrained)
+	} else {
+		client.failedReadCount.Store(client.readCount.Load() + 1)
 	}
 	client.current.Store(nil)
 	connection.Close(err)

@@ -52,6 +52,11 @@ func (monitor *PeerMonitor) IsSuspected() bool {
 	return monitor.suspectedReadCount.Load() == monitor.Client.readCount.Load()+1
 }
 
+// HasFailed is IsSuspected, but also true after a failed dial, which shows an ended process without a timeout.
+func (monitor *PeerMonitor) HasFailed() bool {
+	return monitor.IsSuspected() || monitor.Client.failedReadCount.Load() == monitor.Client.readCount.Load()+1
+}
+
 // ExpectResponse starts the monitor, which continues for as long as HasPendingRequests is true.
 func (monitor *PeerMonitor) ExpectResponse() {
 	if monitor.isRequested.Load() {
@@ -70,15 +75,14 @@ func (monitor *PeerMonitor) ExpectResponse() {
 	}
 }
 
-// SendProbe sends a ping unless one is pending, and suspects the peer if no response follows.
+// SendProbe sends a ping, and suspects the peer if no response follows.
 func (monitor *PeerMonitor) SendProbe() {
 	monitor.ExpectResponse()
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if monitor.consumeReads(); !monitor.isPingPending {
-		monitor.isPingPending = true
-		monitor.Client.sendPing()
-	}
+	monitor.consumeReads()
+	monitor.isPingPending = true
+	monitor.Client.sendPing()
 }
 
 // consumeReads ends the silence if something has arrived. It requires mutex.

@@ -163,6 +163,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	taskContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	tasks.Go(func() { member.monitorDisk(taskContext, server) })
+	tasks.Go(func() { member.monitorLeaders(taskContext, server) })
 	tasks.Go(func() { member.maintainDatabase(taskContext, server) })
 	tasks.Go(func() { member.checksums.followWrites(taskContext, server.KV()) })
 	tasks.Go(func() { expireLeases(taskContext, server, member.checksums) })

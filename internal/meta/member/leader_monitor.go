@@ -1,0 +1,111 @@
+package member
+
+// etcd's election timeout must outlast the leader's syncs, which delay its heartbeats. A ping needs no disk, so
+// followers ping the leader and campaign as soon as it fails to answer. That is Raft's pre-vote: it succeeds
+// only if a majority has given up the leader. See journal/failover.md.
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
+)
+
+const (
+	leaderProbeInterval = 100 * time.Millisecond
+	// preVoteInterval separates the first campaigns of two followers. The pause between pre-votes grows by it.
+	preVoteInterval = 30 * time.Millisecond
+	// voteTimeout is the least time for an election that has passed its pre-vote, which needs two syncs.
+	voteTimeout = 250 * time.Millisecond
+	// After maxCampaignDuration, only etcd's own timeout starts elections.
+	maxCampaignDuration = electionTickCount * tickMilliseconds * time.Millisecond
+)
+
+// leaderMonitor is a follower's failure detector for one leader.
+type leaderMonitor struct {
+	server *etcdserver.EtcdServer
+	leader *membership.Member
+	peer   rpc.PeerMonitor
+	// wakeups has a capacity of 1.
+	wakeups chan struct{}
+}
+
+// monitorLeaders returns when ctx ends.
+func (member *Member) monitorLeaders(ctx context.Context, server *etcdserver.EtcdServer) {
+	for concurrency.SleepUntilTick(ctx, concurrency.System, leaderProbeInterval) == nil {
+		if leader := server.Cluster().Member(server.Leader()); leader != nil && leader.ID != server.MemberID() {
+			// This pool has no relays, since etcd's messages have none.
+			pool := rpc.NewPool(member.config.Credentials)
+			newLeaderMonitor(server, leader, pool).runUntilReplaced(ctx)
+			pool.Close()
+		}
+	}
+}
+
+func newLeaderMonitor(server *etcdserver.EtcdServer, leader *membership.Member, pool *rpc.Pool) *leaderMonitor {
+	monitor := &leaderMonitor{server: server, leader: leader, wakeups: make(chan struct{}, 1)}
+	monitor.peer.OnSuspicion = monitor.sendWakeup
+	monitor.peer.Client = pool.NewProbeClient(getAddress(leader), func(error, bool) { monitor.sendWakeup() })
+	return monitor
+}
+
+func (monitor *leaderMonitor) sendWakeup() {
+	select {
+	case monitor.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (monitor *leaderMonitor) isLeaderReplaced() bool {
+	leaderID := monitor.server.Lead()
+	return leaderID != raft.None && leaderID != uint64(monitor.leader.ID)
+}
+
+// runUntilReplaced campaigns once per failure, since a leader that the other followers reach keeps leading.
+func (monitor *leaderMonitor) runUntilReplaced(ctx context.Context) {
+	for hasCampaigned := false; ctx.Err() == nil && !monitor.isLeaderReplaced(); {
+		monitor.peer.SendProbe()
+		hasFailed := monitor.peer.HasFailed()
+		if hasFailed && !hasCampaigned {
+			monitor.runCampaigns(ctx)
+		}
+		hasCampaigned = hasFailed
+		select {
+		case <-monitor.wakeups:
+		case <-time.After(concurrency.GetTickDelay(leaderProbeInterval)):
+		}
+	}
+}
+
+// getRank returns the number of other followers that campaign before this one.
+func (monitor *leaderMonitor) getRank() (rank int) {
+	for _, peer := range monitor.server.Cluster().Members() {
+		if !peer.IsLearner && peer.ID != monitor.leader.ID && peer.ID < monitor.server.MemberID() {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (monitor *leaderMonitor) runCampaigns(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxCampaignDuration)
+	defer cancel()
+	// The calls of node fail only if ctx has ended or etcd has stopped.
+	node := *getEtcdField[raft.Node](monitor.server, "r", "Node")
+	_ = node.ForgetLeader(ctx)
+	knownTerm, delay := node.Status().GetTerm(), time.Duration(monitor.getRank())*preVoteInterval
+	for concurrency.Sleep(ctx, concurrency.System, delay) == nil && !monitor.isLeaderReplaced() && monitor.peer.HasFailed() {
+		if term := node.Status().GetTerm(); term != knownTerm {
+			knownTerm, delay = term, voteTimeout+rand.N(voteTimeout)
+		} else {
+			_ = node.Campaign(ctx)
+			delay = min(delay+preVoteInterval, leaderProbeInterval)
+		}
+	}
+}
