@@ -37,13 +37,15 @@ func IsRejectedByMeta(err error) bool {
 	return strings.HasPrefix(status.Convert(err).Message(), redirectPrefix) || IsUnconfirmedError(err) || errors.Is(err, ErrHistoryReplaced)
 }
 
-// Failover sends calls to one member of a replicated service, and changes the member when it fails
-// or redirects.
+// Failover sends calls to one member of a replicated service, and changes the member when it fails,
+// redirects or is suspected.
 type Failover struct {
 	// Intercept, if it is set before the first Call, runs every attempt.
 	Intercept func(ctx context.Context, connection *grpc.ClientConn, attempt func(context.Context, *grpc.ClientConn) error) error
 
 	pool *Pool
+	// members maps an address to its *monitoredMember.
+	members sync.Map
 
 	mutex        sync.Mutex
 	addresses    []string
@@ -108,11 +110,18 @@ func (failover *Failover) ReportFailure(address string, err error) {
 		return
 	}
 	if leaderAddress, isRedirect := strings.CutPrefix(status.Convert(err).Message(), redirectPrefix); isRedirect && leaderAddress != "" {
-		failover.currentIndex = failover.findOrAddAddress(leaderAddress)
+		// A follower names a failed leader until the election.
+		if !failover.isAvoidedLocked(leaderAddress) {
+			failover.currentIndex = failover.findOrAddAddress(leaderAddress)
+		}
 		return
 	}
-	failover.currentIndex = (failover.currentIndex + 1) % len(failover.addresses)
-	failover.failureCount.Add(1)
+	for range failover.addresses {
+		failover.currentIndex = (failover.currentIndex + 1) % len(failover.addresses)
+		if failover.failureCount.Add(1); !failover.isAvoidedLocked(failover.addresses[failover.currentIndex]) {
+			return
+		}
+	}
 }
 
 // HasEveryMemberFailed reports whether each member was tried since the last answered call.
@@ -133,8 +142,20 @@ func IsTransient(err error) bool {
 }
 
 // Call runs attempt until it returns nil or an error that is not transient, or ctx ends. The first
-// attempts have attemptTimeout; it grows once all members have timed out.
+// attempts have attemptTimeout; it grows once all members have timed out. An attempt is cancelled once its member is avoided.
 func (failover *Failover) Call(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
+	return failover.CallUninterrupted(ctx, attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		attempts := &failover.getMember(GetAddress(connection)).attempts
+		attempts.Store(&cancel, nil)
+		defer attempts.Delete(&cancel)
+		return attempt(ctx, connection)
+	})
+}
+
+// CallUninterrupted is Call for a request whose outcome a wrong suspicion must not make unknown.
+func (failover *Failover) CallUninterrupted(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
 	backoff := concurrency.Backoff{Limit: maxFailoverBackoff}
 	var lastError error
 	for timeoutCount := 0; ctx.Err() == nil; {

@@ -15,11 +15,10 @@ import (
 )
 
 const (
-	// timestampTimeout exceeds the time in which a healthy leader answers, and is below the time in
-	// which a paused one is replaced.
+	// timestampTimeout applies to a member that answers pings.
 	timestampTimeout = time.Second
 	// maxTimestampRetryDelay limits the delay after consecutive failures, which starts at 0.
-	maxTimestampRetryDelay = 50 * time.Millisecond
+	maxTimestampRetryDelay = 20 * time.Millisecond
 )
 
 // timestampBatcher keeps one request in flight. Callers that arrive meanwhile form the next batch,
@@ -194,7 +193,12 @@ func (batcher *timestampBatcher) handleTimer() {
 	batcher.isTimerRunning = false
 	switch delay := time.Until(batcher.dueTime); {
 	case batcher.current == nil:
+	case batcher.address != "" && batcher.client.members.IsAvoided(batcher.address):
+		batcher.failAttempt("no answer to a ping")
 	case delay > 0:
+		if batcher.address != "" && !batcher.probe.hasGrant && batcher.timeout-delay >= probeTimeout {
+			batcher.client.members.ProbeMember(batcher.address)
+		}
 		batcher.isTimerRunning = true
 		batcher.timer.Reset(min(delay, probeTimeout))
 	case batcher.address != "" && batcher.probe.hasGrant:

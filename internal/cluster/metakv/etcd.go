@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	probeDelay    = 50 * time.Millisecond
 	readTimeout   = 1500 * time.Millisecond
 	commitTimeout = 4 * time.Second
 	// commitTimeoutPerByte adds about 1 s for each MiB of values.
@@ -37,11 +38,17 @@ func NewEtcd(members *rpc.Failover) Store {
 	return &etcdStore{members: members}
 }
 
-// callEtcd retries attempt. A member without a leader rejects it at once instead of blocking.
+// callEtcd retries an idempotent attempt.
 func (store *etcdStore) callEtcd(ctx context.Context, timeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
-	return store.members.Call(clientv3.WithRequireLeader(ctx), timeout, func(ctx context.Context, connection *grpc.ClientConn) error {
-		return convertError(attempt(ctx, connection))
-	})
+	return store.members.Call(ctx, timeout, store.wrapAttempt(attempt))
+}
+
+// wrapAttempt makes a member without a leader reject attempt at once, and probes a member that is slow to answer.
+func (store *etcdStore) wrapAttempt(attempt func(context.Context, *grpc.ClientConn) error) func(context.Context, *grpc.ClientConn) error {
+	return func(ctx context.Context, connection *grpc.ClientConn) error {
+		defer time.AfterFunc(probeDelay, func() { store.members.ProbeMember(rpc.GetAddress(connection)) }).Stop()
+		return convertError(attempt(clientv3.WithRequireLeader(ctx), connection))
+	}
 }
 
 func convertError(err error) error {
@@ -179,7 +186,7 @@ func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, oper
 	request := makeTransaction(conditions, operations)
 	var response *etcdserverpb.TxnResponse
 	var commitError error
-	err := store.callEtcd(ctx, commitTimeout+ComputeTransferTimeout(operations), func(ctx context.Context, connection *grpc.ClientConn) error {
+	err := store.members.CallUninterrupted(ctx, commitTimeout+ComputeTransferTimeout(operations), store.wrapAttempt(func(ctx context.Context, connection *grpc.ClientConn) error {
 		connectContext, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		if err := rpc.WaitUntilConnected(connectContext, connection); err != nil {
@@ -194,7 +201,7 @@ func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, oper
 			store.members.ReportFailure(rpc.GetAddress(connection), err)
 		}
 		return nil
-	})
+	}))
 	if commitError != nil {
 		err = errors.Join(commitError, ctx.Err())
 	}

@@ -1,0 +1,50 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// monitoredMember is the failure detector of one member of a Failover.
+type monitoredMember struct {
+	monitor PeerMonitor
+	// attempts holds a *context.CancelFunc for each interruptible attempt.
+	attempts sync.Map
+}
+
+func (failover *Failover) getMember(address string) *monitoredMember {
+	if member, isPresent := failover.members.Load(address); isPresent {
+		return member.(*monitoredMember)
+	}
+	member := new(monitoredMember)
+	member.monitor.Client = failover.pool.NewProbeClient(address, func(error, bool) {})
+	member.monitor.OnSuspicion = func() {
+		if !failover.IsAvoided(address) {
+			return
+		}
+		failover.ReportFailure(address, nil)
+		for cancel := range member.attempts.Range {
+			(*cancel.(*context.CancelFunc))()
+		}
+	}
+	actual, _ := failover.members.LoadOrStore(address, member)
+	return actual.(*monitoredMember)
+}
+
+// ProbeMember pings a member that is slow to answer. If it stays silent, the calls move to another one.
+func (failover *Failover) ProbeMember(address string) {
+	failover.getMember(address).monitor.SendProbe()
+}
+
+// IsAvoided reports whether the member at address is suspected, and another one is not.
+func (failover *Failover) IsAvoided(address string) bool {
+	failover.mutex.Lock()
+	defer failover.mutex.Unlock()
+	return failover.isAvoidedLocked(address)
+}
+
+func (failover *Failover) isAvoidedLocked(address string) bool {
+	isTrusted := func(address string) bool { return !failover.getMember(address).monitor.IsSuspected() }
+	return !isTrusted(address) && slices.ContainsFunc(failover.addresses, isTrusted)
+}
