@@ -76,6 +76,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 
 	router := forwarding.NewRouter(environment)
 	executor.EnableForwarding(router)
+	cluster.Transactions.SetLockOwners(router)
 	background.Go(func() { router.Run(executorContext) })
 
 	connections := newServer(executor, options, environment.Credentials.MakeTLSConfig().Certificates)

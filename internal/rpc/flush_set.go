@@ -3,6 +3,7 @@ package rpc
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // Flusher is a FrameConn or a FrameClient.
@@ -10,6 +11,7 @@ type Flusher interface{ Flush() }
 
 // FrameStream has the methods of a FrameConn that a handler needs.
 type FrameStream interface {
+	MeasureSilence() time.Duration
 	Flusher
 	Queue(message Message) error
 	Receive(onFrame func(body []byte) error, onDrained func()) error

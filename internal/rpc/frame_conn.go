@@ -56,6 +56,8 @@ type FrameConn struct {
 	silentTickCount atomic.Int32
 	// readCount, if set, is that of the FrameClient.
 	readCount *atomic.Uint64
+	// probeUptime is the time.Duration of the unanswered ping of MeasureSilence, or 0.
+	probeUptime atomic.Int64
 	// poller, if set, reads the socket.
 	poller *poller.Poller
 
@@ -84,6 +86,17 @@ func (connection *FrameConn) MonitorPeer() {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	connection.isMonitored = true
+}
+
+// MeasureSilence returns the age of the unanswered ping, and sends one if there is none.
+func (connection *FrameConn) MeasureSilence() time.Duration {
+	uptime := concurrency.System.GetUptime()
+	if probeUptime := connection.probeUptime.Load(); probeUptime != 0 {
+		return uptime - time.Duration(probeUptime)
+	}
+	connection.probeUptime.Store(int64(uptime))
+	connection.sendControlFrame(pingHeader)
+	return 0
 }
 
 // Send queues message and flushes.

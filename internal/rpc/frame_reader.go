@@ -86,6 +86,7 @@ func (source *frameSource) reportDrained() {
 func (source *frameSource) Read(buffer []byte) (int, error) {
 	connection := source.connection
 	count, err := connection.secure.Read(buffer)
+	connection.probeUptime.Store(0)
 	if connection.silentTickCount.Store(0); count > 0 && connection.readCount != nil {
 		connection.readCount.Add(1)
 	}

@@ -78,6 +78,8 @@ type Faults struct {
 	LostResolveProbability float64
 	// PausedStagingProbability pauses a gateway between the prewrites of a parallel commit until its locks expire.
 	PausedStagingProbability float64
+	// WrongSuspicionProbability makes a gateway suspect the owner of a lock that it meets.
+	WrongSuspicionProbability float64
 	// HasExpiredHolds hides all reader holds from the garbage collector, as if their leases had expired.
 	HasExpiredHolds bool
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so
@@ -138,6 +140,7 @@ func NewConfig(seed uint64) Config {
 		},
 	}
 	config.LostResolveProbability = chooseProbability(0, 0.3)
+	config.WrongSuspicionProbability = chooseProbability(0, 0, 0.2)
 	if config.MaxPayloadBytes > 1000 {
 		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
 	}

@@ -163,3 +163,6 @@ func (connection *kvConnection) Queue(response rpc.Message) error {
 }
 
 func (*kvConnection) Flush() {}
+
+// MeasureSilence implements rpc.FrameStream for a connection without pings.
+func (*kvConnection) MeasureSilence() time.Duration { return 0 }

@@ -53,9 +53,18 @@ func (world *world) startGateway(node *nodeProcess) *gateway {
 	if world.config.StagesCommits {
 		started.transactions.EnableStaging()
 	}
+	started.transactions.SetLockOwners(started)
 	started.tasks.Go(func() { started.leases.Run(node.context) })
 	started.tasks.Go(func() { started.transactions.Run(node.context) })
 	return started
+}
+
+// GetLocalTag implements kvclient.LockOwners.
+func (*gateway) GetLocalTag() uint64 { return 1 }
+
+// IsOwnerSuspected implements kvclient.LockOwners.
+func (gateway *gateway) IsOwnerSuspected(uint64) bool {
+	return gateway.world.drawFault(gateway.world.config.WrongSuspicionProbability)
 }
 
 // runExplicit runs body once, at a snapshot.

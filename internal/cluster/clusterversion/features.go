@@ -21,3 +21,6 @@ var AbandonedIndexes = Feature{Name: "an index that writes ignore during its dro
 
 // ShardedKeys is the shard_count of a table or an index, and the report of appends in pb.RangeLoad.
 var ShardedKeys = Feature{Name: "a sharded key", MinVersion: 6}
+
+// EarlyLockExpiry is pb.CheckTransactionRequest.IsOwnerSuspected.
+var EarlyLockExpiry = Feature{Name: "the early expiry of a failed gateway's locks", MinVersion: 6}

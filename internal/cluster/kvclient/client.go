@@ -58,6 +58,7 @@ type Client struct {
 	lookups        sharedLookups
 	health         *storeHealth
 	outcomes       outcomeCache
+	lockOwners     atomic.Pointer[LockOwners]
 	ingestSequence atomic.Uint64
 	stallUptime    atomic.Int64
 	// storeReports maps a store id to its *storeReport.

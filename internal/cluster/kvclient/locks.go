@@ -159,10 +159,11 @@ func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	isOwnerSuspected := client.isOwnerSuspected(lock)
 	status, err := client.readStatus(ctx, &pb.CheckTransactionRequest{
 		PrimaryKey: lock.PrimaryKey, StartTimestamp: lock.StartTimestamp, CurrentTimestamp: currentTimestamp,
 		// Prewrites run in parallel, so the primary lock of a running transaction can be missing.
-		IsRollbackIfMissing: currentTimestamp > lock.ExpiryTimestamp,
+		IsRollbackIfMissing: currentTimestamp > lock.ExpiryTimestamp || isOwnerSuspected, IsOwnerSuspected: isOwnerSuspected,
 	})
 	if status.GetStagedTimestamp() != 0 {
 		status, err = client.recoverTransaction(ctx, lock, status)

@@ -137,6 +137,9 @@ func (client *Client) Run(ctx context.Context) {
 	}
 }
 
+// SetLockOwners is kvclient.Client.SetLockOwners.
+func (client *Client) SetLockOwners(owners kvclient.LockOwners) { client.kv.SetLockOwners(owners) }
+
 // GetMinRoundTrip returns the shortest time in which Run has obtained a timestamp, or 0.
 func (client *Client) GetMinRoundTrip() time.Duration {
 	return time.Duration(client.minRoundTrip.Load())

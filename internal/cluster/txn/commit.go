@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// lockTTL is how long the locks of a dead gateway block other transactions.
+	// lockTTL is how long the locks of a dead gateway block other transactions, unless those suspect it.
 	lockTTL = 3 * time.Second
 	// pageKeyCount is the number of keys of a large transaction that one timeout covers.
 	pageKeyCount = 16384
@@ -219,10 +219,16 @@ func (commit *committer) receiveCommitTimestamp(ctx context.Context, waitForTime
 func (commit *committer) getLockExpiry(ctx context.Context) (uint64, error) {
 	transaction := commit.transaction
 	if age := transaction.client.runtime.Now().Sub(transaction.beginTime); 0 <= age && age < maintenanceInterval {
-		return keys.AddDuration(transaction.identity.timestamp, age+lockTTL), nil
+		return commit.makeLockExpiry(keys.AddDuration(transaction.identity.timestamp, age)), nil
 	}
 	currentTimestamp, err := commit.kv.GetTimestamp(ctx)
-	return keys.AddDuration(currentTimestamp, lockTTL), err
+	return commit.makeLockExpiry(currentTimestamp), err
+}
+
+// makeLockExpiry lets a suspicion of this gateway abort only a commit that is cheap to repeat.
+func (commit *committer) makeLockExpiry(currentTimestamp uint64) uint64 {
+	const maxReleasableKeyCount = 256
+	return commit.kv.TagExpiry(keys.AddDuration(currentTimestamp, lockTTL), len(commit.keys) <= maxReleasableKeyCount)
 }
 
 func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd int) error {

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/cluster/kvclient"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -135,7 +134,7 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 		commit.decidingSendCount++
 		request := &pb.PrewriteRequest{
 			StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[0], CommitTimestamp: commitTimestamp,
-			ExpiryTimestamp: keys.AddDuration(commitTimestamp, lockTTL), Mutations: commit.mutations[:len(sentKeys)],
+			ExpiryTimestamp: commit.makeLockExpiry(commitTimestamp), Mutations: commit.mutations[:len(sentKeys)],
 		}
 		if len(sentKeys) < keyCount {
 			// The range has split.

@@ -6,6 +6,9 @@ import "time"
 // issues timestamps; their physical part affects progress, never safety.
 const logicalBits = 18
 
+// MaxCounter masks the counter of a timestamp.
+const MaxCounter = 1<<logicalBits - 1
+
 // MakeTimestamp returns the first timestamp of a millisecond.
 func MakeTimestamp(wallTime time.Time) uint64 {
 	return uint64(wallTime.UnixMilli()) << logicalBits

@@ -60,6 +60,7 @@ type peer struct {
 	address    string
 	hashSeed   uint64
 	connection *grpc.ClientConn
+	monitor    ownerMonitor
 	// probeTime is the start of the unanswered probe, or nil.
 	probeTime atomic.Pointer[time.Time]
 	// commitTime is when a probe last found the peer committing transactions.

@@ -1336,8 +1336,10 @@ type CheckTransactionRequest struct {
 	StartTimestamp      uint64                 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	CurrentTimestamp    uint64                 `protobuf:"varint,3,opt,name=current_timestamp,json=currentTimestamp,proto3" json:"current_timestamp,omitempty"`
 	IsRollbackIfMissing bool                   `protobuf:"varint,4,opt,name=is_rollback_if_missing,json=isRollbackIfMissing,proto3" json:"is_rollback_if_missing,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Makes the transaction count as expired, whatever current_timestamp is.
+	IsOwnerSuspected bool `protobuf:"varint,5,opt,name=is_owner_suspected,json=isOwnerSuspected,proto3" json:"is_owner_suspected,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckTransactionRequest) Reset() {
@@ -1394,6 +1396,13 @@ func (x *CheckTransactionRequest) GetCurrentTimestamp() uint64 {
 func (x *CheckTransactionRequest) GetIsRollbackIfMissing() bool {
 	if x != nil {
 		return x.IsRollbackIfMissing
+	}
+	return false
+}
+
+func (x *CheckTransactionRequest) GetIsOwnerSuspected() bool {
+	if x != nil {
+		return x.IsOwnerSuspected
 	}
 	return false
 }
@@ -1714,13 +1723,14 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x03 \x01(\fR\n" +
 	"primaryKey\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\fR\x04keys\"\xc5\x01\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\"\xf3\x01\n" +
 	"\x17CheckTransactionRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12+\n" +
 	"\x11current_timestamp\x18\x03 \x01(\x04R\x10currentTimestamp\x123\n" +
-	"\x16is_rollback_if_missing\x18\x04 \x01(\bR\x13isRollbackIfMissing\"\x88\x01\n" +
+	"\x16is_rollback_if_missing\x18\x04 \x01(\bR\x13isRollbackIfMissing\x12,\n" +
+	"\x12is_owner_suspected\x18\x05 \x01(\bR\x10isOwnerSuspected\"\x88\x01\n" +
 	"\x11ExtendLockRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12'\n" +

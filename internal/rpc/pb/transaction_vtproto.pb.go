@@ -498,6 +498,7 @@ func (m *CheckTransactionRequest) CloneVT() *CheckTransactionRequest {
 	r.StartTimestamp = m.StartTimestamp
 	r.CurrentTimestamp = m.CurrentTimestamp
 	r.IsRollbackIfMissing = m.IsRollbackIfMissing
+	r.IsOwnerSuspected = m.IsOwnerSuspected
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1354,6 +1355,9 @@ func (this *CheckTransactionRequest) EqualVT(that *CheckTransactionRequest) bool
 		return false
 	}
 	if this.IsRollbackIfMissing != that.IsRollbackIfMissing {
+		return false
+	}
+	if this.IsOwnerSuspected != that.IsOwnerSuspected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2638,6 +2642,16 @@ func (m *CheckTransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOwnerSuspected {
+		i--
+		if m.IsOwnerSuspected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsRollbackIfMissing {
 		i--
 		if m.IsRollbackIfMissing {
@@ -3359,6 +3373,9 @@ func (m *CheckTransactionRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CurrentTimestamp))
 	}
 	if m.IsRollbackIfMissing {
+		n += 2
+	}
+	if m.IsOwnerSuspected {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6328,6 +6345,26 @@ func (m *CheckTransactionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRollbackIfMissing = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOwnerSuspected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOwnerSuspected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,7 +61,7 @@ func (call *kvCall) startRead() bool {
 }
 
 func (call *kvCall) getHoldDuration() time.Duration {
-	if call.ctx.Err() != nil {
+	if call.ctx.Err() != nil || call.session.connection.MeasureSilence() >= maxHolderSilence {
 		return 0
 	}
 	return time.Duration(call.request.RowHoldMilliseconds) * time.Millisecond

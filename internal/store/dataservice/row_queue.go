@@ -19,6 +19,8 @@ const (
 	// A new owner that finds minHotQueueLength others is told at once, since it may prefer to share a commit.
 	minHotQueueLength = 2
 	rowSweepInterval  = 50 * time.Millisecond
+	// A row lock ends once its gateway has left a ping unanswered for maxHolderSilence.
+	maxHolderSilence = 400 * time.Millisecond
 )
 
 // rowRequest is a read that waits for its row lock.

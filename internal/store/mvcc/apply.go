@@ -303,6 +303,10 @@ func (writer *commandWriter) applyCheckTransaction(request *pb.CheckTransactionR
 	return err
 }
 
+func isExpired(expiryTimestamp uint64, request *pb.CheckTransactionRequest) bool {
+	return expiryTimestamp < request.CurrentTimestamp || request.IsOwnerSuspected
+}
+
 // evaluateTransaction returns the status of a transaction, or nil if request rolls it back.
 func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.CheckTransactionRequest) (*pb.TransactionStatus, error) {
 	pending := &pb.TransactionStatus{State: pb.TransactionState_TRANSACTION_STATE_PENDING}
@@ -312,10 +316,10 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 			return pb.MakeFinalStatus(cursor.timestamp), nil
 		case cursor.record.stagedTimestamp != 0:
 			var err error
-			pending.StagedTimestamp, pending.IsExpired = cursor.record.stagedTimestamp, cursor.record.expiryTimestamp < request.CurrentTimestamp
+			pending.StagedTimestamp, pending.IsExpired = cursor.record.stagedTimestamp, isExpired(cursor.record.expiryTimestamp, request)
 			pending.SecondaryKeys, err = keys.SplitTuple(nil, bytes.Clone(cursor.record.secondaryKeys))
 			return pending, err
-		case cursor.record.expiryTimestamp < request.CurrentTimestamp:
+		case isExpired(cursor.record.expiryTimestamp, request):
 			return nil, nil
 		default:
 			return pending, nil
@@ -334,7 +338,7 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 		return pending, nil
 	}
 	expiryTimestamp, err := cursor.readExtendedExpiry(request.PrimaryKey, request.StartTimestamp)
-	if err != nil || expiryTimestamp == 0 || expiryTimestamp < request.CurrentTimestamp {
+	if err != nil || expiryTimestamp == 0 || isExpired(expiryTimestamp, request) {
 		return nil, err
 	}
 	return pending, nil
