@@ -33,17 +33,19 @@ func countStores(stores []registry.Store, isCounted func(registry.Store) bool) (
 func (scheduler *Scheduler) detectLostStores(ctx context.Context) {
 	runtime := scheduler.config.Runtime
 	var reconnectionDeadline time.Duration
+	outages := zoneOutages{}
 	for sleepUptime := runtime.GetUptime(); concurrency.Sleep(ctx, runtime, lossCheckInterval) == nil; sleepUptime = runtime.GetUptime() {
 		stores, uptime := scheduler.config.Registry.ListStores(), runtime.GetUptime()
 		canRepair := countStores(stores, func(store registry.Store) bool { return store.IsAlive }) > scheduler.config.ReplicaCount/2
 		if !canRepair || uptime-sleepUptime > lossCheckInterval+registry.LivenessTimeout {
 			reconnectionDeadline = uptime + min(reconnectionTimeout, scheduler.config.StoreLostTimeout)
 		}
-		if uptime <= reconnectionDeadline {
+		if outages.recordOutages(stores, uptime); uptime <= reconnectionDeadline {
 			continue
 		}
 		for _, store := range stores {
-			if !store.IsLost && !store.IsAlive && concurrency.GetElapsedTime(scheduler.config.Runtime, store.LastContactTime) >= scheduler.config.StoreLostTimeout {
+			lostTimeout := outages.getLostTimeout(store.Zone, scheduler.config.StoreLostTimeout, uptime)
+			if !store.IsLost && !store.IsAlive && concurrency.GetElapsedTime(runtime, store.LastContactTime) >= lostTimeout {
 				scheduler.config.Logger.Warn("store is presumed lost", "store", store.Name, "store_id", store.StoreId)
 				_ = scheduler.config.Registry.PresumeLost(store.StoreId) // It fails only when the leadership has ended.
 			}
