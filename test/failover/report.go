@@ -26,8 +26,16 @@ type trialResult struct {
 	samples                         workload.SampleLog
 	faultTime, endTime              time.Time
 	electionsBefore, electionsAfter electionCounts
+	// slowCount is the number of statements that took more than a second.
+	slowCount int
 	// buildDuration is 0 without a build.
 	buildDuration time.Duration
+}
+
+func (result *trialResult) recordSample(sample workload.Sample) {
+	if result.samples.Add(sample); sample.Latency > time.Second {
+		result.slowCount++
+	}
 }
 
 func getMaxMilliseconds(summary workload.Summary) float64 {
@@ -53,8 +61,8 @@ func (result *trialResult) printReport() {
 	// A statement from just before the fault may be delayed by it.
 	startTime := result.faultTime.Add(-buildLeadDuration)
 	baseline, total := result.samples.Summarize(startTime.Add(-time.Second), startTime), result.samples.Summarize(startTime, result.endTime)
-	fmt.Printf("%-15s time=%s slowest_ms=%-5.0f failed=%-4d recovery_s=%-5.2f baseline_p99_ms=%-4.0f baseline_slowest_ms=%-4.0f range_elections=%-4.0f meta_leader_changes=%.0f",
-		result.faultName, result.faultTime.Format("15:04:05.000"), getMaxMilliseconds(total), total.Reads.FailedCount+total.Writes.FailedCount,
+	fmt.Printf("%-15s time=%s slowest_ms=%-5.0f over_1s=%-5d failed=%-4d recovery_s=%-5.2f baseline_p99_ms=%-4.0f baseline_slowest_ms=%-4.0f range_elections=%-4.0f meta_leader_changes=%.0f",
+		result.faultName, result.faultTime.Format("15:04:05.000"), getMaxMilliseconds(total), result.slowCount, total.Reads.FailedCount+total.Writes.FailedCount,
 		result.findRecoveryDuration(baseline).Seconds(), baseline.P99Milliseconds, getMaxMilliseconds(baseline),
 		result.electionsAfter.rangeCount-result.electionsBefore.rangeCount, result.electionsAfter.metaCount-result.electionsBefore.metaCount)
 	if result.buildDuration != 0 {

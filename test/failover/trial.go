@@ -123,7 +123,7 @@ func (cluster *cluster) runTrial(ctx context.Context, injected fault, rate float
 	}
 	tasks.Go(func() error {
 		_, err := cluster.sendTraffic(trafficContext, listGatewayAddresses(observers), rate, workload.TrafficOptions{
-			ConnectionCount: connectionCount, OnSample: result.samples.Add, OnStart: func() { tasks.Go(injectFault) },
+			ConnectionCount: connectionCount, OnSample: result.recordSample, OnStart: func() { tasks.Go(injectFault) },
 		})
 		return err
 	})

@@ -83,6 +83,8 @@ type Member struct {
 	hasUnknownPair atomic.Bool
 	// hasDamagedRecord is true while that checksum is one in the file.
 	hasDamagedRecord atomic.Bool
+	// repeatedDelay holds peerStatus.RepeatedDelay.
+	repeatedDelay atomic.Int64
 	// admissionOnce writes identity.AdmissionTime.
 	admissionOnce sync.Once
 	// hasRecordedAdmission is true once that write has succeeded.
@@ -164,6 +166,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	defer cancel()
 	tasks.Go(func() { member.monitorDisk(taskContext, server) })
 	tasks.Go(func() { member.monitorLeaders(taskContext, server) })
+	tasks.Go(func() { member.monitorPauses(taskContext, server) })
 	tasks.Go(func() { member.maintainDatabase(taskContext, server) })
 	tasks.Go(func() { member.checksums.followWrites(taskContext, server.KV()) })
 	tasks.Go(func() { expireLeases(taskContext, server, member.checksums) })

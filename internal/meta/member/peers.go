@@ -45,6 +45,8 @@ type peerStatus struct {
 	IsConfirmedLeader bool `json:"is_confirmed_leader"`
 	// IsHistoryUnconfirmed is true on a leader whose history the stores have not confirmed.
 	IsHistoryUnconfirmed bool `json:"is_history_unconfirmed"`
+	// RepeatedDelay is failuredetector.DelaySummary.Repeated. The previous release ignores it and reports 0.
+	RepeatedDelay time.Duration `json:"repeated_delay"`
 	// MatchIndexes holds, on the leader, the last log index that each address has acknowledged.
 	MatchIndexes map[string]uint64 `json:"match_indexes"`
 	// MemberIDs holds, on the leader, the member id at each address.
@@ -200,7 +202,7 @@ func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerSt
 	status := peerStatus{
 		Name: member.config.Name, Address: member.config.AdvertiseAddress,
 		Identity: member.identity.getIdentity(), Start: member.start.Load(),
-		IsAdmitted: member.isAdmitted.Load(),
+		IsAdmitted: member.isAdmitted.Load(), RepeatedDelay: time.Duration(member.repeatedDelay.Load()),
 	}
 	// After an abandoned recovery, Identity is that of another cluster than the one that this member leads.
 	if shouldConfirm && member.IsLeader() && status.Identity.ResumptionTime == 0 {

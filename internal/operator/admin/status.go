@@ -100,7 +100,7 @@ func (store *StoreStatus) GetProblem() string {
 	case store != nil && store.IsDiskFull:
 		return "disk full"
 	case store != nil && store.IsDiskSlow:
-		return "disk slow"
+		return "disk or CPU slow"
 	}
 	return ""
 }

@@ -77,7 +77,7 @@ type Core struct {
 	peers          peerSet
 	walSyncer      syncer
 	databaseSyncer syncer
-	disk           diskSpeed
+	speed          storeSpeed
 	// backlogBytes estimates the space that admitted entries will take, and that GetDiskUsage does not show yet.
 	backlogBytes uint64
 	// reserveBacklogBytes is the size of the entries admitted without spare space since the disk became exhausted.
@@ -196,7 +196,7 @@ func (core *Core) handleTick() {
 	}
 	core.tick++
 	core.peers.tickPeers()
-	core.detectSlowDisk()
+	core.detectSlowStore()
 	core.backlogBytes = core.backlogBytes * (backlogDecayTicks - 1) / backlogDecayTicks
 	if !core.Status.IsDiskExhausted.Load() {
 		core.reserveBacklogBytes = 0

@@ -105,7 +105,7 @@ func TestLeaderHandsOverOnlyIfItsDiskIsMuchSlowerThanItsPeers(t *testing.T) {
 				cluster.getStore(3).core.RecordSyncDuration(test.peerMicroseconds)
 			}
 			require.True(t, cluster.tryWrite())
-			cluster.runTicks(2 * slowDiskTicks)
+			cluster.runTicks(2 * slowStoreTicks)
 			require.Equal(t, test.isHandedOver, !leader.getReplica().IsLeader())
 			require.True(t, cluster.tryWrite())
 		})

@@ -36,7 +36,7 @@ type election struct {
 	deferredPreVote *receivedMessage
 	// transferEndTick is 0 unless this leader is handing over.
 	transferEndTick uint64
-	// nextHandOverTick is the earliest tick of a transfer because of a slow disk.
+	// nextHandOverTick is the earliest tick of a transfer because the store is slow.
 	nextHandOverTick uint64
 	// termStartIndex is the first index of this leader's term.
 	termStartIndex uint64

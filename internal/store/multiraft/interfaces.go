@@ -70,7 +70,7 @@ type StoreStatus struct {
 	// IsDiskExhausted is an input. It means that a full disk has used most of its reserve.
 	IsDiskExhausted atomic.Bool
 	IsDiskStalled   atomic.Bool
-	IsDiskSlow      atomic.Bool
+	IsSlow          atomic.Bool
 	// WasActive is set by every request and log entry.
 	WasActive   atomic.Bool
 	LeaderCount atomic.Int64

@@ -127,7 +127,7 @@ func (peers *peerSet) flushPeers() {
 		}
 		if !core.Status.IsDiskStalled.Load() && !target.isLossAccepted {
 			target.batch.Tick, target.batch.EchoedTick = core.tick, target.receivedTick
-			target.batch.IsDiskFull, target.batch.SyncMicroseconds = core.Status.IsDiskFull.Load(), core.disk.medianMicroseconds
+			target.batch.IsDiskFull, target.batch.SyncMicroseconds = core.Status.IsDiskFull.Load(), core.speed.reportedMicroseconds
 			target.batch.IsDiskExhausted = core.Status.IsDiskExhausted.Load()
 			target.batch.AddresseeStartSequence = peers.startSequences[target.storeID]
 			core.driver.SendBatch(target.batch)

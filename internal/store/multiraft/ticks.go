@@ -133,7 +133,7 @@ func (replica *Replica) tickLeader() {
 		replica.applier.isReportDue = false
 		core.driver.ReportReplica(replica, false)
 	}
-	replica.election.handOverFromSlowDisk()
+	replica.election.handOverFromSlowStore()
 	replica.election.transferFromLaggingLeader()
 	replica.changes.finishAbandonedChange()
 	isCaughtUp := replica.replication.inspectFollowers()

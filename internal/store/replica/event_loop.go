@@ -29,10 +29,12 @@ type eventLoop struct {
 	transport    Transport
 	tickInterval time.Duration
 
-	events        eventQueue
-	scheduler     *taskScheduler
-	calls         callSet
-	tickTimer     concurrency.Timer
+	events    eventQueue
+	scheduler *taskScheduler
+	calls     callSet
+	tickTimer concurrency.Timer
+	// tickUptime is the time for which tickTimer is set.
+	tickUptime    time.Duration
 	deferralTimer concurrency.Timer
 	// afterFlush, if set, submits the log write of this iteration. The followers' writes need not wait for that.
 	afterFlush func()
@@ -105,7 +107,12 @@ func (loop *eventLoop) startTimer(timer *concurrency.Timer, delay time.Duration,
 func (loop *eventLoop) handleTick() {
 	loop.core.Tick()
 	loop.scheduler.handleTick()
-	loop.startTimer(&loop.tickTimer, loop.tickInterval-loop.runtime.GetUptime()%loop.tickInterval, loop.handleTick)
+	uptime := loop.runtime.GetUptime()
+	if loop.tickTimer != nil {
+		loop.core.RecordTickDelay(uptime - loop.tickUptime)
+	}
+	loop.tickUptime = uptime.Truncate(loop.tickInterval) + loop.tickInterval
+	loop.startTimer(&loop.tickTimer, loop.tickUptime-uptime, loop.handleTick)
 }
 
 // ProcessEvents implements Ranges.

@@ -249,7 +249,7 @@ func (manager *Manager) ListKeyspaceIDs() []uint32 {
 func (manager *Manager) FillStatistics(statistics *pb.StoreStatistics) {
 	statistics.ReplicaCount = uint64(manager.registry.GetReplicaCount())
 	statistics.LeaderCount = uint64(manager.status.LeaderCount.Load())
-	statistics.IsDiskStalled, statistics.IsDiskSlow = manager.status.IsDiskStalled.Load(), manager.status.IsDiskSlow.Load()
+	statistics.IsDiskStalled, statistics.IsDiskSlow = manager.status.IsDiskStalled.Load(), manager.status.IsSlow.Load()
 	for _, retained := range manager.registry.ListRetainedSpans() {
 		statistics.RetainedSpans = append(statistics.RetainedSpans, retained.State.Range.Span)
 	}
