@@ -40,6 +40,7 @@ type PeerMonitor struct {
 	mutex          sync.Mutex
 	timer          *time.Timer
 	isTimerRunning bool
+	tickUptime     time.Duration
 	timeout        failuredetector.Timeout
 	lastReadCount  uint64
 	isPingPending  bool
@@ -68,7 +69,13 @@ func (monitor *PeerMonitor) ExpectResponse() {
 		return
 	}
 	monitor.isTimerRunning, monitor.lastReadCount = true, monitor.Client.readCount.Load()
-	if monitor.timer == nil {
+	monitor.Client.failedReadCount.Store(0) // The peer may have restarted since.
+	monitor.startTimer()
+}
+
+// startTimer requires mutex.
+func (monitor *PeerMonitor) startTimer() {
+	if monitor.tickUptime = concurrency.System.GetUptime() + pingInterval; monitor.timer == nil {
 		monitor.timer = time.AfterFunc(pingInterval, monitor.handleTick)
 	} else {
 		monitor.timer.Reset(pingInterval)
@@ -108,20 +115,23 @@ func (monitor *PeerMonitor) handleTick() {
 func (monitor *PeerMonitor) advanceSilence(hasPendingRequests bool) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
+	// A peer on the same busy host is likely to be as late as this process.
+	uptime := concurrency.System.GetUptime()
+	monitor.timeout.RecordDelay(uptime-monitor.tickUptime, uptime)
 	if monitor.idleDuration += pingInterval; monitor.isRequested.Swap(false) || hasPendingRequests {
 		monitor.idleDuration = 0
 	}
 	if !monitor.consumeReads() && (monitor.isPingPending || hasPendingRequests) {
 		monitor.isPingPending = true
 		monitor.Client.sendPing()
-		if monitor.silence += pingInterval; monitor.silence >= monitor.timeout.GetDuration(concurrency.System.GetUptime()) && !monitor.IsSuspected() {
+		if monitor.silence += pingInterval; monitor.silence >= monitor.timeout.GetDuration(uptime) && !monitor.IsSuspected() {
 			monitor.suspectedReadCount.Store(monitor.lastReadCount + 1)
 			suspicionCounter.Inc()
 		}
 	}
 	isNeeded := monitor.idleDuration == 0 || monitor.isPingPending && monitor.idleDuration < maxSilence
 	if monitor.isTimerRunning = isNeeded && monitor.Client.pool.lifetime.Err() == nil; monitor.isTimerRunning {
-		monitor.timer.Reset(pingInterval)
+		monitor.startTimer()
 	} else {
 		monitor.silence, monitor.isPingPending = 0, false
 		monitor.suspectedReadCount.Store(0)

@@ -30,6 +30,7 @@ func newBlockedStream(t *testing.T) *kvStream {
 		<-ctx.Done()
 		return "", ctx.Err()
 	}})
+	stream.monitor = &rpc.PeerMonitor{Client: stream.frames} // Without HasPendingRequests it suspects nothing.
 	return stream
 }
 

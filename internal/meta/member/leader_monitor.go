@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3"
@@ -38,12 +39,17 @@ type leaderMonitor struct {
 
 // monitorLeaders returns when ctx ends.
 func (member *Member) monitorLeaders(ctx context.Context, server *etcdserver.EtcdServer) {
+	// This pool has no relays, since etcd's messages have none.
+	pool := rpc.NewPool(member.config.Credentials)
+	defer pool.Close()
+	// A monitor outlives its leader's term, so that a wrong suspicion lengthens the next timeout.
+	monitors := map[types.ID]*leaderMonitor{}
 	for concurrency.SleepUntilTick(ctx, concurrency.System, leaderProbeInterval) == nil {
 		if leader := server.Cluster().Member(server.Leader()); leader != nil && leader.ID != server.MemberID() {
-			// This pool has no relays, since etcd's messages have none.
-			pool := rpc.NewPool(member.config.Credentials)
-			newLeaderMonitor(server, leader, pool).runUntilReplaced(ctx)
-			pool.Close()
+			if monitors[leader.ID] == nil {
+				monitors[leader.ID] = newLeaderMonitor(server, leader, pool)
+			}
+			monitors[leader.ID].runUntilReplaced(ctx)
 		}
 	}
 }

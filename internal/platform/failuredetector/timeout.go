@@ -23,10 +23,10 @@ type Timeout struct {
 }
 
 func (timeout *Timeout) getRecentDelay(uptime time.Duration) time.Duration {
-	return timeout.peakDelay >> ((uptime - timeout.peakUptime) / decayInterval)
+	return timeout.peakDelay >> max((uptime-timeout.peakUptime)/decayInterval, 0)
 }
 
-// GetDuration returns the timeout at uptime, which must not decrease between calls.
+// GetDuration returns the timeout at uptime.
 func (timeout *Timeout) GetDuration(uptime time.Duration) time.Duration {
 	return max(MinTimeout, timeoutFactor*timeout.getRecentDelay(uptime))
 }
