@@ -142,6 +142,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 		{"reads match a model", testReadsMatchModel},
 		{"first committer wins", testFirstCommitterWins},
 		{"abandoned locks are resolved", testAbandonedLocks},
+		{"suspected owner loses its locks", testSuspectedOwner},
 		{"slow commit keeps its locks", testSlowCommit},
 		{"large transaction", testLargeTransaction},
 		{"reads pass a large transaction's locks", testReadsPassLocks},

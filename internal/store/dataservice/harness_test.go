@@ -53,7 +53,10 @@ type singleRange struct {
 	isRebuilt atomic.Bool
 	// isDamaged is set by ReportDamage.
 	isDamaged atomic.Bool
+	isDeposed atomic.Bool
 }
+
+func (ranges *singleRange) IsLeader(uint64) bool { return !ranges.isDeposed.Load() }
 
 func (ranges *singleRange) ReportDamage(uint64, *pb.FileReference) { ranges.isDamaged.Store(true) }
 

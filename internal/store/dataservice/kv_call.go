@@ -61,7 +61,7 @@ func (call *kvCall) startRead() bool {
 }
 
 func (call *kvCall) getHoldDuration() time.Duration {
-	if call.ctx.Err() != nil || call.session.connection.MeasureSilence() >= maxHolderSilence {
+	if call.ctx.Err() != nil || !call.session.service.ranges.IsLeader(call.request.Header.GetRangeId()) || call.session.connection.MeasureSilence() >= maxHolderSilence {
 		return 0
 	}
 	return time.Duration(call.request.RowHoldMilliseconds) * time.Millisecond

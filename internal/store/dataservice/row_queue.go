@@ -28,7 +28,7 @@ type rowRequest interface {
 	// startRead returns false if the client has gone.
 	startRead() bool
 	reportQueued()
-	// getHoldDuration returns 0 once the client has gone.
+	// getHoldDuration returns 0 once the client has gone, or commits at another leader.
 	getHoldDuration() time.Duration
 }
 

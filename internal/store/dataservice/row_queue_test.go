@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/rpc/rpctest"
 )
 
 type manualClock struct {
@@ -59,4 +61,30 @@ func TestRowQueueServesOwnersInOrder(t *testing.T) {
 	require.True(t, queues.isHeld(key), "an expired owner released its successor's row lock")
 	queues.releaseRow(key, 4)
 	require.True(t, queues.expireOwners())
+}
+
+func TestRowLockEndsBeforeItsHoldDuration(t *testing.T) {
+	makeRequest := func(ownerID uint64) *pb.KVRequest {
+		return &pb.KVRequest{
+			Header: testHeader, RowLockOwner: ownerID, RowHoldMilliseconds: 3_600_000,
+			Request: &pb.KVRequest_Get{Get: &pb.GetRequest{Timestamp: 1, Keys: [][]byte{makeRowKey(1)}}},
+		}
+	}
+	for name, injectFault := range map[string]func(*testStore, *rpctest.Client){
+		"deposed leader": func(store *testStore, _ *rpctest.Client) { store.ranges.(*singleRange).isDeposed.Store(true) },
+		// The unread response blocks the holder's reader, which then answers no ping.
+		"frozen holder": func(store *testStore, holder *rpctest.Client) { require.NoError(store.t, holder.Send(makeRequest(1))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := startStores(t)[0]
+			store.runBackgroundWork()
+			holder := store.kv.Connect(t)
+			require.NoError(t, holder.Send(makeRequest(1)))
+			require.NoError(t, holder.Receive(new(pb.KVResponse)))
+			require.True(t, store.rows.isHeld(makeRowKey(1)))
+			injectFault(store, holder)
+			waitUntil(t, func() bool { return !store.rows.isHeld(makeRowKey(1)) })
+		})
+	}
 }

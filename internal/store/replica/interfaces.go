@@ -93,6 +93,8 @@ type Ranges interface {
 	StartRead(header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope, finish func(*View, error))
 	// DescribeLeadership is that of multiraft.Replica. It starts and finishes as StartRead does.
 	DescribeLeadership(header *pb.RangeHeader, finish func(*pb.Leadership))
+	// IsLeader reports whether the local replica of a range believes that it leads. It does not block.
+	IsLeader(rangeID uint64) bool
 	// ProcessEvents has the started requests handled. It may run Raft and any request's finish on
 	// the calling goroutine, which must hold no lock that those need.
 	ProcessEvents()

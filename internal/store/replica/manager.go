@@ -213,6 +213,12 @@ func (manager *Manager) HandOverLeadership(ctx context.Context) {
 	}
 }
 
+// IsLeader implements Ranges.
+func (manager *Manager) IsLeader(rangeID uint64) bool {
+	replica := manager.registry.FindReplica(rangeID)
+	return replica != nil && replica.IsLeader()
+}
+
 // VisitStates implements Ranges.
 func (manager *Manager) VisitStates(visit func(state *pb.RangeState, isLeader bool)) {
 	for _, replica := range manager.registry.ListReplicas() {
