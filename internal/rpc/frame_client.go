@@ -34,8 +34,7 @@ type FrameClient struct {
 	pool       *Pool
 	config     FrameClientConfig
 	duplicator faults.Duplicator
-	// readCount rises whenever a connection opens or receives bytes.
-	readCount atomic.Uint64
+	readCount  atomic.Uint64
 	// failedReadCount is 1 more than readCount while the latest dial has failed.
 	failedReadCount atomic.Uint64
 	// current is nil while there is neither a connection nor a dial. mutex guards the start of a dial.
@@ -89,6 +88,9 @@ func (client *FrameClient) FlushLazily() {
 		connection.FlushLazily()
 	}
 }
+
+// GetReadCount returns a number that rises from 0 whenever a connection opens or receives bytes.
+func (client *FrameClient) GetReadCount() uint64 { return client.readCount.Load() }
 
 // sendPing dials if necessary. Like a message, the ping makes a silent connection fail.
 func (client *FrameClient) sendPing() {

@@ -33,6 +33,8 @@ type leaderMonitor struct {
 	server *etcdserver.EtcdServer
 	leader *membership.Member
 	peer   rpc.PeerMonitor
+	// campaignReadCount is the read count of the peer's client at the last campaign.
+	campaignReadCount uint64
 	// wakeups has a capacity of 1.
 	wakeups chan struct{}
 }
@@ -73,15 +75,15 @@ func (monitor *leaderMonitor) isLeaderReplaced() bool {
 	return leaderID != raft.None && leaderID != uint64(monitor.leader.ID)
 }
 
-// runUntilReplaced campaigns once per failure, since a leader that the other followers reach keeps leading.
+// runUntilReplaced campaigns only if the leader has responded since the last campaign. A cause that fails
+// every new connection, such as an expired certificate, would otherwise depose one leader after another.
 func (monitor *leaderMonitor) runUntilReplaced(ctx context.Context) {
-	for hasCampaigned := false; ctx.Err() == nil && !monitor.isLeaderReplaced(); {
+	for ctx.Err() == nil && !monitor.isLeaderReplaced() {
 		monitor.peer.SendProbe()
-		hasFailed := monitor.peer.HasFailed()
-		if hasFailed && !hasCampaigned {
+		if readCount := monitor.peer.Client.GetReadCount(); monitor.peer.HasFailed() && readCount != monitor.campaignReadCount {
+			monitor.campaignReadCount = readCount
 			monitor.runCampaigns(ctx)
 		}
-		hasCampaigned = hasFailed
 		select {
 		case <-monitor.wakeups:
 		case <-time.After(concurrency.GetTickDelay(leaderProbeInterval)):

@@ -34,9 +34,9 @@ func TestFollowersReplaceEndedLeaderWithoutEtcdTimeout(t *testing.T) {
 		followers.Go(func() {
 			// A slow sync can outlast the campaigns of one run.
 			for monitor := newLeaderMonitor(member.running.Load().server, ended, cluster.pool); ctx.Err() == nil && !monitor.isLeaderReplaced(); {
-				runContext, cancel := context.WithTimeout(ctx, 3*maxCampaignDuration)
-				monitor.runUntilReplaced(runContext)
-				cancel()
+				monitor.peer.SendProbe()
+				monitor.runCampaigns(ctx)
+				time.Sleep(preVoteInterval)
 			}
 		})
 	}
