@@ -29,6 +29,11 @@ than the first design, and that a merge needs all three stores.
 Only a restored disk can reach `commit_merge` without the frozen replica. It stops applying and asks
 for a snapshot.
 
+An obsolete frozen replica stays until its left neighbour has applied the end of the merge. At first that was
+inferred from the left epoch, which an abort does not raise. A store that missed the `unfreeze` and was then removed from the right range thus kept its
+replica for good; `TestChurnWithFaults` showed it once. The neighbour's applied index and merge record now decide too. The deletion still needs the same evidence as
+any other, and a later merge cannot need this replica: it commits only after every member has applied its own `freeze`.
+
 ## Snapshots bypass Raft
 
 With `MsgSnap`, a store needs Raft state for replicas that have no data yet, and a split must then not

@@ -89,5 +89,11 @@ func (replica *Replica) MakePromotionCondition(next *pb.RangeDescriptor, index u
 func (changes *rangeChanges) isNeededByMerge() bool {
 	replica := changes.replica
 	left := replica.core.findLeftNeighbour(replica.startKey)
-	return replica.applied.Freeze != nil && left != nil && left.getDescriptor().Epoch <= replica.applied.Freeze.LeftEpoch
+	freeze := replica.applied.Freeze
+	if freeze == nil || left == nil || left.getDescriptor().Epoch > freeze.LeftEpoch {
+		return false
+	}
+	// An abort keeps the left epoch. MergeId is the index of the merge's first entry in the left log.
+	hasMergeEnded := left.RangeID == freeze.LeftRangeId && left.applied.Index >= freeze.MergeId && left.applied.Merge.GetMergeId() != freeze.MergeId
+	return !hasMergeEnded
 }
