@@ -35,3 +35,29 @@ Slowest statement in ms, and failed statements in parentheses. Each figure is on
 | Zone stopped | 81 | 643 | Those of the three stops |
 
 Without a fault, the slowest statement of a second took 9 to 82 ms at 25%, and 47 to 177 ms at 75%.
+
+## Design
+
+Every long timer above stays, as the point at which a peer counts as dead. A shorter *suspicion* is added in front of it, and may only do what is cheap to undo.
+
+| Observer | Evidence | Effect of a suspicion |
+|---|---|---|
+| A KV client, of a store | No byte for 250 ms despite pings | Its calls to that store fail at once and are retried. The connection stays open. |
+| A store, of a leader's store | No echo for 300 to 400 ms | A range that receives a request starts a pre-vote. Idle ranges wait for the 1.5 s, so active ones are elected first. |
+| A meta follower, of its leader | No answer to pings for 250 ms, or a refused connection | It forgets the leader and starts a pre-vote in etcd's Raft. |
+| A meta client, of a member | The same pings, once a call is slow | Idempotent calls move to another member, and ignore redirects to the suspect. An etcd transaction is not interrupted. |
+| A gateway, of a lock's owner | No answer for 500 ms, or a refused connection | The lock counts as expired, if its commit has at most 256 keys. |
+| A store, of a row lock's holder | No answer to a ping for 400 ms | The advisory row lock ends. |
+
+**No storm.** A silence is measured in the observer's own ticks, so its own pause adds one tick. A timeout is twice the longest recent delay of that peer, and halves
+every 20 s. An election needs a majority that suspects the leader, because the others ignore the pre-vote.
+
+**Safety.** No rule for commits, reads or votes changes.
+
+- A failed call has an unknown outcome, as after a timeout or a broken connection, and takes the same path.
+- A campaign is legal in Raft at any time. Forgetting a leader matters only to reads that rely on a lease, and neither the stores nor etcd use one.
+  The oracle needs etcd to publish a change of its leader before it sends a message of a later term, which does not depend on what started the election.
+- A pre-vote that is answered late is a delayed message. It is dropped if its sender has restarted since.
+- A suspected lock takes the path of an expired one: the rollback is a Raft command at the primary key, ordered with the commit, and a staged commit is recovered from its locks.
+  A paused gateway could always outlive its locks, so a commit never relied on their expiry. The request's timestamp stays one that the oracle has issued, because it enters the timestamp cache.
+  Replicas of 3983302 would ignore the new field and diverge, so the cluster version gates it. In a third of the simulation's seeds, gateways suspect the owners of 20% of the locks that they meet.
