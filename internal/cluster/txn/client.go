@@ -45,6 +45,7 @@ type Client struct {
 	metadata metakv.Store
 	runtime  concurrency.Runtime
 	queues   *keyQueues
+	spares   spareTimestamps
 	// isStagingEnabled is set only in tests.
 	isStagingEnabled bool
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.

@@ -65,6 +65,8 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	}
 	if state != nil {
 		transaction.setIdentity(issued)
+	} else if locksFirst {
+		transaction.client.spares.addTimestamp(spareTimestamp{issued, transaction.client.runtime.GetUptime()})
 	}
 	commitTimestamp, sendRequests := issued.timestamp, commit.sendOnePhaseRequest
 	if isParallel {
@@ -122,10 +124,7 @@ func (commit *committer) endSpeculation(ctx context.Context, needsStartTimestamp
 	if transaction.speculation = nil; !needsStartTimestamp {
 		return state, nil
 	}
-	if err := transaction.takeSnapshot(ctx); err != nil {
-		return nil, err
-	}
-	return nil, state.checkSnapshot(transaction.identity.timestamp)
+	return nil, transaction.takeStartTimestamp(ctx, state)
 }
 
 // sendOnePhaseRequest sends the first keyCount keys. Without an error, false leaves the outcome open.

@@ -50,6 +50,7 @@ const (
 	LeaseRelisting           Safeguard = "lease_relisting"
 	CurrentWriteIndexes      Safeguard = "current_write_indexes"
 	DuplicateSearchTimestamp Safeguard = "duplicate_search_timestamp"
+	SpareRemoval             Safeguard = "spare_removal"
 	// Without CommitRecord, a gateway stages its commits, so that their recovery can be tested.
 	CommitRecord Safeguard = "commit_record"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
