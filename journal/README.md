@@ -53,6 +53,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [parallel-commit](parallel-commit.md): one Raft round for an indexed write.
 - [client-confirmation](client-confirmation.md): reads and timestamps in two hops instead of four.
 - [lost-writes](lost-writes.md): a borrowed timestamp, rows changed in place and generated ids, and why the chaos suite missed them.
+- [indexed-writes](indexed-writes.md): fewer steps per indexed write, and a parallel commit whose rows outlive their index.
 - [latest-reads](latest-reads.md): writes and locking reads see the latest commits, and validation replaces gap locks.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.

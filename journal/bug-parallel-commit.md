@@ -21,5 +21,7 @@ ranges only narrows the window.
 **Cost.** A write that changes an index takes two Raft rounds instead of one. The entry on the parallel commit measured a write p50 of
 5.2 ms against 3.8 ms; that was not measured again. A `SERIALIZABLE` commit of several keys takes one more round.
 
+**Later.** [Forced commits](indexed-writes.md) removed the dependence on the index.
+
 **Tests.** `TestOutcomeDoesNotDependOnIndex`. `TestParallelCommit`, test/chaos/parallel_commit_test.go and four scenarios of the simulation
 still run with staging.

@@ -140,13 +140,7 @@ func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
 	cluster := startStagingCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
 	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
-	table, err := cluster.client.GetTable(cluster.makeStepContext(), "shop.pairs")
-	require.NoError(t, err)
-	for keyspaceID, storeNames := range map[uint32]string{table.KeyspaceId: "store-1,store-2,store-3", table.Indexes[0].KeyspaceId: "store-3,store-4,store-5"} {
-		reports, err := cluster.listRanges(cluster.makeStepContext(), keyspaceID)
-		require.NoError(t, err)
-		cluster.runCommand("range", "move", fmt.Sprint(reports[0].Route.Range.RangeId), "--to", storeNames)
-	}
+	cluster.separatePairsIndex(t)
 	cluster.obtainLowWaterMarks(session)
 	gateway.setTriggers(faults.Trigger{Point: "txn.before_resolve_secondaries", Action: faults.ActionError})
 	cluster.obtainLowWaterMarks(session)
@@ -160,6 +154,45 @@ func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
 	amounts, err := session.QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.pairs")
 	require.NoError(t, err)
 	require.Equal(t, []string{"110"}, amounts)
+}
+
+// The gateway dies after its acknowledgement, together with two of the index's three stores.
+func TestRowOutlivesItsGatewayAndIndex(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1, environment: []string{"RANGEFILL_PARALLEL_COMMITS=true"}})
+	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
+	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
+	cluster.separatePairsIndex(t)
+	cluster.obtainLowWaterMarks(session)
+	gateway.setTriggers(faults.Trigger{Point: "txn.before_resolve_secondaries", Action: faults.ActionError})
+	previousCount := gateway.getPointStatistics()[stagingPoint].VisitCount
+	cluster.obtainLowWaterMarks(session)
+	require.Greater(t, gateway.getPointStatistics()[stagingPoint].VisitCount, previousCount, "no update used a parallel commit")
+	gateway.kill(false)()
+	restorePower := cutPower(cluster.getControllers(node.RoleStore)[3:])
+
+	requireAmount := func(key string) {
+		startTime := time.Now()
+		amounts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.pairs FORCE INDEX ("+key+") WHERE amount > 0")
+		require.NoError(t, err)
+		require.Equal(t, []string{"110"}, amounts)
+		t.Logf("key=%s read_seconds=%.1f", key, time.Since(startTime).Seconds())
+	}
+	requireAmount("PRIMARY")
+	restorePower()
+	requireAmount("idx_amount")
+}
+
+// separatePairsIndex leaves one store in common between shop.pairs and its index.
+func (cluster *testCluster) separatePairsIndex(t *testing.T) {
+	table, err := cluster.client.GetTable(cluster.makeStepContext(), "shop.pairs")
+	require.NoError(t, err)
+	for keyspaceID, storeNames := range map[uint32]string{table.KeyspaceId: "store-1,store-2,store-3", table.Indexes[0].KeyspaceId: "store-3,store-4,store-5"} {
+		reports, err := cluster.listRanges(cluster.makeStepContext(), keyspaceID)
+		require.NoError(t, err)
+		cluster.runCommand("range", "move", fmt.Sprint(reports[0].Route.Range.RangeId), "--to", storeNames)
+	}
 }
 
 // obtainLowWaterMarks raises the amount of row 2 by 5, after which the leaders of table and index stage locks.

@@ -43,7 +43,7 @@ type Workload struct {
 	ShardCount uint32
 	// IsBulkLoaded puts the first rows in base instead of delta.
 	IsBulkLoaded bool
-	// StagesCommits creates the staged locks that data of format 3 can hold.
+	// StagesCommits enables parallel commits.
 	StagesCommits bool
 	// CyclesIndexes changes an index continuously, beside transactions that span those changes. It requires BuildCount = 0.
 	CyclesIndexes bool
@@ -80,6 +80,10 @@ type Faults struct {
 	PausedStagingProbability float64
 	// WrongSuspicionProbability makes a gateway suspect the owner of a lock that it meets.
 	WrongSuspicionProbability float64
+	// ExpiredStagingProbability makes a staged primary lock expire at once, or delays another staged prewrite within the gateway's timeout.
+	ExpiredStagingProbability float64
+	// OrphanProbability applies to each parallel commit (isOrphanedRequest).
+	OrphanProbability float64
 	// HasExpiredHolds hides all reader holds from the garbage collector, as if their leases had expired.
 	HasExpiredHolds bool
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so
@@ -139,8 +143,8 @@ func NewConfig(seed uint64) Config {
 			PreemptionProbability: chooseProbability(0, 0.05), PublicationPowerLossProbability: chooseProbability(0, 0, 0.5),
 		},
 	}
-	config.LostResolveProbability = chooseProbability(0, 0.3)
 	config.WrongSuspicionProbability = chooseProbability(0, 0, 0.2)
+	config.LostResolveProbability, config.StagesCommits = chooseProbability(0, 0.3), random.IntN(4) > 0
 	if config.MaxPayloadBytes > 1000 {
 		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
 	}
@@ -154,7 +158,7 @@ type Statistics struct {
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
-	InteractiveCommitCount, GapCheckCount                                             int
+	InteractiveCommitCount, GapCheckCount, RedoCount                                  int
 	ConfirmedReadCount, StagedCheckCount, ExpiredStagedCheckCount                     int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int

@@ -90,6 +90,14 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 		})
 		_ = client.sleep(ctx, time.Millisecond)
 	}
+	if prewrite := request.GetPrewrite(); prewrite.GetIsStaged() && world.drawFault(world.config.ExpiredStagingProbability) {
+		if prewrite.ExpiryTimestamp = prewrite.StartTimestamp; len(prewrite.SecondaryKeys) == 0 {
+			_ = client.sleep(ctx, 180*time.Millisecond)
+		}
+	}
+	if transport.isOrphanedRequest(request) {
+		return nil, errors.Join(errStoreUnreachable, client.sleep(ctx, maxLongDelay))
+	}
 	address, err := client.meta.GetStoreAddress(ctx, storeID)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -98,11 +106,17 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 		return nil, errors.Join(errStoreUnreachable, client.sleep(ctx, world.drawDelay()))
 	}
 	connection := transport.getConnection(world.listeners[address])
+	if request.IsDeferred && world.drawFault(world.config.LostResolveProbability) {
+		return nil, errors.Join(errStoreUnreachable, client.sleep(ctx, maxLongDelay))
+	}
 	if !request.IsLazy {
 		connection.lastID++
 		request.RequestId = connection.lastID
 	} else if request.GetResolve() != nil && world.drawFault(world.config.LostResolveProbability) {
 		return &pb.KVResponse{}, nil
+	}
+	if request.GetPrewrite().GetRedoneOutcome() != nil {
+		world.statistics.RedoCount++
 	}
 	data := encodeMessage(request)
 	deliver := func() { connection.requests.TryPut(data) }
@@ -122,6 +136,29 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 		return nil, err
 	}
 	return decodeMessage(encoded, &pb.KVResponse{}), nil
+}
+
+// isOrphanedRequest makes some parallel commits orphans. The gateway of such a transaction cannot resolve it, some of its
+// entries' prewrites are lost, and no client can check its entries. Other requests still reach the index.
+func (transport *kvTransport) isOrphanedRequest(request *pb.KVRequest) bool {
+	world, prewrite, check := transport.client.world, request.GetPrewrite(), request.GetCheckTransaction()
+	switch {
+	case !world.areFaultsActive:
+		return false
+	case len(prewrite.GetSecondaryKeys()) > 0:
+		if world.drawFault(world.config.OrphanProbability) {
+			world.orphanGateways[prewrite.StartTimestamp] = transport
+		}
+		return false
+	case prewrite.GetIsStaged():
+		return world.orphanGateways[prewrite.StartTimestamp] != nil && world.drawChance(0.7)
+	case check != nil:
+		return world.orphanGateways[check.StartTimestamp] != nil && check.CurrentTimestamp == 0
+	default:
+		resolve := request.GetResolve()
+		startTimestamp := max(resolve.GetStartTimestamp(), request.GetExtendLock().GetStartTimestamp())
+		return world.orphanGateways[startTimestamp] == transport && resolve.GetMinReadTimestamp() == 0 && !request.IsLazy
+	}
 }
 
 func (transport *kvTransport) getConnection(server *listener) *kvConnection {

@@ -54,7 +54,7 @@ func (world *world) newNodeProcess(name string) *nodeProcess {
 	clientContext, closeClients := node.withCancel(context.Background())
 	node.meta = metaclient.New(clientContext, node.process, node.metadata, &metaTransport{client: node})
 	node.transport = &kvTransport{Transport: kvclient.NewNetworkTransport(node.meta), client: node, connections: map[*listener]*kvConnection{}}
-	node.kv = kvclient.New(node.process, node.transport)
+	node.kv = kvclient.NewWithMeta(node.process, node.transport, node.meta)
 	node.closeClients = closeClients
 	return node
 }

@@ -37,8 +37,6 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ReadSequence:             "slow_and_large_transactions",
 		faults.PrimaryKeyRead:           "slow_and_large_transactions",
 		faults.SecondaryCheck:           "parallel_commits",
-		faults.SecondaryRollback:        "paused_parallel_commits",
-		faults.StagedPrimaryRollback:    "parallel_commits",
 		faults.StagedReadTracking:       "slow_parallel_commits",
 		faults.SweepRead:                "expired_reader_holds",
 		faults.FollowerConfirmation:     "deposed_leaders",
@@ -53,6 +51,15 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.LogDamageCheck:           "disk_loss",
 		faults.HeartbeatLogCheck:        "divergent_log",
 		faults.PeerFence:                "disk_loss",
+		faults.SecondaryRollback:        "expired_parallel_commits",
+		faults.StagedPrimaryRollback:    "forced_commits",
+		faults.ForcedListWait:           "forced_commits",
+		faults.ForcedEntryRedo:          "forced_commits",
+		faults.ForcedCommitSweep:        "forced_commits",
+		faults.MinReadTimestamp:         "forced_commits",
+		faults.SpareRemoval:             "slow_and_large_transactions",
+
+		faults.RepeatedCommitConflict: "paused_parallel_commits",
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {
 			defer faults.DisableSafeguard(safeguard)()

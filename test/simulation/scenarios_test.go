@@ -122,6 +122,24 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ExpiredStagedCheckCount} },
 	},
+	"expired_parallel_commits": {
+		stagesCommits: true,
+		faults:        Faults{ExpiredStagingProbability: 0.9},
+		adjust: func(config *Config) {
+			config.RowCount, config.SessionCount, config.LargeTransactionProbability = 12, 6, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ExpiredStagedCheckCount} },
+	},
+	"forced_commits": {
+		stagesCommits: true,
+		faults:        Faults{OrphanProbability: 0.3, ChurnInterval: 3 * time.Second, DuplicateProbability: 0.02, HasExpiredHolds: true},
+		adjust: func(config *Config) {
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = time.Duration(config.Seed%2)*100*time.Millisecond, 1
+			config.RowCount, config.SessionCount, config.StatementInterval, config.FaultDuration = 20, 3, 700*time.Millisecond, 30*time.Second
+			config.HotRowProbability, config.LargeTransactionProbability = 0, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.RedoCount} },
+	},
 	"expired_reader_holds": {
 		stagesCommits: true,
 		faults:        Faults{HasExpiredHolds: true, LostResolveProbability: 0.7},

@@ -63,6 +63,8 @@ type world struct {
 	metaLeader                         *nodeProcess
 	listeners                          map[string]*listener
 	blockedLinks                       map[link]int
+	// orphanGateways is indexed by start timestamp.
+	orphanGateways map[uint64]*kvTransport
 
 	areFaultsActive, isSequenceActive, isReadOnly bool
 	// faultEndTimers heal the faults.
@@ -111,7 +113,7 @@ func (world *world) reportViolation(format string, arguments ...any) {
 func newWorld(config Config) *world {
 	world := &world{
 		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler), appliedEntries: map[uint64][]*pb.AppliedRecord{},
-		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
+		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
 	}
 	if config.LogOutput != nil {
 		world.logger = slog.New(slog.NewTextHandler(config.LogOutput, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {

@@ -110,6 +110,13 @@ func (catalog *Catalog) MarkAllIndexesUnverified(ctx context.Context) error {
 	if err := catalog.deleteDroppedIndexes(ctx, true); err != nil {
 		return err
 	}
+	lossTimestamp, err := catalog.cluster.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := catalog.store.Commit(ctx, nil, metakv.Put(metakv.LossTimestampKey, metakv.EncodeNumber(lossTimestamp))); err != nil {
+		return err
+	}
 	// After a jump of the oracle, a lease has expired while isRecentlyRenewed still holds.
 	return concurrency.Sleep(ctx, catalog.runtime, markingDelay)
 }

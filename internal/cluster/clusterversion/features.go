@@ -24,3 +24,6 @@ var ShardedKeys = Feature{Name: "a sharded key", MinVersion: 6}
 
 // EarlyLockExpiry is pb.CheckTransactionRequest.IsOwnerSuspected.
 var EarlyLockExpiry = Feature{Name: "the early expiry of a failed gateway's locks", MinVersion: 6}
+
+// ParallelCommits covers pb.KVRequest.IsDeferred, and forced commits.
+var ParallelCommits = Feature{Name: "parallel commits", MinVersion: 6}

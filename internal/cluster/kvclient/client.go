@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -49,16 +51,19 @@ type Transport interface {
 
 // Client is safe for concurrent use. A process needs one.
 type Client struct {
-	// Gate is that of the meta client in Connect, and otherwise has the current version.
+	// Gate has the current version in a client of New.
 	Gate *clusterversion.Gate
 
-	runtime        concurrency.Runtime
-	transport      Transport
-	cache          *rangeCache
-	lookups        sharedLookups
-	health         *storeHealth
-	outcomes       outcomeCache
-	lockOwners     atomic.Pointer[LockOwners]
+	runtime    concurrency.Runtime
+	transport  Transport
+	cache      *rangeCache
+	lookups    sharedLookups
+	health     *storeHealth
+	outcomes   outcomeCache
+	lockOwners atomic.Pointer[LockOwners]
+	// metadata is nil in a client of New.
+	metadata       metakv.Store
+	forced         forcedListCache
 	ingestSequence atomic.Uint64
 	stallUptime    atomic.Int64
 	// storeReports maps a store id to its *storeReport.
@@ -67,7 +72,14 @@ type Client struct {
 	lookupFailureTime atomic.Pointer[time.Time]
 }
 
-// New returns a client with an empty range cache.
+// NewWithMeta returns a client with an empty range cache.
+func NewWithMeta(runtime concurrency.Runtime, transport Transport, meta *metaclient.Client) *Client {
+	client := New(runtime, transport)
+	client.Gate, client.metadata = meta.Gate, meta.KV
+	return client
+}
+
+// New is NewWithMeta for a transport whose stores have no staged locks.
 func New(runtime concurrency.Runtime, transport Transport) *Client {
 	return &Client{
 		Gate:    clusterversion.NewGate(clusterversion.Current),

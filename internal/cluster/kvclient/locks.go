@@ -146,7 +146,7 @@ func (client *Client) resolveTransaction(ctx context.Context, transaction *locki
 		lockedKeys[index] = lock.Key
 	}
 	return client.ResolveKeys(ctx, &pb.ResolveRequest{
-		StartTimestamp: locks[0].StartTimestamp, CommitTimestamp: transaction.status.CommitTimestamp,
+		StartTimestamp: locks[0].StartTimestamp, CommitTimestamp: transaction.status.CommitTimestamp, MinReadTimestamp: transaction.status.MinReadTimestamp,
 		PrimaryKey: locks[0].PrimaryKey, Keys: slices.CompactFunc(lockedKeys, bytes.Equal),
 	})
 }
@@ -176,7 +176,7 @@ func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (*pb.
 	case err != nil:
 		return nil, err
 	}
-	if status.GetState() == pb.TransactionState_TRANSACTION_STATE_PENDING {
+	if status.GetState() == pb.TransactionState_TRANSACTION_STATE_PENDING || status.MinReadTimestamp != 0 {
 		return status, nil
 	}
 	client.RecordOutcome(lock.StartTimestamp, status.CommitTimestamp)
@@ -232,6 +232,7 @@ func (client *Client) sendLazily(ctx context.Context, sortedKeys [][]byte, build
 func makeResolveRequest(request *pb.ResolveRequest, sortedKeys [][]byte) *pb.KVRequest {
 	return &pb.KVRequest{Request: &pb.KVRequest_Resolve{Resolve: &pb.ResolveRequest{
 		StartTimestamp: request.StartTimestamp, CommitTimestamp: request.CommitTimestamp, PrimaryKey: request.PrimaryKey, Keys: sortedKeys,
+		MinReadTimestamp: request.MinReadTimestamp,
 	}}}
 }
 

@@ -265,6 +265,9 @@ func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.S
 	if span.IsEmpty() {
 		return nil, nil, nil
 	}
+	if err := client.redoForcedEntries(ctx, span, request.Timestamp); err != nil {
+		return nil, nil, err
+	}
 	target := routingKey{key: span.StartKey}
 	if request.IsReverse {
 		target = routingKey{key: span.EndKey, isEndKey: true}

@@ -80,9 +80,12 @@ func (stream *kvStream) startCall(ctx context.Context, request *pb.KVRequest) st
 	}
 	// Other transactions may be queued behind the owner of a row lock.
 	isBatchable := request.GetPrewrite() != nil && request.RowLockOwner == 0
-	if isBatchable {
+	switch {
+	case isBatchable:
 		stream.flushPrewrite()
-	} else {
+	case request.IsDeferred:
+		stream.frames.FlushLazily()
+	default:
 		stream.flushRequests()
 	}
 	return streamCall{stream, request.RequestId, results, isBatchable}

@@ -26,9 +26,7 @@ const (
 
 // Connect returns a client for a real cluster. Its streams end when meta is closed.
 func Connect(meta *metaclient.Client) *Client {
-	client := New(concurrency.System, NewNetworkTransport(meta))
-	client.Gate = meta.Gate
-	return client
+	return NewWithMeta(concurrency.System, NewNetworkTransport(meta), meta)
 }
 
 // NewNetworkTransport returns the Transport that Connect uses.

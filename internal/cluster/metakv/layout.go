@@ -25,6 +25,10 @@ const (
 	ReaderHoldPrefix = "gc/holds/"
 	// SafePointKey holds the decimal timestamp below which stores may collect garbage.
 	SafePointKey = "gc/safe-point"
+	// LossTimestampKey holds a decimal timestamp that was issued just after all indexes were last marked as unverified.
+	LossTimestampKey = "gc/loss-timestamp"
+	// ForcedCommitPrefix holds pb.ForcedCommit values by start timestamp.
+	ForcedCommitPrefix = "gc/forced-commits/"
 	// NewestMemberKey holds the address of the meta node that became ready last.
 	NewestMemberKey = "meta/newest-member"
 	// LostRecordsKey exists from a recovery of meta that has lost or damaged a key's value until an operator accepts that.

@@ -2,8 +2,8 @@
 // commit, and the garbage collector that advances the safe point behind them.
 //
 // Invariants:
-//   - A transaction is committed if its primary key, always in a table, is committed. Only the staged
-//     commits of format 3 also depend on their other keys (parallel_commit.go).
+//   - A transaction is committed if its primary key, always in a table, is committed. A parallel
+//     commit is also committed once all its keys are staged (parallel_commit.go).
 //   - Each key is locked before the commit timestamp is taken, or its leader confirms that no read has passed
 //     that timestamp.
 //   - A row or guard conflicts with every version since the timestamp at which it was read (interactive.go).
@@ -41,12 +41,11 @@ const (
 
 // Client starts transactions. It is safe for concurrent use; a process needs one.
 type Client struct {
-	kv       *kvclient.Client
-	metadata metakv.Store
-	runtime  concurrency.Runtime
-	queues   *keyQueues
-	spares   spareTimestamps
-	// isStagingEnabled is set only in tests.
+	kv               *kvclient.Client
+	metadata         metakv.Store
+	runtime          concurrency.Runtime
+	queues           *keyQueues
+	spares           spareTimestamps
 	isStagingEnabled bool
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter

@@ -130,7 +130,9 @@ func (fixture *fixture) abandonCommit(primaryKey []byte, isCommitted bool, locke
 }
 
 func startCluster(t testing.TB) *metaclient.Client {
-	return clustertest.ConnectMeta(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+	meta := clustertest.ConnectMeta(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+	require.NoError(t, meta.LoadVersion(t.Context()))
+	return meta
 }
 
 func TestTransactionsOnACluster(t *testing.T) {

@@ -105,7 +105,12 @@ type committer struct {
 	priorityTimestamp uint64
 	// staging is set during the prewrites of a parallel commit.
 	staging *staging
-	gaps    []gap
+	// stagedKeyCount is the number of keys in the primary key's range, once all locks are staged.
+	stagedKeyCount    int
+	hasStagingStalled bool
+	// minReadTimestamp is that of the primary key's final status.
+	minReadTimestamp uint64
+	gaps             []gap
 }
 
 func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
@@ -160,11 +165,18 @@ func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(ui
 	if !errors.Is(err, ErrOutcomeUnknown) {
 		commit.startCleanup(ctx, commitTimestamp)
 	}
+	if errors.Is(err, errStagingStalled) {
+		return commit.repeatWithoutStaging(ctx, checkTimestamp)
+	}
 	return err
 }
 
 func (commit *committer) commitInTwoPhases(ctx context.Context, checkTimestamp func(uint64) error) (commitTimestamp uint64, err error) {
 	if commitTimestamp, err = commit.prepareCommit(ctx, checkTimestamp); err != nil {
+		if existing, isDuplicate := errors.AsType[*KeyExistsError](err); isDuplicate && commit.transaction.hasSpareIdentity {
+			// That prewrite has counted as a read at the start timestamp, which is too old for an answer.
+			return 0, &ConflictError{Key: existing.Key, Reason: "the key existed before the transaction began"}
+		}
 		return 0, err
 	}
 	if commitTimestamp, err = commit.resolvePrimary(ctx, commitTimestamp); err == nil && commitTimestamp == 0 {
@@ -261,7 +273,7 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 		HandleResponse: func(ctx context.Context, first, end int, response *pb.KVResponse) (bool, error) {
 			err := getPrewriteError(response)
 			if commit.staging != nil {
-				commit.recordStaging(response, first, err)
+				commit.recordStaging(response, first, end, err)
 			}
 			if err == nil && len(response.Locks) == 0 {
 				return true, nil
@@ -326,6 +338,7 @@ func (commit *committer) resolvePrimary(ctx context.Context, commitTimestamp uin
 	if state := response.TransactionStatus.GetState(); state == pb.TransactionState_TRANSACTION_STATE_PENDING {
 		return 0, fmt.Errorf("%w: the primary key has state=%s", ErrOutcomeUnknown, state)
 	}
+	commit.minReadTimestamp = response.TransactionStatus.MinReadTimestamp
 	clear(commit.sendCounts[commit.primaryIndex : commit.primaryIndex+keyCount])
 	return response.TransactionStatus.CommitTimestamp, nil
 }
@@ -348,11 +361,12 @@ func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint6
 	if len(lockedKeys) == 0 {
 		return
 	}
-	ctx, primaryKey := context.WithoutCancel(ctx), commit.keys[commit.primaryIndex]
+	ctx, primaryKey, minReadTimestamp := context.WithoutCancel(ctx), commit.keys[commit.primaryIndex], commit.minReadTimestamp
 	// A lost rollback would block its keys until they expire, if the primary key was never locked.
-	if commitTimestamp != 0 && len(lockedKeys) <= maxSmallKeyCount {
+	if commitTimestamp != 0 && len(lockedKeys) <= maxSmallKeyCount && commit.minReadTimestamp == 0 {
 		if faults.Reach(ctx, "txn.before_resolve_secondaries") == nil {
-			client.kv.ResolveKeysLazily(ctx, &pb.ResolveRequest{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, Keys: lockedKeys})
+			commit.recordStagedCommit(ctx, commitTimestamp)
+			client.kv.ResolveKeysLazily(ctx, &pb.ResolveRequest{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, Keys: lockedKeys[commit.stagedKeyCount:]})
 		}
 		return
 	}
@@ -366,7 +380,7 @@ func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint6
 			}
 			pageContext, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 			err = client.kv.ResolveKeys(pageContext, &pb.ResolveRequest{
-				StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, PrimaryKey: primaryKey, Keys: page,
+				StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, PrimaryKey: primaryKey, Keys: page, MinReadTimestamp: minReadTimestamp,
 			})
 			cancel()
 		}

@@ -147,6 +147,11 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 		return rangeCount, err
 	}
 	sweep.resolveRetiredKeyspaces(ctx)
+	redoContext, cancel := collector.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
+	defer cancel()
+	if err := collector.kv.FinishForcedCommits(redoContext, sweep.isRetired); err != nil {
+		return rangeCount, err
+	}
 	if err := sweep.confirmLostKeys(ctx, collector.lossConfirmationDelay); err != nil {
 		return rangeCount, err
 	}

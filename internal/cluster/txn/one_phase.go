@@ -18,8 +18,10 @@ import (
 
 var onePhaseCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "rangefill_txn_one_phase_attempts_total",
-	Help: "One-phase commits, by whether they committed or the transaction continued in two phases.",
+	Help: "One-phase and parallel commits, by whether they committed, were staged, stalled or continued in two phases.",
 }, []string{"outcome"})
+
+var stagedCommitCounter, stalledStagingCounter = onePhaseCounter.WithLabelValues("staged"), onePhaseCounter.WithLabelValues("staging_stalled")
 
 var onePhaseCommitCounter, onePhaseFallbackCounter = onePhaseCounter.WithLabelValues("committed"), onePhaseCounter.WithLabelValues("two_phases")
 
@@ -79,6 +81,9 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	case !isCommitted:
 		onePhaseFallbackCounter.Inc()
 		return 0, nil
+	case isParallel:
+		stagedCommitCounter.Inc()
+		return commitTimestamp, nil
 	default:
 		onePhaseCommitCounter.Inc()
 		return commitTimestamp, nil

@@ -66,7 +66,7 @@ type onePhaseFixture struct {
 
 func newOnePhaseFixture(base *fixture, adjustments ...func(*txn.Client)) *onePhaseFixture {
 	transport, writer := &interceptedTransport{Transport: kvclient.NewNetworkTransport(base.meta)}, *base
-	writer.client = txn.NewClient(kvclient.New(concurrency.System, transport), base.meta.KV)
+	writer.client = txn.NewClient(kvclient.NewWithMeta(concurrency.System, transport, base.meta), base.meta.KV)
 	for _, adjustClient := range adjustments {
 		adjustClient(writer.client)
 	}

@@ -1,10 +1,16 @@
 package txn
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -20,7 +26,12 @@ const (
 	// A staged row is unreadable while a range of its entries is unavailable, so no row is staged
 	// for stallAvoidanceDuration after a sign of that.
 	stallAvoidanceDuration = time.Second
+	// For the same reason, a gateway rolls its rows back if staging takes minStagingTimeout and stagingRoundTripCount round trips.
+	minStagingTimeout     = 250 * time.Millisecond
+	stagingRoundTripCount = 20
 )
+
+var errStagingStalled = errors.New("the prewrites of a parallel commit have timed out")
 
 // staging is the state of the prewrites of a parallel commit.
 type staging struct {
@@ -28,14 +39,13 @@ type staging struct {
 	hasOrdinaryLock, hasWaiter    atomic.Bool
 }
 
-// EnableStaging lets a test create the staged locks that data of format 3 can hold. It is called before the first
-// transaction. Staging saves an indexed write about 1.4 ms, but no product code may enable it: a row is then lost or
-// unreadable together with a range of its index (journal/bug-parallel-commit.md).
+// EnableStaging turns parallel commits on, before the first transaction. They save an indexed write about a quarter of its
+// latency, but its row then waits for a forced commit if both its gateway and its index fail (journal/indexed-writes.md).
 func (client *Client) EnableStaging() { client.isStagingEnabled = true }
 
 // canStage reports whether the transaction is small, and has all its rows among the keyCount keys of its first range.
 func (commit *committer) canStage(keyCount int) bool {
-	if !commit.transaction.client.isStagingEnabled {
+	if !commit.transaction.client.isStagingEnabled || commit.hasStagingStalled || !commit.kv.Gate.IsEnabled(clusterversion.ParallelCommits) {
 		return false
 	}
 	if len(commit.keys) > maxSmallKeyCount || commit.lastRowIndex >= keyCount || commit.kv.HasStalledWithin(stallAvoidanceDuration) {
@@ -45,6 +55,10 @@ func (commit *committer) canStage(keyCount int) bool {
 	if commit.kv.IsLeaderBusy(commit.keys[0]) {
 		return false
 	}
+	// A forced commit could add a duplicate if it had a guard.
+	if slices.ContainsFunc(commit.mutations[keyCount:], isLock) && !faults.IsDisabled(faults.CommitRecord) {
+		return false
+	}
 	sizeBytes := 0
 	for _, key := range commit.keys[1:] {
 		sizeBytes += len(key)
@@ -52,12 +66,19 @@ func (commit *committer) canStage(keyCount int) bool {
 	return sizeBytes <= maxSecondaryKeyBytes
 }
 
+func isLock(mutation *pb.Mutation) bool { return mutation.Operation == pb.Operation_OPERATION_LOCK }
+
 // stageKeys locks all keys, of which the first keyCount include the rows, and reports whether all locks are staged.
 func (commit *committer) stageKeys(ctx context.Context, keyCount int, commitTimestamp, readSequence uint64) (isCommitted bool, err error) {
 	state := &staging{commitTimestamp: commitTimestamp, readSequence: readSequence}
 	commit.staging = state
-	if err = commit.prewritePage(ctx, 0, len(commit.keys)); err == nil {
+	client := commit.transaction.client
+	stagingContext, cancel := client.runtime.WithTimeout(ctx, max(minStagingTimeout, stagingRoundTripCount*client.GetMinRoundTrip()))
+	defer cancel()
+	if err = commit.prewritePage(stagingContext, 0, len(commit.keys)); err == nil {
 		err = faults.Reach(ctx, "txn.after_staging")
+	} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = errStagingStalled
 	}
 	if commit.staging, commit.unlockedKeyCount = nil, 0; err != nil || state.hasOrdinaryLock.Load() {
 		return false, err
@@ -66,25 +87,76 @@ func (commit *committer) stageKeys(ctx context.Context, keyCount int, commitTime
 	if !state.hasWaiter.Load() {
 		commit.transaction.locks.forgetRows(commit.keys[:keyCount])
 	}
+	commit.stagedKeyCount = keyCount
 	return true, nil
+}
+
+// recordStagedCommit commits the staged keys of the primary key's range, if any. Until then the rows depend on the other ranges.
+func (commit *committer) recordStagedCommit(ctx context.Context, commitTimestamp uint64) {
+	if commit.stagedKeyCount == 0 {
+		return
+	}
+	client := commit.transaction.client
+	request := &pb.ResolveRequest{StartTimestamp: commit.transaction.identity.timestamp, CommitTimestamp: commitTimestamp, Keys: commit.keys[:commit.stagedKeyCount]}
+	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+	waitUntilDurable := client.kv.StartDeferredResolve(ctx, request)
+	client.cleanups.addCount(1)
+	client.runtime.Go(func() {
+		defer client.cleanups.addCount(-1)
+		defer cancel()
+		if err := waitUntilDurable(); err != nil {
+			slog.Debug("failed to commit a transaction's staged rows", "start_timestamp", request.StartTimestamp, "error", err)
+		}
+	})
+}
+
+// repeatWithoutStaging follows the rollback of the primary key. It commits the same mutations under a new start timestamp.
+func (commit *committer) repeatWithoutStaging(ctx context.Context, checkTimestamp func(uint64) error) error {
+	transaction := commit.transaction
+	stalledStagingCounter.Inc()
+	oracleContext, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
+	issued, err := transaction.waitForIdentity(oracleContext, commit.kv.GetTimestamp)
+	if err != nil {
+		return fmt.Errorf("get a start timestamp: %w", err)
+	}
+	for index, sent := range commit.mutations {
+		// An abandoned request may still refer to sent.
+		mutation := sent.CloneVT()
+		if !faults.IsDisabled(faults.RepeatedCommitConflict) {
+			mutation.ConflictTimestamp = cmp.Or(sent.ConflictTimestamp, transaction.identity.timestamp)
+		}
+		mutation.IgnoresSegment, commit.mutations[index] = sent.IgnoresSegment || sent.ConflictTimestamp == 0, mutation
+	}
+	transaction.advanceIdentity(issued)
+	clear(commit.sendCounts)
+	commit.hasStagingStalled, commit.decidingSendCount, commit.unlockedKeyCount = true, 0, len(commit.keys)
+	return commit.runProtocol(ctx, checkTimestamp)
 }
 
 // stageRequest completes the prewrite of keys[first:end].
 func (commit *committer) stageRequest(request *pb.KVRequest, first, end int) {
+	if first == 0 && end <= commit.lastRowIndex {
+		// The rows' range has split, and a row cannot be redone.
+		return
+	}
 	prewrite := request.GetPrewrite()
 	prewrite.IsStaged, prewrite.CommitTimestamp, request.ReadSequence = true, commit.staging.commitTimestamp, commit.staging.readSequence
 	if first == 0 {
 		prewrite.SecondaryKeys, request.RowLockOwner = commit.keys[end:], commit.transaction.locks.ownerID
+		for index := end; index < len(commit.keys) && !faults.IsDisabled(faults.CommitRecord); index++ {
+			prewrite.SecondaryOperations = append(prewrite.SecondaryOperations, byte(commit.mutations[index].Operation))
+		}
 		if !faults.IsDisabled(faults.StagedPrimaryRollback) {
 			commit.decidingSendCount++
 		}
 	}
 }
 
-// recordStaging is given the response for the keys from first on, and its permanent failure, if any.
-func (commit *committer) recordStaging(response *pb.KVResponse, first int, failure error) {
+// recordStaging is given the response for keys[first:end], and its permanent failure, if any.
+func (commit *committer) recordStaging(response *pb.KVResponse, first, end int, failure error) {
 	switch {
-	case failure != nil && first == 0:
+	case failure != nil && first == 0 && end > commit.lastRowIndex:
 		commit.decidingSendCount--
 	case len(response.Locks) > 0:
 	case response.TransactionStatus.GetStagedTimestamp() == 0:

@@ -5,22 +5,33 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
 func TestParallelCommit(t *testing.T) {
+	t.Parallel()
 	meta := startCluster(t)
 	for name, run := range map[string]func(*testing.T, *onePhaseFixture){
-		"an acknowledged commit is recovered from its locks": testRecoveredCommit,
-		"a dropped index does not undo a commit":             testDroppedSecondaryKey,
-		"a missing lock rolls the transaction back for good": testMissingStagedLock,
-		"a read that overtakes one prewrite is repeatable":   testOvertakenPrewrite,
+		"an acknowledged commit is recovered from its locks":  testRecoveredCommit,
+		"a dropped index does not undo a commit":              testDroppedSecondaryKey,
+		"a missing lock rolls the transaction back for good":  testMissingStagedLock,
+		"a read that overtakes one prewrite is repeatable":    testOvertakenPrewrite,
+		"a stalled entry does not keep its row locked":        testStalledStaging,
+		"a row is readable without its gateway and its index": testForcedCommit,
+		"an accepted loss of an entry keeps its row":          testLostStagedLock,
+		"a lost commit of the row is repeated":                testLostDeferredResolve,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			run(t, newOnePhaseFixture(newFixture(t, meta), (*txn.Client).EnableStaging))
 		})
 	}
@@ -34,10 +45,13 @@ func (fixture *onePhaseFixture) commitRowAndEntry(value int, entryKey []byte) er
 
 // commitWithoutResolves returns the value of the row "a" once a commit has left staged locks on it and on entryKey.
 func (fixture *onePhaseFixture) commitWithoutResolves(entryKey []byte) (value int) {
-	var hasSecondPhase atomic.Bool
+	var hasSecondPhase, isStaged atomic.Bool
 	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
-		if request.IsLazy {
+		if request.IsLazy || request.IsDeferred {
 			return &pb.KVResponse{}, nil
+		}
+		if prewrite := request.GetPrewrite(); prewrite != nil {
+			isStaged.Store(prewrite.IsStaged)
 		}
 		if resolve := request.GetResolve(); resolve != nil && bytes.Equal(resolve.Keys[0], resolve.PrimaryKey) {
 			hasSecondPhase.Store(true)
@@ -46,7 +60,7 @@ func (fixture *onePhaseFixture) commitWithoutResolves(entryKey []byte) (value in
 	})))
 	require.Eventually(fixture.t, func() bool {
 		value++
-		return fixture.commitRowAndEntry(value, entryKey) == nil && !hasSecondPhase.Swap(false)
+		return fixture.commitRowAndEntry(value, entryKey) == nil && !hasSecondPhase.Swap(false) && isStaged.Swap(false)
 	}, waitTimeout, pollInterval)
 	return value
 }
@@ -72,7 +86,95 @@ func testDroppedSecondaryKey(t *testing.T, fixture *onePhaseFixture) {
 		_, err := fixture.kv.ReadCurrent(fixture.ctx, index.makeKey("h"))
 		return pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED
 	}, waitTimeout, pollInterval)
-	require.Equal(t, value, fixture.readValue("a"))
+	fixture.requireForcedCommit(fixture.beginTransaction(), value)
+}
+
+// requireForcedCommit has reader force the commit of the row "a". Only later snapshots may read it.
+func (fixture *fixture) requireForcedCommit(reader *txn.Transaction, expectedValue int) {
+	_, _, err := reader.Get(fixture.ctx, fixture.makeKey("a"))
+	require.ErrorAs(fixture.t, err, new(*txn.ConflictError))
+	require.Equal(fixture.t, expectedValue, fixture.readValue("a"))
+}
+
+// stageOnlyRow leaves the expired lock of a parallel commit on the row "a", with the value 2, and none on entryKey.
+func (fixture *fixture) stageOnlyRow(entryKey []byte) {
+	timestamp, err := fixture.kv.GetTimestamp(fixture.ctx)
+	require.NoError(fixture.t, err)
+	rowKey := fixture.makeKey("a")
+	response, err := fixture.kv.SendForKey(fixture.ctx, rowKey, &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
+		StartTimestamp: timestamp, CommitTimestamp: timestamp, ExpiryTimestamp: timestamp, IsStaged: true, PrimaryKey: rowKey,
+		SecondaryKeys: [][]byte{entryKey}, SecondaryOperations: []byte{byte(pb.Operation_OPERATION_PUT)}, Mutations: []*pb.Mutation{{Key: rowKey, Value: encodeValue(2)}},
+	}}})
+	require.NoError(fixture.t, err)
+	require.Equal(fixture.t, timestamp, response.TransactionStatus.GetStagedTimestamp())
+}
+
+func (fixture *fixture) requireScannedKey(expectedKey []byte) {
+	key, _, err := fixture.beginTransaction().Scan(&pb.Span{StartKey: expectedKey, EndKey: keys.MakeSuccessor(expectedKey)}, txn.ScanOptions{}).Next(fixture.ctx)
+	require.NoError(fixture.t, err)
+	require.Equal(fixture.t, expectedKey, key)
+}
+
+var errUnavailable = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected")
+
+func testForcedCommit(_ *testing.T, fixture *onePhaseFixture) {
+	entryKey := fixture.makeKey("g")
+	fixture.stageOnlyRow(entryKey)
+	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+		if bytes.Equal(request.GetCheckTransaction().GetPrimaryKey(), entryKey) {
+			return nil, errUnavailable
+		}
+		return send()
+	})))
+	fixture.requireForcedCommit(fixture.writer.beginTransaction(), 2)
+	fixture.requireScannedKey(entryKey)
+}
+
+func testLostStagedLock(t *testing.T, fixture *onePhaseFixture) {
+	entryKey := fixture.makeKey("g")
+	fixture.stageOnlyRow(entryKey)
+	require.NoError(t, catalog.New(concurrency.System, fixture.meta.KV, fixture.meta).MarkAllIndexesUnverified(fixture.ctx))
+	fixture.requireForcedCommit(fixture.beginTransaction(), 2)
+	fixture.requireScannedKey(entryKey)
+}
+
+func testStalledStaging(t *testing.T, fixture *onePhaseFixture) {
+	rowKey, entryKey := fixture.makeKey("a"), fixture.makeKey("h")
+	fixture.commitWithoutResolves(fixture.makeKey("g"))
+	fixture.readValue("a")
+	var hasStalled atomic.Bool
+	var rowAfterStall *pb.KVResponse
+	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (_ *pb.KVResponse, err error) {
+		switch prewrite := request.GetPrewrite(); {
+		case prewrite == nil || !bytes.Equal(prewrite.Mutations[0].Key, entryKey):
+		case prewrite.IsStaged:
+			hasStalled.Store(true)
+			return nil, errUnavailable
+		default:
+			rowAfterStall, err = fixture.kv.ReadLatest(fixture.ctx, rowKey, kvclient.RowOwner{})
+			assert.NoError(t, err)
+		}
+		return send()
+	})))
+	require.Eventually(t, func() bool { return assert.NoError(t, fixture.commitRowAndEntry(-1, entryKey)) && hasStalled.Load() }, waitTimeout, pollInterval)
+	require.Empty(t, rowAfterStall.Locks)
+	require.Equal(t, -1, fixture.readValue("a"))
+	fixture.requireScannedKey(entryKey)
+}
+
+func testLostDeferredResolve(t *testing.T, fixture *onePhaseFixture) {
+	var isLost atomic.Bool
+	fixture.transport.interceptOnce((*pb.KVRequest).GetIsDeferred, func(*pb.KVRequest, func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+		isLost.Store(true)
+		return nil, errUnavailable
+	})
+	require.Eventually(t, func() bool {
+		return isLost.Load() || !assert.NoError(t, fixture.commitRowAndEntry(2, fixture.makeKey("g")))
+	}, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		response, err := fixture.kv.ReadLatest(fixture.ctx, fixture.makeKey("a"), kvclient.RowOwner{})
+		return err == nil && len(response.Locks) == 0
+	}, waitTimeout, pollInterval)
 }
 
 func testMissingStagedLock(t *testing.T, fixture *onePhaseFixture) {

@@ -65,6 +65,7 @@ func (transaction *Transaction) takeStartTimestamp(ctx context.Context, state *s
 	if transaction.isRetryable && transaction.retry.sequence == 0 {
 		if spare, isFound := client.spares.takeTimestamp(state.conflictTimestamp, client.runtime.GetUptime()); isFound {
 			transaction.setIdentity(spare)
+			transaction.hasSpareIdentity = true
 			return nil
 		}
 	}

@@ -58,6 +58,8 @@ type Transaction struct {
 	View
 	client   *Client
 	identity identity
+	// hasSpareIdentity is set if identity was issued before the transaction began.
+	hasSpareIdentity bool
 	// interactive is set by BeginInteractive.
 	interactive *interactiveState
 	latestReads latestReads
@@ -311,7 +313,7 @@ func convertError(err error) error {
 	case pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED:
 		return &ConflictError{Reason: "a table or index was dropped during the transaction"}
 	case pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
-		return &ConflictError{Reason: "the transaction's snapshot is older than the garbage-collection safe point"}
+		return &ConflictError{Reason: "the transaction's snapshot is older than the garbage-collection safe point or than a forced commit"}
 	case pb.ErrorCode_ERROR_CODE_ROW_RESERVED:
 		return &ConflictError{Reason: "an older statement is writing one of the transaction's rows", isReserved: true}
 	default:

@@ -50,8 +50,15 @@ const (
 	LeaseRelisting           Safeguard = "lease_relisting"
 	CurrentWriteIndexes      Safeguard = "current_write_indexes"
 	DuplicateSearchTimestamp Safeguard = "duplicate_search_timestamp"
-	SpareRemoval             Safeguard = "spare_removal"
-	// Without CommitRecord, a gateway stages its commits, so that their recovery can be tested.
+	// Without SpareRemoval, several transactions take the same spare timestamp.
+	SpareRemoval Safeguard = "spare_removal"
+	// Without RepeatedCommitConflict, the repetition of a stalled parallel commit conflicts only from its new start timestamp on.
+	RepeatedCommitConflict Safeguard = "repeated_commit_conflict"
+	ForcedListWait         Safeguard = "forced_list_wait"
+	ForcedEntryRedo        Safeguard = "forced_entry_redo"
+	ForcedCommitSweep      Safeguard = "forced_commit_sweep"
+	MinReadTimestamp       Safeguard = "min_read_timestamp"
+	// Without CommitRecord, a gateway stages its commits as in format 3, which cannot be forced.
 	CommitRecord Safeguard = "commit_record"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"

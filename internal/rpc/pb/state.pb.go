@@ -33,8 +33,10 @@ type RangeState struct {
 	// Reads and prewrites below this timestamp are rejected.
 	SafePoint       uint64           `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	DeltaStatistics *DeltaStatistics `protobuf:"bytes,5,opt,name=delta_statistics,json=deltaStatistics,proto3" json:"delta_statistics,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Reads below this timestamp are rejected, because their snapshot may have missed an entry of a forced commit.
+	MinReadTimestamp uint64 `protobuf:"varint,8,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RangeState) Reset() {
@@ -100,6 +102,13 @@ func (x *RangeState) GetDeltaStatistics() *DeltaStatistics {
 		return x.DeltaStatistics
 	}
 	return nil
+}
+
+func (x *RangeState) GetMinReadTimestamp() uint64 {
+	if x != nil {
+		return x.MinReadTimestamp
+	}
+	return 0
 }
 
 // DeltaStatistics are local to a replica, like its garbage collection. The counts are estimates.
@@ -413,7 +422,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\trangefill\x1a\n" +
-	"bulk.proto\x1a\fcommon.proto\x1a\x11transaction.proto\"\xf1\x01\n" +
+	"bulk.proto\x1a\fcommon.proto\x1a\x11transaction.proto\"\x9f\x02\n" +
 	"\n" +
 	"RangeState\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\x12.\n" +
@@ -421,7 +430,8 @@ const file_state_proto_rawDesc = "" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12E\n" +
-	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\"\xa1\x04\n" +
+	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\x12,\n" +
+	"\x12min_read_timestamp\x18\b \x01(\x04R\x10minReadTimestamp\"\xa1\x04\n" +
 	"\x0fDeltaStatistics\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12#\n" +

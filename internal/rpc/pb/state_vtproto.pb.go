@@ -29,6 +29,7 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.IsSealed = m.IsSealed
 	r.SafePoint = m.SafePoint
 	r.DeltaStatistics = m.DeltaStatistics.CloneVT()
+	r.MinReadTimestamp = m.MinReadTimestamp
 	if rhs := m.Segments; rhs != nil {
 		tmpContainer := make([]*Segment, len(rhs))
 		for k, v := range rhs {
@@ -196,6 +197,9 @@ func (this *RangeState) EqualVT(that *RangeState) bool {
 		return false
 	}
 	if !this.DeltaStatistics.EqualVT(that.DeltaStatistics) {
+		return false
+	}
+	if this.MinReadTimestamp != that.MinReadTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -498,6 +502,11 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.DeltaStatistics != nil {
 		size, err := m.DeltaStatistics.MarshalToSizedBufferVT(dAtA[:i])
@@ -854,6 +863,9 @@ func (m *RangeState) SizeVT() (n int) {
 		l = m.DeltaStatistics.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinReadTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1175,6 +1187,25 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReadTimestamp", wireType)
+			}
+			m.MinReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinReadTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

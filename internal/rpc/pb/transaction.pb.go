@@ -156,7 +156,9 @@ type KVRequest struct {
 	// A one-phase or staged prewrite: a KVResponse.read_sequence that arrived before its commit timestamp was requested.
 	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// The request is sent with the next one or after a short delay, has no response, and may be lost.
-	IsLazy        bool `protobuf:"varint,15,opt,name=is_lazy,json=isLazy,proto3" json:"is_lazy,omitempty"`
+	IsLazy bool `protobuf:"varint,15,opt,name=is_lazy,json=isLazy,proto3" json:"is_lazy,omitempty"`
+	// A resolve is sent and replicated as a lazy one, but is answered once it has been applied or has failed.
+	IsDeferred    bool `protobuf:"varint,20,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *KVRequest) GetReadSequence() uint64 {
 func (x *KVRequest) GetIsLazy() bool {
 	if x != nil {
 		return x.IsLazy
+	}
+	return false
+}
+
+func (x *KVRequest) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
 	}
 	return false
 }
@@ -1174,6 +1183,10 @@ type PrewriteRequest struct {
 	IsStaged bool `protobuf:"varint,6,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
 	// With is_staged and the primary key: the transaction's keys that are not in this request.
 	SecondaryKeys [][]byte `protobuf:"bytes,7,rep,name=secondary_keys,json=secondaryKeys,proto3" json:"secondary_keys,omitempty"`
+	// The Operation of each of secondary_keys, which are all index entries. Without it, the commit cannot be forced.
+	SecondaryOperations []byte `protobuf:"bytes,8,opt,name=secondary_operations,json=secondaryOperations,proto3" json:"secondary_operations,omitempty"`
+	// If set, the one mutation is an entry of a forced commit, and gets its version without a check for conflicts.
+	RedoneOutcome *TransactionStatus `protobuf:"bytes,9,opt,name=redone_outcome,json=redoneOutcome,proto3" json:"redone_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1270,20 @@ func (x *PrewriteRequest) GetSecondaryKeys() [][]byte {
 	return nil
 }
 
+func (x *PrewriteRequest) GetSecondaryOperations() []byte {
+	if x != nil {
+		return x.SecondaryOperations
+	}
+	return nil
+}
+
+func (x *PrewriteRequest) GetRedoneOutcome() *TransactionStatus {
+	if x != nil {
+		return x.RedoneOutcome
+	}
+	return nil
+}
+
 // ResolveRequest commits keys, or rolls them back if commit_timestamp is 0. If primary_key is among
 // keys, transaction_status reports the transaction's outcome, and the other keys follow it.
 type ResolveRequest struct {
@@ -1265,8 +1292,10 @@ type ResolveRequest struct {
 	CommitTimestamp uint64                 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	PrimaryKey      []byte                 `protobuf:"bytes,3,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
 	Keys            [][]byte               `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If a key is committed, RangeState.min_read_timestamp advances to this value.
+	MinReadTimestamp uint64 `protobuf:"varint,5,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
@@ -1325,6 +1354,13 @@ func (x *ResolveRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ResolveRequest) GetMinReadTimestamp() uint64 {
+	if x != nil {
+		return x.MinReadTimestamp
+	}
+	return 0
 }
 
 // CheckTransactionRequest reads the outcome from the primary key. It rolls the transaction back if
@@ -1533,9 +1569,13 @@ type TransactionStatus struct {
 	StagedTimestamp uint64   `protobuf:"varint,4,opt,name=staged_timestamp,json=stagedTimestamp,proto3" json:"staged_timestamp,omitempty"`
 	SecondaryKeys   [][]byte `protobuf:"bytes,5,rep,name=secondary_keys,json=secondaryKeys,proto3" json:"secondary_keys,omitempty"`
 	// The staged lock expired before current_timestamp.
-	IsExpired     bool `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExpired bool `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	// As in PrewriteRequest.
+	SecondaryOperations []byte `protobuf:"bytes,7,opt,name=secondary_operations,json=secondaryOperations,proto3" json:"secondary_operations,omitempty"`
+	// If not 0, the commit may have been forced, and must be resolved with this ResolveRequest.min_read_timestamp.
+	MinReadTimestamp uint64 `protobuf:"varint,8,opt,name=min_read_timestamp,json=minReadTimestamp,proto3" json:"min_read_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TransactionStatus) Reset() {
@@ -1610,11 +1650,95 @@ func (x *TransactionStatus) GetIsExpired() bool {
 	return false
 }
 
+func (x *TransactionStatus) GetSecondaryOperations() []byte {
+	if x != nil {
+		return x.SecondaryOperations
+	}
+	return nil
+}
+
+func (x *TransactionStatus) GetMinReadTimestamp() uint64 {
+	if x != nil {
+		return x.MinReadTimestamp
+	}
+	return 0
+}
+
+// ForcedCommit is a value under metakv.ForcedCommitPrefix: a staged transaction that may commit without its entries' locks.
+type ForcedCommit struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartTimestamp uint64                 `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	PrimaryKey     []byte                 `protobuf:"bytes,2,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
+	Entries        []*Mutation            `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// If not 0, it was issued after the value's first write.
+	ListedTimestamp uint64 `protobuf:"varint,4,opt,name=listed_timestamp,json=listedTimestamp,proto3" json:"listed_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ForcedCommit) Reset() {
+	*x = ForcedCommit{}
+	mi := &file_transaction_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedCommit) ProtoMessage() {}
+
+func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedCommit.ProtoReflect.Descriptor instead.
+func (*ForcedCommit) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ForcedCommit) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *ForcedCommit) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
+	}
+	return nil
+}
+
+func (x *ForcedCommit) GetEntries() []*Mutation {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ForcedCommit) GetListedTimestamp() uint64 {
+	if x != nil {
+		return x.ListedTimestamp
+	}
+	return 0
+}
+
 var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xd6\a\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xf7\a\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1639,7 +1763,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12priority_timestamp\x18\x12 \x01(\x04R\x11priorityTimestamp\x12&\n" +
 	"\x0fholds_row_locks\x18\x13 \x01(\bR\rholdsRowLocks\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
-	"\ais_lazy\x18\x0f \x01(\bR\x06isLazyB\t\n" +
+	"\ais_lazy\x18\x0f \x01(\bR\x06isLazy\x12\x1f\n" +
+	"\vis_deferred\x18\x14 \x01(\bR\n" +
+	"isDeferredB\t\n" +
 	"\arequest\"\x8d\x05\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
@@ -1708,7 +1834,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\"\xa8\x02\n" +
+	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\"\xa0\x03\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1717,13 +1843,16 @@ const file_transaction_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x03(\v2\x13.rangefill.MutationR\tmutations\x12)\n" +
 	"\x10commit_timestamp\x18\x05 \x01(\x04R\x0fcommitTimestamp\x12\x1b\n" +
 	"\tis_staged\x18\x06 \x01(\bR\bisStaged\x12%\n" +
-	"\x0esecondary_keys\x18\a \x03(\fR\rsecondaryKeys\"\x99\x01\n" +
+	"\x0esecondary_keys\x18\a \x03(\fR\rsecondaryKeys\x121\n" +
+	"\x14secondary_operations\x18\b \x01(\fR\x13secondaryOperations\x12C\n" +
+	"\x0eredone_outcome\x18\t \x01(\v2\x1c.rangefill.TransactionStatusR\rredoneOutcome\"\xc7\x01\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x03 \x01(\fR\n" +
 	"primaryKey\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\fR\x04keys\"\xf3\x01\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\x12,\n" +
+	"\x12min_read_timestamp\x18\x05 \x01(\x04R\x10minReadTimestamp\"\xf3\x01\n" +
 	"\x17CheckTransactionRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
@@ -1738,7 +1867,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10expiry_timestamp\x18\x03 \x01(\x04R\x0fexpiryTimestamp\"\\\n" +
 	"\x10ScanLocksRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12#\n" +
-	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"\x92\x02\n" +
+	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"\xf3\x02\n" +
 	"\x11TransactionStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.rangefill.TransactionStateR\x05state\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12.\n" +
@@ -1746,7 +1875,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10staged_timestamp\x18\x04 \x01(\x04R\x0fstagedTimestamp\x12%\n" +
 	"\x0esecondary_keys\x18\x05 \x03(\fR\rsecondaryKeys\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\x06 \x01(\bR\tisExpired*]\n" +
+	"is_expired\x18\x06 \x01(\bR\tisExpired\x121\n" +
+	"\x14secondary_operations\x18\a \x01(\fR\x13secondaryOperations\x12,\n" +
+	"\x12min_read_timestamp\x18\b \x01(\x04R\x10minReadTimestamp\"\xb2\x01\n" +
+	"\fForcedCommit\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
+	"\vprimary_key\x18\x02 \x01(\fR\n" +
+	"primaryKey\x12-\n" +
+	"\aentries\x18\x03 \x03(\v2\x13.rangefill.MutationR\aentries\x12)\n" +
+	"\x10listed_timestamp\x18\x04 \x01(\x04R\x0flistedTimestamp*]\n" +
 	"\tOperation\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x00\x12\x14\n" +
 	"\x10OPERATION_DELETE\x10\x01\x12\x12\n" +
@@ -1770,7 +1907,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_transaction_proto_goTypes = []any{
 	(Operation)(0),                  // 0: rangefill.Operation
 	(TransactionState)(0),           // 1: rangefill.TransactionState
@@ -1790,13 +1927,14 @@ var file_transaction_proto_goTypes = []any{
 	(*ExtendLockRequest)(nil),       // 15: rangefill.ExtendLockRequest
 	(*ScanLocksRequest)(nil),        // 16: rangefill.ScanLocksRequest
 	(*TransactionStatus)(nil),       // 17: rangefill.TransactionStatus
-	(*RangeHeader)(nil),             // 18: rangefill.RangeHeader
-	(*Empty)(nil),                   // 19: rangefill.Empty
-	(*Error)(nil),                   // 20: rangefill.Error
-	(*Span)(nil),                    // 21: rangefill.Span
+	(*ForcedCommit)(nil),            // 18: rangefill.ForcedCommit
+	(*RangeHeader)(nil),             // 19: rangefill.RangeHeader
+	(*Empty)(nil),                   // 20: rangefill.Empty
+	(*Error)(nil),                   // 21: rangefill.Error
+	(*Span)(nil),                    // 22: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	18, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	19, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
 	8,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
 	9,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
 	12, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
@@ -1805,24 +1943,26 @@ var file_transaction_proto_depIdxs = []int32{
 	16, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
 	15, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
 	6,  // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
-	19, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
+	20, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
 	5,  // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.ReserveRowsRequest
-	20, // 11: rangefill.KVResponse.error:type_name -> rangefill.Error
+	21, // 11: rangefill.KVResponse.error:type_name -> rangefill.Error
 	11, // 12: rangefill.KVResponse.locks:type_name -> rangefill.Lock
 	7,  // 13: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	21, // 14: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	22, // 14: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
 	17, // 15: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
 	4,  // 16: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
-	21, // 17: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	22, // 17: rangefill.ScanRequest.span:type_name -> rangefill.Span
 	0,  // 18: rangefill.Mutation.operation:type_name -> rangefill.Operation
 	10, // 19: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	21, // 20: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	1,  // 21: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 20: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
+	22, // 21: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	1,  // 22: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	10, // 23: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1850,7 +1990,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ func (m *KVRequest) CloneVT() *KVRequest {
 	r.HoldsRowLocks = m.HoldsRowLocks
 	r.ReadSequence = m.ReadSequence
 	r.IsLazy = m.IsLazy
+	r.IsDeferred = m.IsDeferred
 	if m.Request != nil {
 		r.Request = m.Request.(interface{ CloneVT() isKVRequest_Request }).CloneVT()
 	}
@@ -426,6 +427,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.ExpiryTimestamp = m.ExpiryTimestamp
 	r.CommitTimestamp = m.CommitTimestamp
 	r.IsStaged = m.IsStaged
+	r.RedoneOutcome = m.RedoneOutcome.CloneVT()
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -447,6 +449,11 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 		}
 		r.SecondaryKeys = tmpContainer
 	}
+	if rhs := m.SecondaryOperations; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SecondaryOperations = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -465,6 +472,7 @@ func (m *ResolveRequest) CloneVT() *ResolveRequest {
 	r := new(ResolveRequest)
 	r.StartTimestamp = m.StartTimestamp
 	r.CommitTimestamp = m.CommitTimestamp
+	r.MinReadTimestamp = m.MinReadTimestamp
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -566,6 +574,7 @@ func (m *TransactionStatus) CloneVT() *TransactionStatus {
 	r.IsPrimaryUnlocked = m.IsPrimaryUnlocked
 	r.StagedTimestamp = m.StagedTimestamp
 	r.IsExpired = m.IsExpired
+	r.MinReadTimestamp = m.MinReadTimestamp
 	if rhs := m.SecondaryKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -575,6 +584,11 @@ func (m *TransactionStatus) CloneVT() *TransactionStatus {
 		}
 		r.SecondaryKeys = tmpContainer
 	}
+	if rhs := m.SecondaryOperations; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SecondaryOperations = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -583,6 +597,36 @@ func (m *TransactionStatus) CloneVT() *TransactionStatus {
 }
 
 func (m *TransactionStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ForcedCommit) CloneVT() *ForcedCommit {
+	if m == nil {
+		return (*ForcedCommit)(nil)
+	}
+	r := new(ForcedCommit)
+	r.StartTimestamp = m.StartTimestamp
+	r.ListedTimestamp = m.ListedTimestamp
+	if rhs := m.PrimaryKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PrimaryKey = tmpBytes
+	}
+	if rhs := m.Entries; rhs != nil {
+		tmpContainer := make([]*Mutation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Entries = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ForcedCommit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -626,6 +670,9 @@ func (this *KVRequest) EqualVT(that *KVRequest) bool {
 		return false
 	}
 	if this.HoldsRowLocks != that.HoldsRowLocks {
+		return false
+	}
+	if this.IsDeferred != that.IsDeferred {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1295,6 +1342,12 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 			return false
 		}
 	}
+	if string(this.SecondaryOperations) != string(that.SecondaryOperations) {
+		return false
+	}
+	if !this.RedoneOutcome.EqualVT(that.RedoneOutcome) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1328,6 +1381,9 @@ func (this *ResolveRequest) EqualVT(that *ResolveRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.MinReadTimestamp != that.MinReadTimestamp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1447,11 +1503,59 @@ func (this *TransactionStatus) EqualVT(that *TransactionStatus) bool {
 	if this.IsExpired != that.IsExpired {
 		return false
 	}
+	if string(this.SecondaryOperations) != string(that.SecondaryOperations) {
+		return false
+	}
+	if this.MinReadTimestamp != that.MinReadTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *TransactionStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*TransactionStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ForcedCommit) EqualVT(that *ForcedCommit) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartTimestamp != that.StartTimestamp {
+		return false
+	}
+	if string(this.PrimaryKey) != string(that.PrimaryKey) {
+		return false
+	}
+	if len(this.Entries) != len(that.Entries) {
+		return false
+	}
+	for i, vx := range this.Entries {
+		vy := that.Entries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Mutation{}
+			}
+			if q == nil {
+				q = &Mutation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.ListedTimestamp != that.ListedTimestamp {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ForcedCommit) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ForcedCommit)
 	if !ok {
 		return false
 	}
@@ -1495,6 +1599,18 @@ func (m *KVRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsDeferred {
+		i--
+		if m.IsDeferred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HoldsRowLocks {
 		i--
@@ -2497,6 +2613,23 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RedoneOutcome != nil {
+		size, err := m.RedoneOutcome.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.SecondaryOperations) > 0 {
+		i -= len(m.SecondaryOperations)
+		copy(dAtA[i:], m.SecondaryOperations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondaryOperations)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.SecondaryKeys) > 0 {
 		for iNdEx := len(m.SecondaryKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SecondaryKeys[iNdEx])
@@ -2582,6 +2715,11 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2810,6 +2948,18 @@ func (m *TransactionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReadTimestamp))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.SecondaryOperations) > 0 {
+		i -= len(m.SecondaryOperations)
+		copy(dAtA[i:], m.SecondaryOperations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondaryOperations)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsExpired {
 		i--
 		if m.IsExpired {
@@ -2857,6 +3007,68 @@ func (m *TransactionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ForcedCommit) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ForcedCommit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ForcedCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ListedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Entries) > 0 {
+		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.PrimaryKey) > 0 {
+		i -= len(m.PrimaryKey)
+		copy(dAtA[i:], m.PrimaryKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrimaryKey)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.StartTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimestamp))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *KVRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2889,6 +3101,9 @@ func (m *KVRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PriorityTimestamp))
 	}
 	if m.HoldsRowLocks {
+		n += 3
+	}
+	if m.IsDeferred {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3326,6 +3541,14 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.SecondaryOperations)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RedoneOutcome != nil {
+		l = m.RedoneOutcome.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3351,6 +3574,9 @@ func (m *ResolveRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinReadTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3445,6 +3671,39 @@ func (m *TransactionStatus) SizeVT() (n int) {
 	}
 	if m.IsExpired {
 		n += 2
+	}
+	l = len(m.SecondaryOperations)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinReadTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinReadTimestamp))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ForcedCommit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StartTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimestamp))
+	}
+	l = len(m.PrimaryKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Entries) > 0 {
+		for _, e := range m.Entries {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ListedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ListedTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4075,6 +4334,26 @@ func (m *KVRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldsRowLocks = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6047,6 +6326,76 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 			m.SecondaryKeys = append(m.SecondaryKeys, make([]byte, postIndex-iNdEx))
 			copy(m.SecondaryKeys[len(m.SecondaryKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryOperations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondaryOperations = append(m.SecondaryOperations[:0], dAtA[iNdEx:postIndex]...)
+			if m.SecondaryOperations == nil {
+				m.SecondaryOperations = []byte{}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedoneOutcome", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RedoneOutcome == nil {
+				m.RedoneOutcome = &TransactionStatus{}
+			}
+			if err := m.RedoneOutcome.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6202,6 +6551,25 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
 			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReadTimestamp", wireType)
+			}
+			m.MinReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinReadTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6774,6 +7142,216 @@ func (m *TransactionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExpired = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryOperations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondaryOperations = append(m.SecondaryOperations[:0], dAtA[iNdEx:postIndex]...)
+			if m.SecondaryOperations == nil {
+				m.SecondaryOperations = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReadTimestamp", wireType)
+			}
+			m.MinReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinReadTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ForcedCommit) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ForcedCommit: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ForcedCommit: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrimaryKey = append(m.PrimaryKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PrimaryKey == nil {
+				m.PrimaryKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Entries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Entries = append(m.Entries, &Mutation{})
+			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedTimestamp", wireType)
+			}
+			m.ListedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -144,7 +144,7 @@ func (service *Service) lockIfRefused(staged *kvOperation, finish func(*pb.KVRes
 		}
 		command := staged.command.CloneVT()
 		prewrite := command.GetPrewrite()
-		prewrite.CommitTimestamp, prewrite.IsStaged, prewrite.SecondaryKeys = 0, false, nil
+		prewrite.CommitTimestamp, prewrite.IsStaged, prewrite.SecondaryKeys, prewrite.SecondaryOperations = 0, false, nil, nil
 		service.startAttempt(&kvOperation{header: staged.header, command: command}, finish)
 		service.ranges.ProcessEvents()
 	}
@@ -200,7 +200,7 @@ func (service *Service) finishWrite(header *pb.RangeHeader, command *pb.DataComm
 		}
 		return nil, err
 	}
-	service.lockWaits.notifyApplied(command, response)
+	service.finishResolves(command, response)
 	latency := service.runtime.GetUptime() - startUptime
 	service.admission.Latencies.RecordLatency(latency)
 	writeDurations.Observe(latency.Seconds())

@@ -21,7 +21,7 @@ type kvCall struct {
 func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest) {
 	service := session.service
 	if request.IsLazy {
-		service.deferResolve(request.Header, request.GetResolve())
+		service.deferResolve(request.Header, request.GetResolve(), nil)
 		if request.GetReleaseRows() != nil {
 			service.reservations.removeReservations(func(reserved *pb.KVRequest) bool { return reserved.RowLockOwner == request.RowLockOwner })
 		}
@@ -47,7 +47,7 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	} else if key := request.GetGetCurrent(); key != nil && (service.rows.isHeld(key) || !service.currentReads.admitRead(key)) {
 		// A current read of a held row would make its owner commit in two phases.
 		session.queueResponse(request, &pb.KVResponse{NeedsTimestamp: true}, nil)
-	} else {
+	} else if !request.IsDeferred || !service.deferResolve(request.Header, request.GetResolve(), call) {
 		call.startOperation()
 	}
 }

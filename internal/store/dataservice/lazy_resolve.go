@@ -40,6 +40,8 @@ type resolveQueue struct {
 	rejected *concurrency.Queue[*pb.ResolveRequest]
 	mutex    sync.Mutex
 	ranges   map[rangeEpoch]deferredResolves
+	// calls maps a *pb.ResolveRequest with pb.KVRequest.IsDeferred to its *kvCall.
+	calls sync.Map
 }
 
 func newResolveQueue(runtime concurrency.Runtime) *resolveQueue {
@@ -87,16 +89,40 @@ func (queue *resolveQueue) listOldRanges() (headers []*pb.RangeHeader, isEmpty b
 	return headers, len(queue.ranges) == 0
 }
 
-// deferResolve takes a lazy request without blocking, and drops an invalid one. The caller then calls ProcessEvents.
-func (service *Service) deferResolve(header *pb.RangeHeader, request *pb.ResolveRequest) {
+// answerCall reports whether a client was waiting for request. FlushResponses must follow.
+func (queue *resolveQueue) answerCall(request *pb.ResolveRequest, err error) bool {
+	call, isWaiting := queue.calls.LoadAndDelete(request)
+	if isWaiting {
+		call.(*kvCall).finishCall(new(pb.KVResponse), err)
+	}
+	return isWaiting
+}
+
+// finishResolves follows the application of command.
+func (service *Service) finishResolves(command *pb.DataCommand, response *pb.KVResponse) {
+	service.lockWaits.notifyApplied(command, response)
+	for _, request := range command.Resolutions {
+		service.resolves.answerCall(request, nil)
+	}
+	if request := command.GetResolve(); request != nil {
+		service.resolves.answerCall(request, nil)
+	}
+}
+
+// deferResolve takes a request without blocking, unless it is invalid or large. call is nil for a lazy one. The caller then calls ProcessEvents.
+func (service *Service) deferResolve(header *pb.RangeHeader, request *pb.ResolveRequest, call *kvCall) (isTaken bool) {
 	if header == nil || request == nil || validateResolve(request) != nil || request.SizeVT() > maxLazyResolveBytes {
-		return
+		return false
+	}
+	if call != nil {
+		service.resolves.calls.Store(request, call)
 	}
 	if service.resolves.addResolve(header, request) {
 		service.startResolves(header, service.resolves.takeResolves(header))
 	}
 	// A waiting write then carries the resolve, and a waiting scan proposes it.
 	service.lockWaits.recordCommit(request)
+	return true
 }
 
 // addResolves returns the operation's command with the deferred resolves of its range.
@@ -114,12 +140,14 @@ func (service *Service) startResolves(header *pb.RangeHeader, requests []*pb.Res
 	}
 	command := &pb.DataCommand{Command: &pb.DataCommand_Resolve{Resolve: requests[0]}, Resolutions: requests[1:]}
 	service.ranges.StartProposal(header, command, func(response *pb.KVResponse, err error) {
-		if err == nil {
-			service.lockWaits.notifyApplied(command, response)
+		if response, err = convertProposalResult(header, response, err); err == nil {
+			service.finishResolves(command, response)
 			return
 		}
 		for _, request := range requests {
-			service.resolves.rejected.TryPut(request)
+			if !service.resolves.answerCall(request, err) {
+				service.resolves.rejected.TryPut(request)
+			}
 		}
 	})
 	return true

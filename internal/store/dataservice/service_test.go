@@ -124,7 +124,7 @@ func TestLazyResolveIsApplied(t *testing.T) {
 	} {
 		store := startStores(t)[0]
 		store.sendBatch(makePrewrite(5, &pb.Mutation{Key: key, Value: value}))
-		store.deferResolve(testHeader, &pb.ResolveRequest{StartTimestamp: 5, CommitTimestamp: 6, Keys: [][]byte{key}})
+		store.deferResolve(testHeader, &pb.ResolveRequest{StartTimestamp: 5, CommitTimestamp: 6, Keys: [][]byte{key}}, nil)
 		applyResolve(store)
 		require.Len(t, store.sendBatch(makeGet(6, key))[0].Pairs, 1, name)
 	}
@@ -137,7 +137,7 @@ func TestRejectedLazyResolveIsForwarded(t *testing.T) {
 		return nil
 	}
 	request := &pb.ResolveRequest{StartTimestamp: 5, CommitTimestamp: 6, Keys: [][]byte{makeRowKey(1)}}
-	store.deferResolve(&pb.RangeHeader{RangeId: testHeader.RangeId, Epoch: testHeader.Epoch - 1}, request)
+	store.deferResolve(&pb.RangeHeader{RangeId: testHeader.RangeId, Epoch: testHeader.Epoch - 1}, request, nil)
 	go store.runResolveTimer(t.Context())
 	go store.forwardResolves(t.Context())
 	require.Same(t, request, <-forwarded)

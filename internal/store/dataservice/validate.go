@@ -72,6 +72,12 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 	if request.CommitTimestamp != 0 && request.CommitTimestamp < request.StartTimestamp {
 		return makeInvalidRequestError("commit_timestamp=%d (expected 0 or >= start_timestamp=%d)", request.CommitTimestamp, request.StartTimestamp)
 	}
+	if count := len(request.SecondaryOperations); count != 0 && count != len(request.SecondaryKeys) {
+		return makeInvalidRequestError("secondary_operations length=%d (expected 0 or %d)", count, len(request.SecondaryKeys))
+	}
+	if outcome := request.RedoneOutcome; outcome != nil && (len(request.Mutations) != 1 || outcome.CommitTimestamp < request.StartTimestamp) {
+		return makeInvalidRequestError("a redo has mutation count=%d (expected 1) and commit_timestamp=%d (expected >= %d)", len(request.Mutations), outcome.CommitTimestamp, request.StartTimestamp)
+	}
 	return errors.Join(validateTransaction(request.PrimaryKey, request.StartTimestamp), validateKeys(request.SecondaryKeys...), validateCommandSize(request.SizeVT()))
 }
 

@@ -45,7 +45,7 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 		// The filter may rely on deletions in the batch, which the caller can now discard.
 		engine.appendFilters.Remove(state.Range.RangeId)
 	}
-	if writer.added.UncollectedCount > 0 {
+	if state = writer.state; writer.added.UncollectedCount > 0 {
 		state = rangestate.Copy(state)
 		state.DeltaStatistics = rangestate.AddStatistics(state.DeltaStatistics, &writer.added)
 	}
@@ -118,6 +118,9 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	if err != nil {
 		return err
 	}
+	if request.RedoneOutcome != nil {
+		return writer.applyRedo(request, filter)
+	}
 	pending := make([]*pb.Mutation, 0, len(request.Mutations))
 	for _, mutation := range request.Mutations {
 		if !writer.acceptKeys(mutation.Key) {
@@ -167,6 +170,9 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 		if bytes.Equal(mutation.Key, request.PrimaryKey) {
 			for _, key := range request.SecondaryKeys {
 				lock.secondaryKeys = keys.AppendField(lock.secondaryKeys, key)
+			}
+			if lock.hasOperations = len(request.SecondaryOperations) > 0; lock.hasOperations {
+				lock.secondaryKeys = keys.AppendField(lock.secondaryKeys, request.SecondaryOperations)
 			}
 		}
 		err := writer.writeGroups(mutation.Key, &lock)
@@ -253,7 +259,13 @@ func (writer *commandWriter) applyResolve(request *pb.ResolveRequest) error {
 			writer.response.Error = rangestate.CheckTimestamp(writer.state, request.StartTimestamp)
 			return nil
 		}
-		writer.response.TransactionStatus, commitTimestamp = status, status.CommitTimestamp
+		commitTimestamp = status.CommitTimestamp
+	}
+	if commitTimestamp != 0 {
+		writer.state = rangestate.AdvanceMinReadTimestamp(writer.state, request.MinReadTimestamp)
+	}
+	if hasPrimary {
+		writer.response.TransactionStatus = rangestate.MakeFinalStatus(writer.state, commitTimestamp)
 	}
 	for _, key := range request.Keys {
 		if hasPrimary && bytes.Equal(key, request.PrimaryKey) {
@@ -313,11 +325,14 @@ func evaluateTransaction(state *pb.RangeState, cursor *keyCursor, request *pb.Ch
 	if cursor.seekTransaction(request.PrimaryKey, request.StartTimestamp) {
 		switch {
 		case !cursor.record.isLock:
-			return pb.MakeFinalStatus(cursor.timestamp), nil
+			return rangestate.MakeFinalStatus(state, cursor.timestamp), nil
 		case cursor.record.stagedTimestamp != 0:
 			var err error
 			pending.StagedTimestamp, pending.IsExpired = cursor.record.stagedTimestamp, isExpired(cursor.record.expiryTimestamp, request)
 			pending.SecondaryKeys, err = keys.SplitTuple(nil, bytes.Clone(cursor.record.secondaryKeys))
+			if last := len(pending.SecondaryKeys) - 1; cursor.record.hasOperations && last >= 0 {
+				pending.SecondaryKeys, pending.SecondaryOperations = pending.SecondaryKeys[:last], pending.SecondaryKeys[last]
+			}
 			return pending, err
 		case isExpired(cursor.record.expiryTimestamp, request):
 			return nil, nil

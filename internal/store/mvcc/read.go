@@ -22,7 +22,7 @@ const (
 
 // Get returns the values of keys, or the locks that block them. Rejections are *pb.Error values.
 func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, err error) {
-	if rejection := rangestate.CheckTimestamp(view.State, request.Timestamp); rejection != nil {
+	if rejection := rangestate.CheckReadTimestamp(view.State, request.Timestamp); rejection != nil {
 		return nil, rejection
 	}
 	cursor, err := openKeyCursor(view.Reader)
@@ -95,7 +95,7 @@ func checkRead(state *pb.RangeState, span *pb.Span, timestamp uint64) error {
 	if rejection := rangestate.CheckSpan(state, span); rejection != nil {
 		return rejection
 	}
-	return rangestate.CheckTimestamp(state, timestamp).AsError()
+	return rangestate.CheckReadTimestamp(state, timestamp).AsError()
 }
 
 // Scan returns the first rows of a span in scan order, or the locks that block them.

@@ -17,15 +17,16 @@ import (
 //
 //	operation and flags (1), start timestamp (8)
 //	with flagLock:   expiry timestamp (8), primary key length (4), primary key
-//	with flagStaged: commit timestamp (8), length (4) and tuple of the secondary keys
+//	with flagStaged: commit timestamp (8), length (4) and tuple of the secondary keys. With flagOperations, its last field has their operations.
 //	with flagPacked: uvarint(size) of each group
 //	value: a tuple or, with flagPacked, the head of a packed row
 const (
-	operationMask = 0x03
-	flagLock      = 0x04
-	flagInsert    = 0x08
-	flagPacked    = 0x10
-	flagStaged    = 0x20
+	operationMask  = 0x03
+	flagLock       = 0x04
+	flagInsert     = 0x08
+	flagPacked     = 0x10
+	flagStaged     = 0x20
+	flagOperations = 0x40
 )
 
 // record is a value under versionPrefix: a committed version or a lock. Its slices alias their source.
@@ -42,6 +43,7 @@ type record struct {
 	// stagedTimestamp is set only in a staged lock, and the tuple secondaryKeys only in that of a primary key.
 	stagedTimestamp uint64
 	secondaryKeys   []byte
+	hasOperations   bool
 	// groupSizes is 0 for a group that has no Pebble key.
 	groupSizes [packedrow.GroupCount]uint32
 	value      []byte
@@ -64,6 +66,9 @@ func appendRecord(destination []byte, entry *record) []byte {
 	}
 	if entry.isLock && entry.stagedTimestamp != 0 {
 		header |= flagStaged
+	}
+	if entry.isLock && entry.hasOperations {
+		header |= flagOperations
 	}
 	destination = binary.BigEndian.AppendUint64(append(destination, header), entry.startTimestamp)
 	if entry.isLock {
@@ -118,6 +123,7 @@ func (entry *record) decodeValue(data []byte) (isValid bool) {
 		isLock:         data[0]&flagLock != 0,
 		isInsert:       data[0]&flagInsert != 0,
 		isPacked:       data[0]&flagPacked != 0,
+		hasOperations:  data[0]&flagOperations != 0,
 		startTimestamp: binary.BigEndian.Uint64(data[1:]),
 		value:          data[versionHeaderLength:],
 		encodedBytes:   uint32(len(data)),

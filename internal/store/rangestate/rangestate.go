@@ -20,11 +20,12 @@ import (
 // Copy returns a shallow copy of state, whose fields the caller may replace.
 func Copy(state *pb.RangeState) *pb.RangeState {
 	return &pb.RangeState{
-		Range:           state.Range,
-		Segments:        state.Segments,
-		IsSealed:        state.IsSealed,
-		SafePoint:       state.SafePoint,
-		DeltaStatistics: state.DeltaStatistics,
+		Range:            state.Range,
+		Segments:         state.Segments,
+		IsSealed:         state.IsSealed,
+		SafePoint:        state.SafePoint,
+		MinReadTimestamp: state.MinReadTimestamp,
+		DeltaStatistics:  state.DeltaStatistics,
 	}
 }
 
@@ -136,6 +137,34 @@ func Seal(state *pb.RangeState) *pb.RangeState {
 // still add an entry that only a tombstone in delta hides.
 func IsCollectable(state *pb.RangeState) bool {
 	return state.IsSealed || faults.IsDisabled(faults.GarbageCollectionHold)
+}
+
+// CheckReadTimestamp is CheckTimestamp for a read, which must also follow the range's forced commits.
+func CheckReadTimestamp(state *pb.RangeState, timestamp uint64) *pb.Error {
+	if timestamp >= state.MinReadTimestamp || faults.IsDisabled(faults.MinReadTimestamp) {
+		return CheckTimestamp(state, timestamp)
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, "range_id=%d: timestamp=%d (expected >= min_read_timestamp=%d)",
+		state.Range.RangeId, timestamp, state.MinReadTimestamp)
+}
+
+// AdvanceMinReadTimestamp raises the bound of CheckReadTimestamp.
+func AdvanceMinReadTimestamp(state *pb.RangeState, timestamp uint64) *pb.RangeState {
+	if timestamp <= state.MinReadTimestamp {
+		return state
+	}
+	next := Copy(state)
+	next.MinReadTimestamp = timestamp
+	return next
+}
+
+// MakeFinalStatus is pb.MakeFinalStatus for a transaction with a key in the range.
+func MakeFinalStatus(state *pb.RangeState, commitTimestamp uint64) *pb.TransactionStatus {
+	status := pb.MakeFinalStatus(commitTimestamp)
+	if commitTimestamp != 0 && commitTimestamp < state.MinReadTimestamp {
+		status.MinReadTimestamp = state.MinReadTimestamp
+	}
+	return status
 }
 
 // AdvanceSafePoint raises the safe point of a collectable range.

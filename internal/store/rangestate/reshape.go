@@ -34,11 +34,12 @@ func Merge(left, right *pb.RangeState, descriptor *pb.RangeDescriptor) *pb.Range
 		}
 	}
 	return &pb.RangeState{
-		Range:           descriptor,
-		Segments:        segments,
-		IsSealed:        left.IsSealed || right.IsSealed,
-		SafePoint:       max(left.SafePoint, right.SafePoint),
-		DeltaStatistics: AddStatistics(left.DeltaStatistics, right.DeltaStatistics),
+		Range:            descriptor,
+		Segments:         segments,
+		IsSealed:         left.IsSealed || right.IsSealed,
+		SafePoint:        max(left.SafePoint, right.SafePoint),
+		MinReadTimestamp: max(left.MinReadTimestamp, right.MinReadTimestamp),
+		DeltaStatistics:  AddStatistics(left.DeltaStatistics, right.DeltaStatistics),
 	}
 }
 

@@ -1,0 +1,73 @@
+# Fewer steps per indexed write
+
+## Problem
+
+In 3983302 an index raises the write p50 by a factor of 1.9, from the start of `CREATE INDEX` on. The target is 1.25. An indexed write took a
+start timestamp, locked its entries, took a commit timestamp and committed its row. The [parallel commit](parallel-commit.md) had been
+[turned off](bug-parallel-commit.md), because a row was unreadable or lost together with a range of its index.
+
+## What one round must give up
+
+Suppose that row and entries replicate concurrently. There is then a state in which the row is durable and the index has heard nothing, and the row's range
+cannot tell it from an acknowledged commit. A reader without the index must therefore show the row. So the entry must be redone later, every reader of
+the index must learn of that, and a snapshot that has already missed the entry must not see the row. The alternative is two syncs in sequence.
+
+## Options
+
+`test/scale/index-write-cost.sh`: 2 million rows in 1,000 ranges, 6 stores, 5,000 writes/s and 2,000 reads/s, windows of 4 s. Measured on an otherwise idle 32-core
+AMD EPYC virtual machine, in three alternating runs. The figures are the write p50 in ms, and the ratio is the median of the runs' ratios.
+
+| Design | Before | During the build | After | Ratio during, after |
+|---|---|---|---|---|
+| 3983302 | 2.30, 2.44, 2.21 | 4.48, 4.44, 4.26 | 5.21, 4.44, 4.26 | 1.93, 1.93 |
+| A: no new start timestamp | 2.54, 2.44, 2.19 | 4.31, 4.26, 4.14 | 4.44, 4.44, 3.82 | 1.75, 1.75 |
+| A, and the commit timestamp requested beside the locks | 2.52, 2.30, 2.33 | 3.98, 3.64, 3.46 | 3.86, 3.79, 3.82 | 1.58, 1.64 |
+| B: parallel commit | 2.33, 2.57, 2.40 | 3.29, 3.43, 3.07 | 3.43, 3.29, 3.13 | 1.33, 1.30 |
+
+A and B are kept; A serves the commits that B does not stage. The third row is an upper bound from a three-line experiment that is unsafe: a read of the index can pass that timestamp
+before the lock arrives. Leaders would have to report their newest read. Two rounds cannot reach the target in any case.
+
+These were rejected by argument:
+
+| Option | Reason |
+|---|---|
+| Ship the entries of an index that is not public from the row's log entry | It helps only during the build, and needs a drain and a catch-up after a gateway's death. B covers that time too. |
+| Let the index's leader acknowledge a lock from memory | After a failover together with a gateway's death, as when a zone fails, the new leader must search every range of the table. |
+| Let the index's replicas acknowledge before their sync | Every power loss would need a verification of all indexes. |
+| Mark the index as unverified to force a commit | One unavailable range would take the whole index from all plans until a full scan. |
+
+## Safety of A
+
+A speculative transaction reads nothing at its start timestamp. That must only be unique, and not below the version that it has read. It takes the timestamp that it requested with its
+read, or the commit timestamp of an earlier transaction that had a start timestamp of its own. Each is handed out once (`spare_removal`). An old one adds conflicts, which the gateway retries, or is
+below the safe point. The commit timestamp is as fresh as before. A two-phase prewrite that finds a duplicate counts as a read at the start timestamp, so with such a timestamp it is retried and not reported.
+
+## Safety of B
+
+[docs/transactions.md](../docs/transactions.md#parallel-commit) has the rules. Timeouts only choose between steps that are all safe, since the first command on the primary key wins.
+The names are the safeguards without which the simulation fails.
+
+**A live gateway leaves no row staged.** After an acknowledgement it repeats the row's commit until a store confirms it. After 250 ms without all locks it rolls the primary key back
+(`staged_primary_rollback`), and commits the same mutations under a new start timestamp. They keep the old one as their `conflict_timestamp` (`repeated_commit_conflict`). The client sees no error.
+
+**A forced commit is valid for the rows.** The staged primary lock proves that all rows passed their conflict check in one log entry, that the schema lease covered c, and that no read of
+them passed c. An entry conflicts only if its row does. A unique guard can conflict by itself, so a transaction with one is not staged. Neither is a request that a split has left without
+all rows. The gateway reports a failure only after its rollback has won.
+
+**Every later scan has the entries.** The forcing reader lists them in meta, takes a timestamp l, and commits once the oracle has issued f > l + 8 s (`forced_list_wait`). A client takes a
+timestamp t before it reads the list, and uses that copy only for scans at or below t + 8 s. A scan at or above f thus has t > l, and knows the entries. It redoes those in its span first
+(`forced_entry_redo`). A redo adds the version at c below any newer ones, and is idempotent. Only timestamps are compared, so a pause or a jump of the oracle changes only the wait.
+
+**No earlier snapshot sees a part.** The commit raises the range's `min_read_timestamp` to f, which splits, merges and snapshots carry (`min_read_timestamp`). The primary key's status names
+it, and every resolve and redo passes it on. A snapshot below f therefore sees none of the transaction, or fails. It can only see none if a lock was missing, and then nothing was acknowledged.
+
+**Garbage collection.** Its sweep resolves every staged lock below the new safe point, and a forced commit is listed before that. The collector then redoes and removes all listed commits before
+it publishes the safe point (`forced_commit_sweep`). A delayed redo below the safe point is rejected.
+
+**An absent lock proves nothing after an accepted loss.** Every command that accepts one records a timestamp in meta. An older transaction with a missing lock is forced and not rolled back,
+which also restores the entry. `TestParallelCommit` covers this, since the simulation accepts no loss.
+
+## Cost
+
+If a gateway dies during a commit and a range of the index is unavailable, that commit's rows wait for about 16 s: the lock's expiry, 5 s of attempts, and the list's 8 s. Older snapshots then get
+1213 from the ranges of those keys. Each process that scans reads the list from etcd every 2 s.
