@@ -58,6 +58,10 @@ func (transaction *Transaction) BeginStatement() {
 // ReuseTimestamp returns the view in which an earlier statement has read record, for a statement that repeats exactly that read.
 // InnoDB would have blocked the commits that this view lacks, so they count as later than the transaction.
 func (transaction *Transaction) ReuseTimestamp(record *ReadRecord) (_ View, isReused bool) {
+	if transaction.interactive.snapshotTimestamp > record.timestamp {
+		// The client may have seen them.
+		return View{}, false
+	}
 	transaction.interactive.reusedTimestamp = record.timestamp
 	return View{transaction: transaction, fixedTimestamp: record.timestamp}, record.timestamp != 0
 }

@@ -101,9 +101,6 @@ func (record *ReadRecord) CountRow() {
 	}
 }
 
-// IsEmpty reports whether the reads have found no row. record must not be nil.
-func (record *ReadRecord) IsEmpty() bool { return record.rowCount == 0 }
-
 // JoinGap records that previous has read the same values in another shard, so that an insert into either span selects both.
 func (read *SpanRead) JoinGap(previous *SpanRead) {
 	if read != nil && !faults.IsDisabled(faults.ShardedGap) {

@@ -107,7 +107,7 @@ func (reads *latestReads) selectGaps(writes *btree.BTreeG[write]) (gaps []gap) {
 		if record.Gaps == GapsIgnored || faults.IsDisabled(faults.GapValidation) {
 			continue
 		}
-		selectsAll := record.Gaps == GapsOfEmptyResult && record.IsEmpty()
+		selectsAll := record.Gaps == GapsOfEmptyResult && record.rowCount == 0
 		hasOwnInsert := map[*SpanRead]bool{}
 		for _, read := range record.spans {
 			if !selectsAll && record.hasOwnInsert(read, writes) {

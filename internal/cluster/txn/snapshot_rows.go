@@ -26,11 +26,11 @@ type snapshotRows struct {
 	byKeyspaceID map[uint32]uint64
 }
 
-// RecordSnapshotRow follows the read of a row from the snapshot of an interactive transaction. It
+// RecordSnapshotRow follows the read of a row, or of its absence, from the snapshot of an interactive transaction. It
 // returns false if the statement need not record further rows of that table.
 func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRows bool) {
 	state := transaction.interactive
-	if state == nil || faults.IsDisabled(faults.SnapshotRowConflict) {
+	if state == nil || state.snapshotTimestamp == 0 || faults.IsDisabled(faults.SnapshotRowConflict) {
 		return false
 	}
 	rows := &state.snapshotRows
@@ -52,6 +52,15 @@ func (transaction *Transaction) RecordLockedRow(rowKey []byte) {
 	if state := transaction.interactive; state.findSnapshotRead(rowKey) != 0 {
 		state.snapshotRows.byKeyHash[xxh3.Hash128(rowKey)] = 0
 	}
+}
+
+// LockReadRow is Lock for a locking read, whose result depends on no earlier read of the snapshot.
+func (transaction *Transaction) LockReadRow(key []byte) error {
+	timestamp := transaction.identity.timestamp
+	if state := transaction.interactive; state != nil {
+		timestamp = cmp.Or(state.reusedTimestamp, timestamp)
+	}
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: timestamp})
 }
 
 // findSnapshotRead returns 0 unless the client has last seen the row in a snapshot. state may be nil.

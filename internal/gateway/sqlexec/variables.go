@@ -150,7 +150,7 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 	}
 	previous, previousNextIsolation, previousNextMode := session.settings, session.nextIsolation, session.nextTransactionIsReadOnly
 	var assignments []sql.Expression
-	err := session.runInTransaction(ctx, sqltable.StatementKind{IsLocking: statement.IsLocking}, discardingWriter{}, func() (types.OkResult, error) {
+	err := session.runInTransaction(ctx, sqltable.StatementKind{IsLocking: true, IsAssignment: true}, discardingWriter{}, func() (types.OkResult, error) {
 		node, flags, err := session.planStatement(ctx, statement, bindings)
 		if err != nil {
 			return types.OkResult{}, err

@@ -188,6 +188,7 @@ func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte, isG
 	if err != nil {
 		return err
 	}
+	inserter.recordOverwrittenRow(rowKey)
 	// The duplicate may be a row of this statement that keeps its generated value.
 	if previous := inserter.byRowKey[string(rowKey)]; after != nil && previous != nil && previous.isGenerated {
 		isGenerated = isGenerated || inserter.schema.getInsertID(after) == inserter.schema.getInsertID(inserter.duplicate)

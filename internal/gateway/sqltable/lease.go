@@ -140,7 +140,7 @@ func (statement *Statement) findUnreadableKeys(ctx context.Context, schema *Sche
 	// The commit may repeat the reads of a write or a locking read at an earlier timestamp, so those
 	// use a newer index only if it may have replaced another.
 	readTimestamp := transaction.started.GetMinTimestamp()
-	if len(schema.listNewerKeys(readTimestamp)) > 0 && (!statement.IsWrite && !isLocking || schema.Descriptor.IndexDropTimestamp > readTimestamp) {
+	if len(schema.listNewerKeys(readTimestamp)) > 0 && (statement.readsSnapshot(isLocking) || schema.Descriptor.IndexDropTimestamp > readTimestamp) {
 		readTimestamp, err = statement.getView(&Table{isLocking: isLocking}).GetTimestamp(ctx)
 	}
 	former := transaction.findTable(schema.Descriptor.Database, schema.Descriptor.Name).formerKeys

@@ -115,7 +115,9 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		// The locks of an autocommit query would be released at once.
 		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
 	}
-	reader.recordsSnapshotRows = !statement.transaction.isAutocommit && reader.view == statement.transaction.started.GetSnapshot()
+	if !statement.transaction.isAutocommit && reader.view == statement.transaction.started.GetSnapshot() {
+		reader.startSnapshotRead()
+	}
 	if path.RowLimit > 0 {
 		reader.batchSize = int(min(path.RowLimit, maxBatchSize))
 	}
@@ -135,7 +137,9 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 		return stored, reader.statement.recordError(err)
 	}
 	reader.record.CountRow()
-	reader.recordsSnapshotRows = reader.recordsSnapshotRows && reader.statement.transaction.started.RecordSnapshotRow(stored.key)
+	if reader.recordSnapshotRow(stored.key); reader.replacesSnapshotRows() {
+		reader.statement.rereadRowKeys = append(reader.statement.rereadRowKeys, slices.Clone(stored.key))
+	}
 	// A row that the statement keeps must not keep its whole page.
 	if reader.isLocking {
 		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, slices.Clone(stored.key))
@@ -323,6 +327,9 @@ func (reader *Reader) lookUpNextRow(ctx context.Context) (rowKey, tuple []byte, 
 		}
 		rowKey, tuple = reader.rowKeys[0], reader.tuples[0]
 		reader.rowKeys, reader.tuples = reader.rowKeys[1:], reader.tuples[1:]
+		if tuple == nil {
+			reader.recordSnapshotRow(rowKey)
+		}
 		if tuple == nil && !reader.path.IsRowKeyList {
 			return nil, nil, fmt.Errorf("index %s has an entry for the missing row %s; run `rangefill index verify`",
 				reader.path.Key.Descriptor.Name, reader.table.schema.Codec.FormatRowKey(rowKey))

@@ -28,6 +28,8 @@ type StatementKind struct {
 	IsWrite, IsInsert bool
 	// IsLocking is set for a statement with FOR UPDATE or FOR SHARE.
 	IsLocking bool
+	// IsAssignment is set for SET, whose subqueries read the latest commits. It requires IsLocking.
+	IsAssignment bool
 }
 
 // Statement is the state of one execution of a statement.
@@ -59,6 +61,9 @@ type Statement struct {
 	firstSchema     *Schema
 	firstRow        StoredRow
 	readRecords     []readRecord
+	// rereadRowKeys are the rows of the readers for which replacesSnapshotRows is true.
+	rereadRowKeys [][]byte
+	completeRead  completeRead
 	// reusedView is set by ReuseEarlierRead.
 	reusedView txn.View
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
@@ -142,6 +147,10 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 		return err
 	}
 	statement.ignoreTargetGaps()
+	statement.keepCompleteRead()
+	for _, rowKey := range statement.rereadRowKeys {
+		started.RecordLockedRow(rowKey)
+	}
 	before := started.CreateSavepoint()
 	defer func() {
 		if statement.isApplied = err == nil; err != nil {
@@ -159,11 +168,8 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	}
 	var lockMemory sqlmemory.Reservation
 	for _, rowKey := range statement.lockedRowKeys {
-		if !statement.IsWrite {
-			started.RecordLockedRow(rowKey)
-		}
 		previousBytes := started.GetMemoryBytes()
-		if err := started.Lock(rowKey); err != nil {
+		if err := selectValue(statement.IsWrite, started.Lock, started.LockReadRow)(rowKey); err != nil {
 			return err
 		}
 		if err := lockMemory.AddBytes(ctx, int64(started.GetMemoryBytes()-previousBytes)); err != nil {

@@ -70,6 +70,8 @@ type Transaction struct {
 	statement *Statement
 	// rowKeysByUniqueHash lists the rows to which a READ COMMITTED transaction has written each unique value.
 	rowKeysByUniqueHash map[uint64][][]byte
+	// snapshotReads is indexed by table id.
+	snapshotReads map[uint64]snapshotReads
 	// completeReads has the last one of each table.
 	completeReads map[*Schema]completeRead
 	// conditionMutex serializes the commit's evaluations of a Condition, whose expressions cache their constants.

@@ -20,10 +20,14 @@ type Condition interface {
 	CopyDescription() func() string
 }
 
+func (statement *Statement) readsSnapshot(isLocking bool) bool {
+	return !statement.IsWrite && !statement.IsAssignment && !isLocking
+}
+
 // getView returns what the statement reads of table.
 func (statement *Statement) getView(table *Table) txn.View {
 	transaction := statement.transaction
-	if !statement.IsWrite && !table.isLocking {
+	if statement.readsSnapshot(table.isLocking) {
 		return transaction.started.GetSnapshot()
 	}
 	if transaction.Isolation == Serializable && !transaction.isAutocommit {
@@ -34,6 +38,7 @@ func (statement *Statement) getView(table *Table) txn.View {
 
 // completeRead is a statement's read of all rows of one table that satisfy a condition.
 type completeRead struct {
+	schema *Schema
 	record *txn.ReadRecord
 	// describeCondition is a result of Condition.CopyDescription.
 	describeCondition func() string
@@ -44,7 +49,7 @@ type completeRead struct {
 func (table *Table) ReuseEarlierRead(condition Condition) {
 	statement := table.session.GetStatement()
 	earlier, isPresent := statement.transaction.completeReads[table.schema]
-	if !isPresent || !statement.IsWrite && !table.isLocking {
+	if !isPresent || statement.readsSnapshot(table.isLocking) {
 		return
 	}
 	if description := earlier.describeCondition(); description != "" && description == condition.CopyDescription()() {
@@ -56,14 +61,21 @@ func (table *Table) ReuseEarlierRead(condition Condition) {
 
 // recordCompleteRead follows the reader's last row.
 func (reader *Reader) recordCompleteRead() {
-	transaction := reader.statement.transaction
-	if reader.record == nil || transaction.isAutocommit || !reader.options.IsOnlyRead || reader.path.IsRowKeyList || reader.record.IsEmpty() {
+	if reader.record != nil && !reader.statement.transaction.isAutocommit && reader.options.IsOnlyRead && !reader.path.IsRowKeyList {
+		reader.statement.completeRead = completeRead{reader.table.schema, reader.record, reader.options.Condition.CopyDescription()}
+	}
+}
+
+// keepCompleteRead follows a statement that has changed or locked a row.
+func (statement *Statement) keepCompleteRead() {
+	read, transaction := statement.completeRead, statement.transaction
+	if read.record == nil {
 		return
 	}
 	if transaction.completeReads == nil {
 		transaction.completeReads = map[*Schema]completeRead{}
 	}
-	transaction.completeReads[reader.table.schema] = completeRead{reader.record, reader.options.Condition.CopyDescription()}
+	transaction.completeReads[read.schema] = read
 }
 
 // makeScanOptions returns the options that every scan of key needs.
@@ -88,7 +100,7 @@ func (statement *Statement) makeScanOptions(ctx context.Context, schema *Schema,
 // getReadRecord returns nil unless the commit validates what a reader with options reads of path.
 func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, options ReadOptions) *txn.ReadRecord {
 	transaction := statement.transaction
-	if transaction.Isolation != RepeatableRead || !statement.IsWrite && !table.isLocking {
+	if transaction.Isolation != RepeatableRead || statement.readsSnapshot(table.isLocking) {
 		return nil
 	}
 	// A single statement reads at one timestamp, so only its gaps matter, and a unique key protects its own.

@@ -127,7 +127,7 @@ COMMIT => error 1213
 BEGIN
 SELECT COUNT(*) FROM jobs FORCE INDEX (by_state) WHERE state = 0 => 2
 b> UPDATE jobs SET v = v + 10
-SELECT v FROM jobs WHERE id = 1 FOR UPDATE => 120
+SELECT state, v FROM jobs WHERE id = 1 FOR UPDATE => 0,120
 UPDATE jobs SET v = 121 WHERE id = 1
 COMMIT
 BEGIN
@@ -185,3 +185,35 @@ SELECT state FROM jobs WHERE id = 3 FOR UPDATE => 0
 b> UPDATE jobs SET state = 8 WHERE id = 3
 SELECT id, v FROM jobs FORCE INDEX (by_state) WHERE state = 8 FOR UPDATE => 3,2
 COMMIT => error 1213
+
+-- Nor is a row lost that a plain read has found absent, or that a locking read has only passed.
+BEGIN
+SELECT COUNT(*) FROM jobs WHERE id = 20 => 0
+b> INSERT INTO jobs VALUES (20, 20, 20, 50)
+REPLACE INTO jobs VALUES (20, 20, 20, 10)
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(*) FROM jobs WHERE name = 21 => 0
+b> INSERT INTO jobs VALUES (21, 20, 21, 50)
+INSERT INTO jobs VALUES (22, 20, 21, 10) ON DUPLICATE KEY UPDATE v = 10
+COMMIT => error 1213
+BEGIN
+SELECT v FROM jobs WHERE id = 20 => 50
+b> UPDATE jobs SET v = 60 WHERE id = 20
+SET @latest = (SELECT v FROM jobs WHERE id = 20)
+SELECT id, @latest FROM jobs WHERE v = 50 FOR UPDATE => 21,60
+UPDATE jobs SET v = 51 WHERE id = 20
+COMMIT => error 1213
+
+-- A repeated condition finds a new row if the snapshot has shown that, or if it first matched nothing.
+BEGIN
+UPDATE jobs SET v = 0 WHERE state = 20
+b> INSERT INTO jobs VALUES (23, 20, 23, 0)
+SELECT COUNT(*) FROM jobs WHERE state = 20 => 3
+DELETE FROM jobs WHERE state = 20
+SELECT ROW_COUNT() => 3
+DELETE FROM jobs WHERE v = 24
+b> INSERT INTO jobs VALUES (24, 24, 24, 24)
+DELETE FROM jobs WHERE v = 24
+SELECT ROW_COUNT() => 1
+ROLLBACK
