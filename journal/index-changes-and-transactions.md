@@ -75,6 +75,16 @@ Each safeguard has a scenario in `test/simulation` that fails without it.
 The first scenario for the two orders needed 405 and 869 seeds, because most long writers lost a row conflict before they could commit. Without other writers it needed 10 and 20.
 
 `TestIndexChangesFailNoTransaction` uses real processes. Its clients share no rows, so it accepts no failure at all, and compares every read with a model.
+The full form has 30 clients on three gateways, at all isolation levels, with transactions of 1 ms to 60 s on two or three of 25 tables.
+Measured with `go test -tags gms_pure_go ./test/chaos -run TestIndexChangesFailNoTransaction -args -full`, on 22 cores of a busy 32-core host:
+
+| Binary | Result |
+|---|---|
+| 3983302, short form | Fails at a transaction of 50 ms, with 1213. |
+| The first version, with a lease TTL of 3 s | Failed after 64 s, at a load average in the hundreds. A renewal timed out in etcd, and a lease expired. The test now uses the default of 10 s. |
+| 4968019b | 45,680 transactions, 62 of them longer than the TTL, and no failure, beside 100 builds, 50 replacements and 100 drops in 178 s. All 100 verifications passed. |
+
+Each of the four new simulation scenarios passed 1,000 seeds on the first version. `index_changes` and `index_changes_under_faults` passed 1,000 more on 4968019b.
 
 ## Mistakes in the first version
 
