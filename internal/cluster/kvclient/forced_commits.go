@@ -24,7 +24,7 @@ const (
 	forcedListTTL = 8 * time.Second
 	// forcedListRefreshAge is the age from which a scan has the list read again in the background.
 	forcedListRefreshAge = 2 * time.Second
-	forcedPollInterval   = 100 * time.Millisecond
+	forcedPollInterval   = 250 * time.Millisecond
 )
 
 // forcedList is the content of metakv.ForcedCommitPrefix at some time after timestamp was issued.
@@ -54,7 +54,8 @@ func (client *Client) listForcedCommits(ctx context.Context, prefix string) (com
 	return commits, err
 }
 
-// publishForcedCommit lists a staged transaction in meta. It returns an issued timestamp from which on every scan knows of it.
+// publishForcedCommit lists a staged transaction in meta. It returns an issued timestamp from which on every scan knows of it,
+// or 0 if the transaction has meanwhile been decided.
 func (client *Client) publishForcedCommit(ctx context.Context, lock *pb.Lock, staged *pb.TransactionStatus) (minReadTimestamp uint64, err error) {
 	key := makeForcedCommitKey(lock.StartTimestamp)
 	commit := &pb.ForcedCommit{StartTimestamp: lock.StartTimestamp, PrimaryKey: lock.PrimaryKey}
@@ -88,6 +89,10 @@ func (client *Client) publishForcedCommit(ctx context.Context, lock *pb.Lock, st
 		timestamp, err := client.GetTimestamp(ctx)
 		if err != nil || timestamp > keys.AddDuration(commit.ListedTimestamp, forcedListTTL) || faults.IsDisabled(faults.ForcedListWait) {
 			return timestamp, err
+		}
+		status, err := client.readStatus(ctx, &pb.CheckTransactionRequest{PrimaryKey: lock.PrimaryKey, StartTimestamp: lock.StartTimestamp})
+		if status.GetStagedTimestamp() == 0 {
+			return 0, err
 		}
 	}
 	return 0, err

@@ -37,7 +37,9 @@ func (client *Client) recoverTransaction(ctx context.Context, lock *pb.Lock, sta
 	case found == verdictIndexDropped:
 		request.MinReadTimestamp, err = client.GetTimestamp(ctx)
 	default:
-		request.MinReadTimestamp, err = client.publishForcedCommit(ctx, lock, staged)
+		if request.MinReadTimestamp, err = client.publishForcedCommit(ctx, lock, staged); request.MinReadTimestamp == 0 {
+			return staged, err
+		}
 	}
 	if err != nil {
 		return staged, err
