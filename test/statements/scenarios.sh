@@ -43,6 +43,16 @@ run_append() {
   send_load -kind update -connections 400 -phase 3s -window 3s
 }
 
+run_saturation() {
+  start_cluster 6 2 1000000 100
+  create_index
+  send_load -kind update -connections 256 -phase 3s -window 3s
+  send_load -kind insert -connections 256 -phase 3s -window 3s
+  row_count=1
+  send_load -kind update -connections 400 -phase 2s -window 2s
+  send_load -kind update -connections 4 -phase 2s -window 2s
+}
+
 run_timeouts() {
   GOMAXPROCS=2 start_cluster 3 4 1000000 100
   create_index
