@@ -11,6 +11,9 @@ LINT := $(TOOLS)/golangci-lint-$(LINT_VERSION)/golangci-lint
 # MySQL 8.4. Without it and without micromamba, the tests that compare answers with it are skipped.
 export RANGEFILL_MYSQLD ?= $(if $(shell command -v micromamba),$(TOOLS)/mysql/bin/mysqld)
 
+# The S3-compatible server of the import tests, which are skipped without it and without micromamba.
+export RANGEFILL_RCLONE ?= $(if $(shell command -v micromamba),$(TOOLS)/rclone/bin/rclone)
+
 # Without ruff and without micromamba, the Python scripts are not linted.
 RUFF ?= $(or $(shell command -v ruff),$(if $(shell command -v micromamba),$(TOOLS)/ruff/bin/ruff))
 
@@ -38,6 +41,7 @@ test: lint test-unit test-process
 	@for program in mariadb mariadb-dump chromium python3; do command -v $$program >/dev/null || \
 		echo "skipped the tests that need $$program; .ci/run installs it"; done
 	@[ -n "$$RANGEFILL_MYSQLD" ] || echo "skipped the comparisons with MySQL 8.4; install micromamba or set RANGEFILL_MYSQLD"
+	@[ -n "$$RANGEFILL_RCLONE" ] || echo "skipped the tests of S3; install micromamba or set RANGEFILL_RCLONE"
 
 # The linter sets the tag faultinject, so go vet checks the one package that has other files without it.
 lint: $(LINT) $(RUFF)
@@ -46,7 +50,7 @@ lint: $(LINT) $(RUFF)
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
 	$(if $(RUFF),$(RUFF) check --no-cache test/knownbugs,@echo "skipped the Python linter; install ruff or micromamba")
 
-test-unit: $(RANGEFILL_MYSQLD)
+test-unit: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
 	GODEBUG=cpu.avx2=off CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 ./internal/encoding/block ./internal/jobs/sortrun
@@ -54,14 +58,14 @@ test-unit: $(RANGEFILL_MYSQLD)
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/platform/faults
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -run Safeguard ./test/simulation
 
-test-process: build $(RANGEFILL_MYSQLD)
+test-process: build $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	@RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -p 1 $(PROCESS_TESTS)
 
-test-race: $(RANGEFILL_MYSQLD)
+test-race: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	@$(RACE_TEST) -tags $(TAGS) $(UNIT_TESTS)
 
 # The full fault suite, and the reproductions of all known issues. Example: make chaos SEED=1 SEEDS=200 PARALLEL=4
-chaos: $(RANGEFILL_MYSQLD)
+chaos: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/chaos -parallel $(or $(PARALLEL),2) \
 		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/knownbugs -parallel $(or $(PARALLEL),2) -args -full
@@ -82,6 +86,9 @@ bench-plans: build
 # Only the server is needed, as the oracle of the differential tests.
 $(TOOLS)/mysql/bin/mysqld:
 	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/mysql mysql-server=8.4
+
+$(TOOLS)/rclone/bin/rclone:
+	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/rclone 'rclone>=1.69'
 
 $(TOOLS)/ruff/bin/ruff:
 	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/ruff ruff

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/importer"
+	"rangefill/internal/platform/concurrency"
 )
-
-const importRedrawInterval = 200 * time.Millisecond
 
 type importReport struct {
 	Table         string  `json:"table"`
@@ -29,10 +29,15 @@ func newImportCommand() *cobra.Command {
 		Short: "Bulk-load CSV or TSV files into an empty table",
 		Long: `Bulk-load CSV or TSV files, in any row order, into an empty table and its indexes.
 
+A FILE is a path on this machine, or a file:// or s3:// URL that the workers read. A URL
+may end with / or contain *. Files may be compressed with gzip or zstd.
+
+The import is a job; see 'rangefill job'. An interrupt cancels it.
 The table gets all rows or none. The delimiter and the header are detected; a value
 that can be read in two ways is an error that names the flag which decides it.`,
 		Example: `  rangefill import --dir /tmp/shop --table shop.customers customers.csv
-  rangefill import --dir /tmp/shop --table shop.customers --date-order dmy --decimal-separator , export-*.csv`,
+  rangefill import --dir /tmp/shop --table shop.customers --date-order dmy --decimal-separator , export-*.csv
+  rangefill import --join meta-1:7000 --certs-dir certs --table shop.orders 's3://exports/orders/*.csv.zst'`,
 		Args: cobra.MinimumNArgs(1),
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if options.Delimiter == `\t` || options.Delimiter == "tab" {
@@ -57,16 +62,19 @@ that can be read in two ways is an error that names the flag which decides it.`,
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", ". or , (default: detect)")
 	flags.StringVar(&options.Backslash, "backslash", "", `escape (decode \n, \t and \\, as database exports write them) or literal (default: literal unless ambiguous)`)
 	flags.StringVar(&options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2027 (default: detect per value)")
-	flags.StringVar(&options.TemporaryDirectory, "temp-dir", "", "directory for the sorted copy of the input (default $TMPDIR)")
-	addByteSizeFlag(command, &options.MemoryBytes, "memory-bytes", "memory for sorting (default 1GiB)")
+	for _, name := range []string{"temp-dir", "memory-bytes"} {
+		flags.String(name, "", "has no effect")
+		flags.Lookup(name).Hidden = true
+	}
 	requireFlags(command, "table")
 	return addJSONFlag(makeClientCommand(command, func(command *cobra.Command, client *admin.Client, paths []string) error {
 		table, err := client.GetTable(command.Context(), tableName)
 		if err != nil {
 			return err
 		}
+		options.IsFileSystemShared = client.Local != nil
 		startTime := time.Now()
-		stopProgress := startImportProgress(command.Context(), command.ErrOrStderr(), options.Progress)
+		stopProgress := startImportProgress(command.Context(), command.ErrOrStderr(), client.Jobs, options.Progress)
 		rowCount, err := importer.Import(command.Context(), client.Meta, table, paths, options)
 		stopProgress()
 		if err != nil {
@@ -82,32 +90,25 @@ that can be read in two ways is an error that names the flag which decides it.`,
 }
 
 // startImportProgress shows progress until the returned function is called.
-func startImportProgress(ctx context.Context, output io.Writer, progress *importer.Progress) (stop func()) {
+func startImportProgress(ctx context.Context, output io.Writer, jobs *queue.Client, progress *importer.Progress) (stop func()) {
 	display, interval := newProgressDisplay(output), plainLineInterval
 	if display.isTerminal {
-		interval = importRedrawInterval
+		interval = watchInterval
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for ticks := time.Tick(interval); ; {
-			select {
-			case <-ctx.Done():
-				display.redrawLines(nil, nil)
-				return
-			case <-ticks:
+		defer display.redrawLines(nil, nil)
+		for concurrency.Sleep(ctx, concurrency.System, interval) == nil {
+			job, err := jobs.GetStatus(ctx, progress.JobID.Load())
+			if err != nil || job.IsFinished() {
+				continue
 			}
-			readBytes := progress.ReadBytes.Load()
-			line := formatProgressBar("read", uint64(readBytes), uint64(max(readBytes, progress.InputBytes.Load()))) + " bytes"
-			if keyCount := progress.KeyCount.Load(); keyCount > 0 {
-				line = formatProgressBar("ingest", uint64(progress.WrittenKeyCount.Load()), uint64(keyCount)) + " rows and index entries"
+			if progress.IsUploading.Load() {
+				job.WaitReason = "uploaded " + formatCount(progress.UploadedBytes.Load()) + " bytes"
 			}
-			if display.isTerminal {
-				display.redrawLines(nil, []string{line})
-			} else {
-				display.printLine(line)
-			}
+			display.showJob(job)
 		}
 	}()
 	return func() {

@@ -7,6 +7,7 @@ import (
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/jobs/tableimport"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/rpc/pb"
 )
@@ -23,6 +24,7 @@ func MakeKinds(options sizing.Options) map[pb.JobKind]Kind {
 	return map[pb.JobKind]Kind{
 		pb.JobKind_JOB_KIND_INDEX_BUILD:  indexbuild.Kind{Planner: planner},
 		pb.JobKind_JOB_KIND_INDEX_DROP:   indexdrop.Kind{},
+		pb.JobKind_JOB_KIND_IMPORT:       tableimport.NewKind(planner),
 		pb.JobKind_JOB_KIND_INDEX_VERIFY: indexverify.Kind{Sizing: options},
 	}
 }

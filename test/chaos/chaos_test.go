@@ -217,7 +217,7 @@ func (cluster *testCluster) runSchedule(build *build, schedule []scheduledFault)
 	defer running.Wait()
 	for _, fault := range schedule {
 		status := build.waitUntil(fmt.Sprintf("the progress is %.2f", fault.progress), func(status *queue.JobStatus) bool {
-			return status.Progress >= fault.progress || status.State == "public"
+			return status.Progress >= fault.progress || status.State == "public" || status.State == "succeeded"
 		})
 		if isFinished(status) {
 			break

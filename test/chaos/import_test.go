@@ -17,8 +17,8 @@ import (
 	"rangefill/internal/platform/faults"
 )
 
-// The stores hold each import at its first file. One import is killed there; the other loses all
-// stores and the meta leader.
+// The stores hold each import at its first file. One client is killed there, during its upload; the other import
+// loses all stores and the meta leader.
 func TestImportIsAtomicUnderFaults(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
@@ -32,10 +32,10 @@ func TestImportIsAtomicUnderFaults(t *testing.T) {
 	require.NoError(t, os.WriteFile(csvPath, contents, 0o600))
 	cluster.executeAll(cluster.openSession(0, false), "CREATE TABLE shop.customers (id INT PRIMARY KEY, email VARCHAR(40), UNIQUE KEY by_email (email))")
 	var output bytes.Buffer
-	startImport := func() *exec.Cmd {
+	startImport := func(path string) *exec.Cmd {
 		wait := cluster.armTrigger(faults.Trigger{Point: "dataservice.put_file_synced", Action: faults.ActionPause}, cluster.getControllers(node.RoleStore)...)
-		command := cluster.makeCommand(cluster.makeStepContext(), "import", "--table", "shop.customers", csvPath)
-		command.Stdout, command.Stderr = &output, &output
+		command := cluster.makeCommand(cluster.makeStepContext(), "import", "--table", "shop.customers", path)
+		command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(contents), &output, &output
 		require.NoError(t, command.Start())
 		wait()
 		return command
@@ -48,7 +48,7 @@ func TestImportIsAtomicUnderFaults(t *testing.T) {
 
 	keyspaces, _, err := cluster.client.Meta.KV.List(cluster.makeStepContext(), metakv.KeyspacePrefix)
 	require.NoError(t, err)
-	command := startImport()
+	command := startImport("/dev/stdin")
 	require.NoError(t, command.Process.Kill())
 	require.Error(t, command.Wait())
 	killTime := time.Now()
@@ -58,9 +58,11 @@ func TestImportIsAtomicUnderFaults(t *testing.T) {
 		remaining, _, err := cluster.client.Meta.KV.List(ctx, metakv.KeyspacePrefix)
 		return expectTrue(err == nil && len(remaining) == len(keyspaces), "keyspace_count=%d, expected %d: error=%v", len(remaining), len(keyspaces), err)
 	})
+	cluster.checkNoResidue()
+	requireContents("0|0")
 	t.Logf("the partial data was dropped after %s", time.Since(killTime))
 
-	command = startImport()
+	command = startImport(csvPath)
 	restart := cutPower(append(cluster.getControllers(node.RoleStore), cluster.waitForNode("meta has a leader", cluster.findMetaLeader)))
 	cluster.sleep(5 * time.Second)
 	restart()

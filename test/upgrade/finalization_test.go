@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -120,6 +121,14 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	restartNodes(current, "meta-1 store-1 gateway-1")
 	restartNodes(current, "meta-2 meta-3 store-2 store-3 worker-1")
 	require.Contains(t, current.requireSuccess(t, "cluster status"), "not finalized: cluster_version=5")
+	csvPath := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(csvPath, []byte("1\n"), 0o600))
+	for _, statement := range []string{"CREATE DATABASE imports", "CREATE TABLE imports.earlier (id INT)", "CREATE TABLE imports.later (id INT)"} {
+		_, err := clustertest.OpenDatabase(t, current.Cluster).ExecContext(t.Context(), statement)
+		require.NoError(t, err, statement)
+	}
+	current.requireFailure(t, "import --table imports.earlier "+csvPath, "finalize-upgrade")
+	previous.requireSuccess(t, "import --table imports.earlier "+csvPath)
 
 	require.NoError(t, current.KillAll())
 	require.NoError(t, previous.StartAll(t.Context()))
@@ -155,6 +164,7 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	require.NoError(t, current.StartAll(t.Context()))
 	previous.requireFailure(t, "job list --connect-timeout 2s", "incompatible rangefill versions")
 	require.NotContains(t, current.requireSuccess(t, "cluster status"), "not finalized")
+	current.requireSuccess(t, "import --table imports.later "+csvPath)
 	restartNodes(current, "")
 }
 

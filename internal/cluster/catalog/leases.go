@@ -241,7 +241,7 @@ func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expi
 		return err
 	}
 	if table.IsOffline {
-		_, err = manager.catalog.waitUntilOnline(ctx, table.TableId)
+		_, err = manager.catalog.WaitUntilOnline(ctx, table.TableId)
 		return err
 	}
 	lease, err := manager.newLease(ctx, table)

@@ -31,7 +31,7 @@ func (catalog *Catalog) addReader(ctx context.Context, tableID uint64, reader *p
 	}
 	operations := []metakv.Operation{metakv.Put(makeIDKey(lockReaderPrefix, tableID), nil), metakv.Put(makeReaderKey(tableID, reader.HolderId), value)}
 	for {
-		table, err := catalog.waitUntilOnline(ctx, tableID)
+		table, err := catalog.WaitUntilOnline(ctx, tableID)
 		switch {
 		case err != nil:
 			return Table{}, err

@@ -142,7 +142,7 @@ func (catalog *Catalog) addLock(ctx context.Context, tableID uint64, lock *pb.Ta
 // updateLocks returns a version that update does not change. update must be idempotent.
 func (catalog *Catalog) updateLocks(ctx context.Context, tableID uint64, update func(next *pb.Table)) (Table, error) {
 	for {
-		current, err := catalog.waitUntilOnline(ctx, tableID)
+		current, err := catalog.WaitUntilOnline(ctx, tableID)
 		if err != nil {
 			return Table{}, err
 		}
@@ -340,8 +340,13 @@ func copyLockState(definition, source *pb.Table) *pb.Table {
 	return copied
 }
 
-// publishOfflineAfterUnlock is publishOffline, and accepts a newer version that differs only in its locks
-// and in the verifications that follow an upgrade.
+// HasDefinition reports whether the table differs from an earlier version only in its locks and in the verifications
+// that follow an upgrade.
+func (table Table) HasDefinition(earlier *pb.Table) bool {
+	return proto.Equal(copyUpgradeVerifications(copyLockState(earlier, table.Table), table.Table), table.Table)
+}
+
+// publishOfflineAfterUnlock is publishOffline, and accepts a newer version with the same definition.
 func (catalog *Catalog) publishOfflineAfterUnlock(ctx context.Context, current Table, markers ...metakv.Operation) (Table, error) {
 	for {
 		offline, publishError := catalog.publishOffline(ctx, current, nil, markers...)
@@ -352,7 +357,7 @@ func (catalog *Catalog) publishOfflineAfterUnlock(ctx context.Context, current T
 		if err != nil {
 			return Table{}, errors.Join(publishError, err)
 		}
-		if !proto.Equal(copyUpgradeVerifications(copyLockState(current.Table, latest.Table), latest.Table), latest.Table) {
+		if !latest.HasDefinition(current.Table) {
 			return Table{}, publishError
 		}
 		current = latest

@@ -279,7 +279,7 @@ func (catalog *Catalog) publishVersion(ctx context.Context, current Table, next 
 // UpdateTable publishes the result of update, which edits a copy of the current version and may be
 // called several times. It returns once every gateway uses the new version.
 func (catalog *Catalog) UpdateTable(ctx context.Context, tableID uint64, update func(next *pb.Table) error) (Table, error) {
-	return catalog.updateTable(ctx, func() (Table, error) { return catalog.waitUntilOnline(ctx, tableID) }, update)
+	return catalog.updateTable(ctx, func() (Table, error) { return catalog.WaitUntilOnline(ctx, tableID) }, update)
 }
 
 func (catalog *Catalog) updateTable(ctx context.Context, getCurrent func() (Table, error), update func(next *pb.Table) error) (Table, error) {

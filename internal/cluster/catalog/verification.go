@@ -64,7 +64,7 @@ func copyUpgradeVerifications(definition, source *pb.Table) *pb.Table {
 // updateMarks publishes the result of the idempotent update, if it differs, and waits until every gateway uses it.
 func (catalog *Catalog) updateMarks(ctx context.Context, tableID uint64, update func(next *pb.Table)) error {
 	for {
-		current, err := catalog.waitUntilOnline(ctx, tableID)
+		current, err := catalog.WaitUntilOnline(ctx, tableID)
 		if err != nil {
 			return err
 		}

@@ -27,3 +27,6 @@ var EarlyLockExpiry = Feature{Name: "the early expiry of a failed gateway's lock
 
 // ParallelCommits covers pb.KVRequest.IsDeferred, and forced commits.
 var ParallelCommits = Feature{Name: "parallel commits", MinVersion: 6}
+
+// ImportJob is pb.JobKind_JOB_KIND_IMPORT.
+var ImportJob = Feature{Name: "an import", MinVersion: 6}

@@ -115,6 +115,9 @@ func WithCounters(ctx context.Context, counters *Counters) context.Context {
 	return context.WithValue(ctx, countersKey{}, counters)
 }
 
+// CountTransfer records in the Counters of ctx that data has arrived from outside the cluster.
+func CountTransfer(ctx context.Context) { getCounters(ctx).TransferredMessageCount.Add(1) }
+
 func getCounters(ctx context.Context) *Counters {
 	if counters, isPresent := ctx.Value(countersKey{}).(*Counters); isPresent {
 		return counters

@@ -240,11 +240,18 @@ func (driver *Driver) WritePages(ctx context.Context, operations []metakv.Operat
 
 // PublishTable stores next and the operations in one transaction with table, the successor of the version current.
 func (driver *Driver) PublishTable(ctx context.Context, current catalog.Table, table *pb.Table, next *pb.Job, conditions []metakv.Condition, operations ...metakv.Operation) error {
-	jobConditions, jobOperations, err := driver.prepareWrite(ctx, next)
+	return driver.PublishWith(ctx, next, func(jobConditions []metakv.Condition, jobOperations []metakv.Operation) (catalog.Table, error) {
+		return driver.Catalog.PublishTable(ctx, current, table, append(jobConditions, conditions...), append(jobOperations, operations...)...)
+	})
+}
+
+// PublishWith stores next through publish, which must commit its arguments in one transaction with a table version.
+func (driver *Driver) PublishWith(ctx context.Context, next *pb.Job, publish func([]metakv.Condition, []metakv.Operation) (catalog.Table, error)) error {
+	conditions, jobOperations, err := driver.prepareWrite(ctx, next)
 	if err != nil {
 		return err
 	}
-	published, err := driver.Catalog.PublishTable(ctx, current, table, append(jobConditions, conditions...), append(jobOperations, operations...)...)
+	published, err := publish(conditions, jobOperations)
 	if err == nil {
 		driver.Job, driver.modRevision = next, published.Revision
 	}

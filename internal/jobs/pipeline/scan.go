@@ -17,6 +17,9 @@ import (
 
 // Run collects the records of one checkpoint of a scan, in any order.
 type Run struct {
+	// UpdateSubtask, if a Source sets it, records further results of the rows in the checkpoint.
+	UpdateSubtask func(subtask *pb.Subtask)
+
 	task                *execution
 	sortBytes, rowCount uint64
 }
@@ -39,14 +42,15 @@ func (run *Run) IsFull() bool {
 func (task *execution) runScan(ctx context.Context) error {
 	for {
 		startKey := task.Subtask.NextKey
-		nextKey, rowCount, err := task.readRows(ctx)
+		nextKey, rows, err := task.readRows(ctx)
 		if err != nil {
 			return err
 		}
 		task.FinishStage("read")
-		readDuration := task.GetCheckpointAge()
+		readDuration, rowCount := task.GetCheckpointAge(), rows.rowCount
 		work := worker.Checkpoint{NextKey: nextKey, RowCount: rowCount, Update: func(subtask *pb.Subtask) {
 			subtask.LastReadMicroseconds = uint64(readDuration.Microseconds())
+			rows.UpdateSubtask(subtask)
 			if subtask.IsRescan {
 				subtask.Counters.RescannedRowCount += rowCount
 			} else {
@@ -69,39 +73,39 @@ func (task *execution) runScan(ctx context.Context) error {
 }
 
 // readRows fills the builder with the records of one checkpoint's rows, which end before nextKey.
-func (task *execution) readRows(ctx context.Context) (nextKey []byte, rowCount uint64, err error) {
+func (task *execution) readRows(ctx context.Context) (nextKey []byte, run *Run, err error) {
 	rowLimit, sortBytes := sizing.GetRunCapacity(task.SlotBytes, task.Job.Plan)
 	rowLimit = min(rowLimit, task.Job.Plan.CheckpointRowLimit)
-	run := &Run{task: task, sortBytes: sortBytes}
+	run = &Run{UpdateSubtask: func(*pb.Subtask) {}, task: task, sortBytes: sortBytes}
 	task.buffers.builder.Reset()
 
 	span := task.Subtask.GetRemainingSpan()
 	for !span.IsEmpty() && run.rowCount < rowLimit && !run.IsFull() {
 		grant, err := task.AcquireRows(ctx, rowLimit-run.rowCount)
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		if grant == 0 {
 			break
 		}
 		if err := faults.Reach(ctx, "worker.scan.before_read"); err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		grantEnd := run.rowCount + grant
 		reachedKey, err := task.source.ReadRows(ctx, span, grant, run)
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		task.ReturnRows(grantEnd - min(run.rowCount, grantEnd))
 		if bytes.Equal(reachedKey, span.StartKey) {
 			if run.rowCount > 0 {
 				break
 			}
-			return nil, 0, fmt.Errorf("scan of %s with row_limit=%d made no progress", span.FormatHex(), grant)
+			return nil, nil, fmt.Errorf("scan of %s with row_limit=%d made no progress", span.FormatHex(), grant)
 		}
 		span = &pb.Span{StartKey: reachedKey, EndKey: span.EndKey}
 	}
-	return span.StartKey, run.rowCount, nil
+	return span.StartKey, run, nil
 }
 
 func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.RunPart, error) {

@@ -35,7 +35,9 @@ const (
 	// dataPrefix/JOB/{pages/INDEX, runs/NAME, obsolete/NAME}
 	dataPrefix = rootPrefix + "data/"
 	// partsPrefix/JOB/SUBTASK/NAME holds the output of a subtask, such as an unfinished combine. No one watches it.
-	partsPrefix   = "combined-parts/"
+	partsPrefix = "combined-parts/"
+	// inputPrefix/JOB/ holds the part of a submission that is too large for its record. No one watches it.
+	inputPrefix   = "job-inputs/"
 	historyPrefix = "job-history/"
 	rowLimitKey   = metakv.SettingPrefix + RowLimitSetting
 )
@@ -93,6 +95,9 @@ func MakeResultKey(jobID, subtaskID uint64) string {
 // MakeHoldKey returns the key with which a job keeps a snapshot from garbage collection.
 func MakeHoldKey(jobID uint64) string { return fmt.Sprintf("%sjob-%d", metakv.ReaderHoldPrefix, jobID) }
 
+// MakeInputPrefix returns the prefix of keys that a job's kind names, and that end with the job.
+func MakeInputPrefix(jobID uint64) string { return fmt.Sprintf("%s%010d/", inputPrefix, jobID) }
+
 // MakeWorkerKey returns the key of a worker's registration.
 func MakeWorkerKey(name string) string { return workerPrefix + name }
 
@@ -127,6 +132,7 @@ func MakeJobOperations(job *pb.Job) []metakv.Operation {
 			metakv.DeletePrefix(makeStatusPrefix(job.Id)),
 			metakv.DeletePrefix(makeDataPrefix(job.Id)),
 			metakv.DeletePrefix(MakeJobPartsPrefix(job.Id)),
+			metakv.DeletePrefix(MakeInputPrefix(job.Id)),
 			metakv.Delete(metakv.MakeRunOwnerKey(job.Id)),
 			metakv.Delete(MakeHoldKey(job.Id)),
 		}

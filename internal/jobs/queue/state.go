@@ -212,8 +212,11 @@ func (job *Job) GetObsoleteRuns() []Run {
 	return slices.SortedFunc(maps.Values(job.obsolete), func(left, right Run) int { return strings.Compare(left.Key, right.Key) })
 }
 
-// GetPlan returns the plan of a job that has left JOB_STEP_PLAN.
+// GetPlan returns the plan of a job, which is empty until its record has a Plan.
 func (job *Job) GetPlan() *Plan {
+	if job.Record.Plan == nil {
+		return &Plan{}
+	}
 	if job.plan == nil {
 		job.plan = &Plan{}
 		for pageIndex := range job.Record.Plan.GetPageCount() {

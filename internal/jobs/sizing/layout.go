@@ -39,6 +39,8 @@ const (
 	minSliceRowCount = 2
 	// Sorting and merging a key takes about as long as keyCostBytes more bytes of it.
 	keyCostBytes = 32
+	// A segment compresses text. A guess that is too high pauses a job at a full disk, but never refuses one that fits.
+	payloadCompressionRatio = 4
 	// Slices are as dense as their runs, not as the index.
 	typicalRunRowCount = 1 << 18
 
@@ -215,6 +217,9 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 		plan.RunBytesPerRow += uint64(math.Ceil(model.sampleBytes))
 		maxEncodedBytes = max(maxEncodedBytes, model.predictBytesPerEntry(min(rowCount, typicalRunRowCount)))
 	}
+	plan.EntryBytesPerRow += sample.OmittedBytesPerRow
+	plan.RunBytesPerRow += sample.OmittedBytesPerRow
+	maxEncodedBytes += float64(sample.OmittedBytesPerRow)
 
 	plan.ScanSlotBytes, plan.MergeSlotBytes = chooseSlotBytes(plan, workers)
 	var mergeSlotCount uint64
@@ -242,7 +247,7 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	partitionCount := ingestCount * partitionsPerSubtask
 
 	sampleRowCount := min(max(sampleRowsPerPartition*max(partitionCount, scanCount), minSampleRowCount),
-		rowCount, maxSampleRowCount, sampleBytes/max(plan.EntryBytesPerRow, 1))
+		rowCount, maxSampleRowCount, sampleBytes/max(plan.EntryBytesPerRow-sample.OmittedBytesPerRow, 1))
 	if sample, err = sampler.SampleRows(ctx, sampleRowCount, sampleBytes); err != nil {
 		return nil, err
 	}
@@ -266,6 +271,8 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 		result.indexBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(rowCount))
 		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(runRowCount))
 	}
+	result.indexBytes += rowCount * sample.OmittedBytesPerRow / payloadCompressionRatio
+	result.runBytes += rowCount * sample.OmittedBytesPerRow
 	result.runBytes += rowCount / runRowCount * indexCount * partitionCount * sortrun.SliceOverheadBytes
 	plan.EstimatedIndexBytes, plan.EstimatedRunBytes = result.indexBytes, result.runBytes
 	plan.IndexSizeRatio = min(float32(result.indexBytes)/float32(max(result.runBytes, 1)), 1)

@@ -31,6 +31,8 @@ type Sample struct {
 	Records []*block.Vector
 	// ShardCounts holds the shard count of each target. It may be nil if none is sharded.
 	ShardCounts []uint32
+	// OmittedBytesPerRow is the mean length of the payload that the Records of a row lack.
+	OmittedBytesPerRow uint64
 	// ReadBytesPerRow is what a scan reads of a row. It is at least 1.
 	ReadBytesPerRow uint64
 	// GetKey returns a record without its payload. It is nil if no record has one.
@@ -130,7 +132,7 @@ func sampleCutKeys(ctx context.Context, client *kvclient.Client, size *kvclient.
 	if err != nil && !errors.Is(err, kvclient.ErrStopScan) {
 		return nil, err
 	}
-	return chooseCutKeys(collectSorted(&sorter), partCount), nil
+	return chooseCutKeys(CollectSorted(&sorter), partCount), nil
 }
 
 // sampleTable receives about maxBytes of rows at a time, and stops early at twice as many bytes of keys.
@@ -162,15 +164,15 @@ func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient
 	if err != nil && !errors.Is(err, kvclient.ErrStopScan) {
 		return nil, err
 	}
-	result := &Sample{Positions: collectSorted(&rowKeys), ReadBytesPerRow: receivedBytes/max(receivedRowCount, 1) + 1}
+	result := &Sample{Positions: CollectSorted(&rowKeys), ReadBytesPerRow: receivedBytes/max(receivedRowCount, 1) + 1}
 	for position := range sorters {
-		result.Records = append(result.Records, collectSorted(&sorters[position]))
+		result.Records = append(result.Records, CollectSorted(&sorters[position]))
 	}
 	return result, nil
 }
 
-// collectSorted returns the sorter's distinct keys in ascending order.
-func collectSorted(sorter *sortrun.Sorter) *block.Vector {
+// CollectSorted returns the sorter's distinct keys in ascending order.
+func CollectSorted(sorter *sortrun.Sorter) *block.Vector {
 	sorted := &block.Vector{}
 	sorter.VisitSorted(func(batch *block.Vector) {
 		for index := range batch.Len() {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/platform/concurrency"
@@ -27,10 +29,11 @@ func (client *Client) listStores(ctx context.Context) (stores []registry.Store, 
 	return stores, err
 }
 
-// MarkAllIndexesUnverified must precede the acceptance of a loss. It first revokes the running bulk loads, which
+// MarkAllIndexesUnverified must precede the acceptance of a loss. It first ends the running imports and bulk loads, which
 // could publish keyspaces that have lost rows, or keep a table offline while they wait for the recovery.
 func (client *Client) MarkAllIndexesUnverified(ctx context.Context) error {
-	if err := bulkload.RevokeAll(ctx, client.Meta.KV); err != nil {
+	jobs := queue.NewClient(concurrency.System, client.Meta.KV)
+	if err := cmp.Or(jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_IMPORT), bulkload.RevokeAll(ctx, client.Meta.KV)); err != nil {
 		return fmt.Errorf("cancel the running imports: %w", err)
 	}
 	if err := catalog.New(concurrency.System, client.Meta.KV, catalog.AcceptingCluster{Cluster: client.Meta}).MarkAllIndexesUnverified(ctx); err != nil {

@@ -33,9 +33,6 @@ const (
 	closeTimeout = 5 * time.Second
 )
 
-// ErrTableNotEmpty means that the table to be filled has rows.
-var ErrTableNotEmpty = errors.New("table is not empty")
-
 // Load is one process's part in a bulk load. It is safe for concurrent use.
 type Load struct {
 	meta    *metaclient.Client
@@ -136,10 +133,9 @@ func (load *Load) PublishNewTable(ctx context.Context, definition *pb.Table) (ca
 }
 
 // PublishReplacement is PublishNewTable in place of an existing table, where next is current with
-// the load's keyspaces. It fails with ErrTableNotEmpty, or catalog.ErrConflict if the schema changed.
-// autoIncrement is above the loaded AUTO_INCREMENT values, or 0 if the table has no such column.
+// the load's keyspaces. It fails with catalog.ErrTableNotEmpty, or catalog.ErrConflict if the schema changed.
 // Once the table is found empty, it ignores the end of ctx, which would hide the outcome of the commit.
-func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table, autoIncrement uint64) (catalog.Table, error) {
+func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table, next *pb.Table) (catalog.Table, error) {
 	if err := load.sealTable(ctx, next); err != nil {
 		return catalog.Table{}, err
 	}
@@ -152,7 +148,7 @@ func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table,
 	stopCancellation := context.AfterFunc(ctx, cancel)
 	defer stopCancellation()
 	published, err := load.catalog.ReplaceKeyspaces(publicationContext, current, catalog.Replacement{
-		Next: next, Lease: load.session.GetLease(), AutoIncrement: autoIncrement,
+		Next: next, Lease: load.session.GetLease(),
 		Check: func(checkContext context.Context) error {
 			if err := load.CheckEmpty(checkContext, current); err != nil {
 				return err
@@ -169,15 +165,7 @@ func (load *Load) PublishReplacement(ctx context.Context, current catalog.Table,
 	return published, load.catalog.PersistOnMajority(publicationContext)
 }
 
-// CheckEmpty fails with ErrTableNotEmpty if the table has a row now.
+// CheckEmpty fails with catalog.ErrTableNotEmpty if the table has a row now.
 func (load *Load) CheckEmpty(ctx context.Context, table catalog.Table) error {
-	timestamp, err := load.meta.GetTimestamp(ctx)
-	if err != nil {
-		return err
-	}
-	lastKey, err := load.kv.GetLastKey(ctx, keys.MakeKeyspaceSpan(table.KeyspaceId), timestamp)
-	if err == nil && lastKey != nil {
-		return fmt.Errorf("%w: %s", ErrTableNotEmpty, table.GetQualifiedName())
-	}
-	return err
+	return table.CheckEmpty(ctx, load.kv)
 }

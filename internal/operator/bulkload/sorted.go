@@ -31,8 +31,6 @@ const (
 type Partitions struct {
 	// SplitSuffixes are the ascending range boundaries, without the keyspace prefix.
 	SplitSuffixes [][]byte
-	// Parallelism is the number of concurrent calls of WritePartition. 0 = by CPU count.
-	Parallelism int
 	// ShardIndex and ShardCount select every ShardCount-th partition. A ShardCount of 0 means 1.
 	ShardIndex, ShardCount int
 	// WritePartition adds the partition's rows in key order. Keys start with writer.GetKeyspaceID().
@@ -41,11 +39,8 @@ type Partitions struct {
 
 // WritePartitions ingests this shard's partitions into a keyspace of the load.
 func (load *Load) WritePartitions(ctx context.Context, keyspaceID uint32, partitions Partitions) error {
-	parallelism := partitions.Parallelism
-	if parallelism == 0 {
-		// Writers spend part of their time waiting for ingests.
-		parallelism = min(2*runtime.GOMAXPROCS(0), maxParallelism)
-	}
+	// Writers spend part of their time waiting for ingests.
+	parallelism := min(2*runtime.GOMAXPROCS(0), maxParallelism)
 	var startedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range parallelism {

@@ -2,6 +2,8 @@ package importer
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -11,11 +13,19 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/indexverify"
-	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/internal/platform/concurrency"
 )
+
+func writeFiles(t testing.TB, contents ...string) (paths []string) {
+	directory := t.TempDir()
+	for index, text := range contents {
+		paths = append(paths, filepath.Join(directory, fmt.Sprintf("%d.csv", index)))
+		require.NoError(t, os.WriteFile(paths[index], []byte(text), 0o600))
+	}
+	return paths
+}
 
 func TestImportIsAllOrNothing(t *testing.T) {
 	const rowCount = 30_000
@@ -33,7 +43,7 @@ func TestImportIsAllOrNothing(t *testing.T) {
 	importFiles := func(contents ...string) (int64, error) {
 		table, err := catalog.New(concurrency.System, meta.KV, meta).GetTable(ctx, "shop", "users")
 		require.NoError(t, err)
-		return Import(ctx, meta, table, writeFiles(t, contents...), Options{MemoryBytes: 16 << 20})
+		return Import(ctx, meta, table, writeFiles(t, contents...), Options{})
 	}
 	execute("CREATE DATABASE shop")
 	execute(`CREATE TABLE shop.users (id BIGINT PRIMARY KEY AUTO_INCREMENT, email VARCHAR(40) COLLATE utf8mb4_0900_ai_ci NOT NULL,
@@ -62,7 +72,7 @@ func TestImportIsAllOrNothing(t *testing.T) {
 	}
 
 	_, err = importFiles(contents.String())
-	require.ErrorIs(t, err, bulkload.ErrTableNotEmpty)
+	require.ErrorIs(t, err, catalog.ErrTableNotEmpty)
 	require.Eventually(t, func() bool {
 		records, _, err := meta.KV.List(ctx, metakv.KeyspacePrefix)
 		return err == nil && len(records) == 3

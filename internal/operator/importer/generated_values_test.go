@@ -36,7 +36,7 @@ func TestImportKeepsAndAdvancesAutoIncrement(t *testing.T) {
 			executeStatement("CREATE TABLE d." + name + " (id INT AUTO_INCREMENT, v INT, " + test.key + " (id)) AUTO_INCREMENT=100")
 			table, err := catalog.New(concurrency.System, meta.KV, meta).GetTable(ctx, "d", name)
 			require.NoError(t, err)
-			_, err = Import(ctx, meta, table, writeFiles(t, test.contents), Options{MemoryBytes: 16 << 20})
+			_, err = Import(ctx, meta, table, writeFiles(t, test.contents), Options{})
 			require.NoError(t, err)
 			var importedIDs string
 			require.NoError(t, database.QueryRowContext(ctx, "SELECT GROUP_CONCAT(id ORDER BY id) FROM d."+name).Scan(&importedIDs))
@@ -45,15 +45,4 @@ func TestImportKeepsAndAdvancesAutoIncrement(t *testing.T) {
 			require.Equal(t, test.nextID, executeStatement("INSERT INTO d."+name+" VALUES ()"))
 		})
 	}
-}
-
-func TestZeroIDNeedsFlag(t *testing.T) {
-	table := makeTable(t, "id int")
-	table.Columns[0].IsAutoIncrement = true
-	_, err := importRows(t, table, Options{}, "id\n-1\n0\n")
-	require.ErrorContains(t, err, "--keep-zero-ids")
-	require.ErrorContains(t, err, "line 3")
-	rows, err := importRows(t, table, Options{Format: Format{KeepsZeroIDs: true}}, "id\n-1\n0\n")
-	require.NoError(t, err)
-	require.Len(t, rows, 2)
 }

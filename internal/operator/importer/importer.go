@@ -1,162 +1,152 @@
-// Package importer loads CSV and TSV files, in any order, into an empty table and its indexes.
+// Package importer is the client of an import job. It names or uploads the files, and waits for the outcome.
 //
-// It converts chunks of the input in parallel, sorts rows and index entries through temporary
-// files, and ingests them into new keyspaces that replace the table's (package bulkload).
-//
-// Invariants:
-//   - The table gets all rows or none. A crash leaves no temporary file and no data in the cluster.
-//   - A value is stored as written or rejected; an ambiguous spelling is never guessed.
-//   - Of several bad values, the error names the first.
+// Invariant: it reports success exactly if the table has got the rows, also when it is interrupted.
 package importer
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
-	"rangefill/internal/operator/bulkload"
+	"rangefill/internal/jobs/csvinput"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/tableimport"
+	"rangefill/internal/platform/objectstore"
 	"rangefill/internal/rpc/pb"
-)
-
-const (
-	defaultMemoryBytes = 1 << 30
-	maxParallelism     = 16
 )
 
 // Options configures an import. The zero value detects the format.
 type Options struct {
-	Format
-	// TemporaryDirectory holds the sorted runs. Empty = the system's.
-	TemporaryDirectory string
-	// MemoryBytes is the approximate memory for sorting. 0 = 1 GiB.
-	MemoryBytes uint64
+	csvinput.Format
+	// IsFileSystemShared means that the workers see the files of this process, so that only pipes are uploaded.
+	IsFileSystemShared bool
 	// Progress, if set, is updated while the import runs.
 	Progress *Progress
 }
 
 // Progress may be read at any time.
 type Progress struct {
-	// InputBytes is the size of the regular files, of which ReadBytes are read.
-	InputBytes, ReadBytes atomic.Int64
-	// KeyCount is 0 until all input is read. Then it counts rows and index entries, of which
-	// WrittenKeyCount are written.
-	KeyCount, WrittenKeyCount atomic.Int64
+	// JobID is 0 until the job is queued.
+	JobID         atomic.Uint64
+	IsUploading   atomic.Bool
+	UploadedBytes atomic.Int64
 }
 
-// InputError locates a problem in a file.
-type InputError struct {
-	Path string
-	// Line and FieldNumber start at 1; 0 if the problem concerns no single one.
-	Line, FieldNumber int
-	ColumnName        string
-	Err               error
-}
-
-func (err *InputError) Error() string {
-	location := err.Path
-	if err.Line > 0 {
-		location += fmt.Sprintf(", line %d", err.Line)
-	}
-	if err.FieldNumber > 0 {
-		location += fmt.Sprintf(", column %d", err.FieldNumber)
-	}
-	if err.ColumnName != "" {
-		location += fmt.Sprintf(" (%s)", err.ColumnName)
-	}
-	return location + ": " + err.Err.Error()
-}
-
-// Unwrap returns the cause.
-func (err *InputError) Unwrap() error { return err.Err }
-
-// Import loads the files into table and returns the number of rows. It fails with an *InputError,
-// bulkload.ErrTableNotEmpty or catalog.ErrTableBusy, among others.
-func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, paths []string, options Options) (rowCount int64, err error) {
-	if err := table.CheckReplaceable(); err != nil {
-		return 0, err
-	}
-	next := catalog.CopyWithCurrentEncodings(table.Table)
-	input, err := newSortedInput(next.CloneVT(), paths, options)
-	if err != nil {
-		return 0, err
-	}
-	defer input.closeRuns()
-	load, err := bulkload.Begin(ctx, meta, kvclient.Connect(meta))
-	if err != nil {
-		return 0, err
-	}
-	defer load.Close(ctx)
-	defer func() { err = load.AnnotateError(ctx, err) }()
-	if err := load.CheckEmpty(ctx, table); err != nil {
-		return 0, err
-	}
-	if input.firstAutoIncrement, err = catalog.New(meta.Runtime, meta.KV, meta).GetAutoIncrement(ctx, table.Table); err != nil {
-		return 0, err
-	}
-	if err := input.sortFiles(ctx); err != nil || input.rowCount == 0 {
-		return 0, err
-	}
-	input.options.Progress.KeyCount.Store(input.rowCount * int64(len(input.streams)))
-	for position, stream := range input.streams {
-		keyspaceID, err := input.writeStream(ctx, load, stream)
+// Import loads paths and URLs into table and returns the number of rows. It fails with a *pb.JobFailure,
+// catalog.ErrTableNotEmpty or catalog.ErrTableBusy, among others. The end of ctx cancels the job.
+func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, sources []string, options Options) (rowCount int64, err error) {
+	options.Progress = cmp.Or(options.Progress, new(Progress))
+	for _, source := range sources {
+		if objectstore.IsURL(source) {
+			err = objectstore.ValidateURL(source)
+		} else {
+			_, err = os.Stat(source)
+		}
 		if err != nil {
 			return 0, err
 		}
-		if position == 0 {
-			next.KeyspaceId = keyspaceID
-		} else {
-			next.Indexes[position-1].KeyspaceId = keyspaceID
-		}
 	}
-	_, err = load.PublishReplacement(ctx, table, next, input.nextAutoIncrement)
-	if errors.Is(err, catalog.ErrConflict) {
-		return 0, fmt.Errorf("the schema of %s changed during the import, or the import lost its lease: %w", table.GetQualifiedName(), err)
-	}
-	return input.rowCount, err
-}
-
-func newSortedInput(table *pb.Table, paths []string, options Options) (*sortedInput, error) {
-	if err := options.Validate(); err != nil {
-		return nil, err
-	}
-	if len(paths) > maxFileCount {
-		return nil, fmt.Errorf("file_count=%d (expected at most %d)", len(paths), maxFileCount)
-	}
-	if options.MemoryBytes == 0 {
-		options.MemoryBytes = defaultMemoryBytes
-	}
-	if options.Progress == nil {
-		options.Progress = new(Progress)
-	}
-	for _, path := range paths {
-		information, err := os.Stat(path)
-		if err != nil {
-			return nil, err
-		}
-		options.Progress.InputBytes.Add(information.Size())
-	}
-	input := &sortedInput{paths: paths, options: options, parallelism: min(runtime.GOMAXPROCS(0), maxParallelism)}
-	return input, input.createStreams(table)
-}
-
-// writeStream creates the keyspace of the rows or of one index, and fills it.
-func (input *sortedInput) writeStream(ctx context.Context, load *bulkload.Load, stream *stream) (keyspaceID uint32, err error) {
-	splitSuffixes := stream.planPartitions(input.getPartitionBytes())
-	if keyspaceID, err = load.CreateKeyspace(ctx, splitSuffixes); err != nil {
+	submission, err := tableimport.BeginSubmission(ctx, meta, table, options.Format)
+	if err != nil {
 		return 0, err
 	}
-	return keyspaceID, load.WritePartitions(ctx, keyspaceID, bulkload.Partitions{
-		SplitSuffixes: splitSuffixes, Parallelism: input.getWriterCount(stream),
-		WritePartition: func(ctx context.Context, partitionIndex int, writer *bulkload.Writer) error {
-			return input.visitPartition(stream, splitSuffixes, partitionIndex, keyspaceID, func(key []byte, fields [][]byte) error {
-				return writer.AddRow(ctx, key, fields)
-			})
-		},
-	})
+	options.Progress.JobID.Store(submission.JobID)
+	jobs := queue.NewClient(meta.Runtime, meta.KV)
+	final, err := runJob(ctx, jobs, submission, sources, options)
+	// From here on, an interruption would hide the outcome.
+	ctx = context.WithoutCancel(ctx)
+	if err != nil {
+		// Only a job that has succeeded cannot be cancelled.
+		if cancelErr := jobs.Cancel(ctx, submission.JobID); !errors.Is(cancelErr, queue.ErrInvalidState) {
+			return 0, errors.Join(err, cancelErr)
+		}
+		if final, err = jobs.WaitForFinalRecord(ctx, submission.JobID); err != nil {
+			return 0, err
+		}
+	}
+	if final.Failure != nil {
+		return 0, final.Failure
+	}
+	return int64(final.Counters.ScannedRowCount), catalog.New(meta.Runtime, meta.KV, meta).PersistOnMajority(ctx)
+}
+
+// runJob returns the job's final record. A rollback of the job ends the upload.
+func runJob(ctx context.Context, jobs *queue.Client, submission *tableimport.Submission, sources []string, options Options) (*pb.Job, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// Nothing waits for this goroutine, because a read of a terminal or a pipe cannot be interrupted.
+	go func() {
+		defer submission.Close(ctx)
+		if err := addSources(ctx, submission, sources, options); err != nil {
+			cancel(err)
+		}
+	}()
+	final, err := jobs.WaitForFinalRecord(ctx, submission.JobID)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return final, nil
+}
+
+func addSources(ctx context.Context, submission *tableimport.Submission, sources []string, options Options) error {
+	for _, source := range sources {
+		if objectstore.IsURL(source) {
+			submission.AddURL("", source)
+		} else if err := addPath(ctx, submission, source, options); err != nil {
+			return err
+		}
+	}
+	options.Progress.IsUploading.Store(false)
+	return submission.Finish(ctx)
+}
+
+func addPath(ctx context.Context, submission *tableimport.Submission, path string, options Options) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if realPath, isFound := findRealPath(path, opened); isFound && options.IsFileSystemShared {
+		submission.AddURL(path, objectstore.MakeFileURL(realPath))
+		return nil
+	}
+	options.Progress.IsUploading.Store(true)
+	// Workers can divide only the decompressed text at will.
+	text, err := csvinput.DecompressStream(bufio.NewReader(file))
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := submission.UploadFile(ctx, path, text, func(byteCount int) { options.Progress.UploadedBytes.Add(int64(byteCount)) }); err != nil {
+		return err
+	}
+	current, err := file.Stat()
+	if err == nil && opened.Mode().IsRegular() && (current.Size() != opened.Size() || !current.ModTime().Equal(opened.ModTime())) {
+		return fmt.Errorf("%s has changed during its upload", path)
+	}
+	return err
+}
+
+// findRealPath returns a path of the opened regular file that other processes can use, which /dev/stdin is not.
+func findRealPath(path string, opened os.FileInfo) (realPath string, isFound bool) {
+	realPath, err := filepath.EvalSymlinks(path)
+	if err == nil {
+		realPath, err = filepath.Abs(realPath)
+	}
+	if err != nil || !opened.Mode().IsRegular() || strings.HasPrefix(realPath, "/dev/fd/") {
+		return "", false
+	}
+	found, err := os.Stat(realPath)
+	return realPath, err == nil && os.SameFile(opened, found)
 }

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,22 +14,20 @@ import (
 	"rangefill/internal/platform/concurrency"
 )
 
-// interruptingStore calls interrupt after the commit that brings a table back online, before its response.
+// interruptingStore calls interrupt when the job has finished, before the client learns that.
 type interruptingStore struct {
 	metakv.Store
 	interrupt context.CancelFunc
 }
 
-func (store interruptingStore) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
-	result, err := store.Store.Commit(ctx, conditions, operations...)
-	if slices.ContainsFunc(operations, func(operation metakv.Operation) bool {
-		return operation.IsDelete && strings.Contains(operation.Key, "/replacing/")
-	}) {
+func (store interruptingStore) Get(ctx context.Context, key string) (metakv.Entry, error) {
+	entry, err := store.Store.Get(ctx, key)
+	if strings.HasPrefix(key, "job-history/") && entry.Exists() {
 		if store.interrupt(); ctx.Err() != nil {
-			return metakv.CommitResult{}, ctx.Err()
+			return metakv.Entry{}, ctx.Err()
 		}
 	}
-	return result, err
+	return entry, err
 }
 
 func TestInterruptionDuringPublicationReportsSuccess(t *testing.T) {

@@ -28,6 +28,7 @@ const (
 	JobKind_JOB_KIND_INDEX_BUILD  JobKind = 0
 	JobKind_JOB_KIND_INDEX_DROP   JobKind = 1
 	JobKind_JOB_KIND_INDEX_VERIFY JobKind = 2
+	JobKind_JOB_KIND_IMPORT       JobKind = 3
 )
 
 // Enum value maps for JobKind.
@@ -36,11 +37,13 @@ var (
 		0: "JOB_KIND_INDEX_BUILD",
 		1: "JOB_KIND_INDEX_DROP",
 		2: "JOB_KIND_INDEX_VERIFY",
+		3: "JOB_KIND_IMPORT",
 	}
 	JobKind_value = map[string]int32{
 		"JOB_KIND_INDEX_BUILD":  0,
 		"JOB_KIND_INDEX_DROP":   1,
 		"JOB_KIND_INDEX_VERIFY": 2,
+		"JOB_KIND_IMPORT":       3,
 	}
 )
 
@@ -147,19 +150,25 @@ const (
 	JobStep_JOB_STEP_VALIDATE          JobStep = 6
 	// A DROP INDEX job has found its index.
 	JobStep_JOB_STEP_DROP JobStep = 7
+	// Workers find the record boundaries in an import's files.
+	JobStep_JOB_STEP_SURVEY JobStep = 20
+	// Workers count the rows between those boundaries, for generated values.
+	JobStep_JOB_STEP_COUNT JobStep = 21
 )
 
 // Enum value maps for JobStep.
 var (
 	JobStep_name = map[int32]string{
-		0: "JOB_STEP_PLAN",
-		1: "JOB_STEP_PUBLISH_WRITE_ONLY",
-		2: "JOB_STEP_CREATE_SUBTASKS",
-		3: "JOB_STEP_BACKFILL",
-		4: "JOB_STEP_SEAL",
-		5: "JOB_STEP_CREATE_VALIDATION",
-		6: "JOB_STEP_VALIDATE",
-		7: "JOB_STEP_DROP",
+		0:  "JOB_STEP_PLAN",
+		1:  "JOB_STEP_PUBLISH_WRITE_ONLY",
+		2:  "JOB_STEP_CREATE_SUBTASKS",
+		3:  "JOB_STEP_BACKFILL",
+		4:  "JOB_STEP_SEAL",
+		5:  "JOB_STEP_CREATE_VALIDATION",
+		6:  "JOB_STEP_VALIDATE",
+		7:  "JOB_STEP_DROP",
+		20: "JOB_STEP_SURVEY",
+		21: "JOB_STEP_COUNT",
 	}
 	JobStep_value = map[string]int32{
 		"JOB_STEP_PLAN":               0,
@@ -170,6 +179,8 @@ var (
 		"JOB_STEP_CREATE_VALIDATION":  5,
 		"JOB_STEP_VALIDATE":           6,
 		"JOB_STEP_DROP":               7,
+		"JOB_STEP_SURVEY":             20,
+		"JOB_STEP_COUNT":              21,
 	}
 )
 
@@ -218,6 +229,8 @@ const (
 	FailureKind_FAILURE_KIND_INDEX_REQUIRED FailureKind = 9
 	// A row has a value that the index does not support.
 	FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE FailureKind = 10
+	// An import's file is unreadable, has changed or has a bad row.
+	FailureKind_FAILURE_KIND_INVALID_INPUT FailureKind = 20
 )
 
 // Enum value maps for FailureKind.
@@ -234,6 +247,7 @@ var (
 		8:  "FAILURE_KIND_TOO_MANY_INDEXES",
 		9:  "FAILURE_KIND_INDEX_REQUIRED",
 		10: "FAILURE_KIND_UNSUPPORTED_VALUE",
+		20: "FAILURE_KIND_INVALID_INPUT",
 	}
 	FailureKind_value = map[string]int32{
 		"FAILURE_KIND_INTERNAL":           0,
@@ -247,6 +261,7 @@ var (
 		"FAILURE_KIND_TOO_MANY_INDEXES":   8,
 		"FAILURE_KIND_INDEX_REQUIRED":     9,
 		"FAILURE_KIND_UNSUPPORTED_VALUE":  10,
+		"FAILURE_KIND_INVALID_INPUT":      20,
 	}
 )
 
@@ -284,21 +299,27 @@ const (
 	SubtaskKind_SUBTASK_KIND_COMBINE  SubtaskKind = 1
 	SubtaskKind_SUBTASK_KIND_INGEST   SubtaskKind = 2
 	SubtaskKind_SUBTASK_KIND_VALIDATE SubtaskKind = 3
+	SubtaskKind_SUBTASK_KIND_SURVEY   SubtaskKind = 10
+	SubtaskKind_SUBTASK_KIND_COUNT    SubtaskKind = 11
 )
 
 // Enum value maps for SubtaskKind.
 var (
 	SubtaskKind_name = map[int32]string{
-		0: "SUBTASK_KIND_SCAN",
-		1: "SUBTASK_KIND_COMBINE",
-		2: "SUBTASK_KIND_INGEST",
-		3: "SUBTASK_KIND_VALIDATE",
+		0:  "SUBTASK_KIND_SCAN",
+		1:  "SUBTASK_KIND_COMBINE",
+		2:  "SUBTASK_KIND_INGEST",
+		3:  "SUBTASK_KIND_VALIDATE",
+		10: "SUBTASK_KIND_SURVEY",
+		11: "SUBTASK_KIND_COUNT",
 	}
 	SubtaskKind_value = map[string]int32{
 		"SUBTASK_KIND_SCAN":     0,
 		"SUBTASK_KIND_COMBINE":  1,
 		"SUBTASK_KIND_INGEST":   2,
 		"SUBTASK_KIND_VALIDATE": 3,
+		"SUBTASK_KIND_SURVEY":   10,
+		"SUBTASK_KIND_COUNT":    11,
 	}
 )
 
@@ -810,6 +831,7 @@ type Job struct {
 	//
 	//	*Job_VerificationPass
 	//	*Job_VerificationResult
+	//	*Job_Import
 	Details isJob_Details `protobuf_oneof:"details"`
 	// The indexes that cease to be public in the version that makes those of a build public.
 	ReplacedIndexes []*Index `protobuf:"bytes,40,rep,name=replaced_indexes,json=replacedIndexes,proto3" json:"replaced_indexes,omitempty"`
@@ -1035,6 +1057,15 @@ func (x *Job) GetVerificationResult() *VerificationResult {
 	return nil
 }
 
+func (x *Job) GetImport() *ImportDetails {
+	if x != nil {
+		if x, ok := x.Details.(*Job_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 func (x *Job) GetReplacedIndexes() []*Index {
 	if x != nil {
 		return x.ReplacedIndexes
@@ -1061,9 +1092,15 @@ type Job_VerificationResult struct {
 	VerificationResult *VerificationResult `protobuf:"bytes,24,opt,name=verification_result,json=verificationResult,proto3,oneof"`
 }
 
+type Job_Import struct {
+	Import *ImportDetails `protobuf:"bytes,30,opt,name=import,proto3,oneof"`
+}
+
 func (*Job_VerificationPass) isJob_Details() {}
 
 func (*Job_VerificationResult) isJob_Details() {}
+
+func (*Job_Import) isJob_Details() {}
 
 // Subtask is a span of work with its last checkpoint.
 type Subtask struct {
@@ -1098,7 +1135,8 @@ type Subtask struct {
 	// The claims that the owner has revoked. Each one doubles the stall timeout of the next.
 	RevocationCount uint32 `protobuf:"varint,20,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// The holders of the most recently revoked claims, oldest first and without repetitions.
-	RevokedWorkers []string `protobuf:"bytes,21,rep,name=revoked_workers,json=revokedWorkers,proto3" json:"revoked_workers,omitempty"`
+	RevokedWorkers []string      `protobuf:"bytes,21,rep,name=revoked_workers,json=revokedWorkers,proto3" json:"revoked_workers,omitempty"`
+	ImportResult   *ImportResult `protobuf:"bytes,30,opt,name=import_result,json=importResult,proto3" json:"import_result,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1262,6 +1300,13 @@ func (x *Subtask) GetRevocationCount() uint32 {
 func (x *Subtask) GetRevokedWorkers() []string {
 	if x != nil {
 		return x.RevokedWorkers
+	}
+	return nil
+}
+
+func (x *Subtask) GetImportResult() *ImportResult {
+	if x != nil {
+		return x.ImportResult
 	}
 	return nil
 }
@@ -1513,7 +1558,7 @@ var File_job_proto protoreflect.FileDescriptor
 
 const file_job_proto_rawDesc = "" +
 	"\n" +
-	"\tjob.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\x1a\fverify.proto\"R\n" +
+	"\tjob.proto\x12\trangefill\x1a\fcommon.proto\x1a\fimport.proto\x1a\fschema.proto\x1a\fverify.proto\"R\n" +
 	"\n" +
 	"JobFailure\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.rangefill.FailureKindR\x04kind\x12\x18\n" +
@@ -1551,7 +1596,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xaf\t\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xe3\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1583,10 +1628,11 @@ const file_job_proto_rawDesc = "" +
 	"\x04kind\x18\x15 \x01(\x0e2\x12.rangefill.JobKindR\x04kind\x12'\n" +
 	"\x0fis_irreversible\x18\x16 \x01(\bR\x0eisIrreversible\x12J\n" +
 	"\x11verification_pass\x18\x17 \x01(\v2\x1b.rangefill.VerificationPassH\x00R\x10verificationPass\x12P\n" +
-	"\x13verification_result\x18\x18 \x01(\v2\x1d.rangefill.VerificationResultH\x00R\x12verificationResult\x12;\n" +
+	"\x13verification_result\x18\x18 \x01(\v2\x1d.rangefill.VerificationResultH\x00R\x12verificationResult\x122\n" +
+	"\x06import\x18\x1e \x01(\v2\x18.rangefill.ImportDetailsH\x00R\x06import\x12;\n" +
 	"\x10replaced_indexes\x18( \x03(\v2\x10.rangefill.IndexR\x0freplacedIndexes\x12\x1e\n" +
 	"\vdrop_job_id\x18) \x01(\x04R\tdropJobIdB\t\n" +
-	"\adetails\"\xd6\x06\n" +
+	"\adetails\"\x94\a\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1608,7 +1654,8 @@ const file_job_proto_rawDesc = "" +
 	"\x17start_unix_microseconds\x18\x12 \x01(\x03R\x15startUnixMicroseconds\x12I\n" +
 	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\x12)\n" +
 	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCount\x12'\n" +
-	"\x0frevoked_workers\x18\x15 \x03(\tR\x0erevokedWorkersJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x0frevoked_workers\x18\x15 \x03(\tR\x0erevokedWorkers\x12<\n" +
+	"\rimport_result\x18\x1e \x01(\v2\x17.rangefill.ImportResultR\fimportResultJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xcc\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +
@@ -1631,18 +1678,19 @@ const file_job_proto_rawDesc = "" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
 	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
-	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*W\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*l\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_INDEX_BUILD\x10\x00\x12\x17\n" +
 	"\x13JOB_KIND_INDEX_DROP\x10\x01\x12\x19\n" +
-	"\x15JOB_KIND_INDEX_VERIFY\x10\x02*\x9d\x01\n" +
+	"\x15JOB_KIND_INDEX_VERIFY\x10\x02\x12\x13\n" +
+	"\x0fJOB_KIND_IMPORT\x10\x03*\x9d\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +
 	"\x10JOB_STATE_PAUSED\x10\x02\x12\x1a\n" +
 	"\x16JOB_STATE_ROLLING_BACK\x10\x03\x12\x19\n" +
 	"\x15JOB_STATE_ROLLED_BACK\x10\x04\x12\x17\n" +
-	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xcf\x01\n" +
+	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xf8\x01\n" +
 	"\aJobStep\x12\x11\n" +
 	"\rJOB_STEP_PLAN\x10\x00\x12\x1f\n" +
 	"\x1bJOB_STEP_PUBLISH_WRITE_ONLY\x10\x01\x12\x1c\n" +
@@ -1651,7 +1699,9 @@ const file_job_proto_rawDesc = "" +
 	"\rJOB_STEP_SEAL\x10\x04\x12\x1e\n" +
 	"\x1aJOB_STEP_CREATE_VALIDATION\x10\x05\x12\x15\n" +
 	"\x11JOB_STEP_VALIDATE\x10\x06\x12\x11\n" +
-	"\rJOB_STEP_DROP\x10\a*\xf2\x02\n" +
+	"\rJOB_STEP_DROP\x10\a\x12\x13\n" +
+	"\x0fJOB_STEP_SURVEY\x10\x14\x12\x12\n" +
+	"\x0eJOB_STEP_COUNT\x10\x15*\x92\x03\n" +
 	"\vFailureKind\x12\x19\n" +
 	"\x15FAILURE_KIND_INTERNAL\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_CANCELLED\x10\x01\x12\x1e\n" +
@@ -1664,12 +1714,16 @@ const file_job_proto_rawDesc = "" +
 	"\x1dFAILURE_KIND_TOO_MANY_INDEXES\x10\b\x12\x1f\n" +
 	"\x1bFAILURE_KIND_INDEX_REQUIRED\x10\t\x12\"\n" +
 	"\x1eFAILURE_KIND_UNSUPPORTED_VALUE\x10\n" +
-	"*r\n" +
+	"\x12\x1e\n" +
+	"\x1aFAILURE_KIND_INVALID_INPUT\x10\x14*\xa3\x01\n" +
 	"\vSubtaskKind\x12\x15\n" +
 	"\x11SUBTASK_KIND_SCAN\x10\x00\x12\x18\n" +
 	"\x14SUBTASK_KIND_COMBINE\x10\x01\x12\x17\n" +
 	"\x13SUBTASK_KIND_INGEST\x10\x02\x12\x19\n" +
-	"\x15SUBTASK_KIND_VALIDATE\x10\x03B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x15SUBTASK_KIND_VALIDATE\x10\x03\x12\x17\n" +
+	"\x13SUBTASK_KIND_SURVEY\x10\n" +
+	"\x12\x16\n" +
+	"\x12SUBTASK_KIND_COUNT\x10\vB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_job_proto_rawDescOnce sync.Once
@@ -1706,6 +1760,8 @@ var file_job_proto_goTypes = []any{
 	(*Span)(nil),               // 17: rangefill.Span
 	(*VerificationPass)(nil),   // 18: rangefill.VerificationPass
 	(*VerificationResult)(nil), // 19: rangefill.VerificationResult
+	(*ImportDetails)(nil),      // 20: rangefill.ImportDetails
+	(*ImportResult)(nil),       // 21: rangefill.ImportResult
 }
 var file_job_proto_depIdxs = []int32{
 	3,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
@@ -1721,20 +1777,22 @@ var file_job_proto_depIdxs = []int32{
 	0,  // 10: rangefill.Job.kind:type_name -> rangefill.JobKind
 	18, // 11: rangefill.Job.verification_pass:type_name -> rangefill.VerificationPass
 	19, // 12: rangefill.Job.verification_result:type_name -> rangefill.VerificationResult
-	16, // 13: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
-	4,  // 14: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	17, // 15: rangefill.Subtask.span:type_name -> rangefill.Span
-	17, // 16: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	12, // 17: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	9,  // 18: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
-	6,  // 19: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	17, // 20: rangefill.Run.span:type_name -> rangefill.Span
-	12, // 21: rangefill.Run.parts:type_name -> rangefill.RunPart
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 13: rangefill.Job.import:type_name -> rangefill.ImportDetails
+	16, // 14: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
+	4,  // 15: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
+	17, // 16: rangefill.Subtask.span:type_name -> rangefill.Span
+	17, // 17: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	12, // 18: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	9,  // 19: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	6,  // 20: rangefill.Subtask.events:type_name -> rangefill.JobEvent
+	21, // 21: rangefill.Subtask.import_result:type_name -> rangefill.ImportResult
+	17, // 22: rangefill.Run.span:type_name -> rangefill.Span
+	12, // 23: rangefill.Run.parts:type_name -> rangefill.RunPart
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_job_proto_init() }
@@ -1743,11 +1801,13 @@ func file_job_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_import_proto_init()
 	file_schema_proto_init()
 	file_verify_proto_init()
 	file_job_proto_msgTypes[5].OneofWrappers = []any{
 		(*Job_VerificationPass)(nil),
 		(*Job_VerificationResult)(nil),
+		(*Job_Import)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -235,6 +235,15 @@ func (m *Job_VerificationResult) CloneVT() isJob_Details {
 	return r
 }
 
+func (m *Job_Import) CloneVT() isJob_Details {
+	if m == nil {
+		return (*Job_Import)(nil)
+	}
+	r := new(Job_Import)
+	r.Import = m.Import.CloneVT()
+	return r
+}
+
 func (m *Subtask) CloneVT() *Subtask {
 	if m == nil {
 		return (*Subtask)(nil)
@@ -255,6 +264,7 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.StartUnixMicroseconds = m.StartUnixMicroseconds
 	r.LastCheckpointUnixMicroseconds = m.LastCheckpointUnixMicroseconds
 	r.RevocationCount = m.RevocationCount
+	r.ImportResult = m.ImportResult.CloneVT()
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -745,6 +755,31 @@ func (this *Job_VerificationResult) EqualVT(thatIface isJob_Details) bool {
 	return true
 }
 
+func (this *Job_Import) EqualVT(thatIface isJob_Details) bool {
+	that, ok := thatIface.(*Job_Import)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Import, that.Import; p != q {
+		if p == nil {
+			p = &ImportDetails{}
+		}
+		if q == nil {
+			q = &ImportDetails{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Subtask) EqualVT(that *Subtask) bool {
 	if this == that {
 		return true
@@ -841,6 +876,9 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.ImportResult.EqualVT(that.ImportResult) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1610,6 +1648,27 @@ func (m *Job_VerificationResult) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Job_Import) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Job_Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Import != nil {
+		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Subtask) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1639,6 +1698,18 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ImportResult != nil {
+		size, err := m.ImportResult.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.RevokedWorkers) > 0 {
 		for iNdEx := len(m.RevokedWorkers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2289,6 +2360,18 @@ func (m *Job_VerificationResult) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Job_Import) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Import != nil {
+		l = m.Import.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Subtask) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2365,6 +2448,10 @@ func (m *Subtask) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ImportResult != nil {
+		l = m.ImportResult.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4005,6 +4092,47 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				m.Details = &Job_VerificationResult{VerificationResult: v}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Details.(*Job_Import); ok {
+				if err := oneof.Import.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ImportDetails{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Details = &Job_Import{Import: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedIndexes", wireType)
@@ -4615,6 +4743,42 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RevokedWorkers = append(m.RevokedWorkers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportResult", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ImportResult == nil {
+				m.ImportResult = &ImportResult{}
+			}
+			if err := m.ImportResult.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

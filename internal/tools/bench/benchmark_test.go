@@ -1,15 +1,11 @@
 package bench
 
 import (
-	"bufio"
 	"database/sql"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -170,34 +166,4 @@ func runClosedLoop(b *testing.B, cluster *localcluster.Cluster, database *sql.DB
 	b.ReportMetric(1e6*usage.cpuSecondsByRole[node.RoleGateway]/float64(b.N), "gateway-us/op")
 	b.ReportMetric(latency.P50Milliseconds, "p50-ms")
 	b.ReportMetric(latency.P99Milliseconds, "p99-ms")
-}
-
-// BenchmarkImport measures `rangefill import` of five-column rows in random order.
-func BenchmarkImport(b *testing.B) {
-	path := filepath.Join(b.TempDir(), "orders.csv")
-	file, err := os.Create(path)
-	require.NoError(b, err)
-	output := bufio.NewWriter(file)
-	for _, id := range rand.Perm(int(*rowCountFlag)) {
-		createdAt := time.UnixMicro(1.7e15 + rand.Int64N(1e14)).UTC().Format("2006-01-02 15:04:05.000000")
-		fmt.Fprintf(output, "%d,%d,%s,%d,%d\n", id, rand.IntN(1e6), createdAt, rand.IntN(5), rand.IntN(1e6))
-	}
-	require.NoError(b, output.Flush())
-	require.NoError(b, file.Close())
-	cluster := startCluster(b)
-	database := clustertest.OpenDatabase(b, cluster)
-	executeStatement(b, database, "CREATE DATABASE shop")
-	executeStatement(b, database, `CREATE TABLE shop.orders (id BIGINT PRIMARY KEY, customer_id BIGINT NOT NULL,
-		created_at DATETIME(6) NOT NULL, status INT NOT NULL, amount_cents BIGINT NOT NULL)`)
-	for b.Loop() {
-		output, err := exec.CommandContext(b.Context(), clustertest.BuildBinary(b), "import", "--dir", cluster.Directory, "--table", "shop.orders", path).CombinedOutput()
-		require.NoError(b, err, string(output))
-		b.StopTimer()
-		var rowCount int64
-		require.NoError(b, database.QueryRowContext(b.Context(), "SELECT COUNT(*) FROM shop.orders").Scan(&rowCount))
-		require.Equal(b, *rowCountFlag, rowCount)
-		executeStatement(b, database, "TRUNCATE TABLE shop.orders")
-		b.StartTimer()
-	}
-	b.ReportMetric(float64(b.N)*float64(*rowCountFlag)/b.Elapsed().Seconds(), "rows/s")
 }

@@ -82,7 +82,7 @@ func createTable(ctx context.Context, meta *metaclient.Client, options LoadOptio
 	if errors.Is(err, catalog.ErrTableExists) && options.Shard.getCount() == 1 {
 		err = loader.fillExistingTable(ctx, meta, partitions)
 	}
-	if errors.Is(err, catalog.ErrTableExists) || errors.Is(err, bulkload.ErrTableNotEmpty) {
+	if errors.Is(err, catalog.ErrTableExists) || errors.Is(err, catalog.ErrTableNotEmpty) {
 		return fmt.Errorf("%w; run DROP TABLE %s first", err, QualifiedTableName)
 	}
 	return err
@@ -139,7 +139,7 @@ func (loader *loader) fillExistingTable(ctx context.Context, meta *metaclient.Cl
 	if err := load.WritePartitions(ctx, next.KeyspaceId, partitions); err != nil {
 		return err
 	}
-	_, err = load.PublishReplacement(ctx, table, next, 0)
+	_, err = load.PublishReplacement(ctx, table, next)
 	return err
 }
 

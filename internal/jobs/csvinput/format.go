@@ -1,4 +1,4 @@
-package importer
+package csvinput
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// Format holds what a file does not always reveal. Empty fields are detected.
+// Format holds what a file does not always reveal. Empty fields are detected. A job stores it under the names of the fields.
 type Format struct {
 	// Delimiter is one ASCII character.
 	Delimiter string
@@ -75,8 +75,13 @@ const (
 // layout describes one file.
 type layout struct {
 	Format
-	path      string
-	fileIndex int
+	textFormat
+	path     string
+	defaults []*pb.ImportDefault
+	// firstRow follows the titles and the header.
+	firstRow Position
+	// expansionRatio estimates the bytes of text per byte of the file.
+	expansionRatio float64
 	// hasPadding means that a space follows each delimiter.
 	hasPadding bool
 	// hasCRLFLines means that most lines of the first chunk end with CRLF.
@@ -321,17 +326,17 @@ func (layout *layout) hasValidRow(codec *rowcodec.Table, data []byte) bool {
 	return false
 }
 
-func (layout *layout) fillMissingColumns(codec *rowcodec.Table, headerLine int) (err error) {
+func (layout *layout) fillMissingColumns(codec *rowcodec.Table, headerLine int) error {
 	layout.defaultFields = make([][]byte, len(codec.Columns))
 	for index, column := range codec.Columns {
 		switch descriptor := column.Descriptor; {
 		case slices.Contains(layout.columnIndexes, index):
 		case descriptor.IsAutoIncrement || descriptor.IsHidden:
 			layout.generatedColumns = append(layout.generatedColumns, index)
+		case layout.defaults[index].Error != "":
+			return &InputError{Path: layout.path, Line: headerLine, Err: fmt.Errorf("the header lacks column %s, %s", descriptor.Name, layout.defaults[index].Error)}
 		default:
-			if layout.defaultFields[index], err = evaluateDefault(column); err != nil {
-				return &InputError{Path: layout.path, Line: headerLine, Err: fmt.Errorf("the header lacks column %s, %w", descriptor.Name, err)}
-			}
+			layout.defaultFields[index] = layout.defaults[index].Field
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package importer
+package csvinput
 
 import (
 	"strings"
@@ -16,7 +16,7 @@ type importCase struct {
 func runImportCases(t *testing.T, cases map[string]importCase) {
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
-			rows, err := importRows(t, makeTable(t, strings.Split(testCase.columns, "; ")...), Options{Format: testCase.format}, testCase.contents)
+			rows, err := importRows(t, makeTable(t, strings.Split(testCase.columns, "; ")...), testCase.format, testCase.contents)
 			if testCase.expectedError != "" {
 				require.ErrorContains(t, err, testCase.expectedError, "rows=%q", rows)
 				return
@@ -100,16 +100,9 @@ func TestMalformedFilesLeaveNoArtifacts(t *testing.T) {
 	})
 }
 
-func TestDuplicatesOfOneRunAreRejectedWhileSorting(t *testing.T) {
-	input, err := newSortedInput(makeTable(t, "id int", "value text"), writeFiles(t, strings.Repeat("0,a\n", 1000)), Options{})
-	require.NoError(t, err)
-	defer input.closeRuns()
-	require.ErrorContains(t, input.sortFiles(t.Context()), "line 2: duplicate primary key")
-}
-
 func TestDefaultThatDoesNotFitIsRejected(t *testing.T) {
 	table := makeTable(t, "id int", "value tinyint")
 	table.Columns[1].DefaultExpression = "(100 + 100)"
-	_, err := importRows(t, table, Options{}, "id\n1\n")
+	_, err := importRows(t, table, Format{}, "id\n1\n")
 	require.ErrorContains(t, err, "Out of range")
 }

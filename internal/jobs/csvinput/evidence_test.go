@@ -1,4 +1,4 @@
-package importer
+package csvinput
 
 import (
 	"fmt"
@@ -35,7 +35,7 @@ func TestValuesThatDependOnOtherValues(t *testing.T) {
 		"unknown backslash mode": {sqlType: "text", contents: "1,a\n", format: Format{Backslash: "yes"}, expectedError: "expected escape or literal"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			rows, err := importRows(t, makeTable(t, "id int", "value "+testCase.sqlType+"?"), Options{Format: testCase.format}, testCase.contents)
+			rows, err := importRows(t, makeTable(t, "id int", "value "+testCase.sqlType+"?"), testCase.format, testCase.contents)
 			if testCase.expectedError != "" {
 				require.ErrorContains(t, err, testCase.expectedError)
 				return
@@ -47,7 +47,7 @@ func TestValuesThatDependOnOtherValues(t *testing.T) {
 }
 
 func TestDecimalCommaInAnotherFileIsEvidence(t *testing.T) {
-	_, err := importRows(t, makeTable(t, "id int", "value double"), Options{}, "1\t1.250\n", "2\t0,5\n")
+	_, err := importRows(t, makeTable(t, "id int", "value double"), Format{}, "1\t1.250\n", "2\t0,5\n")
 	require.ErrorContains(t, err, "1.csv, line 1 implies a decimal comma")
 }
 
@@ -57,7 +57,7 @@ func TestEscapedLineBreaksDoNotEndChunks(t *testing.T) {
 	for id := range rowCount {
 		fmt.Fprintf(&contents, "%d\t%s\\\\\n", id, strings.Repeat("x\\\n", 400))
 	}
-	rows, err := importRows(t, makeTable(t, "id int", "value text"), Options{Format: Format{Backslash: backslashEscape}}, contents.String())
+	rows, err := importRows(t, makeTable(t, "id int", "value text"), Format{Backslash: backslashEscape}, contents.String())
 	require.NoError(t, err)
 	require.Len(t, rows, rowCount)
 	for id, row := range rows {

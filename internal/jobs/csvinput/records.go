@@ -1,4 +1,4 @@
-package importer
+package csvinput
 
 import (
 	"bytes"
@@ -12,25 +12,15 @@ import (
 )
 
 // recordReader returns records with their first line, which starts at 1, until io.EOF. isQuoted has one
-// element per field.
+// element per field. Both slices are valid until the next call.
 type recordReader func() (record []string, isQuoted []bool, line int, err error)
 
 func (layout *layout) newRecordReader(data []byte) recordReader {
 	if layout.Backslash == backslashEscape {
 		return layout.newEscapedRecordReader(data)
 	}
-	if layout.HasNoQuotes {
-		remaining, line := string(data), 0
-		return func() ([]string, []bool, int, error) {
-			if remaining == "" {
-				return nil, nil, line, io.EOF
-			}
-			var text string
-			text, remaining, _ = strings.Cut(remaining, "\n")
-			line++
-			record := strings.Split(strings.TrimRight(text, "\r"), layout.Delimiter)
-			return record, make([]bool, len(record)), line, nil
-		}
+	if layout.HasNoQuotes || !layout.hasPadding && bytes.IndexByte(data, '"') < 0 {
+		return newUnquotedRecordReader(string(data), layout.Delimiter[0])
 	}
 	reader := csv.NewReader(bytes.NewReader(data))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = rune(layout.Delimiter[0]), -1, true, layout.hasPadding
@@ -63,6 +53,27 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 			record[last] = strings.TrimRight(record[last], "\r")
 		}
 		return record, isQuoted, line, nil
+	}
+}
+
+func newUnquotedRecordReader(remaining string, delimiter byte) recordReader {
+	var record []string
+	var isQuoted []bool
+	line := 0
+	return func() ([]string, []bool, int, error) {
+		if remaining == "" {
+			return nil, nil, line, io.EOF
+		}
+		var text string
+		text, remaining, _ = strings.Cut(remaining, "\n")
+		fields, text := record[:0], strings.TrimRight(text, "\r")
+		for end := strings.IndexByte(text, delimiter); end >= 0; end = strings.IndexByte(text, delimiter) {
+			fields, text = append(fields, text[:end]), text[end+1:]
+		}
+		if record, line = append(fields, text), line+1; len(isQuoted) < len(record) {
+			isQuoted = make([]bool, len(record))
+		}
+		return record, isQuoted[:len(record)], line, nil
 	}
 }
 

@@ -1,4 +1,4 @@
-package importer
+package csvinput
 
 import (
 	"testing"
@@ -16,7 +16,7 @@ func TestWarningInCheckIsRejected(t *testing.T) {
 	} {
 		table := makeTable(t, "id int", "value varchar(10)")
 		table.Checks = []*pb.Check{{Name: "is_valid", Expression: expression, IsEnforced: true}}
-		_, err := importRows(t, table, Options{}, "id,value\n"+contents)
+		_, err := importRows(t, table, Format{}, "id,value\n"+contents)
 		assert.ErrorContains(t, err, "line 3: CHECK constraint is_valid", expression)
 	}
 }

@@ -1,4 +1,4 @@
-package importer
+package csvinput
 
 import (
 	"cmp"
@@ -89,14 +89,17 @@ type fieldParser func(destination []byte, text string) ([]byte, error)
 
 // rowConverter turns the records of one file into fields. It is not safe for concurrent use.
 type rowConverter struct {
-	codec   *rowcodec.Table
-	layout  *layout
-	parsers []fieldParser
+	codec        *rowcodec.Table
+	layout       *layout
+	parsers      []fieldParser
+	plainParsers []plainParser
+	// nullText is the spelling of NULL without its quotes.
+	nullText string
 	// fields has one element per column, valid until the next record.
 	fields [][]byte
 	buffer []byte
-	// position locates the current record for evidence, which ignores position 0.
-	position uint64
+	// location is that of the current record. The evidence ignores location 0.
+	location uint64
 	evidence formatEvidence
 }
 
@@ -104,7 +107,9 @@ func newRowConverter(codec *rowcodec.Table, layout *layout) *rowConverter {
 	converter := &rowConverter{codec: codec, layout: layout, fields: slices.Clone(layout.defaultFields), buffer: []byte{}}
 	for _, column := range codec.Columns {
 		converter.parsers = append(converter.parsers, newFieldParser(column, layout.Format))
+		converter.plainParsers = append(converter.plainParsers, converter.newPlainParser(column))
 	}
+	converter.nullText = strings.Trim(*cmp.Or(layout.NullText, new(defaultNullText)), `"`)
 	return converter
 }
 
@@ -122,6 +127,10 @@ func (converter *rowConverter) convertRecord(record []string, isQuoted []bool) *
 			columnIndex = layout.columnIndexes[position]
 		}
 		if columnIndex >= 0 {
+			if buffer, isPlain := converter.plainParsers[columnIndex](converter.buffer, text); isPlain && !converter.mayBeNull(text) {
+				converter.buffer, converter.fields[columnIndex] = buffer, buffer[len(converter.buffer):]
+				continue
+			}
 			if err := converter.convertField(position+1, columnIndex, text, isQuoted != nil && isQuoted[position]); err != nil {
 				descriptor := converter.codec.Columns[columnIndex].Descriptor
 				return &InputError{FieldNumber: position + 1, ColumnName: descriptor.Name,
@@ -135,9 +144,13 @@ func (converter *rowConverter) convertRecord(record []string, isQuoted []bool) *
 	return nil
 }
 
+func (converter *rowConverter) mayBeNull(text string) bool {
+	return text == converter.nullText || text != "" && (text[0] == '"' || text[len(text)-1] == '"')
+}
+
 func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text string, isQuoted bool) error {
 	column := converter.codec.Columns[columnIndex]
-	location := valueLocation{position: converter.position, fieldNumber: fieldNumber, columnName: column.Descriptor.Name, text: text}
+	location := valueLocation{recordLocation: converter.location, fieldNumber: fieldNumber, columnName: column.Descriptor.Name, text: text}
 	isNull, err := converter.detectNull(column, location, isQuoted)
 	if err != nil {
 		return err
@@ -217,18 +230,27 @@ func newFieldParser(column *rowcodec.Column, format Format) fieldParser {
 	case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_DATETIME:
 		return newTimeParser(column, format, convert)
 	case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT:
-		stringType := column.Type.(sql.StringType)
+		isStorable := newStorableTextTest(column)
 		return func(destination []byte, text string) ([]byte, error) {
 			if !utf8.ValidString(text) {
 				return nil, errors.New("it is not UTF-8; pass --encoding, such as --encoding windows-1252")
 			}
-			if wireType != sqltypes.Char && stringType.CharacterSet() == sql.CharacterSet_utf8mb4 && int64(len(text)) <= stringType.MaxCharacterLength() {
+			if isStorable(text) {
 				return append(destination, text...), nil
 			}
 			return convert(destination, text)
 		}
 	default:
 		return convert
+	}
+}
+
+// newStorableTextTest returns a function that is true only for texts that the column stores unchanged.
+func newStorableTextTest(column *rowcodec.Column) func(text string) bool {
+	stringType := column.Type.(sql.StringType)
+	isUnicode, isPadded, maxLength := stringType.CharacterSet() == sql.CharacterSet_utf8mb4, stringType.Type() == sqltypes.Char, stringType.MaxCharacterLength()
+	return func(text string) bool {
+		return isUnicode && int64(len(text)) <= maxLength && (!isPadded || !strings.HasSuffix(text, " ")) && utf8.ValidString(text)
 	}
 }
 
@@ -243,7 +265,7 @@ var booleanDigits = map[string]string{"true": "1", "t": "1", "yes": "1", "y": "1
 
 func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 	bitCount, isSigned := integerBitCounts[column.Type.Type()], column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_INTEGER
-	parseDigits := func(destination []byte, digits string) ([]byte, error) {
+	appendDigits := func(destination []byte, digits string) ([]byte, error) {
 		if isSigned && bitCount > 0 {
 			value, err := strconv.ParseInt(digits, 10, bitCount)
 			return rowcodec.AppendInteger(destination, value), err
@@ -261,7 +283,7 @@ func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 		if column.Type.Type() == sqltypes.Year && text != "0000" && strings.Contains(text, "0") && strings.Trim(text, "+0.,") == "" {
 			return nil, errors.New("it may be the year 2000 or the zero year; write 2000 or 0000")
 		}
-		if result, err := parseDigits(destination, text); err == nil {
+		if result, err := appendDigits(destination, text); err == nil {
 			return result, nil
 		}
 		if digit, isBoolean := booleanDigits[strings.ToLower(text)]; isBoolean && bitCount <= 8 {
@@ -278,7 +300,7 @@ func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 		if strings.Trim(fraction, "0") != "" {
 			return nil, errors.New("it is not an integer")
 		}
-		result, err := parseDigits(destination, digits)
+		result, err := appendDigits(destination, digits)
 		if err != nil {
 			return nil, errOutOfRange
 		}
@@ -286,14 +308,21 @@ func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 	}
 }
 
-func newTimeParser(column *rowcodec.Column, format Format, convert fieldParser) fieldParser {
-	isDate := column.Type.Type() == sqltypes.Date
+// newStorableTimeTest returns a function that is true only for times that the column needs neither to round nor to check.
+func newStorableTimeTest(column *rowcodec.Column) func(value time.Time) bool {
 	precision := time.Second
 	for range column.Type.(sql.DatetimeType).Precision() {
 		precision /= 10
 	}
 	// Every time type accepts this interval.
 	minTime, maxTime := time.Date(1971, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2038, 1, 1, 0, 0, 0, 0, time.UTC)
+	return func(value time.Time) bool {
+		return value.After(minTime) && value.Before(maxTime) && value.Nanosecond()%int(precision) == 0
+	}
+}
+
+func newTimeParser(column *rowcodec.Column, format Format, convert fieldParser) fieldParser {
+	isDate, isStorable := column.Type.Type() == sqltypes.Date, newStorableTimeTest(column)
 	return func(destination []byte, text string) ([]byte, error) {
 		value, err := parseTime(text, format.DateOrder)
 		switch {
@@ -301,7 +330,7 @@ func newTimeParser(column *rowcodec.Column, format Format, convert fieldParser) 
 			return nil, err
 		case isDate && !value.Equal(value.Truncate(24*time.Hour)):
 			return nil, errors.New("it has a time of day")
-		case value.After(minTime) && value.Before(maxTime) && value.Nanosecond()%int(precision) == 0:
+		case isStorable(value):
 			return rowcodec.AppendTime(destination, value), nil
 		default:
 			return convert(destination, value.Format("2006-01-02 15:04:05.999999999"))

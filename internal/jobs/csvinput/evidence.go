@@ -1,8 +1,9 @@
-package importer
+package csvinput
 
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -31,9 +32,9 @@ const (
 	evidenceKindCount
 )
 
-// valueLocation names a value in the input. Its position is 0 if there is none.
+// valueLocation names a value in the input. Its recordLocation is 0 if there is none.
 type valueLocation struct {
-	position         uint64
+	recordLocation   uint64
 	fieldNumber      int
 	columnName, text string
 }
@@ -42,18 +43,33 @@ type valueLocation struct {
 type formatEvidence [evidenceKindCount]valueLocation
 
 func (evidence *formatEvidence) recordValue(kind evidenceKind, location valueLocation) {
-	if location.position != 0 && (!evidence.hasValue(kind) || location.position < evidence[kind].position) {
+	if location.recordLocation != 0 && (!evidence.hasValue(kind) || location.recordLocation < evidence[kind].recordLocation) {
 		location.text = strings.Clone(location.text)
 		evidence[kind] = location
 	}
 }
 
-func (evidence *formatEvidence) hasValue(kind evidenceKind) bool { return evidence[kind].position != 0 }
+func (evidence *formatEvidence) hasValue(kind evidenceKind) bool {
+	return evidence[kind].recordLocation != 0
+}
 
-func (evidence *formatEvidence) mergeEvidence(other *formatEvidence) {
-	for kind, location := range other {
-		evidence.recordValue(evidenceKind(kind), location)
+// mergeStored adds a result of encodeValues.
+func (evidence *formatEvidence) mergeStored(values []*pb.ImportValue) {
+	for kind, value := range values {
+		evidence.recordValue(evidenceKind(kind), valueLocation{value.Location, int(value.FieldNumber), value.ColumnName, string(value.Text)})
 	}
+}
+
+// encodeValues keeps as much of each text as a message shows.
+func (evidence *formatEvidence) encodeValues() (values []*pb.ImportValue) {
+	if *evidence == (formatEvidence{}) {
+		return nil
+	}
+	for _, value := range evidence {
+		text := value.text[:min(len(value.text), maxQuotedValueRunes*utf8.UTFMax)]
+		values = append(values, &pb.ImportValue{Location: value.recordLocation, FieldNumber: uint32(value.fieldNumber), ColumnName: value.columnName, Text: []byte(text)})
+	}
+	return values
 }
 
 // recordNumber classifies a valid number that was read without Format.DecimalSeparator.
@@ -89,17 +105,16 @@ func (evidence *formatEvidence) recordText(location valueLocation, column *rowco
 }
 
 // checkEvidence rejects the first value whose reading the whole input contradicts or leaves open.
-func (input *sortedInput) checkEvidence() error {
-	evidence := &input.evidence
+func (input *Input) checkEvidence(evidence *formatEvidence) error {
 	rejectValue := func(kind evidenceKind, reason string) error {
 		location := evidence[kind]
-		path, line := input.locatePosition(location.position)
+		path, line := input.splitLocation(location.recordLocation)
 		return &InputError{Path: path, Line: line, FieldNumber: location.fieldNumber, ColumnName: location.columnName,
 			Err: fmt.Errorf("%s is ambiguous: %s", quoteValue(location.text), reason)}
 	}
 	switch {
 	case evidence.hasValue(assumedDecimalPoint) && evidence.hasValue(provenDecimalComma):
-		path, line := input.locatePosition(evidence[provenDecimalComma].position)
+		path, line := input.splitLocation(evidence[provenDecimalComma].recordLocation)
 		return rejectValue(assumedDecimalPoint, fmt.Sprintf("%s in %s, line %d implies a decimal comma; %s",
 			quoteValue(evidence[provenDecimalComma].text), path, line, decimalSeparatorAdvice))
 	case evidence.hasValue(roundedDecimalPoint) && !evidence.hasValue(provenDecimalPoint):

@@ -1,11 +1,7 @@
-package importer
+package csvinput
 
 import (
-	"bytes"
 	"fmt"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -27,54 +23,6 @@ func makeTable(t testing.TB, definitions ...string) *pb.Table {
 		table.Columns = append(table.Columns, column)
 	}
 	return table
-}
-
-func writeFiles(t testing.TB, contents ...string) (paths []string) {
-	directory := t.TempDir()
-	for index, text := range contents {
-		paths = append(paths, filepath.Join(directory, fmt.Sprintf("%d.csv", index)))
-		require.NoError(t, os.WriteFile(paths[index], []byte(text), 0o600))
-	}
-	return paths
-}
-
-// visitImport runs an import without a cluster, and calls visit with the keys of each stream in order.
-func visitImport(t testing.TB, table *pb.Table, options Options, paths []string, visit func(*sortedInput, []byte, [][]byte)) error {
-	input, err := newSortedInput(table, paths, options)
-	if err != nil {
-		return err
-	}
-	defer input.closeRuns()
-	if err := input.sortFiles(t.Context()); err != nil {
-		return err
-	}
-	for _, stream := range input.streams {
-		splitSuffixes := stream.planPartitions(input.getPartitionBytes())
-		for partitionIndex := range len(splitSuffixes) + 1 {
-			err := input.visitPartition(stream, splitSuffixes, partitionIndex, stream.keyspaceID, func(key []byte, fields [][]byte) error {
-				visit(input, key, fields)
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// importRows returns the rows with '|' between their values.
-func importRows(t testing.TB, table *pb.Table, options Options, contents ...string) (rows []string, err error) {
-	err = visitImport(t, table, options, writeFiles(t, contents...), func(input *sortedInput, _ []byte, fields [][]byte) {
-		var values []string
-		for index, field := range fields {
-			values = append(values, input.codec.Columns[index].FormatField(field))
-		}
-		if len(fields) > 0 {
-			rows = append(rows, strings.Join(values, "|"))
-		}
-	})
-	return rows, err
 }
 
 func makeOrdersTable(t testing.TB) *pb.Table {
@@ -103,7 +51,7 @@ func TestFileVariantsGiveTheSameRows(t *testing.T) {
 		"several files":    {header, "1|Al|2026/12/24|\n", strings.SplitAfter(body, "\n")[0]},
 	} {
 		t.Run(name, func(t *testing.T) {
-			rows, err := importRows(t, makeOrdersTable(t), Options{}, contents...)
+			rows, err := importRows(t, makeOrdersTable(t), Format{}, contents...)
 			require.NoError(t, err)
 			require.Equal(t, []string{"1|Al|2026-12-24 00:00:00|NULL", `2|Zoë, "Z"|2027-01-31 14:05:00|1234.50`}, rows)
 		})
@@ -115,7 +63,7 @@ func TestQuotedCRLFIsData(t *testing.T) {
 		"id,a,b\n\n1,\"p\r\nq\nr\",\"\r\n\"\n": "1|p\r\nq\nr|\r\n",
 		"id,a,b\r\n1,\"p\r\nq\",s\r\n":         "1|p\r\nq|s",
 	} {
-		rows, err := importRows(t, makeTable(t, "id bigint", "a varchar(20)", "b varchar(20)"), Options{}, content)
+		rows, err := importRows(t, makeTable(t, "id bigint", "a varchar(20)", "b varchar(20)"), Format{}, content)
 		require.NoError(t, err)
 		require.Equal(t, []string{expected}, rows)
 	}
@@ -124,7 +72,7 @@ func TestQuotedCRLFIsData(t *testing.T) {
 func TestNullDefaultOfNotNullColumnIsRejected(t *testing.T) {
 	table := makeTable(t, "id bigint", "a int")
 	table.Columns[1].DefaultExpression = "(NULLIF(1, 1))"
-	_, err := importRows(t, table, Options{}, "id\n1\n")
+	_, err := importRows(t, table, Format{}, "id\n1\n")
 	require.ErrorContains(t, err, "the column is NOT NULL")
 }
 
@@ -176,7 +124,7 @@ func TestValuesAreConvertedOrRejected(t *testing.T) {
 			if delimiter == "" {
 				delimiter = "\t"
 			}
-			rows, err := importRows(t, makeTable(t, "id int", "value "+testCase.sqlType+"?"), Options{Format: testCase.format},
+			rows, err := importRows(t, makeTable(t, "id int", "value "+testCase.sqlType+"?"), testCase.format,
 				"id"+delimiter+"value\n1"+delimiter+testCase.text+"\n")
 			if testCase.expectedError != "" {
 				require.ErrorContains(t, err, "0.csv, line 2")
@@ -204,15 +152,15 @@ func TestStructuralErrorsNameTheirCause(t *testing.T) {
 		"\n":                                              "the file is empty",
 		"a b c\n":                                         "no header names the columns",
 	} {
-		_, err := importRows(t, makeOrdersTable(t), Options{}, contents)
+		_, err := importRows(t, makeOrdersTable(t), Format{}, contents)
 		require.ErrorContains(t, err, expectedError, "contents=%q", contents)
 	}
-	_, err := importRows(t, makeTable(t, "code varchar(9)", "label text"), Options{}, "key,title\na,b\n")
+	_, err := importRows(t, makeTable(t, "code varchar(9)", "label text"), Format{}, "key,title\na,b\n")
 	require.ErrorContains(t, err, "--no-header")
 }
 
 func TestUnknownColumnsAreIgnoredOnRequest(t *testing.T) {
-	rows, err := importRows(t, makeTable(t, "id int"), Options{Format: Format{IgnoresUnknownColumns: true}}, "remarks,id,owner\nnone,4,Al\n")
+	rows, err := importRows(t, makeTable(t, "id int"), Format{IgnoresUnknownColumns: true}, "remarks,id,owner\nnone,4,Al\n")
 	require.NoError(t, err)
 	require.Equal(t, []string{"4"}, rows)
 }
@@ -225,14 +173,14 @@ func TestMissingColumnsGetDefaultsAndGeneratedValues(t *testing.T) {
 	for row := range rowCount {
 		fmt.Fprintf(&contents, "\"%d\n%s\"\n\n", row+1, strings.Repeat(`""`, 400))
 	}
-	rows, err := importRows(t, table, Options{}, "name\n"+contents.String())
+	rows, err := importRows(t, table, Format{}, "name\n"+contents.String())
 	require.NoError(t, err)
 	require.Len(t, rows, rowCount)
 	for index, row := range rows {
 		require.True(t, strings.HasPrefix(row, fmt.Sprintf("%d|%[1]d\n%s|new|NULL|2", index+1, strings.Repeat(`"`, 400))), "row=%q", row)
 	}
 	table.Columns[2].DefaultExpression = "(uuid())"
-	_, err = importRows(t, table, Options{}, "name\nAl\n")
+	_, err = importRows(t, table, Format{}, "name\nAl\n")
 	require.ErrorContains(t, err, "neither a constant")
 }
 
@@ -243,51 +191,33 @@ func TestCheckConstraintsAreEnforced(t *testing.T) {
 		{Name: "is_known", Expression: "(`state` IN ('new', 'paid'))", IsEnforced: true},
 		{Name: "is_ignored", Expression: "(`id` > 5)"},
 	}
-	rows, err := importRows(t, table, Options{}, "id,price,state\n1,0.01,new\n2,,paid\n")
+	rows, err := importRows(t, table, Format{}, "id,price,state\n1,0.01,new\n2,,paid\n")
 	require.NoError(t, err)
 	require.Equal(t, []string{"1|0.01|new", "2|NULL|paid"}, rows)
-	_, err = importRows(t, table, Options{}, "id,price,state\n1,1,new\n2,0,paid\n")
+	_, err = importRows(t, table, Format{}, "id,price,state\n1,1,new\n2,0,paid\n")
 	require.ErrorContains(t, err, "line 3: the row violates CHECK constraint is_positive")
-	_, err = importRows(t, table, Options{}, "id,price,state\n1,1,old\n")
+	_, err = importRows(t, table, Format{}, "id,price,state\n1,1,old\n")
 	require.ErrorContains(t, err, "line 2: the row violates CHECK constraint is_known")
 }
 
-func TestExternalSortOrdersRowsAndFindsDuplicates(t *testing.T) {
-	const rowCount = 200_000
-	table := makeTable(t, "id bigint", "code bigint?")
-	table.Indexes = []*pb.Index{{Name: "by_code", KeyspaceId: 2, IsUnique: true, Parts: []*pb.KeyPart{{ColumnIndex: 1}}}}
-	var contents strings.Builder
-	for line, id := range rand.New(rand.NewPCG(1, 2)).Perm(rowCount) {
-		if id%3 == 0 {
-			fmt.Fprintf(&contents, "%d,\n", id)
-		} else {
-			fmt.Fprintf(&contents, "%d,%d\n", id, line)
-		}
-	}
-	options := Options{MemoryBytes: 8 << 20}
-	var previousKey []byte
-	keyCount := 0
-	require.NoError(t, visitImport(t, table, options, writeFiles(t, contents.String()), func(_ *sortedInput, key []byte, _ [][]byte) {
-		require.Negative(t, bytes.Compare(previousKey, key))
-		previousKey, keyCount = bytes.Clone(key), keyCount+1
-	}))
-	require.Equal(t, 2*rowCount, keyCount)
-
-	ignoreKey := func(*sortedInput, []byte, [][]byte) {}
-	err := visitImport(t, table, options, writeFiles(t, "-1,-7\n"+contents.String(), "-2,-7\n"), ignoreKey)
-	require.ErrorContains(t, err, "1.csv, line 1: Duplicate entry '-7'")
-	err = visitImport(t, table, options, writeFiles(t, contents.String()+"x,1\n"+strings.Repeat("y,1\n", 1<<20)), ignoreKey)
-	require.ErrorContains(t, err, fmt.Sprintf("line %d, column 1 (id)", rowCount+1))
+func TestZeroIDNeedsFlag(t *testing.T) {
+	table := makeTable(t, "id int")
+	table.Columns[0].IsAutoIncrement = true
+	_, err := importRows(t, table, Format{}, "id\n-1\n0\n")
+	require.ErrorContains(t, err, "--keep-zero-ids")
+	require.ErrorContains(t, err, "line 3")
+	rows, err := importRows(t, table, Format{KeepsZeroIDs: true}, "id\n-1\n0\n")
+	require.NoError(t, err)
+	require.Len(t, rows, 2)
 }
 
-// BenchmarkConvertAndSort measures everything before the segment writer, per row.
-func BenchmarkConvertAndSort(b *testing.B) {
-	table := makeTable(b, "id bigint", "customer_id bigint", "created_at datetime(6)", "status int", "amount_cents bigint")
-	var contents strings.Builder
-	for _, id := range rand.Perm(b.N) {
-		fmt.Fprintf(&contents, "%d,%d,2026-03-%02d 10:%02d:00.%06d,%d,%d\n", id, id*7919%1000003, 1+id%28, id%60, id%1000000, id%5, id%99991)
-	}
-	paths := writeFiles(b, contents.String())
-	b.ResetTimer()
-	require.NoError(b, visitImport(b, table, Options{}, paths, func(*sortedInput, []byte, [][]byte) {}))
+func TestUniqueIndexAllowsOnlyRepeatedNulls(t *testing.T) {
+	table := makeTable(t, "id bigint", "code bigint?")
+	table.Indexes = []*pb.Index{{Name: "by_code", KeyspaceId: 2, IsUnique: true, Parts: []*pb.KeyPart{{ColumnIndex: 1}}}}
+	const contents = "1,\n2,7\n3,\n4,8\n"
+	rows, err := importRows(t, table, Format{}, contents)
+	require.NoError(t, err)
+	require.Len(t, rows, 4)
+	_, err = importRows(t, table, Format{}, contents, "-2,7\n")
+	require.EqualError(t, err, "1.csv, line 1: Duplicate entry '7' for key 'orders.by_code', also in 0.csv, line 2")
 }

@@ -1,0 +1,75 @@
+package csvinput
+
+import (
+	"context"
+
+	"rangefill/internal/encoding/block"
+)
+
+const (
+	sampleChunkBytes = 4 << 10
+	// maxSampledTupleBytes lets a sample of wide rows hold enough keys.
+	maxSampledTupleBytes = 256
+)
+
+// RowSample holds the sort records of some adjacent rows.
+type RowSample struct {
+	// Records holds the rows, whose tuples lack OmittedBytes together, and then the entries of each index.
+	Records      []block.Vector
+	OmittedBytes uint64
+	// StoredBytes is about what the rows take in their files.
+	StoredBytes float64
+
+	schema *Schema
+	// row holds the whole record of the current row.
+	row block.Vector
+}
+
+// GetRecords implements Output.
+func (sample *RowSample) GetRecords(targetIndex int) *block.Vector {
+	if targetIndex == 0 {
+		return &sample.row
+	}
+	return &sample.Records[targetIndex]
+}
+
+// FinishRow implements Output.
+func (sample *RowSample) FinishRow(int) (isFull bool) {
+	record := sample.row.At(0)
+	_, tuple := sample.schema.SplitRecord(record)
+	tupleEnd, omittedBytes := len(record)-keyLengthBytes, max(len(tuple)-maxSampledTupleBytes, 0)
+	sample.Records[0].Append(append(record[:tupleEnd-omittedBytes], record[tupleEnd:]...))
+	sample.OmittedBytes += uint64(omittedBytes)
+	sample.row.Reset()
+	return false
+}
+
+// SampleRows converts the rows from start until they take storedBytes of the files or their records exceed maxBytes.
+// It stops at end and at a bad record. In an unseekable file it starts with the first row instead.
+func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, storedBytes float64, maxBytes int) (*RowSample, error) {
+	sample := &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1), schema: encoder.schema}
+	encoder.chunkBytes = sampleChunkBytes
+	layout, err := encoder.input.getLayout(ctx, start.FileIndex)
+	if err == nil {
+		if !layout.isSeekable {
+			start.Offset = 0
+		}
+		_, err = encoder.visitRecords(ctx, start, end, func(record []string, isQuoted []bool, line int) error {
+			if sample.StoredBytes >= storedBytes || maxBytes+int(sample.OmittedBytes) < 0 {
+				return errStop
+			}
+			sizeBytes, err := encoder.encodeRecord(record, isQuoted, line, sample)
+			if maxBytes -= sizeBytes; err == nil {
+				sample.FinishRow(sizeBytes)
+			}
+			for _, field := range record {
+				sample.StoredBytes += float64(len(field)+1) / encoder.layout.expansionRatio
+			}
+			return err
+		})
+	}
+	if sample.row = (block.Vector{}); isInputError(err) {
+		return sample, nil
+	}
+	return sample, err
+}

@@ -1,0 +1,233 @@
+package csvinput
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// detectionBytes of a file's text decide its layout.
+	detectionBytes      = 1 << 20
+	readBufferBytes     = 32 << 10
+	maxRequestBytes     = 64 << 20
+	requestGrowthFactor = 16
+	byteOrderMark       = "\ufeff"
+)
+
+var errInvalidEncoding = errors.New("the text is not valid in its encoding, or holds U+FFFD; check --encoding, or convert the file to UTF-8")
+
+// rangeReader reads a file from offset with requests of growing size. It resumes a request that breaks after some progress.
+type rangeReader struct {
+	ctx                  context.Context
+	file                 File
+	offset, requestBytes int64
+	// expectedEnd limits the requests that start before it.
+	expectedEnd int64
+	body        io.ReadCloser
+	bodyOffset  int64
+	// err distinguishes a failed request from the damage that a decompressor reports for it.
+	err error
+}
+
+func (reader *rangeReader) Read(buffer []byte) (byteCount int, err error) {
+	for byteCount == 0 && len(buffer) > 0 && reader.err == nil {
+		if reader.offset >= reader.file.SizeBytes {
+			return 0, io.EOF
+		}
+		if reader.err = reader.ctx.Err(); reader.err == nil && reader.body == nil {
+			reader.openBody()
+		}
+		if reader.err != nil {
+			break
+		}
+		byteCount, err = reader.body.Read(buffer)
+		if reader.offset += int64(byteCount); err == nil {
+			continue
+		}
+		if reader.closeBody(); errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		if reader.offset == reader.bodyOffset {
+			reader.err = err
+		}
+	}
+	return byteCount, reader.err
+}
+
+func (reader *rangeReader) openBody() {
+	length := min(reader.requestBytes, reader.file.SizeBytes-reader.offset)
+	if reader.offset < reader.expectedEnd {
+		length = min(length, reader.expectedEnd-reader.offset)
+	}
+	reader.body, reader.err = reader.file.OpenRange(reader.ctx, reader.offset, length)
+	reader.bodyOffset, reader.requestBytes = reader.offset, min(requestGrowthFactor*reader.requestBytes, maxRequestBytes)
+}
+
+func (reader *rangeReader) closeBody() {
+	if reader.body != nil {
+		reader.body.Close()
+		reader.body = nil
+	}
+}
+
+// DecompressStream returns the contents of a gzip or zstd stream, or else source itself.
+func DecompressStream(source *bufio.Reader) (io.Reader, error) {
+	magic, err := source.Peek(4)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		return gzip.NewReader(source)
+	// The second form is a skippable frame, with which pzstd starts.
+	case string(magic) == "\x28\xb5\x2f\xfd" || string(magic) == "\x50\x2a\x4d\x18":
+		// Without concurrency, the decoder has no goroutine and needs no Close.
+		return zstd.NewReader(source, zstd.WithDecoderConcurrency(1))
+	default:
+		return source, nil
+	}
+}
+
+// textReader yields a file as UTF-8 with LF or CRLF line ends.
+type textReader struct {
+	source  *rangeReader
+	decoded io.Reader
+	textFormat
+}
+
+// textFormat describes how a file stores its text.
+type textFormat struct {
+	// isSeekable means that the text is the file's bytes after markBytes.
+	isSeekable bool
+	markBytes  int64
+	// isTranscoded means that a decoder writes U+FFFD for invalid input.
+	isTranscoded           bool
+	hasCarriageReturnLines bool
+}
+
+// openText starts at the first byte, and detects all of the textFormat but the line ends.
+func (input *Input) openText(ctx context.Context, fileIndex int64) (*textReader, error) {
+	text := &textReader{source: &rangeReader{ctx: ctx, file: input.Files[fileIndex], requestBytes: detectionBytes}}
+	stored := bufio.NewReaderSize(text.source, readBufferBytes)
+	decompressed, err := DecompressStream(stored)
+	if err != nil {
+		text.source.closeBody()
+		return nil, text.convertError(err)
+	}
+	encoded := bufio.NewReaderSize(decompressed, readBufferBytes)
+	start, err := encoded.Peek(len(byteOrderMark))
+	if err != nil && err != io.EOF {
+		text.source.closeBody()
+		return nil, text.convertError(err)
+	}
+	var decoder transform.Transformer = transform.Nop
+	if encoding, err := htmlindex.Get(input.format.Encoding); err == nil && encoding != unicode.UTF8 {
+		decoder = encoding.NewDecoder()
+	}
+	text.isTranscoded = decoder != transform.Nop || strings.HasPrefix(string(start), "\xff\xfe") || strings.HasPrefix(string(start), "\xfe\xff")
+	text.isSeekable, text.decoded = decompressed == stored && !text.isTranscoded, encoded
+	if text.isTranscoded {
+		text.decoded = transform.NewReader(encoded, unicode.BOMOverride(decoder))
+	} else if string(start) == byteOrderMark {
+		markBytes, _ := encoded.Discard(len(byteOrderMark)) // Peek has buffered them.
+		text.markBytes = int64(markBytes)
+	}
+	return text, nil
+}
+
+// convertError returns the error of a failed request, or else an *InputError.
+func (text *textReader) convertError(err error) error {
+	if text.source.err != nil {
+		return text.source.err
+	}
+	return &InputError{Path: text.source.file.Name, Err: fmt.Errorf("the file is damaged or truncated: %w", err)}
+}
+
+// appendText appends byteCount bytes, or fewer at the end of the file. data must have the capacity.
+func (text *textReader) appendText(data []byte, byteCount int) (_ []byte, isEnd bool, err error) {
+	start, end := len(data), len(data)+byteCount
+	// io.ReadFull would report the end of the file like a truncated compressed stream.
+	for len(data) < end && err == nil {
+		byteCount, err = text.decoded.Read(data[len(data):end])
+		data = data[:len(data)+byteCount]
+	}
+	if err != nil && err != io.EOF {
+		return nil, false, text.convertError(err)
+	}
+	if text.hasCarriageReturnLines {
+		replaceCarriageReturns(data[start:])
+	}
+	return data, err != nil, nil
+}
+
+func replaceCarriageReturns(data []byte) {
+	copy(data, bytes.ReplaceAll(data, []byte{'\r'}, []byte{'\n'}))
+}
+
+func countLines(data []byte) int64 { return int64(bytes.Count(data, []byte{'\n'})) }
+
+// checkEncoding takes text that follows lineCount lines.
+func (layout *layout) checkEncoding(data []byte, lineCount int64) error {
+	if !layout.isTranscoded {
+		return nil
+	}
+	if validText, _, isInvalid := bytes.Cut(data, []byte("\ufffd")); isInvalid {
+		return &InputError{Path: layout.path, Line: int(lineCount + countLines(validText) + 1), Err: errInvalidEncoding}
+	}
+	return nil
+}
+
+// getLayout reads the start of a file once per Input.
+func (input *Input) getLayout(ctx context.Context, fileIndex int64) (_ *layout, err error) {
+	cached := &input.layouts[fileIndex]
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if cached.layout == nil {
+		cached.layout, err = input.readLayout(ctx, fileIndex)
+	}
+	return cached.layout, err
+}
+
+func (input *Input) readLayout(ctx context.Context, fileIndex int64) (*layout, error) {
+	text, err := input.openText(ctx, fileIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer text.source.closeBody()
+	data, _, err := text.appendText(make([]byte, 0, detectionBytes), detectionBytes)
+	if err != nil {
+		return nil, err
+	}
+	result := &layout{
+		Format: input.format, textFormat: text.textFormat, path: text.source.file.Name, defaults: input.details.Defaults,
+		expansionRatio: float64(len(data)) / float64(max(text.source.offset, 1)),
+	}
+	// Excel's "CSV (Macintosh)" ends lines with a carriage return only.
+	if result.hasCarriageReturnLines = bytes.IndexByte(data, '\n') < 0 && bytes.IndexByte(data, '\r') >= 0; result.hasCarriageReturnLines {
+		replaceCarriageReturns(data)
+	}
+	if err := result.checkEncoding(data, 0); err != nil {
+		return nil, err
+	}
+	result.hasCRLFLines = result.Backslash == backslashEscape && hasMostlyCRLFLines(data)
+	skippedLineCount, err := detectLayout(input.codec, result, data)
+	if err != nil {
+		return nil, err
+	}
+	rows := data
+	for range skippedLineCount {
+		_, rows, _ = bytes.Cut(rows, []byte{'\n'})
+	}
+	result.firstRow = Position{FileIndex: fileIndex, Offset: int64(len(data) - len(rows)), LineCount: int64(skippedLineCount)}
+	return result, nil
+}

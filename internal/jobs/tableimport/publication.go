@@ -1,0 +1,103 @@
+package tableimport
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/pipeline"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// replacementLeaseTTL is how long a table stays offline if the owner crashes during the publication.
+const replacementLeaseTTL = 10 * time.Second
+
+// publishTable is JOB_STEP_SEAL.
+func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) error {
+	findings, err := input.checkFindings(driver.Mirror, driver.JobID)
+	if err != nil {
+		return err
+	}
+	if err := faults.Reach(ctx, "owner.before_seal"); err != nil {
+		return err
+	}
+	err = driver.RunWithWaitReason(ctx, "a replica has not yet applied the seal, or most stores are down", func() error {
+		if err := pipeline.SealTargets(ctx, driver); err != nil {
+			return err
+		}
+		return driver.Catalog.PersistOnMajority(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	current, err := driver.Catalog.WaitUntilOnline(ctx, driver.Job.TableId)
+	if err != nil {
+		return err
+	}
+	if !current.HasDefinition(driver.Job.GetImport().Table) {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "the schema of %s changed during the import", driver.Job.TableName)
+	}
+	err = replaceKeyspaces(ctx, driver, current, findings.GetNextAutoIncrement())
+	if errors.Is(err, catalog.ErrTableNotEmpty) {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "%v", err)
+	}
+	return err
+}
+
+func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog.Table, nextAutoIncrement uint64) error {
+	final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_SUCCEEDED)
+	if err != nil {
+		return err
+	}
+	final.Details = nil
+	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "published %d rows", final.Counters.ScannedRowCount)
+	if err := faults.Reach(ctx, "owner.before_publish"); err != nil {
+		return err
+	}
+	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, replacementLeaseTTL)
+	if err != nil {
+		return err
+	}
+	defer closeSession(ctx, driver.Runtime, session)
+	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
+		return driver.Catalog.ReplaceKeyspaces(ctx, current, catalog.Replacement{
+			Next: makeTargetTable(driver.Job, driver.Plan.ListKeyspaceIDs()), Lease: session.GetLease(), AutoIncrement: nextAutoIncrement,
+			Check:      func(ctx context.Context) error { return current.CheckEmpty(ctx, driver.KV) },
+			Conditions: conditions, Operations: operations,
+		})
+	})
+}
+
+// RollBackJob implements owner.Kind. It deletes the records of the keyspaces, whose tombstones exist since their creation.
+func (*Kind) RollBackJob(ctx context.Context, driver *owner.Driver) error {
+	if err := faults.Reach(ctx, "owner.before_rollback"); err != nil {
+		return err
+	}
+	final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_ROLLED_BACK)
+	if err != nil {
+		return err
+	}
+	if final.Details = nil; driver.Job.Plan == nil {
+		return driver.WriteJob(ctx, final, nil)
+	}
+	var conditions []metakv.Condition
+	var operations []metakv.Operation
+	table, err := driver.Catalog.WaitUntilOnline(ctx, driver.Job.TableId)
+	if err == nil {
+		conditions = append(conditions, table.RequireCurrent())
+	} else if !errors.Is(err, catalog.ErrTableNotFound) {
+		return err
+	}
+	// An old copy of etcd shows a job as unfinished that has published since, and the recovery repeats that publication.
+	if keyspaceIDs := driver.Plan.ListKeyspaceIDs(); table.GetKeyspaceId() != keyspaceIDs[0] {
+		for _, keyspaceID := range keyspaceIDs {
+			operations = append(operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
+		}
+	}
+	return driver.WriteJob(ctx, final, conditions, operations...)
+}

@@ -1,0 +1,175 @@
+package tableimport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/jobs/csvinput"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/pipeline"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sortrun"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/rpc/pb"
+)
+
+func startScan(ctx context.Context, driver *owner.Driver, input *jobInput) error {
+	timestamp, err := driver.KV.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	return pipeline.StartSubtasks(ctx, driver, &pb.Span{StartKey: csvinput.Position{}.EncodeKey(), EndKey: input.GetEnd().EncodeKey()}, timestamp)
+}
+
+// superviseScan is JOB_STEP_BACKFILL. It reports a bad record as soon as all earlier rows are known to be good.
+func superviseScan(ctx context.Context, driver *owner.Driver) error {
+	scans, _ := copySubtasks(driver.Mirror, driver.JobID, pb.SubtaskKind_SUBTASK_KIND_SCAN)
+	for _, scan := range scans {
+		if message := scan.Record.ImportResult.GetFindings().GetError(); message != "" {
+			return makeInputFailure("%s", message)
+		}
+		if !scan.Record.IsDone() {
+			break
+		}
+	}
+	return pipeline.SuperviseSubtasks(ctx, driver, func(context.Context, *pb.Subtask, uint64) ([]byte, uint64) { return nil, 0 })
+}
+
+// checkFindings requires that the mirror shows all rows as scanned.
+func (input *jobInput) checkFindings(mirror *queue.Mirror, jobID uint64) (findings *pb.ImportFindings, err error) {
+	findings = mergeFindings(mirror, jobID)
+	if err := input.CheckFindings(findings); err != nil {
+		return nil, makeInputFailure("%v", err)
+	}
+	return findings, nil
+}
+
+func mergeFindings(mirror *queue.Mirror, jobID uint64) (findings *pb.ImportFindings) {
+	scans, _ := copySubtasks(mirror, jobID, pb.SubtaskKind_SUBTASK_KIND_SCAN)
+	for _, scan := range scans {
+		findings = csvinput.MergeFindings(findings, scan.Record.ImportResult.GetFindings())
+	}
+	return findings
+}
+
+// runPipeline executes a scan, a combine or an ingest subtask.
+func runPipeline(ctx context.Context, task *worker.Execution, input *jobInput, permit *largeRowPermit) error {
+	keyspaceIDs := task.Plan.ListKeyspaceIDs()
+	schema, err := newSchema(makeTargetTable(task.Job, keyspaceIDs))
+	if err != nil {
+		return err
+	}
+	if task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_INGEST {
+		if _, err := input.checkFindings(task.Mirror, task.Job.Id); err != nil {
+			return err
+		}
+	}
+	if task.Subtask.Kind != pb.SubtaskKind_SUBTASK_KIND_SCAN && mergeFindings(task.Mirror, task.Job.Id).GetMaxRowBytes() >= csvinput.LargeRecordBytes {
+		if err := permit.acquireSlot(ctx); err != nil {
+			return err
+		}
+	}
+	source := &fileSource{task: task, encoder: input.NewEncoder(schema), batches: make([]block.Vector, len(keyspaceIDs))}
+	defer source.encoder.Close()
+	source.encoder.OnLargeRecord = permit.acquireSlot
+	return pipeline.RunSubtask(ctx, task, source, &tableTarget{Schema: schema, input: input})
+}
+
+// A batch of one target's records sorts and encodes faster than a mixed one.
+const maxBatchBytes = 768 << 10
+
+// fileSource implements pipeline.Source and csvinput.Output.
+type fileSource struct {
+	task    *worker.Execution
+	encoder *csvinput.Encoder
+	// batches holds, by target, the records that run lacks so far.
+	batches []block.Vector
+	run     *pipeline.Run
+	// rowCount counts the rows of the current ReadRows, and uncheckedBytes their records since the last flushBatches.
+	rowCount, rowLimit uint64
+	uncheckedBytes     int
+}
+
+// ReadRows implements pipeline.Source.
+func (source *fileSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit uint64, run *pipeline.Run) ([]byte, error) {
+	start, startErr := csvinput.DecodePosition(span.StartKey)
+	end, endErr := csvinput.DecodePosition(span.EndKey)
+	if err := cmp.Or(startErr, endErr); err != nil {
+		return nil, fmt.Errorf("%w: span %s: %w", worker.ErrDefect, span.FormatHex(), err)
+	}
+	source.run, source.rowCount, source.rowLimit = run, 0, rowLimit
+	reached, err := source.encoder.EncodeRows(ctx, start, end, source)
+	if err != nil {
+		return nil, err
+	}
+	source.flushBatches(0)
+	run.FinishRows(int(source.rowCount))
+	findings := source.encoder.GetFindings()
+	run.UpdateSubtask = func(subtask *pb.Subtask) {
+		subtask.ImportResult = &pb.ImportResult{Findings: csvinput.MergeFindings(subtask.ImportResult.GetFindings(), findings)}
+	}
+	return reached.EncodeKey(), nil
+}
+
+// GetRecords implements csvinput.Output.
+func (source *fileSource) GetRecords(targetIndex int) *block.Vector {
+	return &source.batches[targetIndex]
+}
+
+// FinishRow implements csvinput.Output.
+func (source *fileSource) FinishRow(sizeBytes int) (isFull bool) {
+	const checkIntervalBytes = 32 << 10
+	source.rowCount++
+	if source.uncheckedBytes += sizeBytes; source.uncheckedBytes >= checkIntervalBytes {
+		source.flushBatches(min(maxBatchBytes, int(source.task.SlotBytes)/8/len(source.batches)))
+		isFull = source.run.IsFull() || source.task.IsCheckpointDue()
+	}
+	return isFull || source.rowCount == source.rowLimit
+}
+
+func (source *fileSource) flushBatches(minBytes int) {
+	source.uncheckedBytes = 0
+	for target := range source.batches {
+		if batch := &source.batches[target]; batch.GetSizeBytes()+sortrun.OverheadBytesPerKey*batch.Len() >= minBytes {
+			source.run.GetRecords().AppendRange(batch, 0, batch.Len())
+			source.run.FinishRows(0)
+			batch.Reset()
+		}
+	}
+}
+
+// tableTarget implements pipeline.Target.
+type tableTarget struct {
+	*csvinput.Schema
+	input   *jobInput
+	fields  [][]byte
+	entries block.Vector
+}
+
+// WriteRecords implements pipeline.Target.
+func (target *tableTarget) WriteRecords(writer *segment.Writer, sorted *block.Vector) (err error) {
+	target.entries.Reset()
+	for index := range sorted.Len() {
+		key, tuple := target.SplitRecord(sorted.At(index))
+		if tuple == nil {
+			target.entries.Append(key)
+			continue
+		}
+		if target.fields, err = keys.SplitTuple(target.fields[:0], tuple); err != nil {
+			return err
+		}
+		if err := writer.Add(key, target.fields); err != nil {
+			return err
+		}
+	}
+	return writer.AddKeys(&target.entries)
+}
+
+// NewChecker implements pipeline.Target.
+func (target *tableTarget) NewChecker() pipeline.Checker {
+	return target.input.NewDuplicateChecker(target.Schema)
+}

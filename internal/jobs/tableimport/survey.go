@@ -1,0 +1,164 @@
+package tableimport
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"rangefill/internal/jobs/csvinput"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// Below minSurveyPieceCount, a subtask's round trips would cost more than its pieces.
+	minSurveyPieceCount   = 32
+	maxSurveySubtaskCount = 1024
+)
+
+// encodeIndex returns the key of a piece for a survey subtask, or of a boundary for a count subtask.
+func encodeIndex(index int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(index)) }
+
+func decodeIndex(key []byte) int { return int(binary.BigEndian.Uint32(key)) }
+
+// startSurvey is JOB_STEP_PLAN. It fixes the files and their versions.
+func startSurvey(ctx context.Context, driver *owner.Driver) error {
+	files, err := readPages(ctx, driver.Metadata, driver.JobID, sourceList, driver.Job.GetImport().SourcePageCount)
+	if err != nil {
+		return err
+	}
+	err = driver.RunWithWaitReason(ctx, "listing the files", func() (err error) {
+		files, err = listFiles(ctx, driver.Runtime, driver.Name, files)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	input, err := newJobInput(driver.Job, files, cluster{})
+	if err != nil {
+		return err
+	}
+	pages := makePages(driver.JobID, fileList, files)
+	lastPage, err := driver.WritePages(ctx, pages)
+	if err == nil {
+		err = driver.WriteJob(ctx, driver.Job.CloneVT(), nil, lastPage...)
+	}
+	if err != nil {
+		return err
+	}
+	return addSurveySubtasks(ctx, driver, pb.SubtaskKind_SUBTASK_KIND_SURVEY, len(input.pieces), func(next *pb.Job) {
+		next.Step, next.GetImport().FilePageCount = pb.JobStep_JOB_STEP_SURVEY, uint32(len(pages))
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "found %d files with %d bytes", len(files), input.GetSizeBytes())
+	})
+}
+
+// addSurveySubtasks divides the indexes below indexCount among the workers' slots.
+func addSurveySubtasks(ctx context.Context, driver *owner.Driver, kind pb.SubtaskKind, indexCount int, update func(next *pb.Job)) error {
+	workers, err := driver.WaitForWorkers(ctx)
+	if err != nil {
+		return err
+	}
+	slotCount := 0
+	for _, registration := range workers {
+		slotCount += int(registration.SlotCount)
+	}
+	var cutKeys [][]byte
+	for part, partCount := 1, min(indexCount/minSurveyPieceCount, slotCount, maxSurveySubtaskCount); part < partCount; part++ {
+		cutKeys = append(cutKeys, encodeIndex(part*indexCount/partCount))
+	}
+	return driver.AddSubtasks(ctx, owner.MakeSubtasks(kind, &pb.Span{StartKey: encodeIndex(0), EndKey: encodeIndex(indexCount)}, cutKeys, 1), update)
+}
+
+// superviseSurvey is JOB_STEP_SURVEY and JOB_STEP_COUNT.
+func (kind *Kind) superviseSurvey(ctx context.Context, driver *owner.Driver, input *jobInput) error {
+	var isDone bool
+	current, err := driver.WaitForSnapshot(ctx, func(job *queue.Job) bool {
+		isDone = !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SURVEY) && !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COUNT)
+		return isDone
+	})
+	if err != nil {
+		return err
+	}
+	if !isDone {
+		return driver.SuperviseClaims(ctx, current)
+	}
+	boundaries := input.listBoundaries(current.Subtasks)
+	mayGenerate := slices.ContainsFunc(driver.Job.GetImport().Table.Columns, func(column *pb.Column) bool { return column.IsAutoIncrement || column.IsHidden })
+	// No generated value depends on the count of the last span.
+	if spanCount := len(boundaries) - 2; mayGenerate && spanCount > 0 && driver.Job.Step == pb.JobStep_JOB_STEP_SURVEY {
+		return addSurveySubtasks(ctx, driver, pb.SubtaskKind_SUBTASK_KIND_COUNT, spanCount, func(next *pb.Job) { next.Step = pb.JobStep_JOB_STEP_COUNT })
+	}
+	return kind.planPipeline(ctx, driver, input, boundaries)
+}
+
+// listBoundaries requires all surveys. The subtasks of each kind ascend, because none is split.
+func (input *jobInput) listBoundaries(subtasks []queue.Subtask) []csvinput.Boundary {
+	var surveys []*pb.PieceSurvey
+	var rowCounts []uint64
+	for _, subtask := range subtasks {
+		surveys = append(surveys, subtask.Record.ImportResult.GetPieces()...)
+		rowCounts = append(rowCounts, subtask.Record.ImportResult.GetGeneratedRowCounts()...)
+	}
+	boundaries := input.FindBoundaries(input.pieceBytes, surveys)
+	for index, rowCount := range rowCounts {
+		boundaries[index+1].GeneratedRowCount = boundaries[index].GeneratedRowCount + int64(rowCount)
+	}
+	return boundaries
+}
+
+// copySubtasks returns the subtasks of one kind.
+func copySubtasks(mirror *queue.Mirror, jobID uint64, kind pb.SubtaskKind) (subtasks []queue.Subtask, isActive bool) {
+	mirror.ReadState(func(state *queue.State) {
+		job := state.GetJob(jobID)
+		if isActive = job != nil; isActive {
+			subtasks = slices.DeleteFunc(slices.Clone(job.GetSubtasks()), func(subtask queue.Subtask) bool { return subtask.Kind != kind })
+		}
+	})
+	return subtasks, isActive
+}
+
+// runSurvey executes a survey or a count subtask.
+func runSurvey(ctx context.Context, task *worker.Execution, input *jobInput, permit *largeRowPermit) error {
+	reader := input.NewReader()
+	defer reader.Close()
+	reader.OnLargeRecord = permit.acquireSlot
+	if task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_SURVEY {
+		return appendResults(ctx, task, func(result *pb.ImportResult, index int) error {
+			survey, err := reader.SurveyPiece(ctx, input.pieces[index])
+			result.Pieces = append(result.Pieces, survey)
+			return err
+		})
+	}
+	surveys, isActive := copySubtasks(task.Mirror, task.Job.Id, pb.SubtaskKind_SUBTASK_KIND_SURVEY)
+	if !isActive {
+		return worker.ErrClaimEnded
+	}
+	boundaries := input.listBoundaries(surveys)
+	return appendResults(ctx, task, func(result *pb.ImportResult, index int) error {
+		rowCount, err := reader.CountGeneratedRows(ctx, boundaries[index].Position, boundaries[index+1].Position)
+		result.GeneratedRowCounts = append(result.GeneratedRowCounts, rowCount)
+		return err
+	})
+}
+
+// appendResults calls appendResult for each remaining index of the subtask, and commits checkpoints until the claim ends.
+func appendResults(ctx context.Context, task *worker.Execution, appendResult func(result *pb.ImportResult, index int) error) error {
+	result := &pb.ImportResult{}
+	if task.Subtask.ImportResult != nil {
+		result = task.Subtask.ImportResult.CloneVT()
+	}
+	for index, endIndex := decodeIndex(task.Subtask.NextKey), decodeIndex(task.Subtask.Span.EndKey); ; {
+		if err := appendResult(result, index); err != nil {
+			return err
+		}
+		if index++; index < endIndex && !task.IsCheckpointDue() {
+			continue
+		}
+		work := worker.Checkpoint{NextKey: encodeIndex(index), Update: func(subtask *pb.Subtask) { subtask.ImportResult = result.CloneVT() }}
+		if err := task.CommitCheckpoint(ctx, work); err != nil {
+			return err
+		}
+	}
+}

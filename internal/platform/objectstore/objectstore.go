@@ -1,0 +1,103 @@
+// Package objectstore lists and reads the files that file:// and s3:// URLs name.
+//
+// Invariants:
+//   - A read returns bytes of the listed version of an object, or fails with ErrChanged.
+//   - S3 credentials come only from the process's environment and credentials file. No URL, Object or error holds them.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+)
+
+// ErrChanged means that an object differs from its listed version.
+var ErrChanged = errors.New("the file has changed since it was listed")
+
+// Object is one version of a file.
+type Object struct {
+	URL       string
+	SizeBytes int64
+	// Version is an ETag or a modification time.
+	Version string
+}
+
+// backend implements one URL scheme.
+type backend interface {
+	statObject(ctx context.Context, location *url.URL) (Object, error)
+	// listMatches returns the objects whose paths match the pattern in location.Path.
+	listMatches(ctx context.Context, location *url.URL) ([]Object, error)
+	openRange(ctx context.Context, location *url.URL, object Object, offset, length int64) (io.ReadCloser, error)
+}
+
+// IsURL distinguishes a URL of any scheme from a path.
+func IsURL(text string) bool {
+	scheme, _, hasScheme := strings.Cut(text, "://")
+	return hasScheme && !strings.ContainsAny(scheme, "/.")
+}
+
+// MakeFileURL returns the URL of an absolute path.
+func MakeFileURL(absolutePath string) string {
+	return (&url.URL{Scheme: "file", Path: absolutePath}).String()
+}
+
+// ValidateURL checks the syntax of a URL. Its error does not repeat the URL, which may hold a secret.
+func ValidateURL(rawURL string) error {
+	_, _, err := parseURL(rawURL)
+	return err
+}
+
+func parseURL(rawURL string) (backend, *url.URL, error) {
+	location, err := url.Parse(rawURL)
+	switch {
+	case err != nil:
+	case location.User != nil || strings.ContainsAny(rawURL, "?#"):
+		return nil, nil, errors.New("a URL must have no user, query or fragment; S3 credentials come from the environment, and a name spells ? as %3F and # as %23")
+	case location.Scheme == "file" && location.Host == "" && path.IsAbs(location.Path):
+		return fileSystem{}, location, nil
+	case location.Scheme == "s3" && location.Host != "" && location.Port() == "" && location.Path != "":
+		return s3Service{}, location, nil
+	}
+	return nil, nil, errors.New("invalid URL (expected file:///PATH or s3://BUCKET/KEY, with % spelled as %25)")
+}
+
+// ListObjects returns the object that rawURL names. If it ends with a slash or has a *, the result holds the files
+// of that directory or pattern, ordered by URL. It fails with fs.ErrNotExist if there is none.
+func ListObjects(ctx context.Context, rawURL string) ([]Object, error) {
+	store, location, err := parseURL(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	if strings.HasSuffix(location.Path, "/") {
+		location.Path += "*"
+	} else if !strings.Contains(rawURL, "*") {
+		object, err := store.statObject(ctx, location)
+		return []Object{object}, err
+	}
+	location.Path = strings.NewReplacer(`\`, `\\`, "?", `\?`, "[", `\[`).Replace(location.Path)
+	objects, err := store.listMatches(ctx, location)
+	if err == nil && len(objects) == 0 {
+		return nil, fs.ErrNotExist
+	}
+	slices.SortFunc(objects, func(left, right Object) int { return strings.Compare(left.URL, right.URL) })
+	return objects, err
+}
+
+// OpenRange reads length bytes, at least 1, from offset. They must lie within the object.
+func OpenRange(ctx context.Context, object Object, offset, length int64) (io.ReadCloser, error) {
+	store, location, err := parseURL(object.URL)
+	if err != nil {
+		return nil, err
+	}
+	return store.openRange(ctx, location, object, offset, length)
+}
+
+// IsPermanent reports whether a repetition of the failed read would fail too.
+func IsPermanent(err error) bool {
+	return errors.Is(err, ErrChanged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
+}

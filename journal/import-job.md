@@ -1,0 +1,57 @@
+# Import as a job
+
+## Problem
+
+One client process parsed and sorted all input on at most 16 cores, through temporary files on its own disk, and a crash discarded
+the load. The job pipeline can sort any source whose spans can be read independently and repeatedly. A CSV file is no such source:
+an offset does not reveal whether it lies inside quotes, which line it is on, or how many generated ids precede it.
+
+## Dividing a file
+
+| Option | Result |
+|---|---|
+| Cut at the next line break | Not built. The second line of a quoted value can be a valid row, so it stores wrong rows silently. |
+| Guess each boundary, and let the preceding span confirm it | Not built. It saves a read, but a wrong guess needs the exact method anyway, and line numbers and ids remain unknown. |
+| One worker reads each file once for its boundaries | Not built. A single large file would be limited by one connection. |
+| Workers survey pieces in parallel, and the owner combines the results | Chosen |
+
+A survey reports a piece's line count, the parity of its quotes, and its first line start under each parity. A prefix sum then gives exact
+boundaries. With generated ids, a second parallel pass counts the rows between them, because blank lines and repeated headers take no id.
+A position is `(file, offset, line count, generated row count)`, and is itself the key of a checkpoint. A successor or a rescan therefore needs no other state.
+
+An unbalanced quote shifts all later boundaries, and later spans then report errors that are artifacts. So a scan does not fail the job. It commits its
+first bad record with its checkpoint, and the error is reported once all earlier spans are clean. The same record carries the
+[evidence for ambiguous values](import-ambiguity.md) and the greatest AUTO_INCREMENT value.
+
+A compressed or transcoded file has no random access. Its reader decodes from the start and skips to its offset, so it needs no survey, but `n` parts cost
+`n / 2` decodings. It gets at most 8 parts, and only while there are few files. Its sample comes from its first rows, so one large sorted
+compressed file gets poor partitions, which the ingest then splits. Staging the decoded text on the stores would divide it freely, but needs twice its size.
+
+## Files that only the client has
+
+| Option | Result |
+|---|---|
+| Keep the client's sorter for them | Not built: two mechanisms |
+| The client serves ranges to the workers | Not built. Workers often cannot connect to a client, and a pipe would need a temporary file. |
+| The client uploads blocks to the stores, as run files of the job | Chosen. It needs no new RPC, the job survives the client, and the existing sweep deletes the blocks. |
+
+The blocks have two copies and checksums, but are not repaired: the client still has the file. Before an upgrade is finalized the command refuses,
+because a worker of the previous release would plan the job as an index build.
+
+## Safety
+
+No step of the argument uses a clock or a bound on pauses.
+
+- **Repeated work is identical.** After a rescan, some partitions come from the lost run and others from its replacement, so the table and its indexes agree only
+  if both runs are equal. The owner fixes each file's size and version once, and every read checks them. Ids follow from the position.
+  Defaults are evaluated once at the submission: the old code evaluated `CURRENT_TIMESTAMP` per file, which here would have corrupted an index on it.
+  A writer that restores a file's size and modification time is detected only if a boundary moves.
+- **No bad row is published.** A span's findings commit in the same transaction as its checkpoint, and the runs tile the input. The owner checks all findings before the seal.
+- **No duplicate is published.** For the pipeline, the key of a unique index entry is its unique prefix, so no partition or checkpoint separates two duplicates.
+  Nothing else writes the keyspaces, so they need no validation phase.
+- **The publication is atomic.** It is the existing replacement of an offline, empty table, whose last transaction now also finishes the job, conditional on the election
+  and the job's revision. A cancellation changes that revision, so exactly one of the two commits, also after a lost reply or a paused owner. An owner that dies leaves the table offline
+  until its lease ends. Its successor repeats the step, since the version that undoes the attempt has the same definition.
+- **An accepted loss** first cancels every import, as it revokes every bulk load ([why](bug-import-outlives-accepted-loss.md)).
+- **A rollback deletes only the job's own keyspaces.** A job in rollback has not published, except in an old copy of etcd. There the recovery gives the table the published keyspaces before workers
+  resume, so the rollback skips keyspaces that the table uses, conditional on the table's version. It writes no tombstone.
