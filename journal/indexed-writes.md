@@ -62,10 +62,17 @@ timestamp t before it reads the list, and uses that copy only for scans at or be
 it, and every resolve and redo passes it on. A snapshot below f therefore sees none of the transaction, or fails. It can only see none if a lock was missing, and then nothing was acknowledged.
 
 **Garbage collection.** Its sweep resolves every staged lock below the new safe point, and a forced commit is listed before that. The collector then redoes and removes all listed commits before
-it publishes the safe point (`forced_commit_sweep`). A delayed redo below the safe point is rejected.
+it publishes the safe point (`forced_commit_sweep`). One with a key in a dropped table instead holds the safe point until that is deleted. A delayed redo below the safe point is rejected.
 
 **An absent lock proves nothing after an accepted loss.** Every command that accepts one records a timestamp in meta. An older transaction with a missing lock is forced and not rolled back,
 which also restores the entry. `TestParallelCommit` covers this, since the simulation accepts no loss.
+
+## What the independent model reader found
+
+- A redo compared its *start* timestamp with the safe point, and its rejection counted as done. A gateway without a reader hold can start below the safe point and be staged above it.
+- The collector skipped the entries of a dropped keyspace, and let the safe point pass them while an old snapshot could still scan it.
+- A delayed write could lower the timestamp of an accepted loss.
+- A wrong suspicion of the gateway failed its staged commit with 1213. That is now repeated like a stalled one.
 
 ## Cost
 

@@ -110,15 +110,29 @@ func (catalog *Catalog) MarkAllIndexesUnverified(ctx context.Context) error {
 	if err := catalog.deleteDroppedIndexes(ctx, true); err != nil {
 		return err
 	}
-	lossTimestamp, err := catalog.cluster.GetTimestamp(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := catalog.store.Commit(ctx, nil, metakv.Put(metakv.LossTimestampKey, metakv.EncodeNumber(lossTimestamp))); err != nil {
+	if err := catalog.advanceLossTimestamp(ctx); err != nil {
 		return err
 	}
 	// After a jump of the oracle, a lease has expired while isRecentlyRenewed still holds.
 	return concurrency.Sleep(ctx, catalog.runtime, markingDelay)
+}
+
+// advanceLossTimestamp never lowers metakv.LossTimestampKey, because its value is issued after the one that it replaces was read.
+func (catalog *Catalog) advanceLossTimestamp(ctx context.Context) error {
+	for {
+		previous, err := catalog.store.Get(ctx, metakv.LossTimestampKey)
+		if err != nil {
+			return err
+		}
+		timestamp, err := catalog.cluster.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		isUnchanged := []metakv.Condition{metakv.RequireModifiedAt(metakv.LossTimestampKey, previous.ModRevision)}
+		if result, err := catalog.store.Commit(ctx, isUnchanged, metakv.Put(metakv.LossTimestampKey, metakv.EncodeNumber(timestamp))); err != nil || result.IsApplied {
+			return err
+		}
+	}
 }
 
 // RecordVerification stores whether the index with keyspaceID matched its table at timestamp, which was

@@ -180,27 +180,22 @@ func (client *Client) redoEntry(ctx context.Context, request *pb.PrewriteRequest
 	}
 }
 
-// FinishForcedCommits redoes the entries of the listed commits, and removes those from meta. The garbage
-// collector calls it between its sweep of the locks and the advance of the safe point. It skips retired keyspaces,
-// whose unavailable ranges must not keep them from being dropped.
-func (client *Client) FinishForcedCommits(ctx context.Context, isRetired func(keyspaceID uint32) bool) error {
+// FinishForcedCommits redoes the entries of the listed commits, and removes those from meta. The garbage collector calls
+// it after its sweep of the locks. It skips retired keyspaces, whose unavailable ranges must not keep them from
+// being dropped, and returns safePoint or a lower one that precedes the commits that stay listed.
+func (client *Client) FinishForcedCommits(ctx context.Context, safePoint uint64, isRetired func(keyspaceID uint32) bool) (uint64, error) {
 	if client.metadata == nil || faults.IsDisabled(faults.ForcedCommitSweep) {
-		return nil
+		return safePoint, nil
 	}
+	hasRetiredKey := func(entry *pb.Mutation) bool { return isRetired(keys.GetKeyspaceID(entry.Key)) }
 	commits, err := client.listForcedCommits(ctx, metakv.ForcedCommitPrefix)
 	for index := 0; err == nil && index < len(commits); index++ {
-		if isRetired(keys.GetKeyspaceID(commits[index].PrimaryKey)) {
-			continue
-		}
-		isComplete := true
-		err = client.redoEntries(ctx, commits[index], func(key []byte) bool {
-			isSkipped := isRetired(keys.GetKeyspaceID(key))
-			isComplete = isComplete && !isSkipped
-			return !isSkipped
-		})
-		if err == nil && isComplete {
-			_, err = client.metadata.Commit(ctx, nil, metakv.Delete(makeForcedCommitKey(commits[index].StartTimestamp)))
+		commit := commits[index]
+		if isRetired(keys.GetKeyspaceID(commit.PrimaryKey)) || slices.ContainsFunc(commit.Entries, hasRetiredKey) {
+			safePoint = min(safePoint, commit.StartTimestamp-1)
+		} else if err = client.redoEntries(ctx, commit, func([]byte) bool { return true }); err == nil {
+			_, err = client.metadata.Commit(ctx, nil, metakv.Delete(makeForcedCommitKey(commit.StartTimestamp)))
 		}
 	}
-	return err
+	return safePoint, err
 }

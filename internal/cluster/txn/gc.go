@@ -149,7 +149,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	sweep.resolveRetiredKeyspaces(ctx)
 	redoContext, cancel := collector.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
 	defer cancel()
-	if err := collector.kv.FinishForcedCommits(redoContext, sweep.isRetired); err != nil {
+	if sweep.safePoint, err = collector.kv.FinishForcedCommits(redoContext, sweep.safePoint, sweep.isRetired); err != nil {
 		return rangeCount, err
 	}
 	if err := sweep.confirmLostKeys(ctx, collector.lossConfirmationDelay); err != nil {

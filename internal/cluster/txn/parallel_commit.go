@@ -31,7 +31,7 @@ const (
 	stagingRoundTripCount = 20
 )
 
-var errStagingStalled = errors.New("the prewrites of a parallel commit have timed out")
+var errStagingStalled = errors.New("the prewrites of a parallel commit have timed out or expired")
 
 // staging is the state of the prewrites of a parallel commit.
 type staging struct {
@@ -77,7 +77,7 @@ func (commit *committer) stageKeys(ctx context.Context, keyCount int, commitTime
 	defer cancel()
 	if err = commit.prewritePage(stagingContext, 0, len(commit.keys)); err == nil {
 		err = faults.Reach(ctx, "txn.after_staging")
-	} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+	} else if errors.Is(err, errLocksExpired) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		err = errStagingStalled
 	}
 	if commit.staging, commit.unlockedKeyCount = nil, 0; err != nil || state.hasOrdinaryLock.Load() {

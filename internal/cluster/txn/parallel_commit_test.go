@@ -117,7 +117,7 @@ func (fixture *fixture) requireScannedKey(expectedKey []byte) {
 
 var errUnavailable = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "injected")
 
-func testForcedCommit(_ *testing.T, fixture *onePhaseFixture) {
+func testForcedCommit(t *testing.T, fixture *onePhaseFixture) {
 	entryKey := fixture.makeKey("g")
 	fixture.stageOnlyRow(entryKey)
 	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
@@ -127,6 +127,10 @@ func testForcedCommit(_ *testing.T, fixture *onePhaseFixture) {
 		return send()
 	})))
 	fixture.requireForcedCommit(fixture.writer.beginTransaction(), 2)
+	proposedSafePoint := fixture.beginTransaction().GetStartTimestamp()
+	safePoint, err := fixture.kv.FinishForcedCommits(fixture.ctx, proposedSafePoint, func(uint32) bool { return true })
+	require.NoError(t, err)
+	require.Less(t, safePoint, proposedSafePoint, "a commit that stays listed must hold the safe point")
 	fixture.requireScannedKey(entryKey)
 }
 

@@ -110,6 +110,9 @@ func (writer *commandWriter) acceptKeys(requestKeys ...[]byte) bool {
 }
 
 func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
+	if request.RedoneOutcome != nil {
+		return writer.applyRedo(request)
+	}
 	response := writer.response
 	if response.Error = rangestate.CheckTimestamp(writer.state, request.StartTimestamp); response.Error != nil {
 		return nil
@@ -117,9 +120,6 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	filter, err := writer.findAppendFilter(request.Mutations)
 	if err != nil {
 		return err
-	}
-	if request.RedoneOutcome != nil {
-		return writer.applyRedo(request, filter)
 	}
 	pending := make([]*pb.Mutation, 0, len(request.Mutations))
 	for _, mutation := range request.Mutations {

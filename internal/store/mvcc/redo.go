@@ -8,10 +8,18 @@ import (
 )
 
 // applyRedo gives the one entry of request the version of its forced commit, whether or not that has locked it.
-func (writer *commandWriter) applyRedo(request *pb.PrewriteRequest, filter *appendFilter) error {
+func (writer *commandWriter) applyRedo(request *pb.PrewriteRequest) error {
 	cursor, entry, outcome := writer.cursor, request.Mutations[0], request.RedoneOutcome
 	if !writer.acceptKeys(entry.Key) {
 		return nil
+	}
+	// The safe point may have passed the start timestamp before the primary key was staged.
+	if writer.response.Error = rangestate.CheckTimestamp(writer.state, outcome.CommitTimestamp); writer.response.Error != nil {
+		return nil
+	}
+	filter, err := writer.findAppendFilter(request.Mutations)
+	if err != nil {
+		return err
 	}
 	writer.state = rangestate.AdvanceMinReadTimestamp(writer.state, outcome.MinReadTimestamp)
 	if cursor.seekTransaction(entry.Key, request.StartTimestamp) {
