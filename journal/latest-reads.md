@@ -78,3 +78,19 @@ The spans are compared by reading them at both timestamps. Digests, as under `SE
 
 **What remains** is the write skew of snapshot isolation: two open transactions each change rows so that the other's write would have
 matched them. Only locks that wait prevent that without starving large writes.
+
+## Results
+
+`sysbench TEST --threads=16 --time=8 --auto_inc=off` on 3 stores, three alternating runs on a shared 32-core host. The figures are the measured share of the attempts that got 1213.
+
+| Test, rows, distribution | 3983302 | InnoDB's rule, which loses updates | Now |
+|---|---|---|---|
+| `oltp_read_write`, 100,000, uniform | 0.15% | 0 | 0 |
+| `oltp_read_write`, 10,000, special | 41% | 0.1% | 36% |
+| `oltp_read_write`, 1,000, pareto | 72% | 8% | 72% |
+| `oltp_write_only`, 10,000, special | 1.1% | 0.8% | 1.0% |
+
+The middle column has two runs. It is the price of losing no update: `oltp_read_write` scans 400 rows before it updates some of them.
+
+`go test ./test/differential -interleavings 100` sends two or three interleaved transactions to MySQL 8.4 too. Of the statements that MySQL did not block,
+13,508 had its answer, 35 statements or commits got 1213, and none differed. It found that InnoDB ends its snapshot at a rollback to a savepoint that precedes every use of a table.
