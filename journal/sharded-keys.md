@@ -13,7 +13,7 @@ with a range each. The table has no index. `DiskFault.WriteBytesPerSecond` limit
 disk's, so that the gateways of this machine can exceed them. Each figure is one new cluster.
 
 ```sh
-INTERVALS=16 DISK_MB_PER_SECOND=10 DURATION_SECONDS=20 test/scale/append.sh BINARY STATEMENTS -payload-bytes 3300 -connections 600
+INTERVALS=16 DISK_KB_PER_SECOND=10000 DURATION_SECONDS=20 test/scale/append.sh BINARY STATEMENTS '-payload-bytes 3300 -connections 600'
 ```
 
 | Payload | Disk | 1 interval, inserts/s | 4 intervals | 16 intervals | Limit with 1 interval |

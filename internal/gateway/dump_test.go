@@ -27,6 +27,7 @@ func TestDump(t *testing.T) {
 	t.Run("typed_values", func(t *testing.T) { testDumpKeepsTypedValues(newFixture(t, cluster, "typed_values")) })
 	t.Run("character_sets", func(t *testing.T) { testDumpInNarrowCharacterSet(newFixture(t, cluster, "character_sets")) })
 	t.Run("latin1", func(t *testing.T) { testLatin1DumpRequiresASCII(newFixture(t, cluster, "latin1_dump")) })
+	t.Run("shards", func(t *testing.T) { testDumpKeepsShards(newFixture(t, cluster, "shards")) })
 	t.Run("round_trip", func(t *testing.T) {
 		for seed := *firstDumpSeed; seed < *firstDumpSeed+*dumpSeedCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -49,6 +50,17 @@ func testDefinitionFollowsSnapshot(fixture *fixture) {
 	require.Equal(fixture, "7 | 7", fixture.query("SELECT email FROM t"))
 	fixture.execute("COMMIT")
 	require.Contains(fixture, fixture.query("SHOW CREATE TABLE t"), "newer")
+}
+
+func testDumpKeepsShards(fixture *fixture) {
+	fixture.execute(`CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, v INT, UNIQUE KEY (v) SECONDARY_ENGINE_ATTRIBUTE '{"shards": 2}') PARTITION BY KEY () PARTITIONS 3`,
+		"INSERT INTO t (v) WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) SELECT -i FROM n")
+	describeTable := func() string {
+		return fixture.query("SHOW CREATE TABLE t") + fixture.query("SELECT * FROM t ORDER BY v")
+	}
+	expected := describeTable()
+	fixture.runClientProgram("mariadb", fixture.runClientProgram("mariadb-dump", "", "--single-transaction", "--databases", fixture.database))
+	require.Equal(fixture, expected, describeTable())
 }
 
 func testDumpKeepsTypedValues(fixture *fixture) {

@@ -5,6 +5,7 @@ package keycodec
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -90,4 +91,21 @@ func (keyspace *Keyspace) listShardsOfNarrowSpan(span *pb.Span) (shardIndexes []
 		clear(block[copy(block, blockEnd):])
 	}
 	return nil
+}
+
+// SplitLeadingValues cuts span after the first valueCount integers of a unique key's last part, in reading order. Those are in
+// few shards, and may be all that a LIMIT needs. It returns span alone if its bound is not a complete value of such a key.
+func (keyspace *Keyspace) SplitLeadingValues(span *pb.Span, valueCount uint64, isReverse bool) []*pb.Span {
+	bound := span.StartKey
+	if isReverse {
+		bound, valueCount = span.EndKey, -valueCount
+	}
+	end, hasNull, err := skipParts(bound, keyspace.prefixLength, keyspace.Parts)
+	if err == nil && !hasNull && keyspace.IsUnique && keyspace.Parts[len(keyspace.Parts)-1].format.Width == wordBytes {
+		cutKey := binary.BigEndian.AppendUint64(bytes.Clone(bound[:end-wordBytes]), binary.BigEndian.Uint64(bound[end-wordBytes:])+valueCount)
+		if span.ContainsKey(cutKey) && !bytes.Equal(cutKey, span.StartKey) {
+			return []*pb.Span{{StartKey: span.StartKey, EndKey: cutKey}, {StartKey: cutKey, EndKey: span.EndKey}}
+		}
+	}
+	return []*pb.Span{span}
 }

@@ -68,6 +68,7 @@ func TestShardSpansContainExactlyTheKeysOfTheirSpan(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		lastPart := &Part{format: PartFormat{Width: rapid.SampledFrom([]int{0, wordBytes}).Draw(t, "width"), IsNullable: rapid.Bool().Draw(t, "is_nullable")}}
 		keyspace := makeShardedTable(rapid.SampledFrom([]uint32{1, 5, 256}).Draw(t, "shard_count"), integerPart, lastPart)
+		leadingCount, isReverse := rapid.SampledFrom([]uint64{0, 20}).Draw(t, "leading_count"), rapid.Bool().Draw(t, "is_reverse")
 		var storedKeys, unshardedKeys [][]byte
 		bounds := [][]byte{keyspace.AppendPrefix(nil)}
 		for range 6 {
@@ -81,7 +82,10 @@ func TestShardSpansContainExactlyTheKeysOfTheirSpan(t *testing.T) {
 				if span.IsEmpty() {
 					continue
 				}
-				spans := keyspace.AppendShardSpans(nil, span)
+				var spans []*pb.Span
+				for _, part := range keyspace.SplitLeadingValues(span, leadingCount, isReverse) {
+					spans = keyspace.AppendShardSpans(spans, part)
+				}
 				for index, key := range storedKeys {
 					isContained := slices.ContainsFunc(spans, func(shardSpan *pb.Span) bool { return shardSpan.ContainsKey(key) })
 					require.Equal(t, span.ContainsKey(unshardedKeys[index]), isContained, "key=%x span=%v", key, span)

@@ -146,7 +146,7 @@ func toInteger(value bool) int {
 
 // NewFullScan returns the path that reads all of a key.
 func NewFullScan(key *Key) *Path {
-	return makePath(key, nil)
+	return makePath(key, nil).distributeSpans()
 }
 
 func planPath(ctx *sql.Context, query *Query, key *Key) *Path {
@@ -165,10 +165,10 @@ func planPath(ctx *sql.Context, query *Query, key *Key) *Path {
 	if path.IsCovering = key.Encoder == nil || !query.NeedsTuple && key.IsCovering(query.ColumnIndexes); path.IsOrdered || len(query.Order) == 0 {
 		path.RowLimit = query.RowLimit
 	}
-	return path
+	return path.distributeSpans()
 }
 
-// makePath combines the restrictions of the leading parts into spans.
+// makePath combines the restrictions of the leading parts into spans, which the caller must distribute.
 func makePath(key *Key, restrictions []restriction) *Path {
 	path := &Path{Key: key}
 	prefixes := [][]byte{key.Keyspace.AppendPrefix(nil)}
@@ -205,7 +205,6 @@ func makePath(key *Key, restrictions []restriction) *Path {
 	if hasRareSpans {
 		slices.SortFunc(path.Spans, func(left, right *pb.Span) int { return bytes.Compare(left.StartKey, right.StartKey) })
 	}
-	path.distributeSpans()
 	return path
 }
 

@@ -234,10 +234,10 @@ func NewRowLookup(key *Key, fields [][]byte) *Path {
 			restrictions[index] = restrictToIntervals(part.SearchDuplicates(field), true)
 		}
 	}
-	return makePath(key, restrictions)
+	return makePath(key, restrictions).distributeSpans()
 }
 
 // NewLookup returns the path to the rows whose first key part equals value.
 func NewLookup(ctx *sql.Context, key *Key, value any) *Path {
-	return makePath(key, []restriction{restrictValue(ctx, key.Parts[0], scalar.Bound{AllowsEqual: true}, value)})
+	return makePath(key, []restriction{restrictValue(ctx, key.Parts[0], scalar.Bound{AllowsEqual: true}, value)}).distributeSpans()
 }

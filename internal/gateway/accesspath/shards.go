@@ -4,17 +4,22 @@ import (
 	"bytes"
 	"slices"
 
+	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/rpc/pb"
 )
 
 // maxShardSpanCount limits the spans that result from repeating a list of values in every shard.
 const maxShardSpanCount = 100_000
 
-// distributeSpans replaces each span, which is in the first shard, with one for each shard that may have its keys.
-func (path *Path) distributeSpans() {
+// distributeSpans replaces each span, which is in the first shard, with one for each shard that may have its keys. It returns path.
+func (path *Path) distributeSpans() *Path {
 	keyspace := path.Key.Keyspace
 	if keyspace.ShardCount == 0 {
-		return
+		return path
+	}
+	// Twice the limit allows for gaps between the values.
+	if len(path.Spans) == 1 && path.NeedsMerge() && 0 < path.RowLimit && path.RowLimit < int64(keyspace.ShardCount)*keycodec.ShardBlockLength/2 {
+		path.Spans = keyspace.SplitLeadingValues(path.Spans[0], 2*uint64(path.RowLimit), path.IsReverse)
 	}
 	mergedCount := 1
 	if !path.IsUniqueLookup {
@@ -25,6 +30,7 @@ func (path *Path) distributeSpans() {
 		spans = keyspace.AppendShardSpans(spans, &pb.Span{StartKey: merged[0].StartKey, EndKey: merged[len(merged)-1].EndKey})
 	}
 	path.Spans = spans
+	return path
 }
 
 // HaveSameValues reports whether two spans of the path differ only in their shards.

@@ -15,11 +15,14 @@ SELECT id, room FROM t FORCE INDEX (by_code) WHERE code > 'SS1500' ORDER BY code
 EXPLAIN PLAN SELECT * FROM t WHERE id BETWEEN 17 AND 30 ~> PRIMARY, 1 key spans
 EXPLAIN PLAN SELECT * FROM t WHERE code = 'ss1500' ~> by_code, 1 key spans
 EXPLAIN PLAN SELECT * FROM t WHERE id > 890 ~> PRIMARY, 5 key spans
+EXPLAIN PLAN SELECT * FROM t WHERE id > 17 ORDER BY id LIMIT 4 ~> PRIMARY, 6 key spans
 
 INSERT INTO t VALUES (77, 0, NULL) => error 1062
 INSERT INTO t (code) VALUES ('ß1500') => error 1062
 UPDATE t SET id = id + 5000 ORDER BY id DESC LIMIT 40
 DELETE FROM t ORDER BY id LIMIT 100
+SELECT id FROM t WHERE id > 858 ORDER BY id LIMIT 4 => 859 | 860 | 5861 | 5862
+SELECT id FROM t WHERE id <= 5862 ORDER BY id DESC LIMIT 4 => 5862 | 5861 | 860 | 859
 SELECT MIN(id), MAX(id), COUNT(*) FROM t FORCE INDEX (by_room) WHERE room >= 0 => 101,5900,800
 
 -- Two transactions insert into one gap, but into different shards.
