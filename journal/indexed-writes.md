@@ -67,8 +67,9 @@ it publishes the safe point (`forced_commit_sweep`). One with a key in a dropped
 **An absent lock proves nothing after an accepted loss.** Every command that accepts one records a timestamp in meta. An older transaction with a missing lock is forced and not rolled back,
 which also restores the entry. `TestParallelCommit` covers this, since the simulation accepts no loss.
 
-## What the independent model reader found
+## What the independent model reader and tester found
 
+- A paused gateway that resumed after the force cached its outcome without f, so its own scans skipped the redo (`uncached_forced_outcome`). The simulation had never let such a gateway resume.
 - A redo compared its *start* timestamp with the safe point, and its rejection counted as done. A gateway without a reader hold can start below the safe point and be staged above it.
 - The collector skipped the entries of a dropped keyspace, and let the safe point pass them while an old snapshot could still scan it.
 - A delayed write could lower the timestamp of an accepted loss.

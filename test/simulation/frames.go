@@ -138,7 +138,7 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 	return decodeMessage(encoded, &pb.KVResponse{}), nil
 }
 
-// isOrphanedRequest makes some parallel commits orphans. The gateway of such a transaction cannot resolve it, some of its
+// isOrphanedRequest makes some parallel commits orphans until they are forced. The gateway of such a transaction cannot resolve it, some of its
 // entries' prewrites are lost, and no client can check its entries. Other requests still reach the index.
 func (transport *kvTransport) isOrphanedRequest(request *pb.KVRequest) bool {
 	world, prewrite, check := transport.client.world, request.GetPrewrite(), request.GetCheckTransaction()
@@ -154,10 +154,13 @@ func (transport *kvTransport) isOrphanedRequest(request *pb.KVRequest) bool {
 		return world.orphanGateways[prewrite.StartTimestamp] != nil && world.drawChance(0.7)
 	case check != nil:
 		return world.orphanGateways[check.StartTimestamp] != nil && check.CurrentTimestamp == 0
+	case request.GetResolve().GetMinReadTimestamp() != 0:
+		delete(world.orphanGateways, request.GetResolve().StartTimestamp)
+		return false
 	default:
 		resolve := request.GetResolve()
 		startTimestamp := max(resolve.GetStartTimestamp(), request.GetExtendLock().GetStartTimestamp())
-		return world.orphanGateways[startTimestamp] == transport && resolve.GetMinReadTimestamp() == 0 && !request.IsLazy
+		return world.orphanGateways[startTimestamp] == transport && !request.IsLazy
 	}
 }
 

@@ -53,6 +53,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.PeerFence:                "disk_loss",
 		faults.SecondaryRollback:        "expired_parallel_commits",
 		faults.StagedPrimaryRollback:    "forced_commits",
+		faults.UncachedForcedOutcome:    "forced_commits",
 		faults.ForcedListWait:           "forced_commits",
 		faults.ForcedEntryRedo:          "forced_commits",
 		faults.ForcedCommitSweep:        "forced_commits",

@@ -351,7 +351,10 @@ func makeUnknownOutcomeError(cause error) error {
 // next reader or the garbage collector does it.
 func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint64) {
 	client, startTimestamp := commit.transaction.client, commit.transaction.identity.timestamp
-	commit.transaction.recordOutcome(commitTimestamp)
+	// A cached outcome lacks minReadTimestamp, without which this client would redo no entry.
+	if commit.minReadTimestamp == 0 || faults.IsDisabled(faults.UncachedForcedOutcome) {
+		commit.transaction.recordOutcome(commitTimestamp)
+	}
 	var lockedKeys [][]byte
 	for index, sendCount := range commit.sendCounts {
 		if sendCount > 0 {

@@ -54,6 +54,7 @@ const (
 	SpareRemoval Safeguard = "spare_removal"
 	// Without RepeatedCommitConflict, the repetition of a stalled parallel commit conflicts only from its new start timestamp on.
 	RepeatedCommitConflict Safeguard = "repeated_commit_conflict"
+	UncachedForcedOutcome  Safeguard = "uncached_forced_outcome"
 	ForcedListWait         Safeguard = "forced_list_wait"
 	ForcedEntryRedo        Safeguard = "forced_entry_redo"
 	ForcedCommitSweep      Safeguard = "forced_commit_sweep"
