@@ -117,7 +117,7 @@ func (monitor *monitor) recordPhase(phase string, now time.Time) {
 
 func (monitor *monitor) recordPoint(job *queue.JobStatus, usage usage, now time.Time) {
 	point := TimelinePoint{
-		Seconds: now.Sub(monitor.buildStart).Seconds(), Phase: job.Phase, RowsScanned: job.RowsScanned, RowsIngested: job.RowsIngested,
+		Seconds: now.Sub(monitor.buildStart).Seconds(), Phase: job.Phase, RowsScanned: job.RowsScanned, RowsIngested: job.RowsIngested, ETASeconds: job.ETASeconds,
 		BusyCoreCount: (usage.cpuSeconds - monitor.previousUsage.cpuSeconds) / max(now.Sub(monitor.previousPointTime), minPollInterval).Seconds(),
 	}
 	monitor.previousPointTime, monitor.previousUsage = now, usage

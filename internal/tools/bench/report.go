@@ -100,6 +100,8 @@ type TimelinePoint struct {
 	BusyCoreCount        float64 `json:"busy_core_count"`
 	ReadP99Milliseconds  float64 `json:"read_p99_ms"`
 	WriteP99Milliseconds float64 `json:"write_p99_ms"`
+	// ETASeconds is the remaining time that the job reported.
+	ETASeconds float64 `json:"eta_seconds"`
 }
 
 func makeReport(options Options) Report {
