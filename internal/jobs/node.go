@@ -27,14 +27,15 @@ type Cluster interface {
 
 // NodeConfig holds everything that a worker node needs, so that a simulation can run one.
 type NodeConfig struct {
-	Runtime      concurrency.Runtime
-	Metadata     metakv.Store
-	KV           *kvclient.Client
-	Cluster      Cluster
-	Logger       *slog.Logger
-	Registration *pb.WorkerRegistration
-	Kinds        map[pb.JobKind]Kind
-	LeaseTTL     time.Duration
+	Runtime        concurrency.Runtime
+	Metadata       metakv.Store
+	KV             *kvclient.Client
+	Cluster        Cluster
+	Logger         *slog.Logger
+	Registration   *pb.WorkerRegistration
+	Kinds          map[pb.JobKind]Kind
+	LeaseTTL       time.Duration
+	ForwardingMode worker.ForwardingMode
 	// LimitCPU is worker.Config.LimitCPU.
 	LimitCPU func(share float64) (computeCount int)
 	// OnReady, if set, is called whenever the worker has registered under a new lease.
@@ -91,7 +92,7 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, mi
 		return worker.Run(ctx, worker.Config{
 			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
 			Stores: config.Cluster, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
-			LimitCPU: config.LimitCPU, PollBudget: config.Cluster.PollBudget, Kinds: workerKinds,
+			LimitCPU: config.LimitCPU, PollBudget: config.Cluster.PollBudget, Kinds: workerKinds, ForwardingMode: config.ForwardingMode,
 		}, session.GetLease())
 	})
 	group.Go(func() error {

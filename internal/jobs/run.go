@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/jobs/worker"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -66,6 +68,8 @@ type Options struct {
 	// RunCopyCount is 2 or 0 for two synced copies of each run. 1 keeps one unsynced copy, which builds 3% faster
 	// and needs less space, but a store's death then repeats its share of the scan (journal/run-copies.md).
 	RunCopyCount int
+	// ForwardingMode is a worker.ForwardingMode, or empty for worker.ForwardAuto.
+	ForwardingMode string
 }
 
 // makeRegistration divides four fifths of the free memory among the slots. The rest is for network
@@ -76,6 +80,9 @@ func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, er
 	}
 	if options.RunCopyCount < 0 || options.RunCopyCount > 2 {
 		return nil, fmt.Errorf("run_copies=%d (expected 0, 1 or 2)", options.RunCopyCount)
+	}
+	if !slices.Contains([]worker.ForwardingMode{"", worker.ForwardAuto, worker.ForwardAlways, worker.ForwardNever}, worker.ForwardingMode(options.ForwardingMode)) {
+		return nil, fmt.Errorf("forward_uploads=%q (expected auto, always or never)", options.ForwardingMode)
 	}
 	bufferBytes := max((options.MemoryBytes-codeBytes-idleHeapBytes)/5*4, options.MemoryBytes/8)
 	slotCount := uint64(options.SlotCount)
@@ -124,7 +131,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	RunNode(ctx, NodeConfig{
 		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
-		LimitCPU: cpu.limitCores,
+		LimitCPU: cpu.limitCores, ForwardingMode: worker.ForwardingMode(options.ForwardingMode),
 		Kinds: MakeKinds(sizing.Options{
 			CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth, RunCopyCount: options.RunCopyCount,
 		}),

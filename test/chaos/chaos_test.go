@@ -265,6 +265,9 @@ func runChaosSeed(t *testing.T, seed uint64) {
 		metaFlags:   []string{"--gc-retention=" + []string{"1s", "1m"}[random.IntN(2)]},
 		workerFlags: []string{"--checkpoint-rows=20000", "--subtask-rows=100000", fmt.Sprintf("--merge-width=%d", []int{8, 1024}[random.IntN(2)])},
 	}
+	if seed%2 == 1 {
+		options.workerFlags = append(options.workerFlags, "--forward-uploads=always")
+	}
 	var indexes []indexDefinition
 	for _, position := range random.Perm(len(indexChoices))[:1+random.IntN(4)/3] {
 		indexes = append(indexes, indexChoices[position])

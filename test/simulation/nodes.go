@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/jobs"
+	"rangefill/internal/jobs/worker"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -114,8 +116,12 @@ func (world *world) runWorker(index int, node *nodeProcess) {
 			_ = node.sleep(ctx, 0)
 		}
 	}
+	forwardingMode := worker.ForwardNever
+	if strings.HasSuffix(node.name, "2") {
+		forwardingMode = worker.ForwardAlways
+	}
 	jobs.RunNode(node.context, jobs.NodeConfig{
-		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta},
+		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta}, ForwardingMode: forwardingMode,
 		Logger: node.logger, Kinds: jobs.MakeKinds(config.Sizing), LeaseTTL: leaseTTL, LimitCPU: func(float64) int { return 1 },
 		Registration: &pb.WorkerRegistration{Name: node.name, SlotCount: config.SlotCount, SlotBytes: config.SlotBytes},
 	})

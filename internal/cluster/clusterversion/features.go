@@ -30,3 +30,6 @@ var ParallelCommits = Feature{Name: "parallel commits", MinVersion: 6}
 
 // ImportJob is pb.JobKind_JOB_KIND_IMPORT.
 var ImportJob = Feature{Name: "an import", MinVersion: 6}
+
+// ForwardedUploads is pb.PutFileRequest.ForwardStoreIds.
+var ForwardedUploads = Feature{Name: "an upload that a store forwards", MinVersion: 6}

@@ -30,17 +30,26 @@ func (client *Client) transferFile(ctx context.Context, storeID uint64, idleTime
 
 // PutFile makes one attempt to store request.Data, the whole file, durably on one store.
 func (client *Client) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest) error {
-	return client.putFile(ctx, storeID, request, fileIdleTimeout)
+	_, err := client.PutForwardedFile(ctx, storeID, nil, request)
+	return err
 }
 
-func (client *Client) putFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) error {
+// PutForwardedFile is PutFile through a store that forwards the data to peerIDs. It returns those that have stored
+// the file too. Only a PutFile of its own tells why another one has not.
+func (client *Client) PutForwardedFile(ctx context.Context, storeID uint64, peerIDs []uint64, request *pb.PutFileRequest) (storedPeerIDs []uint64, err error) {
+	return client.putFile(ctx, storeID, peerIDs, request, fileIdleTimeout)
+}
+
+func (client *Client) putFile(ctx context.Context, storeID uint64, peerIDs []uint64, file *pb.PutFileRequest, idleTimeout time.Duration) (storedPeerIDs []uint64, err error) {
+	request := file.CopyHeader()
+	request.Data, request.ForwardStoreIds = file.Data, peerIDs
 	var response *pb.BulkResponse
-	err := client.transferFile(ctx, storeID, idleTimeout, func(idleTimeout time.Duration) (err error) {
+	err = client.transferFile(ctx, storeID, idleTimeout, func(idleTimeout time.Duration) (err error) {
 		response, err = client.transport.PutFile(ctx, storeID, request, idleTimeout)
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if response.Error == nil {
 		getCounters(ctx).TransferredMessageCount.Add(1)
@@ -48,7 +57,7 @@ func (client *Client) putFile(ctx context.Context, storeID uint64, request *pb.P
 	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_TOKEN {
 		getCounters(ctx).StaleTokenCount.Add(1)
 	}
-	return response.Error.AsError()
+	return response.ForwardedStoreIds, response.Error.AsError()
 }
 
 // ExtentError is a store's rejection of one extent of a ReadFiles request.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -31,6 +32,8 @@ type IngestOptions struct {
 	JobID uint64
 	// Timestamp is the MVCC timestamp of every row.
 	Timestamp uint64
+	// ForwardsUploads sends a file only to the leader's store, which forwards it. It requires clusterversion.ForwardedUploads.
+	ForwardsUploads bool
 }
 
 // SegmentFile is the new base of a span.
@@ -100,7 +103,9 @@ type uploadQueue struct {
 }
 
 type upload struct {
-	fileIndex   int
+	fileIndex int
+	// peerIDs are the stores to which the file is forwarded.
+	peerIDs     []uint64
 	idleTimeout time.Duration
 	isDone      bool
 	err         error
@@ -121,11 +126,11 @@ type fileIngest struct {
 
 // startUpload returns the running or successful upload of a file to a store, or starts one. The
 // caller holds the mutex.
-func (ingest *fileIngest) startUpload(ctx context.Context, key uploadKey, idleTimeout time.Duration) *upload {
+func (ingest *fileIngest) startUpload(ctx context.Context, key uploadKey, idleTimeout time.Duration, peerIDs ...uint64) *upload {
 	if existing := ingest.uploads[key]; existing != nil && existing.err == nil {
 		return existing
 	}
-	started := &upload{fileIndex: key.fileIndex, idleTimeout: idleTimeout}
+	started := &upload{fileIndex: key.fileIndex, peerIDs: peerIDs, idleTimeout: idleTimeout}
 	ingest.uploads[key] = started
 	queue := ingest.queues[key.storeID]
 	if queue == nil {
@@ -151,9 +156,12 @@ func (ingest *fileIngest) sendUploads(ctx context.Context, storeID uint64, queue
 		current := queue.uploads[0]
 		queue.uploads = queue.uploads[1:]
 		ingest.condition.Unlock()
-		err := ingest.client.putFile(ctx, storeID, ingest.requests[current.fileIndex], current.idleTimeout)
+		storedPeerIDs, err := ingest.client.putFile(ctx, storeID, current.peerIDs, ingest.requests[current.fileIndex], current.idleTimeout)
 		ingest.condition.Lock()
 		current.isDone, current.err = true, err
+		for _, peerID := range storedPeerIDs {
+			ingest.uploads[uploadKey{current.fileIndex, peerID}] = current
+		}
 		if err != nil && pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
 			for _, queued := range queue.uploads {
 				queued.isDone, queued.err = true, err
@@ -206,23 +214,55 @@ func (staged stagedPiece) getError() error {
 	return nil
 }
 
+// listFollowers omits suspect stores.
+func (ingest *fileIngest) listFollowers(descriptor *pb.RangeDescriptor, leaderStoreID uint64) (storeIDs []uint64) {
+	for _, replica := range descriptor.Replicas {
+		if replica.StoreId != leaderStoreID && !ingest.client.IsStoreSuspect(replica.StoreId) {
+			storeIDs = append(storeIDs, replica.StoreId)
+		}
+	}
+	return storeIDs
+}
+
+// stageThroughLeader sends the batch's new files to the leader's store, which forwards them. The caller holds the mutex.
+func (ingest *fileIngest) stageThroughLeader(ctx, uploadContext context.Context, batch Batch, idleTimeout time.Duration) error {
+	var started []*upload
+	for _, piece := range batch.Pieces {
+		if key := (uploadKey{piece.SpanIndex, batch.StoreID}); ingest.requests[key.fileIndex] != nil && ingest.uploads[key] == nil {
+			peerIDs := slices.DeleteFunc(ingest.listFollowers(piece.Range, batch.StoreID), func(storeID uint64) bool {
+				return ingest.uploads[uploadKey{key.fileIndex, storeID}] != nil
+			})
+			started = append(started, ingest.startUpload(uploadContext, key, idleTimeout, peerIDs...))
+		}
+	}
+	for _, current := range started {
+		if err := ingest.condition.WaitUntil(ctx, func() bool { return current.isDone }); err != nil || current.err != nil {
+			return cmp.Or(err, current.err)
+		}
+	}
+	return nil
+}
+
 // stageBatch copies the batch's files to their replicas. It waits for a quorum, and then only
 // briefly for the rest, so that one dead or slow replica does not delay the ingest.
 func (ingest *fileIngest) stageBatch(ctx, uploadContext context.Context, batch Batch) error {
 	runtime, idleTimeout := ingest.client.runtime, batch.GetTimeout(ingestTimeout)
-	startTime := runtime.Now()
 	ingest.condition.Lock()
 	defer ingest.condition.Unlock()
+	if ingest.options.ForwardsUploads {
+		if err := ingest.stageThroughLeader(ctx, uploadContext, batch, idleTimeout); err != nil {
+			return convertFileError(err)
+		}
+	}
+	startTime := runtime.Now()
 	var stagedPieces []stagedPiece
 	for _, piece := range batch.Pieces {
 		if ingest.requests[piece.SpanIndex] == nil {
 			continue
 		}
 		staged := stagedPiece{followerQuorum: len(piece.Range.Replicas) / 2}
-		for _, replica := range piece.Range.Replicas {
-			if replica.StoreId != batch.StoreID && !ingest.client.IsStoreSuspect(replica.StoreId) {
-				staged.followers = append(staged.followers, ingest.startUpload(uploadContext, uploadKey{piece.SpanIndex, replica.StoreId}, idleTimeout))
-			}
+		for _, storeID := range ingest.listFollowers(piece.Range, batch.StoreID) {
+			staged.followers = append(staged.followers, ingest.startUpload(uploadContext, uploadKey{piece.SpanIndex, storeID}, idleTimeout))
 		}
 		staged.leader = ingest.startUpload(uploadContext, uploadKey{piece.SpanIndex, batch.StoreID}, idleTimeout)
 		stagedPieces = append(stagedPieces, staged)

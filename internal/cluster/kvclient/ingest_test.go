@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,4 +57,34 @@ func TestIngestFollowsARangeThatHasLeftAFullStore(t *testing.T) {
 		require.NoError(t, client.IngestFiles(t.Context(), options, file))
 		require.NotEmpty(t, cluster.fileByRow[0])
 	})
+}
+
+// forwardingCluster forwards each upload to its first forwardedCount peers.
+type forwardingCluster struct {
+	*fakeCluster
+	forwardedCount int
+	uploadCount    atomic.Int64
+}
+
+func (cluster *forwardingCluster) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
+	cluster.uploadCount.Add(1)
+	peerIDs := request.ForwardStoreIds[:min(len(request.ForwardStoreIds), cluster.forwardedCount)]
+	for _, targetID := range append([]uint64{storeID}, peerIDs...) {
+		if _, err := cluster.fakeCluster.PutFile(ctx, targetID, request, idleTimeout); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.BulkResponse{ForwardedStoreIds: peerIDs}, nil
+}
+
+func TestIngestSendsOnlyTheCopiesThatWereNotForwarded(t *testing.T) {
+	for forwardedCount := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &forwardingCluster{fakeCluster: newFakeCluster(1, 1), forwardedCount: forwardedCount}
+			require.NoError(t, New(concurrency.System, cluster).IngestFiles(t.Context(), IngestOptions{Claim: &pb.Claim{}, ForwardsUploads: true},
+				SegmentFile{Span: keys.MakeKeyspaceSpan(fakeKeyspaceID), Data: []byte("segment")}))
+			require.Len(t, cluster.stagedFiles, 3)
+			require.EqualValues(t, 3-forwardedCount, cluster.uploadCount.Load())
+		})
+	}
 }

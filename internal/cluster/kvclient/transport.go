@@ -165,10 +165,7 @@ func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, 
 	if err != nil {
 		return nil, convertTransportError(ctx, storeID, err)
 	}
-	message := &pb.PutFileRequest{
-		File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount, IsReadSoon: request.IsReadSoon,
-		IsVolatile: request.IsVolatile, SourceStoreId: request.SourceStoreId,
-	}
+	message := request.CopyHeader()
 	for data := request.Data; ; message = new(pb.PutFileRequest) {
 		length := min(len(data), putFileMessageBytes)
 		message.Data, data = data[:length], data[length:]

@@ -62,7 +62,7 @@ func (output ingestOutput) write(ctx context.Context, span *pb.Span, entryCount 
 	if err := faults.Reach(ctx, "worker.ingest.before_ingest"); err != nil {
 		return err
 	}
-	options := kvclient.IngestOptions{Claim: task.Claim, JobID: task.Job.Id, Timestamp: task.Job.BarrierTimestamp}
+	options := kvclient.IngestOptions{Claim: task.Claim, JobID: task.Job.Id, Timestamp: task.Job.BarrierTimestamp, ForwardsUploads: task.ShouldForwardUploads(ctx)}
 	if err := task.Limits.Write.RunTransfer(ctx, task.Runtime, func() error { return task.KV.IngestFiles(ctx, options, file) }); err != nil {
 		return err
 	}

@@ -52,20 +52,18 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 				return err
 			}
 		}
-		errs := make([]error, len(targets))
-		group, _ := concurrency.NewGroup(ctx, task.Runtime, 0)
-		for index, storeID := range targets {
+		for _, storeID := range targets {
 			if failureCounts[storeID] == 0 {
 				task.unrecordedCopies = append(task.unrecordedCopies, runCopy{part.FileName, storeID})
 			}
+		}
+		errs := task.uploadCopies(ctx, targets, func(index int) *pb.PutFileRequest {
 			// A merge reads the first copy while that works.
-			request := &pb.PutFileRequest{
+			return &pb.PutFileRequest{
 				File: file, Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.Job.Id, Claim: task.Claim, RowCount: entryCount, Data: data,
 				IsReadSoon: len(part.StoreIds)+index == 0, IsVolatile: task.Job.Plan.HasVolatileRuns,
 			}
-			group.Go(func() error { errs[index] = task.KV.PutFile(ctx, storeID, request); return nil })
-		}
-		_ = group.Wait()
+		})
 		for index, err := range errs {
 			code := pb.GetErrorCode(err)
 			switch {
@@ -79,4 +77,22 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 			}
 		}
 	}
+}
+
+// uploadCopies returns one result per store.
+func (task *execution) uploadCopies(ctx context.Context, storeIDs []uint64, makeRequest func(index int) *pb.PutFileRequest) []error {
+	errs := make([]error, len(storeIDs))
+	var finishedIDs []uint64
+	if len(storeIDs) > 1 && task.ShouldForwardUploads(ctx) {
+		finishedIDs, errs[0] = task.KV.PutForwardedFile(ctx, storeIDs[0], storeIDs[1:], makeRequest(0))
+		finishedIDs = append(finishedIDs, storeIDs[0])
+	}
+	group, _ := concurrency.NewGroup(ctx, task.Runtime, 0)
+	for index, storeID := range storeIDs {
+		if !slices.Contains(finishedIDs, storeID) {
+			group.Go(func() error { errs[index] = task.KV.PutFile(ctx, storeID, makeRequest(index)); return nil })
+		}
+	}
+	_ = group.Wait()
+	return errs
 }

@@ -46,15 +46,16 @@ type Kind interface {
 
 // Config holds the dependencies and settings of a worker.
 type Config struct {
-	Kinds        map[pb.JobKind]Kind
-	Runtime      concurrency.Runtime
-	Metadata     metakv.Store
-	Mirror       *queue.Mirror
-	KV           *kvclient.Client
-	Stores       StoreLister
-	Logger       *slog.Logger
-	Registration *pb.WorkerRegistration
-	PollBudget   pacing.PollFunction
+	Kinds          map[pb.JobKind]Kind
+	Runtime        concurrency.Runtime
+	Metadata       metakv.Store
+	Mirror         *queue.Mirror
+	KV             *kvclient.Client
+	Stores         StoreLister
+	Logger         *slog.Logger
+	Registration   *pb.WorkerRegistration
+	PollBudget     pacing.PollFunction
+	ForwardingMode ForwardingMode
 	// LimitCPU restricts the process to a share of its cores, from 0 to 1, but at least to one. It
 	// returns how many subtasks may sort or merge at once, at least 1. Calls are not concurrent.
 	LimitCPU func(share float64) (computeCount int)

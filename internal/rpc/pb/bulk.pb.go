@@ -381,11 +381,13 @@ func (x *RangeSpan) GetSpan() *Span {
 
 // BulkResponse has one result per range of the request, or error if the whole request failed.
 type BulkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Results       []*RangeResult         `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Error   *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Results []*RangeResult         `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// For PutFile: those of forward_store_ids that have acknowledged the file.
+	ForwardedStoreIds []uint64 `protobuf:"varint,3,rep,packed,name=forwarded_store_ids,json=forwardedStoreIds,proto3" json:"forwarded_store_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BulkResponse) Reset() {
@@ -428,6 +430,13 @@ func (x *BulkResponse) GetError() *Error {
 func (x *BulkResponse) GetResults() []*RangeResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *BulkResponse) GetForwardedStoreIds() []uint64 {
+	if x != nil {
+		return x.ForwardedStoreIds
 	}
 	return nil
 }
@@ -958,8 +967,10 @@ type PutFileRequest struct {
 	IsVolatile bool `protobuf:"varint,8,opt,name=is_volatile,json=isVolatile,proto3" json:"is_volatile,omitempty"`
 	// If set, the request has no data, and the store copies the file from this store.
 	SourceStoreId uint64 `protobuf:"varint,9,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The store passes the data on to these stores while it arrives, best effort.
+	ForwardStoreIds []uint64 `protobuf:"varint,10,rep,packed,name=forward_store_ids,json=forwardStoreIds,proto3" json:"forward_store_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutFileRequest) Reset() {
@@ -1053,6 +1064,13 @@ func (x *PutFileRequest) GetSourceStoreId() uint64 {
 		return x.SourceStoreId
 	}
 	return 0
+}
+
+func (x *PutFileRequest) GetForwardStoreIds() []uint64 {
+	if x != nil {
+		return x.ForwardStoreIds
+	}
+	return nil
 }
 
 type FileExtent struct {
@@ -1747,10 +1765,11 @@ const file_bulk_proto_rawDesc = "" +
 	"\rare_lock_free\x18\x01 \x03(\bR\vareLockFree\"`\n" +
 	"\tRangeSpan\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12#\n" +
-	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\"h\n" +
+	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\"\x98\x01\n" +
 	"\fBulkResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x120\n" +
-	"\aresults\x18\x02 \x03(\v2\x16.rangefill.RangeResultR\aresults\"5\n" +
+	"\aresults\x18\x02 \x03(\v2\x16.rangefill.RangeResultR\aresults\x12.\n" +
+	"\x13forwarded_store_ids\x18\x03 \x03(\x04R\x11forwardedStoreIds\"5\n" +
 	"\vRangeResult\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\"\xb6\x01\n" +
 	"\x11ScanBlocksRequest\x12\x1c\n" +
@@ -1786,7 +1805,7 @@ const file_bulk_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xc2\x02\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xee\x02\n" +
 	"\x0ePutFileRequest\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.rangefill.FileKindR\x04kind\x12\x15\n" +
@@ -1798,7 +1817,9 @@ const file_bulk_proto_rawDesc = "" +
 	"isReadSoon\x12\x1f\n" +
 	"\vis_volatile\x18\b \x01(\bR\n" +
 	"isVolatile\x12&\n" +
-	"\x0fsource_store_id\x18\t \x01(\x04R\rsourceStoreId\"P\n" +
+	"\x0fsource_store_id\x18\t \x01(\x04R\rsourceStoreId\x12*\n" +
+	"\x11forward_store_ids\x18\n" +
+	" \x03(\x04R\x0fforwardStoreIds\"P\n" +
 	"\n" +
 	"FileExtent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -28,13 +28,15 @@ var (
 
 // PutFile implements pb.BulkServer.
 func (server *bulkServer) PutFile(stream pb.Bulk_PutFileServer) error {
-	rejection := server.makeRejection(server.receiveFile(stream))
-	countIngestRejection(rejection)
-	return stream.SendAndClose(&pb.BulkResponse{Error: rejection})
+	response := new(pb.BulkResponse)
+	response.Error = server.makeRejection(server.receiveFile(stream, response))
+	countIngestRejection(response.Error)
+	return stream.SendAndClose(response)
 }
 
-func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
-	ctx := stream.Context()
+func (service *Service) receiveFile(stream pb.Bulk_PutFileServer, response *pb.BulkResponse) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
 	request := putRequestPool.Get().(*pb.PutFileRequest)
 	defer putRequestPool.Put(request)
 	*request = pb.PutFileRequest{Data: request.Data[:0]}
@@ -64,7 +66,9 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 		}
 		return nil
 	}
+	peers := service.startForwarding(ctx, request)
 	for err == nil {
+		peers.sendData(request.Data)
 		if err := appendData(request.Data); err != nil {
 			return err
 		}
@@ -74,6 +78,7 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 	if !errors.Is(err, io.EOF) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "receive file name=%s: %v", request.File.Name, err)
 	}
+	peers.closeStreams()
 	if request.SourceStoreId != 0 {
 		if err := service.readPeerFile(ctx, request.SourceStoreId, makeFileRead(request.Kind, request.JobId, request.File), maxCopyIdleTimeout, appendData); err != nil {
 			return err
@@ -94,6 +99,7 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer) error {
 		kind := formatEnumLabel(request.Kind.String(), "FILE_KIND_")
 		receivedRowCounts.WithLabelValues(formatJobID(request.JobId), kind).Add(float64(request.RowCount))
 	}
+	response.ForwardedStoreIds = peers.waitForPeers()
 	return faults.Reach(ctx, "dataservice.put_file_synced")
 }
 

@@ -1,0 +1,48 @@
+package worker
+
+import (
+	"context"
+	"net"
+
+	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/rpc/pb"
+)
+
+// ForwardingMode decides whether a worker sends each copy of a file itself, or one that its store forwards.
+type ForwardingMode string
+
+// The forwarding modes. Any other value acts as ForwardAuto.
+const (
+	// ForwardAuto forwards if the stores have more network links than the workers. Otherwise forwarding would only
+	// move work into the processes that serve the foreground. See journal/forwarded-uploads.md.
+	ForwardAuto   ForwardingMode = "auto"
+	ForwardAlways ForwardingMode = "always"
+	ForwardNever  ForwardingMode = "never"
+)
+
+// ShouldForwardUploads applies the worker's ForwardingMode.
+func (task *Execution) ShouldForwardUploads(ctx context.Context) bool {
+	// Delete with clusterversion.Previous.
+	if !task.KV.Gate.IsEnabled(clusterversion.ForwardedUploads) {
+		return false
+	}
+	if mode := task.ForwardingMode; mode == ForwardAlways || mode == ForwardNever {
+		return mode == ForwardAlways
+	}
+	// After a failure, the list is empty.
+	stores, _ := task.Stores.ListStores(ctx)
+	hostCount := countHosts(stores)
+	task.Mirror.Lock()
+	defer task.Mirror.Unlock()
+	return hostCount > max(len(task.worker.load.workers), 1)
+}
+
+func countHosts(stores []*pb.StoreStatus) int {
+	hosts := map[string]bool{}
+	for _, status := range stores {
+		if host, _, err := net.SplitHostPort(status.Store.Address); err == nil && status.Store.IsAlive && !net.ParseIP(host).IsLoopback() {
+			hosts[host] = true
+		}
+	}
+	return len(hosts)
+}
