@@ -16,6 +16,7 @@ import (
 	"bytes"
 	"slices"
 
+	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 )
 
@@ -38,6 +39,8 @@ type Keyspace struct {
 	prefixLength int
 	// storedParts are Parts and then those of Table.
 	storedParts []*Part
+	// minValueEnd is a lower bound for the length of a unique prefix without a NULL.
+	minValueEnd int
 }
 
 // NewKeyspace returns the codec of a table's row keys or of an index.
@@ -45,6 +48,12 @@ func NewKeyspace(format KeyFormat) *Keyspace {
 	keyspace := &Keyspace{KeyFormat: format, storedParts: format.Parts}
 	if keyspace.prefixLength = len(keyspace.AppendPrefix(nil)); format.Table != nil {
 		keyspace.storedParts = slices.Concat(format.Parts, format.Table.Parts)
+	}
+	keyspace.minValueEnd = keyspace.prefixLength
+	for _, part := range format.Parts {
+		if keyspace.minValueEnd += part.format.Width; part.uuids != nil {
+			keyspace.minValueEnd += uuidEncodingBytes
+		}
 	}
 	return keyspace
 }
@@ -128,6 +137,21 @@ func (keyspace *Keyspace) GetUniquePrefix(entry []byte) (prefix []byte, hasNull 
 		return entry, false
 	}
 	return entry[:end:end], hasNull
+}
+
+// AreDuplicates reports whether two entries have the same unique prefix, without a NULL.
+func (keyspace *Keyspace) AreDuplicates(left, right []byte) bool {
+	sharedLength := block.GetSharedPrefixLength(left, right)
+	if sharedLength < keyspace.minValueEnd {
+		return false
+	}
+	_, hasNull, err := skipParts(left[:sharedLength], keyspace.prefixLength, keyspace.Parts)
+	if err != nil || hasNull {
+		return false
+	}
+	leftPrefix, _ := keyspace.GetUniquePrefix(left)
+	rightPrefix, _ := keyspace.GetUniquePrefix(right)
+	return bytes.Equal(leftPrefix, rightPrefix)
 }
 
 // AppendRowKey appends the key of the row that entry refers to.

@@ -81,7 +81,7 @@ func TestEntriesAreOrderedLikeValuesAndDecode(t *testing.T) {
 				isDescending := rapid.Bool().Draw(t, "isDescending")
 				encoder := makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1, IsDescending: isDescending})
 				var decoded [2]any
-				var prefixes [2][]byte
+				var prefixes, entries [2][]byte
 				for side := range decoded {
 					value := rapid.OneOf(values, values, values, rapid.Just[any](nil)).Draw(t, "value")
 					fields, rowKey, entry := encodeRow(t, encoder, values.Draw(t, "primary key"), value)
@@ -100,6 +100,7 @@ func TestEntriesAreOrderedLikeValuesAndDecode(t *testing.T) {
 					require.Zero(t, compareValues(t, column, converted, decoded[side]))
 
 					var hasNull bool
+					entries[side] = entry
 					prefixes[side], hasNull = encoder.GetUniquePrefix(entry)
 					require.Equal(t, value == nil, hasNull)
 				}
@@ -108,6 +109,8 @@ func TestEntriesAreOrderedLikeValuesAndDecode(t *testing.T) {
 					expected = -expected
 				}
 				require.Equal(t, expected, bytes.Compare(prefixes[0], prefixes[1]))
+				require.Equal(t, expected == 0 && decoded[0] != nil, encoder.AreDuplicates(entries[0], entries[1]))
+				require.Equal(t, decoded[0] != nil, encoder.AreDuplicates(append(prefixes[0], 0), append(prefixes[0], 0xff)))
 				require.Equal(t, expected == 0, bytes.HasPrefix(prefixes[0], prefixes[1]), "encodings must be prefix-free")
 			})
 		})

@@ -42,24 +42,32 @@ func (encoder *Encoder) NewDuplicateFinder() *DuplicateFinder {
 
 // AddEntries inspects the next of the distinct, ascending entries.
 func (finder *DuplicateFinder) AddEntries(sorted *block.Vector) {
-	previous, previousPrefix := finder.previous, finder.GetLastPrefix()
 	for _, encoder := range finder.encoders {
 		span := keys.MakeKeyspaceSpan(encoder.Descriptor.KeyspaceId)
 		from, _ := sorted.Search(span.StartKey)
 		to, _ := sorted.Search(span.EndKey)
+		if from == to {
+			continue
+		}
+		previous := finder.previous
 		for index := from; index < to; index++ {
 			entry := sorted.At(index)
-			prefix, hasNull := encoder.GetUniquePrefix(entry)
-			if hasNull {
-				prefix = nil
-			} else if count := len(finder.pairs); bytes.Equal(prefix, previousPrefix) && count < maxListedDuplicateCount &&
-				(count == 0 || !bytes.HasPrefix(finder.pairs[count-1].entries[0], prefix)) {
-				finder.pairs = append(finder.pairs, entryPair{encoder, [2][]byte{bytes.Clone(previous), bytes.Clone(entry)}})
+			if encoder.AreDuplicates(previous, entry) {
+				finder.addPair(encoder, previous, entry)
 			}
-			previous, previousPrefix = entry, prefix
+			previous = entry
+		}
+		finder.previous, finder.prefixLength = append(finder.previous[:0], previous...), 0
+		if prefix, hasNull := encoder.GetUniquePrefix(previous); !hasNull {
+			finder.prefixLength = len(prefix)
 		}
 	}
-	finder.previous, finder.prefixLength = append(finder.previous[:0], previous...), len(previousPrefix)
+}
+
+func (finder *DuplicateFinder) addPair(encoder *rowcodec.IndexEncoder, first, second []byte) {
+	if count := len(finder.pairs); count == 0 || count < maxListedDuplicateCount && !encoder.AreDuplicates(finder.pairs[count-1].entries[0], second) {
+		finder.pairs = append(finder.pairs, entryPair{encoder, [2][]byte{bytes.Clone(first), bytes.Clone(second)}})
+	}
 }
 
 // GetLastPrefix returns the bytes with which a duplicate of the last entry starts, or none.
