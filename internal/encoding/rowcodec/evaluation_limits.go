@@ -20,14 +20,21 @@ const (
 type evaluationLimits struct {
 	ctx             context.Context
 	isMemoryLimited bool
+	// limitedContext is the last result of makeContext under a memory limit.
+	limitedContext *sql.Context
 }
 
-func (limits evaluationLimits) makeContext(sessionContext *sql.Context, inputBytes int) *sql.Context {
+// makeContext must get the same sessionContext in each call.
+func (limits *evaluationLimits) makeContext(sessionContext *sql.Context, inputBytes int) *sql.Context {
 	switch {
 	case limits.ctx == nil:
 		return sessionContext
 	case limits.isMemoryLimited:
-		return sessionContext.WithContext(scalar.WithValueLimit(limits.ctx, baseValueBytes+valueBytesPerInputByte*inputBytes))
+		if limits.limitedContext == nil {
+			limits.limitedContext = sessionContext.WithContext(scalar.WithValueLimit(limits.ctx, 0))
+		}
+		scalar.ResetValueLimit(limits.limitedContext, baseValueBytes+valueBytesPerInputByte*inputBytes)
+		return limits.limitedContext
 	default:
 		return sessionContext.WithContext(limits.ctx)
 	}

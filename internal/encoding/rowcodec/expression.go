@@ -12,6 +12,8 @@ import (
 	_ "github.com/dolthub/go-mysql-server/sql/variables" // Defines collation_connection.
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/scalarv1"
@@ -43,6 +45,10 @@ type evaluator struct {
 	ctx  *sql.Context
 	root sql.Expression
 	row  sql.Row
+	// kernel is nil if the expression has none.
+	kernel kernel
+	// fields holds the result of evaluateBlock.
+	fields block.Vector
 }
 
 // compileExpression also returns a column with the type of the expression's values.
@@ -115,29 +121,65 @@ func newEvaluator(table *Table, text string, encoding pb.KeyEncoding) (created *
 		created.root, err = scalarv1.Bind(created.ctx, table.Descriptor.Name, schema, text)
 	} else if created.root, err = scalar.BindText(created.ctx, text, schema); err == nil && !scalar.IsDeterministic(created.ctx, created.root) {
 		err = fmt.Errorf("invalid expression %s: it is not deterministic", text)
+	} else if err == nil {
+		created.kernel = compileKernel(created.ctx, created.root)
 	}
 	return created, err
 }
 
+// acquireEvaluator returns a value that the caller puts into compiled.evaluators.
+func (compiled *compiledExpression) acquireEvaluator() (*evaluator, error) {
+	if current, isPooled := compiled.evaluators.Get().(*evaluator); isPooled {
+		return current, nil
+	}
+	current, err := newEvaluator(compiled.table, compiled.text, compiled.encoding)
+	if err == nil && compiled.isStrict {
+		current.ctx = scalar.WithDefaultSettings(current.ctx)
+	}
+	return current, err
+}
+
+// evaluateBlock is evaluateRow for all rows. It returns nil if that fails for one. The result belongs to current.
+func (compiled *compiledExpression) evaluateBlock(current *evaluator, limits evaluationLimits, rows projectedRows, result *Column) *block.Vector {
+	if current.kernel != nil {
+		if computed := current.kernel(rows); computed != nil {
+			return computed
+		}
+	}
+	current.fields.Reset()
+	fields, buffer := make([][]byte, len(compiled.table.Columns)), make([]byte, 0, 256)
+	for row := range rows.Len() {
+		for position, columnIndex := range rows.fieldIndexes {
+			fields[columnIndex] = rows.Fields[position].At(row)
+		}
+		field, err := compiled.appendValue(buffer, current, &limits, fields, result)
+		if err != nil || len(field) > keys.MaxKeyBytes {
+			return nil
+		}
+		current.fields.Append(field)
+	}
+	return &current.fields
+}
+
 // evaluateRow returns the expression's value for a row as a field of result.
-func (compiled *compiledExpression) evaluateRow(limits evaluationLimits, fields [][]byte, result *Column) (field []byte, err error) {
+func (compiled *compiledExpression) evaluateRow(limits evaluationLimits, fields [][]byte, result *Column) ([]byte, error) {
+	current, err := compiled.acquireEvaluator()
+	if err != nil {
+		return nil, err
+	}
+	defer compiled.evaluators.Put(current)
+	return compiled.appendValue(nil, current, &limits, fields, result)
+}
+
+// appendValue returns nil for NULL.
+func (compiled *compiledExpression) appendValue(destination []byte, current *evaluator, limits *evaluationLimits, fields [][]byte, result *Column) (_ []byte, err error) {
 	if budget := processDocumentBudget.Load(); budget != nil && limits.ctx != nil {
-		if reservedBytes, err := budget.reserveDocuments(limits, compiled, fields); err != nil {
+		if reservedBytes, err := budget.reserveDocuments(*limits, compiled, fields); err != nil {
 			return nil, err
 		} else if reservedBytes > 0 {
 			defer budget.available.Release(reservedBytes)
 		}
 	}
-	current, ok := compiled.evaluators.Get().(*evaluator)
-	if !ok {
-		if current, err = newEvaluator(compiled.table, compiled.text, compiled.encoding); err != nil {
-			return nil, err
-		}
-		if compiled.isStrict {
-			current.ctx = scalar.WithDefaultSettings(current.ctx)
-		}
-	}
-	defer compiled.evaluators.Put(current)
 	// A pooled evaluator must retain no document.
 	defer clear(current.row)
 	inputBytes := 0
@@ -160,7 +202,7 @@ func (compiled *compiledExpression) evaluateRow(limits evaluationLimits, fields 
 	if err != nil || value == nil {
 		return nil, err
 	}
-	return result.AppendField(current.ctx, nil, value)
+	return result.AppendField(current.ctx, destination, value)
 }
 
 // DependsOnCurrentDate reports whether the part's expression, which only an earlier version accepted, has

@@ -97,7 +97,7 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 	if len(rows.Fields) != len(encoder.fieldIndexes) {
 		return fmt.Errorf("index %s: field_count=%d, expected %d", encoder.Descriptor.Name, len(rows.Fields), len(encoder.fieldIndexes))
 	}
-	if !encoder.HasExpression() && encoder.appendColumnEntries(entries, rows) {
+	if encoder.appendColumnEntries(entries, projectedRows{rows, encoder.fieldIndexes}) {
 		return nil
 	}
 	var entry []byte
@@ -116,15 +116,24 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 }
 
 // appendColumnEntries appends nothing and reports false if AppendEntry fails for some row.
-func (encoder *IndexEncoder) appendColumnEntries(entries *block.Vector, rows *block.Rows) bool {
+func (encoder *IndexEncoder) appendColumnEntries(entries *block.Vector, rows projectedRows) bool {
 	var buffer [stackPartCount]*block.Vector
 	partFields := buffer[:0]
 	for _, part := range encoder.entryParts {
-		var fields *block.Vector
-		if position, isRead := slices.BinarySearch(encoder.fieldIndexes, part.Descriptor.ColumnIndex); isRead {
-			fields = &rows.Fields[position]
+		partFields = append(partFields, rows.findColumn(part.Descriptor.ColumnIndex))
+	}
+	for partIndex, part := range encoder.Parts {
+		if part.expression == nil {
+			continue
 		}
-		partFields = append(partFields, fields)
+		current, err := part.expression.acquireEvaluator()
+		if err != nil {
+			return false
+		}
+		defer part.expression.evaluators.Put(current)
+		if partFields[partIndex] = part.expression.evaluateBlock(current, encoder.limits, rows, part.Column); partFields[partIndex] == nil {
+			return false
+		}
 	}
 	return encoder.Keyspace.AppendEntries(entries, partFields, &rows.Keys)
 }

@@ -16,6 +16,11 @@ func WithValueLimit(ctx context.Context, maxBytes int) context.Context {
 	return context.WithValue(ctx, valueLimitKey{}, &valueLimit{maxBytes: maxBytes})
 }
 
+// ResetValueLimit prepares a result of WithValueLimit for another evaluation.
+func ResetValueLimit(ctx context.Context, maxBytes int) {
+	*ctx.Value(valueLimitKey{}).(*valueLimit) = valueLimit{maxBytes: maxBytes}
+}
+
 // findValueLimit returns nil if there is no limit, or if a value of byteCount bytes is too small to count.
 func (state *evaluation) findValueLimit(byteCount int) (limit *valueLimit) {
 	if byteCount >= minCheckedValueBytes {
