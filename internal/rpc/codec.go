@@ -1,12 +1,15 @@
 package rpc
 
 import (
+	"bytes"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // generatedMessage is a message with vtprotobuf's reflection-free methods.
@@ -48,9 +51,30 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !isGenerated {
 		return fallbackCodec.Unmarshal(data, value)
 	}
+	if carrier, isCarrier := value.(dataCarrier); isCarrier && len(data) > 1 && decodeOnlyData(data, carrier) {
+		return nil
+	}
 	buffer := data.MaterializeToBuffer(buffers)
 	defer buffer.Free()
 	return message.UnmarshalVT(buffer.ReadOnlyData())
+}
+
+// dataCarrier is a message that mostly consists of one large bytes field.
+type dataCarrier interface {
+	LocateData() (number protowire.Number, field *[]byte)
+}
+
+// decodeOnlyData saves one copy of a message that has only its data field. It reports false for any other.
+func decodeOnlyData(frames mem.BufferSlice, carrier dataCarrier) bool {
+	number, field := carrier.LocateData()
+	first, hasTag := bytes.CutPrefix(frames[0].ReadOnlyData(), protowire.AppendTag(nil, number, protowire.BytesType))
+	length, lengthBytes := protowire.ConsumeVarint(first)
+	if !hasTag || lengthBytes < 0 || length != uint64(len(first)-lengthBytes+frames[1:].Len()) {
+		return false
+	}
+	*field = slices.Grow((*field)[:0], int(length))[:length]
+	frames[1:].CopyTo((*field)[copy(*field, first[lengthBytes:]):])
+	return true
 }
 
 // bufferPool has one size class per power of two. Unlike gRPC's default pool it does not zero a

@@ -1,5 +1,7 @@
 package pb
 
+import "google.golang.org/protobuf/encoding/protowire"
+
 // CopyHeader returns a shallow copy of the request without its data.
 func (request *PutFileRequest) CopyHeader() *PutFileRequest {
 	return &PutFileRequest{
@@ -7,3 +9,9 @@ func (request *PutFileRequest) CopyHeader() *PutFileRequest {
 		IsVolatile: request.IsVolatile, SourceStoreId: request.SourceStoreId, ForwardStoreIds: request.ForwardStoreIds,
 	}
 }
+
+// LocateData returns the number and the address of the data field.
+func (request *PutFileRequest) LocateData() (protowire.Number, *[]byte) { return 6, &request.Data }
+
+// LocateData returns the number and the address of the data field.
+func (response *ReadFilesResponse) LocateData() (protowire.Number, *[]byte) { return 1, &response.Data }
