@@ -24,6 +24,9 @@ func (world *world) commit(conditions []metakv.Condition, operations []metakv.Op
 		previous, claim metakv.Entry
 		value           []byte
 	}
+	if world.cancellingRound != nil {
+		world.cancellingRound.cancelBeforePublication(operations)
+	}
 	var subtaskWrites []subtaskWrite
 	for _, operation := range operations {
 		if !operation.IsDelete && strings.Contains(operation.Key, "/subtasks/") {
@@ -203,6 +206,7 @@ func (world *world) checkFinalRecord(job *pb.Job) {
 	}
 	world.statistics.RollbackCount++
 	switch kind := job.Failure.GetKind(); {
+	case job.Kind == pb.JobKind_JOB_KIND_IMPORT: // importRound knows the reasons.
 	case kind == pb.FailureKind_FAILURE_KIND_CANCELLED && world.config.ControlWeight > 0:
 	case kind == pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY && world.mayHaveDuplicateCodes:
 		world.statistics.DuplicateKeyCount++

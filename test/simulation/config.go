@@ -47,6 +47,8 @@ type Workload struct {
 	StagesCommits bool
 	// CyclesIndexes changes an index continuously, beside transactions that span those changes. It requires BuildCount = 0.
 	CyclesIndexes bool
+	// RunsImports fills and drops a second table continuously. It requires that no store loses files.
+	RunsImports bool
 	// The share of those transactions, and of their writers that then stay open for over a lease.
 	SpanningProbability, LongWriterProbability float64
 	// ForbidsSchemaFailures checks G8, in a run without faults.
@@ -164,6 +166,7 @@ type Statistics struct {
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
 	EmptyDiskCount, RemovedStoreCount                                                 int
 	NewerVersionWriteCount, RetainedWriterCount, ReplacementCount                     int
+	ImportCount, ImportRollbackCount                                                  int
 	StepCount, SimulatedSeconds                                                       int
 }
 

@@ -75,6 +75,14 @@ var scenarios = map[string]scenario{
 		adjust:    useIndexCycles,
 		getCounts: func(total Statistics) []int { return []int{total.RetainedWriterCount, total.ReplacementCount} },
 	},
+	"imports": {
+		faults: Faults{
+			ChurnInterval: 100 * time.Millisecond, FaultInterval: 2 * time.Second, WorkerWeight: 3, StoreWeight: 2, MetaWeight: 1,
+			CommitFaultProbability: 0.02, PublicationPowerLossProbability: 0.3,
+		},
+		adjust:    func(config *Config) { config.RunsImports, config.BuildCount, config.SessionCount = true, 0, 1 },
+		getCounts: func(total Statistics) []int { return []int{total.ImportCount, total.ImportRollbackCount} },
+	},
 	"worker_faults": {
 		faults:    Faults{WorkerWeight: 1, CommitFaultProbability: 0.08},
 		getCounts: func(total Statistics) []int { return []int{total.OwnerReturnCount, total.RestartCount} },

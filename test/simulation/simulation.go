@@ -80,6 +80,9 @@ type world struct {
 	// appliedEntries holds samples of the applied entries by range id, ordered by index.
 	appliedEntries map[uint64][]*pb.AppliedRecord
 
+	// cancellingRound, if set, is an import that is cancelled at the last moment.
+	cancellingRound *importRound
+
 	// phase names what the run is waiting for.
 	phase                              string
 	mayHaveDuplicateCodes, mayLoseRuns bool
@@ -215,6 +218,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	world.startFaults()
 	for buildIndex := range world.config.BuildCount {
 		world.startClient(func(ctx context.Context) { world.buildIndexes(ctx, buildIndex) })
+	}
+	if world.config.RunsImports {
+		world.startClient(checker.runImports)
 	}
 	if world.config.CyclesIndexes {
 		world.startClient(world.cycleIndexes)

@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/sortrun"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -26,7 +27,7 @@ func makeInput(table *pb.Table, format Format, contents ...string) (*Input, *Sch
 			return io.NopCloser(strings.NewReader(text[offset : offset+length])), nil
 		}})
 	}
-	input, err := NewInput(details, files)
+	input, err := NewInput(concurrency.System, details, files)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -12,10 +12,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"sync"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -40,12 +40,9 @@ type Input struct {
 	details *pb.ImportDetails
 	format  Format
 	codec   *rowcodec.Table
-	layouts []cachedLayout
-}
-
-type cachedLayout struct {
-	mutex  sync.Mutex
-	layout *layout
+	// layouts[i] is nil until it is read. layoutMutexes[i mod their count] guards it.
+	layouts       []*layout
+	layoutMutexes [256]concurrency.Mutex
 }
 
 // MakeDetails returns the settings of an import into table, or an error if no file can be imported with them.
@@ -58,7 +55,7 @@ func MakeDetails(table *pb.Table, format Format) (*pb.ImportDetails, error) {
 		return nil, err
 	}
 	details := &pb.ImportDetails{Table: table, Format: encodedFormat}
-	input, err := NewInput(details, nil)
+	input, err := NewInput(concurrency.System, details, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +71,11 @@ func MakeDetails(table *pb.Table, format Format) (*pb.ImportDetails, error) {
 }
 
 // NewInput takes a result of MakeDetails. It reads no file.
-func NewInput(details *pb.ImportDetails, files []File) (input *Input, err error) {
-	input = &Input{Files: files, details: details, layouts: make([]cachedLayout, len(files))}
+func NewInput(runtime concurrency.Runtime, details *pb.ImportDetails, files []File) (input *Input, err error) {
+	input = &Input{Files: files, details: details, layouts: make([]*layout, len(files))}
+	for index := range min(len(files), len(input.layoutMutexes)) {
+		input.layoutMutexes[index] = concurrency.NewMutex(runtime)
+	}
 	if input.codec, err = rowcodec.NewTable(catalog.CopyWithCurrentEncodings(details.Table)); err != nil {
 		return nil, err
 	}

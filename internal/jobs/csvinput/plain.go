@@ -110,7 +110,7 @@ func (converter *rowConverter) newPlainDecimalParser(precision, scale int) plain
 	}
 }
 
-// parsePlainTime accepts 2027-01-31, and 2027-01-31 14:05:00 with up to nine decimals. It takes a fifth of the time of time.Parse.
+// parsePlainTime accepts 2027-01-31, and 2027-01-31 14:05:00 with up to nine decimals.
 func parsePlainTime(text string) (value time.Time, isPlain bool) {
 	const maxFractionLength = 9
 	isPlain = true

@@ -16,7 +16,7 @@ import (
 const (
 	defaultChunkBytes = 128 << 10
 	// LargeRecordBytes is the size from which the copies of one row exceed the memory of a subtask.
-	LargeRecordBytes = 2 << 20
+	LargeRecordBytes = 1 << 20
 	// maxRecordBytes allows the largest row with every byte quoted.
 	maxRecordBytes = 4 * keys.MaxValueBytes
 )
@@ -167,7 +167,7 @@ func (reader *Reader) fillBuffer(ctx context.Context, endOffset int64) (err erro
 		return &InputError{Path: reader.layout.path, Line: int(reader.position.LineCount + 1), Err: fmt.Errorf(
 			"the record exceeds %d bytes; if a quote is unbalanced, correct it or pass --no-quotes", maxRecordBytes)}
 	}
-	if length >= LargeRecordBytes/2 && reader.OnLargeRecord != nil {
+	if length >= LargeRecordBytes && reader.OnLargeRecord != nil {
 		if err := reader.OnLargeRecord(ctx); err != nil {
 			return err
 		}

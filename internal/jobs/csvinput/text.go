@@ -189,13 +189,15 @@ func (layout *layout) checkEncoding(data []byte, lineCount int64) error {
 
 // getLayout reads the start of a file once per Input.
 func (input *Input) getLayout(ctx context.Context, fileIndex int64) (_ *layout, err error) {
-	cached := &input.layouts[fileIndex]
-	cached.mutex.Lock()
-	defer cached.mutex.Unlock()
-	if cached.layout == nil {
-		cached.layout, err = input.readLayout(ctx, fileIndex)
+	mutex := input.layoutMutexes[int(fileIndex)%len(input.layoutMutexes)]
+	if err := mutex.LockUnlessCanceled(ctx); err != nil {
+		return nil, err
 	}
-	return cached.layout, err
+	defer mutex.Unlock()
+	if input.layouts[fileIndex] == nil {
+		input.layouts[fileIndex], err = input.readLayout(ctx, fileIndex)
+	}
+	return input.layouts[fileIndex], err
 }
 
 func (input *Input) readLayout(ctx context.Context, fileIndex int64) (*layout, error) {

@@ -116,6 +116,7 @@ type jobInput struct {
 
 // cluster is what the owner and a worker both need to read a job's files.
 type cluster struct {
+	runtime  concurrency.Runtime
 	metadata metakv.Store
 	mirror   *queue.Mirror
 	kv       *kvclient.Client
@@ -130,7 +131,7 @@ func newJobInput(job *pb.Job, records []*pb.ImportFile, cluster cluster) (*jobIn
 			files[index].OpenRange = uploadedFile{cluster, job.Id, record}.openRange
 		}
 	}
-	input, err := csvinput.NewInput(job.GetImport(), files)
+	input, err := csvinput.NewInput(cluster.runtime, job.GetImport(), files)
 	if err != nil {
 		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "table %s: %v", job.TableName, err)
 	}
@@ -139,7 +140,12 @@ func newJobInput(job *pb.Job, records []*pb.ImportFile, cluster cluster) (*jobIn
 }
 
 func (kind *Kind) getInput(ctx context.Context, job *pb.Job, cluster cluster) (*jobInput, error) {
-	kind.mutex.Lock()
+	kind.initialization.Do(func() {
+		kind.largeRowSlots, kind.mutex, kind.inputs = concurrency.NewSemaphore(cluster.runtime, 1), concurrency.NewMutex(cluster.runtime), map[uint64]*jobInput{}
+	})
+	if err := kind.mutex.LockUnlessCanceled(ctx); err != nil {
+		return nil, err
+	}
 	defer kind.mutex.Unlock()
 	if input := kind.inputs[job.Id]; input != nil {
 		return input, nil

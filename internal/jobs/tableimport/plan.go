@@ -32,9 +32,9 @@ const (
 	excerptTimeout     = 5 * time.Minute
 )
 
-// makeTargetTable returns the job's table with new keyspaces: first that of the rows, and then those of the indexes.
-func makeTargetTable(job *pb.Job, keyspaceIDs []uint32) *pb.Table {
-	table := catalog.CopyWithCurrentEncodings(job.GetImport().Table)
+// makeTargetTable returns the table of a planned job with its new keyspaces.
+func makeTargetTable(job *pb.Job) *pb.Table {
+	table, keyspaceIDs := catalog.CopyWithCurrentEncodings(job.GetImport().Table), job.GetImport().KeyspaceIds
 	table.KeyspaceId = keyspaceIDs[0]
 	for position, index := range table.Indexes {
 		index.KeyspaceId = keyspaceIDs[position+1]
@@ -84,7 +84,7 @@ func (kind *Kind) planPipeline(ctx context.Context, driver *owner.Driver, input 
 			conditions, operations = append(conditions, metakv.RequireModifiedAt(record.Key, record.ModRevision)), append(operations, metakv.Put(record.Key, nil))
 		}
 		next := driver.Job.CloneVT()
-		next.Step, next.Plan = pb.JobStep_JOB_STEP_CREATE_SUBTASKS, layout.Plan
+		next.Step, next.Plan, next.GetImport().KeyspaceIds = pb.JobStep_JOB_STEP_CREATE_SUBTASKS, layout.Plan, plan.ListKeyspaceIDs()
 		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "planned about %d rows in %d partitions", next.Plan.EstimatedRowCount, len(plan.PartitionKeys))
 		return driver.WriteJob(ctx, next, conditions, operations...)
 	})

@@ -65,11 +65,17 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 	}
 	defer closeSession(ctx, driver.Runtime, session)
 	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
-		return driver.Catalog.ReplaceKeyspaces(ctx, current, catalog.Replacement{
-			Next: makeTargetTable(driver.Job, driver.Plan.ListKeyspaceIDs()), Lease: session.GetLease(), AutoIncrement: nextAutoIncrement,
+		replacement := catalog.Replacement{
+			Next: makeTargetTable(driver.Job), Lease: session.GetLease(), AutoIncrement: nextAutoIncrement,
 			Check:      func(ctx context.Context) error { return current.CheckEmpty(ctx, driver.KV) },
 			Conditions: conditions, Operations: operations,
-		})
+		}
+		if faults.IsDisabled(faults.ConditionalImport) {
+			replacement.Conditions = nil
+		} else if faults.IsDisabled(faults.ImportEmptyCheck) {
+			replacement.Check = nil
+		}
+		return driver.Catalog.ReplaceKeyspaces(ctx, current, replacement)
 	})
 }
 
@@ -94,7 +100,7 @@ func (*Kind) RollBackJob(ctx context.Context, driver *owner.Driver) error {
 		return err
 	}
 	// An old copy of etcd shows a job as unfinished that has published since, and the recovery repeats that publication.
-	if keyspaceIDs := driver.Plan.ListKeyspaceIDs(); table.GetKeyspaceId() != keyspaceIDs[0] {
+	if keyspaceIDs := driver.Job.GetImport().KeyspaceIds; table.GetKeyspaceId() != keyspaceIDs[0] {
 		for _, keyspaceID := range keyspaceIDs {
 			operations = append(operations, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
 		}

@@ -14,6 +14,7 @@ import (
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/sortrun"
 	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -42,7 +43,7 @@ func superviseScan(ctx context.Context, driver *owner.Driver) error {
 // checkFindings requires that the mirror shows all rows as scanned.
 func (input *jobInput) checkFindings(mirror *queue.Mirror, jobID uint64) (findings *pb.ImportFindings, err error) {
 	findings = mergeFindings(mirror, jobID)
-	if err := input.CheckFindings(findings); err != nil {
+	if err := input.CheckFindings(findings); err != nil && !faults.IsDisabled(faults.ImportFindings) {
 		return nil, makeInputFailure("%v", err)
 	}
 	return findings, nil
@@ -58,8 +59,7 @@ func mergeFindings(mirror *queue.Mirror, jobID uint64) (findings *pb.ImportFindi
 
 // runPipeline executes a scan, a combine or an ingest subtask.
 func runPipeline(ctx context.Context, task *worker.Execution, input *jobInput, permit *largeRowPermit) error {
-	keyspaceIDs := task.Plan.ListKeyspaceIDs()
-	schema, err := newSchema(makeTargetTable(task.Job, keyspaceIDs))
+	schema, err := newSchema(makeTargetTable(task.Job))
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func runPipeline(ctx context.Context, task *worker.Execution, input *jobInput, p
 			return err
 		}
 	}
-	source := &fileSource{task: task, encoder: input.NewEncoder(schema), batches: make([]block.Vector, len(keyspaceIDs))}
+	source := &fileSource{task: task, encoder: input.NewEncoder(schema), batches: make([]block.Vector, task.Job.CountTargets())}
 	defer source.encoder.Close()
 	source.encoder.OnLargeRecord = permit.acquireSlot
 	return pipeline.RunSubtask(ctx, task, source, &tableTarget{Schema: schema, input: input})

@@ -39,8 +39,8 @@ type Submission struct {
 
 // BeginSubmission queues an import into table. The caller adds files, and then calls Finish and Close. It fails with
 // catalog.ErrTableNotEmpty or catalog.ErrTableBusy, among others.
-func BeginSubmission(ctx context.Context, meta *metaclient.Client, table catalog.Table, format csvinput.Format) (_ *Submission, err error) {
-	submission := &Submission{meta: meta, kv: kvclient.Connect(meta)}
+func BeginSubmission(ctx context.Context, meta *metaclient.Client, kv *kvclient.Client, table catalog.Table, format csvinput.Format) (_ *Submission, err error) {
+	submission := &Submission{meta: meta, kv: kv}
 	if err := errors.Join(table.CheckReplaceable(), meta.RequireFeature(ctx, clusterversion.ImportJob)); err != nil {
 		return nil, err
 	}

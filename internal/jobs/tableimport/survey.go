@@ -36,7 +36,7 @@ func startSurvey(ctx context.Context, driver *owner.Driver) error {
 	if err != nil {
 		return err
 	}
-	input, err := newJobInput(driver.Job, files, cluster{})
+	input, err := newJobInput(driver.Job, files, cluster{runtime: driver.Runtime})
 	if err != nil {
 		return err
 	}

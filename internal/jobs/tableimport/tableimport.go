@@ -24,18 +24,17 @@ import (
 // Kind implements owner.Kind and worker.Kind.
 type Kind struct {
 	planner *pipeline.Planner
+	// initialization creates the fields below with the node's runtime.
+	initialization sync.Once
 	// largeRowSlots limits the tasks of the process that hold rows above csvinput.LargeRecordBytes.
 	largeRowSlots *concurrency.Semaphore
-
 	// mutex guards inputs, which caches the files of unfinished jobs by job id.
-	mutex  sync.Mutex
+	mutex  concurrency.Mutex
 	inputs map[uint64]*jobInput
 }
 
 // NewKind returns the kind for one node.
-func NewKind(planner *pipeline.Planner) *Kind {
-	return &Kind{planner: planner, largeRowSlots: concurrency.NewSemaphore(concurrency.System, 1), inputs: map[uint64]*jobInput{}}
-}
+func NewKind(planner *pipeline.Planner) *Kind { return &Kind{planner: planner} }
 
 // AdvanceJob implements owner.Kind.
 func (kind *Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
@@ -44,7 +43,7 @@ func (kind *Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 	} else if driver.Job.Step == pb.JobStep_JOB_STEP_PLAN {
 		return startSurvey(ctx, driver)
 	}
-	input, err := kind.getInput(ctx, driver.Job, cluster{driver.Metadata, driver.Mirror, driver.KV, driver.Cluster})
+	input, err := kind.getInput(ctx, driver.Job, cluster{driver.Runtime, driver.Metadata, driver.Mirror, driver.KV, driver.Cluster})
 	if err != nil {
 		return err
 	}
@@ -64,7 +63,7 @@ func (kind *Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 
 // RunSubtask implements worker.Kind.
 func (kind *Kind) RunSubtask(ctx context.Context, task *worker.Execution) error {
-	input, err := kind.getInput(ctx, task.Job, cluster{task.Metadata, task.Mirror, task.KV, task.Stores})
+	input, err := kind.getInput(ctx, task.Job, cluster{task.Runtime, task.Metadata, task.Mirror, task.KV, task.Stores})
 	if err != nil {
 		return err
 	}

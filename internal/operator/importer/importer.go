@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/jobs/csvinput"
 	"rangefill/internal/jobs/queue"
@@ -54,7 +55,7 @@ func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, s
 			return 0, err
 		}
 	}
-	submission, err := tableimport.BeginSubmission(ctx, meta, table, options.Format)
+	submission, err := tableimport.BeginSubmission(ctx, meta, kvclient.Connect(meta), table, options.Format)
 	if err != nil {
 		return 0, err
 	}

@@ -37,8 +37,10 @@ type ImportDetails struct {
 	// The number of ImportFileList pages that the client wrote, and that the owner wrote after listing their URLs.
 	SourcePageCount uint32 `protobuf:"varint,6,opt,name=source_page_count,json=sourcePageCount,proto3" json:"source_page_count,omitempty"`
 	FilePageCount   uint32 `protobuf:"varint,7,opt,name=file_page_count,json=filePageCount,proto3" json:"file_page_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The new keyspaces of the rows and then of each index. Set together with the plan.
+	KeyspaceIds   []uint32 `protobuf:"varint,8,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportDetails) Reset() {
@@ -118,6 +120,13 @@ func (x *ImportDetails) GetFilePageCount() uint32 {
 		return x.FilePageCount
 	}
 	return 0
+}
+
+func (x *ImportDetails) GetKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.KeyspaceIds
+	}
+	return nil
 }
 
 // ImportDefault is the field of a column that a file lacks, or the reason why it has none.
@@ -708,7 +717,7 @@ var File_import_proto protoreflect.FileDescriptor
 
 const file_import_proto_rawDesc = "" +
 	"\n" +
-	"\fimport.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"\xc0\x02\n" +
+	"\fimport.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"\xe3\x02\n" +
 	"\rImportDetails\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\fR\x06format\x124\n" +
@@ -716,7 +725,8 @@ const file_import_proto_rawDesc = "" +
 	"\x14first_auto_increment\x18\x04 \x01(\x04R\x12firstAutoIncrement\x123\n" +
 	"\fclient_claim\x18\x05 \x01(\v2\x10.rangefill.ClaimR\vclientClaim\x12*\n" +
 	"\x11source_page_count\x18\x06 \x01(\rR\x0fsourcePageCount\x12&\n" +
-	"\x0ffile_page_count\x18\a \x01(\rR\rfilePageCount\"J\n" +
+	"\x0ffile_page_count\x18\a \x01(\rR\rfilePageCount\x12!\n" +
+	"\fkeyspace_ids\x18\b \x03(\rR\vkeyspaceIds\"J\n" +
 	"\rImportDefault\x12\x19\n" +
 	"\x05field\x18\x01 \x01(\fH\x00R\x05field\x88\x01\x01\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05errorB\b\n" +

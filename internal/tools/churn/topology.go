@@ -4,13 +4,18 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 const (
@@ -70,8 +75,24 @@ func (topology *topology) refreshState(ctx context.Context) {
 			keyspaces = append(keyspaces, topology.listKeyspace(ctx, index.KeyspaceId, true, previous[index.KeyspaceId]))
 		}
 	}
+	for _, keyspaceID := range topology.listImportKeyspaces(ctx) {
+		keyspaces = append(keyspaces, topology.listKeyspace(ctx, keyspaceID, true, previous[keyspaceID]))
+	}
 	keyspaces = slices.DeleteFunc(keyspaces, func(listed *keyspace) bool { return listed == nil })
 	topology.keyspaces.Store(&keyspaces)
+}
+
+// listImportKeyspaces returns the keyspaces that running imports fill, to which no table refers yet.
+func (topology *topology) listImportKeyspaces(ctx context.Context) (keyspaceIDs []uint32) {
+	runOwners, _, _ := topology.meta.KV.List(ctx, metakv.RunOwnerPrefix)
+	for _, runOwner := range runOwners {
+		jobID, _ := strconv.ParseUint(strings.TrimPrefix(runOwner.Key, metakv.RunOwnerPrefix), 10, 64)
+		job := &pb.Job{}
+		if entry, err := topology.meta.KV.Get(ctx, queue.MakeJobKey(jobID)); err == nil && job.UnmarshalVT(entry.Value) == nil {
+			keyspaceIDs = append(keyspaceIDs, job.GetImport().GetKeyspaceIds()...)
+		}
+	}
+	return keyspaceIDs
 }
 
 func (topology *topology) listKeyspace(ctx context.Context, id uint32, isIndex bool, previous *keyspace) *keyspace {
