@@ -1,13 +1,19 @@
 package main
 
 import (
+	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster/clustertest"
 )
 
 func TestAcceptedOldMetaKeepsReplacedAndUnknownKeyspaces(t *testing.T) {
@@ -33,4 +39,34 @@ func TestAcceptedOldMetaKeepsReplacedAndUnknownKeyspaces(t *testing.T) {
 	require.Contains(t, cluster.run("cluster", "delete-orphaned-data", "--accept-data-loss"), "deleting 1 orphaned")
 	waitUntil(t, "the deletion of d.newer", func() bool { return cluster.getStatus().RangeCount == 3 })
 	cluster.run("range", "check")
+}
+
+// The copy shows the import as unfinished, so the recovery rolls it back.
+func TestAcceptedOldMetaKeepsImportThatHasPublishedSince(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("sql", "-e", "CREATE TABLE d.imported (value INT); SET GLOBAL index_build_max_rows_per_second = 1")
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte("7\n"), 1000), 0o600))
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "import", "--dir", cluster.Directory, "--table", "d.imported", path)
+	require.NoError(t, command.Start())
+	waitUntil(t, "the scan", func() bool { return strings.Contains(cluster.run("job", "list"), "scan") })
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+	restoreOld := cluster.copyDirectories(node.RoleMeta)
+	cluster.run("cluster", "start")
+	cluster.run("sql", "-e", "SET GLOBAL index_build_max_rows_per_second = 0")
+	cluster.run("job", "watch")
+	cluster.run("sql", "-e", "INSERT INTO d.imported VALUES (8)")
+	restoreOld()
+	cluster.startUntilRefused("rangefill cluster accept-old-meta")
+	cluster.run("cluster", "accept-old-meta")
+	waitUntil(t, "the rollback", func() bool { return strings.Contains(cluster.run("job", "list"), "rolled_back") })
+
+	meta := clustertest.ConnectMeta(t, cluster.Cluster)
+	table, err := catalog.New(meta.Runtime, meta.KV, meta).GetTable(t.Context(), "d", "imported")
+	require.NoError(t, err)
+	record, err := meta.KV.Get(t.Context(), metakv.MakeKeyspaceKey(table.KeyspaceId))
+	require.NoError(t, err)
+	require.True(t, record.Exists())
+	require.Contains(t, cluster.run("sql", "-e", "SELECT SUM(value) FROM d.imported"), "7008")
 }
