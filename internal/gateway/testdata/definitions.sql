@@ -62,7 +62,7 @@ SELECT * FROM keyless WHERE LOWER(email) = 'a@x' => 11,A@x | 1,A@x
 EXPLAIN PLAN SELECT * FROM keyless k WHERE lower(k.EMAIL) = 'a@x' ~> by_email
 SHOW CREATE TABLE keyless ~> `email` varchar\(30\),\s+KEY `by_email` \(\(LOWER\(email\)\),`v` DESC\)
 SHOW COLUMNS FROM keyless !~> hidden|row_id
-SELECT column_name FROM information_schema.columns WHERE table_name = 'keyless' ORDER BY ordinal_position => v | email
+SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'keyless' ORDER BY ordinal_position => v | email
 SELECT DISTINCT index_name FROM information_schema.statistics WHERE table_name = 'every_type' ORDER BY 1 ~> c.*PRIMARY|PRIMARY.*c
 SELECT COUNT(*) FROM information_schema.routines => 0
 SHOW PROCEDURE STATUS =>
