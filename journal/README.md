@@ -88,6 +88,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [exact-weights](exact-weights.md): MySQL's weights for every character, and right answers from keys that lack them.
 - [unique-keys](unique-keys.md): unique prefixes, failing a unique build early, and size estimates for frequent values.
 - [long-keys](long-keys.md): the cost of text and UUID keys, and a compact encoding of UUIDs.
+- [bulk-isolation](bulk-isolation.md): one bulk request per disk against reserved cores and a separate process, and the roofline of a live build.
 - [run-copies](run-copies.md): one unsynced copy of a run against two synced ones, and the roofline of an idle build.
 - [large-partitions](large-partitions.md): resuming and splitting a partition, and the requests of the shuffle.
 - [early-takeover](early-takeover.md): replacing a dead or paused worker before its lease expires.

@@ -46,3 +46,12 @@ The ingest cannot start before the last run exists, so the floors of the phases 
 
 Twenty times PostgreSQL's rate would be 1.6 s. An entry has about 4.5 bytes of entropy, so on this disk no encoding takes the
 ingest below 0.8 s, and the scan would need to lose a third of its CPU time as well.
+
+## Deferred syncs
+
+Under traffic the disk does matter: runs were 1.1 of the 2.7 GB that a build wrote, and [cost 0.7 s](bulk-isolation.md#decision). Their deletion, with its discards, probably also caused
+the write p99 of 30 to 55 ms that followed a third of those builds. So a store with traffic now keeps its copies in the page cache, within two limits: 512 MiB or a sixteenth of its memory, and 15 s,
+after which it writes them as bulk requests. The kernel's own writeback, which nothing paces, starts later than either.
+
+A crash of the process loses nothing, and a store's death or power failure leaves the other copy. If both stores lose power, their runs of the last 15 s
+fail their checksums and are recomputed, as those of `--run-copies 1` always were.

@@ -65,7 +65,7 @@ type Options struct {
 	SubtaskRowCount uint64
 	// MaxMergeWidth is the number of runs above which runs are combined. 0 = derived from memory.
 	MaxMergeWidth int
-	// RunCopyCount is 2 or 0 for two synced copies of each run. 1 keeps one unsynced copy, which builds 3% faster
+	// RunCopyCount is 2 or 0 for two copies of each run. 1 keeps one unsynced copy, which builds 3% faster
 	// and needs less space, but a store's death then repeats its share of the scan (journal/run-copies.md).
 	RunCopyCount int
 	// ForwardingMode is a worker.ForwardingMode, or empty for worker.ForwardAuto.

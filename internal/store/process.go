@@ -19,6 +19,7 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/platform/disklock"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/platform/poller"
 	"rangefill/internal/rpc"
@@ -56,10 +57,18 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		// Without a soft limit, garbage grows to the size of the live heap. The rest is for the page cache.
 		debug.SetMemoryLimit(max(availableBytes/4*3, 2*options.CacheBytes) + node.GetHeapReserveBytes())
 	}
-	return Serve(ctx, Config{
+	config := Config{
 		Options: options, Node: environment.Config, Logger: environment.Logger, Meta: environment.Meta, KV: kvclient.Connect(environment.Meta),
 		FS: faults.WrapFS(vfs.Default), Host: host,
-	})
+	}
+	// Linux starts to write dirty pages once they take a tenth of the memory.
+	config.MaxUnsyncedRunBytes = uint64(min(availableBytes/16, 512<<20))
+	if diskLock, err := disklock.Open(environment.Config.DataDirectory); err != nil {
+		environment.Logger.Info("the disk's lock is unavailable; bulk work ignores other stores on the same disk", slog.Any("error", err))
+	} else {
+		config.DiskLock = diskLock
+	}
+	return Serve(ctx, config)
 }
 
 // MarkReady takes effect once the store accepts connections.

@@ -24,6 +24,7 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/admission"
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/identity"
@@ -61,6 +62,8 @@ type Config struct {
 	KV     *kvclient.Client
 	FS     vfs.FS
 	Host   Host
+	// DiskLock is as in dataservice.Config.
+	DiskLock admission.DiskLock
 }
 
 // Thresholds holds the sizes at which a store changes how it keeps data. Zero fields select the defaults.
@@ -72,6 +75,8 @@ type Thresholds struct {
 	MaxSnapshotBatchBytes int
 	// MinCompactedVersionCount is as in mvcc.Engine.
 	MinCompactedVersionCount uint64
+	// MaxUnsyncedRunBytes is as in dataservice.Config.
+	MaxUnsyncedRunBytes uint64
 }
 
 // Host is the part of a store that depends on a real process and network.
@@ -205,7 +210,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		return store.makeOpenError(err)
 	}
 	defer func() { err = errors.Join(err, store.db.Close()) }()
-	if err := store.registerDisk(ctx); errors.Is(err, raftlog.ErrDatabaseGap) {
+	if err := store.registerDisk(ctx); isDatabaseDamageError(err) {
 		return store.makeOpenError(err)
 	} else if err != nil {
 		return err
@@ -213,7 +218,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.damage.isFatal.Store(true)
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
-		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget,
+		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget, DiskLock: store.DiskLock, MaxUnsyncedRunBytes: store.MaxUnsyncedRunBytes,
 		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, Logger: store.Logger,
 	})
 	if err != nil {
@@ -230,6 +235,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes, GetDiskUsage: store.diskSpace.lastUsage.Load,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
+		RecordSyncDelay: store.service.RecordSyncDelay, RecordQueueDelay: store.service.RecordQueueDelay,
 		LocateStores: store.locateStores, LookupRanges: store.lookupRanges, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,
 	})
 	if err != nil {

@@ -95,6 +95,11 @@ func (histogram *Histogram) sumLatencies() (total time.Duration) {
 	return total
 }
 
+// GetP90 returns 0 for an empty histogram.
+func (histogram *Histogram) GetP90() time.Duration {
+	return histogram.getPercentile(percentileTargets[p90].tailShare)
+}
+
 // GetP99 returns 0 for an empty histogram.
 func (histogram *Histogram) GetP99() time.Duration { return histogram.getPercentile(guardTailShare) }
 

@@ -14,10 +14,9 @@ const (
 	probeSampleCount    = 400
 	maxProbeWindowCount = 6
 	maxDelayWindowCount = 8
-	// The first probe follows firstProbeWindowCount windows of work. The interval then grows by probeIntervalGrowth,
-	// until probes take 1/probeIntervalFactor of the time. At MinBudget it is floorProbeWindowCount.
-	firstProbeWindowCount = 8
-	probeIntervalGrowth   = 3
+	// The first probe follows firstProbeWindowCount windows of work, by when a build has its index maintained. The later ones take
+	// 1/probeIntervalFactor of the time. At MinBudget their interval is floorProbeWindowCount.
+	firstProbeWindowCount = 12
 	probeIntervalFactor   = 30
 	floorProbeWindowCount = 12
 	// The effects of work at a higher budget than this may outlast a probe.
@@ -139,7 +138,7 @@ func (state *policy) continueProbe(latencies *[classCount]Histogram) {
 	for index := range state.classes {
 		state.classes[index].finishProbe(isTrusted)
 	}
-	state.probeIntervalWindowCount = min(probeIntervalGrowth*state.probeIntervalWindowCount, probeIntervalFactor*state.probeWindowCount)
+	state.probeIntervalWindowCount = probeIntervalFactor * state.probeWindowCount
 	state.probeWindowCount, state.workWindowCount, state.isLimiting = 0, 0, [classCount]bool{}
 }
 

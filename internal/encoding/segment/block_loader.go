@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,17 @@ const (
 	maxScanReadBytes = 120 << 10
 	bulkReadBytes    = 1 << 20
 )
+
+// ErrNotCached means that a read would have waited for the disk.
+var ErrNotCached = errors.New("the bytes are not in the page cache")
+
+// DiskFile is a file with two variants of ReadAt.
+type DiskFile interface {
+	// ReadBulkAt has a lower priority.
+	ReadBulkAt(destination []byte, offset int64) (int, error)
+	// ReadCachedAt may return ErrNotCached.
+	ReadCachedAt(destination []byte, offset int64) (int, error)
+}
 
 // interval is the indexes [first, end).
 type interval struct{ first, end int }
@@ -52,6 +64,8 @@ type extent struct {
 // blockLoader reads the blocks of one table, and of each only the regions that are used.
 type blockLoader struct {
 	reader *Reader
+	// isCacheOnly is as in Cursor.SetCacheOnly.
+	isCacheOnly bool
 	// extents has one element per region.
 	extents []extent
 	// readAheadBlocks are those that a read may include beside the requested one.
@@ -65,6 +79,7 @@ type blockLoader struct {
 
 func (loader *blockLoader) reset(reader *Reader) {
 	loader.reader, loader.index, loader.readAheadBlocks = reader, -1, interval{}
+	loader.pattern, loader.isCacheOnly = ForwardScan, false
 	loader.extents = slices.Grow(loader.extents[:0], len(reader.regions))[:len(reader.regions)]
 	for index := range loader.extents {
 		loader.extents[index] = extent{data: loader.extents[index].data[:0]}
@@ -93,12 +108,23 @@ func (loader *blockLoader) planRead(regionIndex, index int) interval {
 	}
 }
 
+func (loader *blockLoader) readAt(destination []byte, offset int64) (int, error) {
+	switch file, isOnDisk := loader.reader.file.(DiskFile); {
+	case isOnDisk && loader.isCacheOnly:
+		return file.ReadCachedAt(destination, offset)
+	case isOnDisk && loader.pattern == BulkScan:
+		return file.ReadBulkAt(destination, offset)
+	default:
+		return loader.reader.file.ReadAt(destination, offset)
+	}
+}
+
 func (loader *blockLoader) readBlock(regionIndex, index int) (_ []byte, err error) {
 	cached, offsets := &loader.extents[regionIndex], loader.reader.regions[regionIndex].offsets
 	if !cached.blocks.containsIndex(index) {
 		blocks := loader.planRead(regionIndex, index)
 		cached.blocks = interval{}
-		if cached.data, err = readExtent(loader.reader.file, cached.data, int64(offsets[blocks.first]), int64(offsets[blocks.end])); err != nil {
+		if cached.data, err = readExtent(loader.readAt, cached.data, int64(offsets[blocks.first]), int64(offsets[blocks.end])); err != nil {
 			return nil, err
 		}
 		cached.blocks = blocks

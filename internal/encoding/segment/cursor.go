@@ -42,6 +42,9 @@ func (cursor *Cursor) Close() {
 	cursorPool.Put(cursor)
 }
 
+// SetCacheOnly lets the reads of blocks fail with ErrNotCached.
+func (cursor *Cursor) SetCacheOnly(isCacheOnly bool) { cursor.blocks.isCacheOnly = isCacheOnly }
+
 // GetReader returns the cursor's table.
 func (cursor *Cursor) GetReader() *Reader { return cursor.blocks.reader }
 

@@ -83,7 +83,7 @@ func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	if sizeBytes < footerBytes || sizeBytes > math.MaxUint32 {
 		return nil, fmt.Errorf("%w: a segment cannot have size_bytes=%d", block.ErrCorrupt, sizeBytes)
 	}
-	tail, err := readExtent(file, nil, max(sizeBytes-tailReadBytes, 0), sizeBytes)
+	tail, err := readExtent(file.ReadAt, nil, max(sizeBytes-tailReadBytes, 0), sizeBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	}
 	if trailerBytes <= int64(len(trailer)) {
 		trailer = trailer[len(trailer)-int(trailerBytes):]
-	} else if trailer, err = readExtent(file, nil, dataBytes, dataBytes+trailerBytes); err != nil {
+	} else if trailer, err = readExtent(file.ReadAt, nil, dataBytes, dataBytes+trailerBytes); err != nil {
 		return nil, err
 	}
 	reader, loadTrailer := &Reader{file: file}, (*Reader).loadTrailer
@@ -197,9 +197,9 @@ func (index *indexDecoder) accumulateField(field int, base uint32) []uint32 {
 	return sums
 }
 
-func readExtent(file io.ReaderAt, buffer []byte, start, end int64) ([]byte, error) {
+func readExtent(readAt func([]byte, int64) (int, error), buffer []byte, start, end int64) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], int(end-start))[:end-start]
-	if readCount, err := file.ReadAt(buffer, start); readCount < len(buffer) {
+	if readCount, err := readAt(buffer, start); readCount < len(buffer) {
 		if err == io.EOF {
 			err = block.ErrCorrupt
 		}

@@ -73,7 +73,7 @@ type Options struct {
 	SubtaskRowCount uint64
 	// MaxMergeWidth is the number of runs above which runs are combined. It is at least 2.
 	MaxMergeWidth int
-	// RunCopyCount is 1 for one unsynced copy of each run. Otherwise there are two synced ones.
+	// RunCopyCount is 1 for one unsynced copy of each run. Otherwise there are two.
 	RunCopyCount int
 }
 

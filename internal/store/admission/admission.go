@@ -1,8 +1,9 @@
 // Package admission runs a store's background work below its foreground requests.
 //
 // Background work runs in short units that each hold a slot. The number of slots, the budget, may be
-// fractional. Bulk work follows the cluster's budget (package pacing). Maintenance, which is garbage
-// collection and compaction, has a budget of its own, since it is part of the foreground's cost.
+// fractional. Its large reads and writes also pass a DiskScheduler. A store derives the budgets of bulk work for
+// the CPU and for the disk from its own delays, below a ceiling that follows the cluster's budget (package pacing).
+// Maintenance, which is garbage collection and compaction, has slots of its own, since it is part of the foreground's cost.
 //
 // Invariants:
 //   - Foreground requests never wait here.
@@ -10,7 +11,9 @@
 package admission
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,15 +43,75 @@ var shareGauge = promauto.NewGauge(prometheus.GaugeOpts{
 type Controller struct {
 	*Limiter
 	Maintenance *Limiter
+	Disk        *DiskScheduler
+	// CPUResource takes the times for which events waited for the event loop, and DiskResource the durations of the log's syncs.
+	CPUResource, DiskResource Resource
 	// Latencies takes the service time of each foreground request.
 	Latencies     pacing.Recorder
 	foregroundP99 atomic.Int64
 	isFollowing   atomic.Bool
+
+	// budgetMutex guards the fields below, and orders the changes of the budgets.
+	budgetMutex sync.Mutex
+	// clusterBudget keeps its last positive value while isClusterPaused.
+	clusterBudget   pacing.Budget
+	isClusterPaused bool
+	// share is that of the cluster's budget, reduced as much as the store's lower budget.
+	share float64
 }
 
-// NewController returns a controller without limits. Run adapts it.
-func NewController(runtime concurrency.Runtime) *Controller {
-	return &Controller{Limiter: newLimiter(runtime), Maintenance: newLimiter(runtime)}
+// NewController returns a controller without limits. Run adapts it. diskLock may be nil.
+func NewController(runtime concurrency.Runtime, diskLock DiskLock) *Controller {
+	disk := &DiskScheduler{limiter: newLimiter(runtime), lock: diskLock}
+	disk.lockRetryUptime.Store(int64(runtime.GetUptime()))
+	disk.setBudget(pacing.Unlimited)
+	return &Controller{Limiter: newLimiter(runtime), Maintenance: newLimiter(runtime), Disk: disk, clusterBudget: pacing.Unlimited, share: 1}
+}
+
+// computeCeilings gives the disk a budget of 1 at pacing.InitialBudget. A unit holds its slot while it waits for the disk, so it takes
+// several slots to keep the disk busy there. Their number falls faster, so that pacing.MinBudget nearly stops the work.
+func computeCeilings(clusterBudget pacing.Budget) (cpuCeiling, diskCeiling pacing.Budget) {
+	if clusterBudget == pacing.Unlimited {
+		return pacing.Unlimited, pacing.Unlimited
+	}
+	const initialSlotCount = 4
+	diskCeiling = min(clusterBudget/pacing.InitialBudget, maxRequestBytes/bytesPerBudget)
+	return initialSlotCount * diskCeiling * min(diskCeiling, 1), diskCeiling
+}
+
+func (controller *Controller) setClusterBudget(budget pacing.Budget) {
+	controller.budgetMutex.Lock()
+	defer controller.budgetMutex.Unlock()
+	controller.clusterBudget, controller.isClusterPaused = cmp.Or(budget, controller.clusterBudget), budget == pacing.Paused
+	controller.applyBudgets()
+}
+
+// applyBudgets requires budgetMutex.
+func (controller *Controller) applyBudgets() {
+	cpuCeiling, diskCeiling := computeCeilings(controller.clusterBudget)
+	cpuBudget, diskBudget := controller.CPUResource.limitBudget(cpuCeiling), controller.DiskResource.limitBudget(diskCeiling)
+	if controller.share = 1; controller.isFollowing.Load() {
+		controller.share = (controller.clusterBudget * min(cpuBudget/cpuCeiling, diskBudget/diskCeiling)).GetShare()
+	}
+	shareGauge.Set(controller.share)
+	if controller.isClusterPaused {
+		cpuBudget = pacing.Paused
+	}
+	controller.setBudget(cpuBudget)
+	controller.Disk.setBudget(diskBudget)
+}
+
+func (controller *Controller) adaptBudgets() {
+	controller.budgetMutex.Lock()
+	defer controller.budgetMutex.Unlock()
+	var clusterBudget pacing.Budget
+	if controller.isFollowing.Load() {
+		clusterBudget = controller.clusterBudget
+	}
+	cpuCeiling, diskCeiling := computeCeilings(clusterBudget)
+	controller.CPUResource.finishInterval(cpuCeiling)
+	controller.DiskResource.finishInterval(diskCeiling)
+	controller.applyBudgets()
 }
 
 // Run adapts the budgets until ctx ends.
@@ -57,10 +120,9 @@ func (controller *Controller) Run(ctx context.Context, pollBudget pacing.PollFun
 	group.Go(func() { controller.trackForeground(ctx) })
 	defer group.Wait()
 	for {
-		shareGauge.Set(1)
 		controller.isFollowing.Store(false)
 		// The first units run before the cluster's budget is known.
-		controller.setBudget(pacing.InitialBudget)
+		controller.setClusterBudget(pacing.InitialBudget)
 		if controller.demand.Wait(ctx) != nil {
 			return
 		}
@@ -69,8 +131,7 @@ func (controller *Controller) Run(ctx context.Context, pollBudget pacing.PollFun
 		}
 		controller.isFollowing.Store(true)
 		pacing.FollowBudget(ctx, controller.runtime, pollBudget, func(budget pacing.Budget) bool {
-			controller.setBudget(budget)
-			shareGauge.Set(controller.getBudget().GetShare())
+			controller.setClusterBudget(budget)
 			return controller.getIdleDuration() < followDuration
 		})
 	}
@@ -84,6 +145,7 @@ func (controller *Controller) trackForeground(ctx context.Context) {
 			budget = maintenanceBudget
 		}
 		controller.Maintenance.setBudget(budget)
+		controller.adaptBudgets()
 		recent.ScaleCounts(latencyRetention)
 		recent.AddCounts(counts)
 		controller.foregroundP99.Store(int64(recent.GetP99()))
@@ -97,8 +159,7 @@ func (controller *Controller) IsPacing() bool {
 
 // GetStatistics returns the share of the full budget, and the recent p99 latency of foreground requests.
 func (controller *Controller) GetStatistics() (buildShare float64, foregroundP99 time.Duration) {
-	if buildShare = 1; controller.isFollowing.Load() {
-		buildShare = controller.getBudget().GetShare()
-	}
-	return buildShare, time.Duration(controller.foregroundP99.Load())
+	controller.budgetMutex.Lock()
+	defer controller.budgetMutex.Unlock()
+	return controller.share, time.Duration(controller.foregroundP99.Load())
 }

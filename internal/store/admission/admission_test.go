@@ -17,7 +17,7 @@ import (
 
 func TestStoreFollowsTheClusterBudgetOnlyWhileItHasWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller, cluster := NewController(concurrency.System), pacing.NewController(concurrency.System)
+		controller, cluster := NewController(concurrency.System, nil), pacing.NewController(concurrency.System)
 		go cluster.Run(t.Context())
 		go controller.Run(t.Context(), func(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
 			return cluster.PollBudget(ctx, known), nil
@@ -32,7 +32,7 @@ func TestStoreFollowsTheClusterBudgetOnlyWhileItHasWork(t *testing.T) {
 
 func TestPauseHoldsUnitsUntilItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController(concurrency.System)
+		controller := NewController(concurrency.System, nil)
 		controller.setBudget(pacing.Paused)
 		time.AfterFunc(200*time.Millisecond, func() { controller.setBudget(1) })
 		require.NoError(t, controller.Maintenance.WaitForAdmission(t.Context(), 0))
@@ -42,7 +42,7 @@ func TestPauseHoldsUnitsUntilItEnds(t *testing.T) {
 
 func TestFractionalBudgetSetsTheDutyCycle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController(concurrency.System)
+		controller := NewController(concurrency.System, nil)
 		controller.setBudget(0.25)
 		require.Equal(t, 4*time.Second-30*time.Millisecond, runUnits(t, controller, 100))
 
@@ -56,7 +56,7 @@ func TestFractionalBudgetSetsTheDutyCycle(t *testing.T) {
 
 func TestBlockedUnitDoesNotStarveOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController(concurrency.System)
+		controller := NewController(concurrency.System, nil)
 		controller.setBudget(pacing.MinBudget)
 		require.NoError(t, controller.RunUnit(t.Context(), func() error {
 			require.Equal(t, maxWaitDuration+10*time.Millisecond, runUnits(t, controller, 1))

@@ -83,6 +83,11 @@ func (limiter *Limiter) RunUnit(ctx context.Context, unit func() error) error {
 	if err := limiter.acquireSlot(ctx); err != nil {
 		return err
 	}
+	return limiter.runInSlot(unit)
+}
+
+// runInSlot follows acquireSlot.
+func (limiter *Limiter) runInSlot(unit func() error) error {
 	startUptime := limiter.runtime.GetUptime()
 	defer func() {
 		busyDuration := limiter.runtime.GetUptime() - startUptime

@@ -110,6 +110,8 @@ func (ranges *singleRange) StartRead(header *pb.RangeHeader, mode replica.ReadMo
 
 func (*singleRange) ProcessEvents() {}
 
+func (*singleRange) RunOnWorker(task func()) { task() }
+
 func (*singleRange) DescribeLeadership(_ *pb.RangeHeader, finish func(*pb.Leadership)) { finish(nil) }
 
 func (*singleRange) FindFullyAppliedReplicas(_ context.Context, headers []*pb.RangeHeader, _ timestampcache.Scope) ([]bool, error) {

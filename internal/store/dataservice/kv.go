@@ -2,11 +2,13 @@ package dataservice
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
@@ -113,7 +115,14 @@ func (service *Service) startAttempt(operation *kvOperation, finish func(*pb.KVR
 	startUptime := service.runtime.GetUptime()
 	if operation.command == nil {
 		service.ranges.StartRead(operation.header, operation.mode, operation.scope, func(view *replica.View, err error) {
-			finish(service.finishRead(operation, startUptime, view, err))
+			if err != nil {
+				finish(nil, err)
+			} else if response, err := service.finishRead(operation, startUptime, view, true); !errors.Is(err, segment.ErrNotCached) {
+				finish(response, err)
+			} else {
+				// The caller may be the poller, for which all requests and Raft messages of the store wait.
+				service.ranges.RunOnWorker(func() { finish(service.finishRead(operation, startUptime, view, false)) })
+			}
 		})
 		return
 	}
@@ -155,7 +164,10 @@ func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) 
 	startUptime := service.runtime.GetUptime()
 	if operation.command == nil {
 		view, err := service.openView(ctx, operation.header, operation.mode, operation.scope)
-		return service.finishRead(operation, startUptime, view, err)
+		if err != nil {
+			return nil, err
+		}
+		return service.finishRead(operation, startUptime, view, false)
 	}
 	var response *pb.KVResponse
 	var err error
@@ -173,16 +185,14 @@ func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) 
 	return response, err
 }
 
-func (service *Service) finishRead(operation *kvOperation, startUptime time.Duration, view *replica.View, err error) (response *pb.KVResponse, _ error) {
-	if err != nil {
+// finishRead closes view, unless isCacheOnly makes it return segment.ErrNotCached.
+func (service *Service) finishRead(operation *kvOperation, startUptime time.Duration, view *replica.View, isCacheOnly bool) (*pb.KVResponse, error) {
+	response, err := operation.evaluate(mvcc.View{State: view.State, Reader: view.Reader, AdmitLargeResponse: operation.admitLargeResponse, IsCacheOnly: isCacheOnly})
+	if errors.Is(err, segment.ErrNotCached) {
 		return nil, err
 	}
-	err = service.consumeView(view, func(view mvcc.View) (err error) {
-		view.AdmitLargeResponse = operation.admitLargeResponse
-		response, err = operation.evaluate(view)
-		return err
-	})
-	if err != nil {
+	service.requestRepair(view.State, err)
+	if view.Close(); err != nil {
 		return nil, err
 	}
 	if response.Leadership = view.Leadership; !operation.isBackground {

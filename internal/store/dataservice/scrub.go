@@ -211,6 +211,11 @@ func (service *Service) retryDamagedFiles(ctx context.Context) {
 }
 
 func (service *Service) scrubFile(ctx context.Context, file *pb.FileReference) {
+	// A copy of each file would cause most of the store's garbage collections.
+	if service.files.IsIntactOnDisk(file) {
+		service.damagedFiles.removeFile(file.Name)
+		return
+	}
 	switch data, err := service.files.ReadStoredBytes(file); {
 	case err != nil:
 		service.logWarning("scrub of a segment file failed", err)

@@ -52,6 +52,10 @@ type Config struct {
 	Metadata      metakv.Store
 	GetBulkClient func(ctx context.Context, storeID uint64) (pb.BulkClient, error)
 	PollBudget    pacing.PollFunction
+	// DiskLock may be nil.
+	DiskLock admission.DiskLock
+	// MaxUnsyncedRunBytes limits the runs whose sync is deferred under traffic.
+	MaxUnsyncedRunBytes uint64
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
 	// MinCompactedVersionCount is as in mvcc.Engine. 0 = its default.
@@ -102,6 +106,8 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	controller := admission.NewController(config.Runtime, config.DiskLock)
+	fileStore.Disk = controller.Disk
 	engine := mvcc.NewEngine(fileStore)
 	engine.MinCompactedVersionCount = cmp.Or(config.MinCompactedVersionCount, engine.MinCompactedVersionCount)
 	return &Service{
@@ -109,7 +115,7 @@ func New(config Config) (*Service, error) {
 		runtime:            config.Runtime,
 		files:              fileStore,
 		engine:             engine,
-		admission:          admission.NewController(config.Runtime),
+		admission:          controller,
 		resolves:           newResolveQueue(config.Runtime),
 		rows:               newRowQueues(config.Runtime),
 		reservations:       &rowReservations{runtime: config.Runtime},
@@ -147,6 +153,7 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() { service.forwardResolves(ctx) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
+	group.Go(func() { service.runPeriodically(ctx, "sync of runs failed", service.syncOldRuns) })
 	group.Go(func() { service.runPeriodically(ctx, "garbage collection failed", service.collectGarbage) })
 	group.Go(func() {
 		service.runPeriodically(ctx, "reclamation of space failed", (&spaceReclaimer{Service: service}).reclaimSpace)
@@ -169,6 +176,16 @@ func (service *Service) Close() error {
 // EmptyFileCache frees the memory of the open segment and run files.
 func (service *Service) EmptyFileCache() {
 	service.files.EmptyCache()
+}
+
+// RecordSyncDelay implements replica.Config.RecordSyncDelay.
+func (service *Service) RecordSyncDelay(delay time.Duration) {
+	service.admission.DiskResource.Delays.RecordLatency(delay)
+}
+
+// RecordQueueDelay implements replica.Config.RecordQueueDelay.
+func (service *Service) RecordQueueDelay(delay time.Duration) {
+	service.admission.CPUResource.Delays.RecordLatency(delay)
 }
 
 // SetSafePoint records the cluster's safe point, up to which ranges may collect garbage.

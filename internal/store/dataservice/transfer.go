@@ -17,6 +17,9 @@ import (
 // transferBufferBytes leaves room for the message's framing within a pooled buffer of 512 KiB.
 const transferBufferBytes = 508 << 10
 
+// appendUnitBytes is the part of an upload that one unit of admission covers.
+const appendUnitBytes = 256 << 10
+
 // maxCopyIdleTimeout only has to exceed the timeout of the caller that asked for the copy.
 const maxCopyIdleTimeout = 24 * time.Hour
 
@@ -50,16 +53,16 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer, response *pb.B
 	defer writer.Close()
 	if request.IsVolatile {
 		writer.SkipSync()
+	} else if service.admission.IsPacing() {
+		writer.DeferSync(service.config.MaxUnsyncedRunBytes)
 	}
 	if request.IsReadSoon {
 		writer.UsePageCache()
 	}
-	if service.admission.IsPacing() {
-		writer.UseSmallWrites()
-	}
+	writer.ScheduleAsBulk()
 	appendData := func(data []byte) error {
 		receivedBytes.Add(float64(len(data)))
-		for chunk := range slices.Chunk(data, files.SmallWriteBytes) {
+		for chunk := range slices.Chunk(data, appendUnitBytes) {
 			if err := service.admission.RunUnit(ctx, func() error { return writer.Append(chunk) }); err != nil {
 				return err
 			}

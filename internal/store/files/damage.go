@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"syscall"
@@ -17,6 +18,22 @@ func IsDamageError(err error) bool {
 		return !number.Temporary() && number != syscall.ENOMEM && number != syscall.ENOSPC && number != syscall.EDQUOT
 	}
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// IsIntactOnDisk reports whether a segment that is not inline could be read, and matches its checksum. It allocates no buffer.
+func (store *Store) IsIntactOnDisk(reference *pb.FileReference) bool {
+	source := &entry{id: ID{Name: reference.Name}, sizeBytes: reference.SizeBytes, checksum: reference.Checksum}
+	path := store.makePath(source.formatFileName())
+	file, err := store.fileSystem.Open(path)
+	if err != nil {
+		return false
+	}
+	reader, buffer := &diskReader{fileSystem: store.fileSystem, path: path, cachedFile: file}, getBufferPool().acquireBuffer()
+	defer reader.close()
+	defer getBufferPool().releaseBuffer(buffer)
+	checksum := crc32.New(castagnoliTable)
+	sizeBytes, err := io.CopyBuffer(checksum, io.NewSectionReader(reader, 0, int64(source.sizeBytes)), buffer[:writeBufferBytes])
+	return err == nil && uint64(sizeBytes) == source.sizeBytes && checksum.Sum32() == source.checksum
 }
 
 // ReadStoredBytes returns a segment file without verifying or caching it. Missing and unreadable bytes are zero.

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rangefill/internal/encoding/segment"
 )
 
 const (
@@ -15,6 +18,23 @@ const (
 	minDirectBytes   = 128 << 10
 	writeBufferBytes = 1 << 20
 )
+
+// DiskScheduler admits the reads and writes of bulk work. *admission.DiskScheduler implements it.
+type DiskScheduler interface {
+	GetRequestBytes() int
+	RunRequest(request func() error) error
+}
+
+// unscheduledDisk serves the requests that a statement or a Raft log may be waiting for.
+type unscheduledDisk struct{}
+
+func (unscheduledDisk) GetRequestBytes() int { return writeBufferBytes }
+
+func (unscheduledDisk) RunRequest(request func() error) error { return request() }
+
+func getRequestBytes(disk DiskScheduler) int {
+	return min(AlignUp(disk.GetRequestBytes()), writeBufferBytes)
+}
 
 // AlignUp rounds length up to the unit of direct I/O.
 func AlignUp(length int) int {
@@ -51,6 +71,7 @@ type diskReader struct {
 	fileSystem vfs.FS
 	path       string
 	cachedFile vfs.File
+	bulkDisk   DiskScheduler
 	openDirect sync.Once
 	// directFile stays nil if the file system has no direct I/O.
 	directFile vfs.File
@@ -70,9 +91,30 @@ func (reader *diskReader) openDirectFile() {
 
 // ReadAt implements io.ReaderAt.
 func (reader *diskReader) ReadAt(destination []byte, offset int64) (int, error) {
+	return reader.readThrough(unscheduledDisk{}, destination, offset)
+}
+
+// ReadCachedAt implements segment.DiskFile.
+func (reader *diskReader) ReadCachedAt(destination []byte, offset int64) (int, error) {
+	switch readCount, err := readWithoutBlocking(reader.cachedFile, destination, offset); {
+	case readCount == len(destination):
+		return readCount, nil
+	case err == nil, errors.Is(err, syscall.EAGAIN):
+		return 0, segment.ErrNotCached
+	default:
+		return reader.ReadAt(destination, offset)
+	}
+}
+
+// ReadBulkAt implements segment.DiskFile.
+func (reader *diskReader) ReadBulkAt(destination []byte, offset int64) (int, error) {
+	return reader.readThrough(reader.bulkDisk, destination, offset)
+}
+
+func (reader *diskReader) readThrough(disk DiskScheduler, destination []byte, offset int64) (int, error) {
 	if len(destination) >= minDirectBytes {
 		if reader.openDirect.Do(reader.openDirectFile); reader.directFile != nil {
-			return readDirect(reader.directFile, destination, offset)
+			return readDirect(disk, reader.directFile, destination, offset)
 		}
 	}
 	return reader.cachedFile.ReadAt(destination, offset)
@@ -86,15 +128,21 @@ func (reader *diskReader) Prefetch(offset, length int64) error {
 	return reader.cachedFile.Prefetch(offset, length)
 }
 
-func readDirect(file io.ReaderAt, destination []byte, offset int64) (copiedCount int, err error) {
+func readDirect(disk DiskScheduler, file io.ReaderAt, destination []byte, offset int64) (copiedCount int, err error) {
 	buffer := getBufferPool().acquireBuffer()
 	defer getBufferPool().releaseBuffer(buffer)
 	for copiedCount < len(destination) {
 		position := offset + int64(copiedCount)
 		start := int(position % directAlignment)
-		end := min(start+len(destination)-copiedCount, len(buffer))
+		// A disk reads about twice as fast as it writes.
+		end := start + min(len(destination)-copiedCount, 2*getRequestBytes(disk), writeBufferBytes)
+		var readCount int
+		err := disk.RunRequest(func() (err error) {
+			readCount, err = file.ReadAt(buffer[:AlignUp(end)], position-int64(start))
+			return err
+		})
 		// The aligned read may pass the end of the file, so only a missing byte is an error.
-		if readCount, err := file.ReadAt(buffer[:AlignUp(end)], position-int64(start)); readCount < end {
+		if readCount < end {
 			return copiedCount, err
 		}
 		copiedCount += copy(destination[copiedCount:], buffer[start:end])

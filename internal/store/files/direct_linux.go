@@ -25,3 +25,11 @@ func mapHugePages(sizeBytes int) ([]byte, error) {
 	}
 	return memory, err
 }
+
+// readWithoutBlocking returns only bytes of the page cache, or EAGAIN. Not every file system supports it.
+func readWithoutBlocking(file vfs.File, destination []byte, offset int64) (int, error) {
+	if file.Fd() == vfs.InvalidFd {
+		return 0, errors.ErrUnsupported
+	}
+	return unix.Preadv2(int(file.Fd()), [][]byte{destination}, offset, unix.RWF_NOWAIT)
+}

@@ -14,3 +14,5 @@ func EnableDirect(vfs.File) error {
 }
 
 func mapHugePages(int) ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func readWithoutBlocking(vfs.File, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }

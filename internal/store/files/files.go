@@ -58,11 +58,13 @@ type ID struct {
 	Name  string
 }
 
-// entry describes a stored file. Store.mutex guards the fields below checksum.
+// entry describes a stored file. Store.mutex guards the fields from touchTime on.
 type entry struct {
 	id        ID
 	sizeBytes uint64
 	checksum  uint32
+	// isInPageCache marks a run that was written without a sync. A direct read would first write it to the disk.
+	isInPageCache bool
 
 	// touchTime is the last time at which a caller may have been about to refer to the file.
 	touchTime time.Time
@@ -105,6 +107,9 @@ func (file *entry) updateLastUse(runtime concurrency.Runtime) {
 
 // Store holds the files. It is safe for concurrent use.
 type Store struct {
+	// Disk runs the bulk requests. It may be replaced before the first one.
+	Disk DiskScheduler
+
 	runtime        concurrency.Runtime
 	database       *pebble.DB
 	unwrittenBytes atomic.Uint64
@@ -118,11 +123,15 @@ type Store struct {
 	writerCounts map[ID]int
 	deleting     map[ID]chan struct{}
 	cache        handleCache
+	// deferredRuns have a total size of deferredBytes. Some may have been deleted.
+	deferredRuns  []*entry
+	deferredBytes uint64
 }
 
 // Open lists the files in directory and in database, and deletes incomplete ones.
 func Open(runtime concurrency.Runtime, database *pebble.DB, fileSystem vfs.FS, directory string) (*Store, error) {
 	store := &Store{
+		Disk:         unscheduledDisk{},
 		runtime:      runtime,
 		database:     database,
 		fileSystem:   fileSystem,

@@ -108,7 +108,7 @@ func (store *Store) openHandle(source *entry) (handle *Handle, err error) {
 			// A segment's cursor reads ahead by itself. The kernel would read on into the regions that it skips.
 			openOptions = append(openOptions, vfs.RandomReadsOption)
 		}
-		handle.disk = &diskReader{fileSystem: store.fileSystem, path: store.makePath(source.formatFileName())}
+		handle.disk = &diskReader{fileSystem: store.fileSystem, path: store.makePath(source.formatFileName()), bulkDisk: store.Disk}
 		if handle.disk.cachedFile, err = store.fileSystem.Open(handle.disk.path, openOptions...); err != nil {
 			return nil, err
 		}
@@ -138,7 +138,13 @@ func (handle *Handle) ReadExtent(buffer []byte, offset uint64) error {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "file name=%s: offset=%d and length=%d exceed size_bytes=%d",
 			source.id.Name, offset, len(buffer), source.sizeBytes)
 	}
-	if readCount, err := handle.reader.ReadAt(buffer, int64(offset)); readCount < len(buffer) {
+	readAt := handle.reader.ReadAt
+	if handle.disk != nil && source.isInPageCache {
+		readAt = handle.disk.cachedFile.ReadAt
+	} else if handle.disk != nil && source.id.JobID != 0 {
+		readAt = handle.disk.ReadBulkAt
+	}
+	if readCount, err := readAt(buffer, int64(offset)); readCount < len(buffer) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_FILE_CORRUPT, "file name=%s: read at offset=%d: %v", source.id.Name, offset, err)
 	}
 	return nil

@@ -15,9 +15,6 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// SmallWriteBytes exceeds the size of every inline file.
-const SmallWriteBytes = 256 << 10
-
 // DiscardableCategory marks a file whose writer survives a lack of space, and then deletes it.
 const DiscardableCategory vfs.DiskWriteCategory = "discardable"
 
@@ -41,7 +38,7 @@ type Writer struct {
 	file          vfs.File
 	// isDirectRequested holds until the first write, which sets isDirect if the file system allows it.
 	isDirectRequested, isDirect bool
-	isVolatile                  bool
+	disk                        DiskScheduler
 }
 
 // Create starts to write a file. If the file exists, the new copy replaces it on Commit.
@@ -53,7 +50,7 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 	if err := store.registerWriter(target.id, reference); err != nil {
 		return nil, err
 	}
-	writer := &Writer{store: store, target: target, unwrittenBytes: target.sizeBytes}
+	writer := &Writer{store: store, target: target, unwrittenBytes: target.sizeBytes, disk: unscheduledDisk{}}
 	store.unwrittenBytes.Add(target.sizeBytes)
 	if target.isInline() {
 		writer.buffer = make([]byte, 0, target.sizeBytes)
@@ -67,7 +64,7 @@ func (store *Store) Create(jobID uint64, reference *pb.FileReference) (*Writer, 
 	}
 	writer.file, writer.temporaryPath = file, path
 	writer.pooledBuffer = getBufferPool().acquireBuffer()
-	writer.buffer = writer.pooledBuffer[:0:writeBufferBytes]
+	writer.resetBuffer()
 	writer.isDirectRequested = target.sizeBytes >= minDirectBytes
 	return writer, nil
 }
@@ -112,15 +109,20 @@ func (writer *Writer) UsePageCache() { writer.isDirectRequested = false }
 // SkipSync leaves a run in the page cache, so that it reaches the disk only if it lives long. It has
 // no effect on a segment. Call it before Append.
 func (writer *Writer) SkipSync() {
-	if writer.isVolatile = writer.target.id.JobID != 0; writer.isVolatile {
+	if writer.target.isInPageCache = writer.target.id.JobID != 0; writer.target.isInPageCache {
 		writer.UsePageCache()
 	}
 }
 
-// UseSmallWrites limits each write to SmallWriteBytes. That costs throughput, but shortens the wait
-// of a log sync that is queued behind one. Call it before Append.
-func (writer *Writer) UseSmallWrites() {
-	writer.buffer = writer.buffer[:0:min(cap(writer.buffer), SmallWriteBytes)]
+// ScheduleAsBulk passes the writes through Store.Disk. Call it before Append.
+func (writer *Writer) ScheduleAsBulk() {
+	if writer.disk = writer.store.Disk; !writer.IsInline() {
+		writer.resetBuffer()
+	}
+}
+
+func (writer *Writer) resetBuffer() {
+	writer.buffer = writer.pooledBuffer[:0:getRequestBytes(writer.disk)]
 }
 
 // Append adds the next bytes of the file. It does not retain data, but may overwrite that of a run.
@@ -129,7 +131,7 @@ func (writer *Writer) Append(data []byte) error {
 		return writer.makeCorruptionError()
 	}
 	writer.checksum = crc32.Update(writer.checksum, castagnoliTable, data)
-	if writer.isVolatile && !writer.IsInline() {
+	if writer.target.isInPageCache && !writer.IsInline() {
 		_, err := writer.file.Write(data)
 		writer.releaseUnwrittenBytes(uint64(len(data)))
 		return err
@@ -159,14 +161,16 @@ func (writer *Writer) flushBuffer() error {
 		data = data[:AlignUp(len(data))]
 		clear(data[len(writer.buffer):])
 	}
-	writer.buffer = writer.buffer[:0]
+	writer.resetBuffer()
 	defer writer.releaseUnwrittenBytes(uint64(len(data)))
-	if _, err := writer.file.Write(data); err != nil || writer.isDirect || len(data) < cap(writer.buffer) {
+	return writer.disk.RunRequest(func() error {
+		if _, err := writer.file.Write(data); err != nil || writer.isDirect || len(data) < cap(data) {
+			return err
+		}
+		// Start writeback, so that dirty pages do not accumulate.
+		_, err := writer.file.SyncTo(int64(writer.writtenBytes))
 		return err
-	}
-	// Start writeback, so that dirty pages do not accumulate.
-	_, err := writer.file.SyncTo(int64(writer.writtenBytes))
-	return err
+	})
 }
 
 func (writer *Writer) makeCorruptionError() error {
@@ -198,7 +202,7 @@ func (writer *Writer) Commit() error {
 
 func (writer *Writer) persistFile() error {
 	store := writer.store
-	isSyncRequired := !writer.isVolatile && !faults.IsDisabled(faults.IngestSync)
+	isSyncRequired := !writer.target.isInPageCache && !faults.IsDisabled(faults.IngestSync)
 	if writer.target.isInline() {
 		return store.database.Set(writer.target.makeInlineKey(), writer.buffer, &pebble.WriteOptions{Sync: isSyncRequired})
 	}

@@ -43,6 +43,8 @@ type View struct {
 	FindCommit func(key []byte, startTimestamp uint64) uint64
 	// AdmitLargeResponse, if set, is called before each row that takes the response of Get above 1 MiB. Its error ends the Get.
 	AdmitLargeResponse func() error
+	// IsCacheOnly makes Get fail with segment.ErrNotCached instead of waiting for a block of base.
+	IsCacheOnly bool
 }
 
 // Engine reads and writes ranges. It is safe for concurrent use.

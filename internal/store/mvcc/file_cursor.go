@@ -68,6 +68,8 @@ type fileCursor struct {
 	cursor *segment.Cursor
 	// isValid means that startSpan or next has stopped at a row.
 	isValid bool
+	// isCacheOnly is as in View.
+	isCacheOnly bool
 }
 
 // setFile releases the previous file. It accepts nil.
@@ -92,6 +94,7 @@ func (source *fileCursor) openFile() (isOpen bool, err error) {
 		reader = reader.SelectFields(source.fields.fieldIndexes)
 	}
 	source.cursor = reader.OpenCursor()
+	source.cursor.SetCacheOnly(source.isCacheOnly)
 	return true, nil
 }
 

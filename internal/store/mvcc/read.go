@@ -35,6 +35,7 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	reportsVersions := request.IsUnconfirmed || request.IsVersionsOnly
 	base := engine.makeSegmentCursors(projection{})
 	defer base.close()
+	base.rows.isCacheOnly, base.patches.isCacheOnly = view.IsCacheOnly, view.IsCacheOnly
 	buffers := valueBufferPool.Get().(*valueBuffers)
 	defer valueBufferPool.Put(buffers)
 	for _, key := range request.Keys {

@@ -91,6 +91,8 @@ type Ranges interface {
 	StartProposal(header *pb.RangeHeader, command *pb.DataCommand, finish func(*pb.KVResponse, error))
 	// StartRead is to OpenView what StartProposal is to Propose. mode is not ReadStale.
 	StartRead(header *pb.RangeHeader, mode ReadMode, scope timestampcache.Scope, finish func(*View, error))
+	// RunOnWorker continues a finish callback on a goroutine that may wait for the disk.
+	RunOnWorker(task func())
 	// DescribeLeadership is that of multiraft.Replica. It starts and finishes as StartRead does.
 	DescribeLeadership(header *pb.RangeHeader, finish func(*pb.Leadership))
 	// IsLeader reports whether the local replica of a range believes that it leads. It does not block.

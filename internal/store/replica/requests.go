@@ -185,6 +185,11 @@ func (manager *Manager) StartRead(header *pb.RangeHeader, mode ReadMode, scope t
 	manager.startRequest(header.GetRangeId(), read)
 }
 
+// RunOnWorker implements Ranges.
+func (manager *Manager) RunOnWorker(task func()) {
+	manager.scheduler.urgentWorkers.queue.putItems(task)
+}
+
 // DescribeLeadership implements Ranges.
 func (manager *Manager) DescribeLeadership(header *pb.RangeHeader, finish func(*pb.Leadership)) {
 	manager.events.addEvents(func() {
