@@ -61,7 +61,9 @@ func writeOrders(path string) (checksum int, err error) {
 func formatOrders(ids []int) (text []byte, checksum int) {
 	for _, id := range ids {
 		customerID, status, amountCents := rand.IntN(1+rand.IntN(1e6)), rand.IntN(5), rand.IntN(1e6)
-		checksum += id ^ customerID ^ status ^ amountCents
+		if id < summedRowCount {
+			checksum += id + customerID + status + amountCents
+		}
 		createdAt := time.UnixMicro(1.7e15 + rand.Int64N(1e14)).UTC().Format("2006-01-02 15:04:05.000000")
 		if text = fmt.Appendf(text, "%d,%d,%s,%d,%d", id, customerID, createdAt, status, amountCents); *hasText {
 			text = fmt.Appendf(text, `,%d.%02d,"Street %d, City %x",user%x.%d@example.com`, amountCents/100, amountCents%100, rand.IntN(999), customerID, rand.IntN(1e6), id)
@@ -71,7 +73,10 @@ func formatOrders(ids []int) (text []byte, checksum int) {
 	return text, checksum
 }
 
-const checksumQuery = "SELECT CONCAT('<', COUNT(*), ' ', SUM(id ^ customer_id ^ status ^ amount_cents), '>') FROM shop.orders"
+// Summing all rows would take ten times as long as their import.
+const summedRowCount = 200_000
+
+var checksumQuery = fmt.Sprint("SELECT CONCAT('<', SUM(id) + SUM(customer_id) + SUM(status) + SUM(amount_cents), '>') FROM shop.orders WHERE id < ", summedRowCount)
 
 func measureImports() (err error) {
 	directory, err := os.MkdirTemp("", "imports")
@@ -108,13 +113,13 @@ func measureImports() (err error) {
 		runProgram("sh", "-c", *importScript)
 		seconds := time.Since(startTime).Seconds()
 		runProgram(*binaryPath, "index", "verify", clusterFlag, "shop.orders", "by_customer")
-		runProgram(*binaryPath, "index", "verify", clusterFlag, "shop.orders", "by_status")
-		actual, expected := runProgram(*binaryPath, "sql", clusterFlag, "-e", checksumQuery), fmt.Sprintf("<%d %d>", *rowCount, checksum)
+		report := runProgram(*binaryPath, "index", "verify", clusterFlag, "--json", "shop.orders", "by_status")
+		actual, expected := runProgram(*binaryPath, "sql", clusterFlag, "-e", checksumQuery), fmt.Sprintf("<%d>", checksum)
 		if err != nil {
 			return err
 		}
-		if !strings.Contains(string(actual), expected) {
-			return fmt.Errorf("the row count and checksum are %s (expected %s)", actual, expected)
+		if !strings.Contains(string(actual), expected) || !strings.Contains(string(report), fmt.Sprintf(`"row_count": %d,`, *rowCount)) {
+			return fmt.Errorf("checksum=%s (expected %s), verification=%s (expected %d rows)", actual, expected, report, *rowCount)
 		}
 		fmt.Printf("%d rows in %.3f s\n", *rowCount, seconds)
 	}

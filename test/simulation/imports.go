@@ -148,7 +148,7 @@ func (round *importRound) checkOutcome(ctx context.Context, final *pb.Job) error
 	case err != nil:
 		return err
 	case isReplaced != (final.Failure == nil), isReplaced && round.obstacle != "", !isReplaced && round.obstacle == "" && !round.mayFail:
-		return fmt.Errorf("is_replaced=%t with failure=%v after obstacle=%q", isReplaced, final.Failure, round.obstacle)
+		return fmt.Errorf("is_replaced=%t with failure=%q after obstacle=%q", isReplaced, final.Failure.GetMessage(), round.obstacle)
 	case !isReplaced:
 		round.world.statistics.ImportRollbackCount++
 		return nil

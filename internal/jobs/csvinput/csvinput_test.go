@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
@@ -220,4 +221,11 @@ func TestUniqueIndexAllowsOnlyRepeatedNulls(t *testing.T) {
 	require.Len(t, rows, 4)
 	_, err = importRows(t, table, Format{}, contents, "-2,7\n")
 	require.EqualError(t, err, "1.csv, line 1: Duplicate entry '7' for key 'orders.by_code', also in 0.csv, line 2")
+}
+
+func TestInvalidEntryIsNamedBeforeLaterBadValue(t *testing.T) {
+	table := makeTable(t, "id int", "a blob", "b blob")
+	table.Indexes = []*pb.Index{{Name: "by_a", KeyspaceId: 2, Parts: []*pb.KeyPart{{ColumnIndex: 1}}}, {Name: "by_b", KeyspaceId: 3, Parts: []*pb.KeyPart{{ColumnIndex: 2}}}}
+	_, err := importRows(t, table, Format{}, "1,p,q\n2,p,"+strings.Repeat("b", keys.MaxKeyBytes)+"\n3,p,q\nx,p,q\n")
+	require.ErrorContains(t, err, "0.csv, line 2: entry of index by_b")
 }

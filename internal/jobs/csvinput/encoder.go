@@ -23,7 +23,7 @@ const maxErrorRunes = 2000
 type Output interface {
 	// GetRecords returns the vector for the rows if targetIndex is 0, and otherwise for the entries of index targetIndex-1.
 	GetRecords(targetIndex int) *block.Vector
-	// FinishRow follows the records of each row, which have sizeBytes together.
+	// FinishRow follows the record of each row, which has sizeBytes. Its entries may come a few hundred rows later.
 	FinishRow(sizeBytes int) (isFull bool)
 }
 
@@ -33,13 +33,16 @@ type Encoder struct {
 	schema    *Schema
 	converter *rowConverter
 	// findings lacks the evidence of converter.
-	findings   *pb.ImportFindings
-	row, entry []byte
+	findings *pb.ImportFindings
+	row      []byte
+	batch    rowBatch
 }
 
 // NewEncoder returns an encoder, which the caller must Close.
 func (input *Input) NewEncoder(schema *Schema) *Encoder {
-	return &Encoder{Reader: input.NewReader(), schema: schema, converter: &rowConverter{}, findings: &pb.ImportFindings{}}
+	encoder := &Encoder{Reader: input.NewReader(), schema: schema, converter: &rowConverter{}, findings: &pb.ImportFindings{}}
+	encoder.batch.rows.Fields = make([]block.Vector, len(schema.codec.Columns))
+	return encoder
 }
 
 // GetFindings summarizes all rows so far.
@@ -56,16 +59,28 @@ func (encoder *Encoder) EncodeRows(ctx context.Context, start, end Position, out
 			return errStop
 		}
 		sizeBytes, err := encoder.encodeRecord(record, isQuoted, line, output)
-		isFull = err == nil && output.FinishRow(sizeBytes)
+		isFull = err == nil && output.FinishRow(sizeBytes) || encoder.findings.Error != ""
 		return err
 	})
+	encoder.flushEntries(output)
 	if inputErr, isInputError := errors.AsType[*InputError](err); isInputError {
-		encoder.findings = MergeFindings(encoder.findings, &pb.ImportFindings{
-			Error: fmt.Sprintf("%.*s", maxErrorRunes, inputErr), ErrorLocation: makeLocation(reached.FileIndex, inputErr.Line),
-		})
+		encoder.recordError(makeLocation(reached.FileIndex, inputErr.Line), inputErr)
+	}
+	if encoder.findings.Error != "" {
 		return end, nil
 	}
 	return reached, err
+}
+
+func (encoder *Encoder) recordError(location uint64, inputErr *InputError) {
+	encoder.findings = MergeFindings(encoder.findings, &pb.ImportFindings{Error: fmt.Sprintf("%.*s", maxErrorRunes, inputErr), ErrorLocation: location})
+}
+
+func (encoder *Encoder) flushEntries(output Output) {
+	if location, err := encoder.batch.flushEntries(encoder.schema, output); err != nil {
+		path, line := encoder.input.splitLocation(location)
+		encoder.recordError(location, &InputError{Path: path, Line: line, Err: err})
+	}
 }
 
 func (encoder *Encoder) encodeRecord(record []string, isQuoted []bool, line int, output Output) (sizeBytes int, err error) {
@@ -106,18 +121,16 @@ func (encoder *Encoder) appendRecords(fields [][]byte, location uint64, output O
 	if tupleBytes > keys.MaxValueBytes {
 		return 0, &rowcodec.SizeError{Subject: "row", SizeBytes: tupleBytes, LimitBytes: keys.MaxValueBytes}
 	}
-	for position, index := range encoder.schema.indexes {
-		if encoder.entry, err = index.AppendEntry(encoder.entry[:0], row[:keyLength], fields); err != nil {
-			return 0, err
-		}
-		encoder.entry = binary.BigEndian.AppendUint64(encoder.entry, location)
-		output.GetRecords(position + 1).Append(encoder.entry)
-		sizeBytes += len(encoder.entry)
+	if row = binary.BigEndian.AppendUint16(row, uint16(keyLength)); cap(row) > cap(encoder.row) {
+		encoder.row = row
 	}
-	encoder.row = binary.BigEndian.AppendUint16(row, uint16(keyLength))
-	output.GetRecords(0).Append(encoder.row)
+	output.GetRecords(0).Append(row)
 	encoder.findings.MaxRowBytes = max(encoder.findings.MaxRowBytes, uint64(tupleBytes))
-	return sizeBytes + len(encoder.row), nil
+	encoder.batch.addRow(encoder.schema, row[:keyLength], fields, location)
+	if encoder.batch.sizeBytes += len(row); encoder.batch.sizeBytes >= maxBatchBytes {
+		encoder.flushEntries(output)
+	}
+	return len(row), nil
 }
 
 // generateValues sets the generated columns of the current row from its position.

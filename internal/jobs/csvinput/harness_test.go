@@ -105,7 +105,7 @@ func importDivided(t testing.TB, input *Input, schema *Schema, parts division) (
 	output.VisitSorted(func(sorted *block.Vector) {
 		checker.AddRecords(sorted)
 		for index := 0; index < sorted.Len() && schema.IsRow(sorted.At(index)); index++ {
-			_, tuple := schema.SplitRecord(sorted.At(index))
+			_, tuple := SplitRow(sorted.At(index))
 			fields, err := keys.SplitTuple(nil, tuple)
 			require.NoError(t, err)
 			var values []string

@@ -113,21 +113,32 @@ func (converter *rowConverter) newPlainDecimalParser(precision, scale int) plain
 // parsePlainTime accepts 2027-01-31, and 2027-01-31 14:05:00 with up to nine decimals.
 func parsePlainTime(text string) (value time.Time, isPlain bool) {
 	const maxFractionLength = 9
-	isPlain = true
-	parsePart := func(start, end int, separator byte, limit int64) int {
-		number, isValid := parseDigits(text[start:end])
-		isPlain = isPlain && isValid && number < limit && (end == len(text) || text[end] == separator)
-		return int(number)
-	}
 	var hour, minute, second, nanosecond int
-	if fractionLength := len(text) - len(time.DateTime) - 1; fractionLength >= -1 && fractionLength <= maxFractionLength {
-		if hour, minute, second = parsePart(11, 13, ':', 24), parsePart(14, 16, ':', 60), parsePart(17, 19, '.', 60); fractionLength >= 0 {
-			nanosecond = parsePart(20, len(text), 0, math.MaxInt64) * int(math.Pow10(maxFractionLength-fractionLength))
-		}
+	if len(text) >= len(time.DateTime) && text[10] == ' ' && text[13] == ':' && text[16] == ':' {
+		hour, minute, second = parseTwoDigits(text[11:]), parseTwoDigits(text[14:]), parseTwoDigits(text[17:])
 	} else if len(text) != len(time.DateOnly) {
 		return value, false
 	}
-	year, month, day := parsePart(0, 4, '-', 10000), parsePart(5, 7, '-', 13), parsePart(8, 10, ' ', 32)
-	value = time.Date(year, time.Month(month), day, hour, minute, second, nanosecond, time.UTC)
-	return value, isPlain && month > 0 && day > 0 && (day <= 28 || value.Day() == day)
+	if len(text) > len(time.DateTime) {
+		fraction, isValid := parseDigits(text[20:])
+		if !isValid || text[19] != '.' || len(text[20:]) > maxFractionLength {
+			return value, false
+		}
+		nanosecond = int(fraction) * int(math.Pow10(maxFractionLength-len(text[20:])))
+	}
+	century, year, month, day := parseTwoDigits(text), parseTwoDigits(text[2:]), parseTwoDigits(text[5:]), parseTwoDigits(text[8:])
+	if text[4] != '-' || text[7] != '-' || min(century, year, month-1, day-1, hour, minute, second) < 0 || month > 12 || hour > 23 || minute > 59 || second > 59 {
+		return value, false
+	}
+	value = time.Date(100*century+year, time.Month(month), day, hour, minute, second, nanosecond, time.UTC)
+	return value, day <= 28 || value.Day() == day
+}
+
+// parseTwoDigits returns -1 unless text starts with two digits.
+func parseTwoDigits(text string) int {
+	tens, ones := text[0]-'0', text[1]-'0'
+	if tens > 9 || ones > 9 {
+		return -1
+	}
+	return int(10*tens + ones)
 }

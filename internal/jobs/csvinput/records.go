@@ -9,10 +9,11 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unsafe"
 )
 
 // recordReader returns records with their first line, which starts at 1, until io.EOF. isQuoted has one
-// element per field. Both slices are valid until the next call.
+// element per field. Both slices are valid until the next call, and the fields until the data changes.
 type recordReader func() (record []string, isQuoted []bool, line int, err error)
 
 func (layout *layout) newRecordReader(data []byte) recordReader {
@@ -20,7 +21,8 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 		return layout.newEscapedRecordReader(data)
 	}
 	if layout.HasNoQuotes || !layout.hasPadding && bytes.IndexByte(data, '"') < 0 {
-		return newUnquotedRecordReader(string(data), layout.Delimiter[0])
+		// A copy of the text would be most of the garbage of an import.
+		return newUnquotedRecordReader(unsafe.String(unsafe.SliceData(data), len(data)), layout.Delimiter[0])
 	}
 	reader := csv.NewReader(bytes.NewReader(data))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = rune(layout.Delimiter[0]), -1, true, layout.hasPadding
@@ -56,16 +58,16 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 	}
 }
 
-func newUnquotedRecordReader(remaining string, delimiter byte) recordReader {
+func newUnquotedRecordReader(data string, delimiter byte) recordReader {
 	var record []string
 	var isQuoted []bool
-	line := 0
+	offset, line := 0, 0
 	return func() ([]string, []bool, int, error) {
-		if remaining == "" {
+		if offset >= len(data) {
 			return nil, nil, line, io.EOF
 		}
-		var text string
-		text, remaining, _ = strings.Cut(remaining, "\n")
+		text, _, _ := strings.Cut(data[offset:], "\n")
+		offset += len(text) + 1
 		fields, text := record[:0], strings.TrimRight(text, "\r")
 		for end := strings.IndexByte(text, delimiter); end >= 0; end = strings.IndexByte(text, delimiter) {
 			fields, text = append(fields, text[:end]), text[end+1:]

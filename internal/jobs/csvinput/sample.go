@@ -20,7 +20,6 @@ type RowSample struct {
 	// StoredBytes is about what the rows take in their files.
 	StoredBytes float64
 
-	schema *Schema
 	// row holds the whole record of the current row.
 	row block.Vector
 }
@@ -36,7 +35,7 @@ func (sample *RowSample) GetRecords(targetIndex int) *block.Vector {
 // FinishRow implements Output.
 func (sample *RowSample) FinishRow(int) (isFull bool) {
 	record := sample.row.At(0)
-	_, tuple := sample.schema.SplitRecord(record)
+	_, tuple := SplitRow(record)
 	tupleEnd, omittedBytes := len(record)-keyLengthBytes, max(len(tuple)-maxSampledTupleBytes, 0)
 	sample.Records[0].Append(append(record[:tupleEnd-omittedBytes], record[tupleEnd:]...))
 	sample.OmittedBytes += uint64(omittedBytes)
@@ -47,7 +46,7 @@ func (sample *RowSample) FinishRow(int) (isFull bool) {
 // SampleRows converts the rows from start until they take storedBytes of the files or their records exceed maxBytes.
 // It stops at end and at a bad record. In an unseekable file it starts with the first row instead.
 func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, storedBytes float64, maxBytes int) (*RowSample, error) {
-	sample := &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1), schema: encoder.schema}
+	sample := &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1)}
 	encoder.chunkBytes = sampleChunkBytes
 	layout, err := encoder.input.getLayout(ctx, start.FileIndex)
 	if err == nil {
@@ -55,11 +54,15 @@ func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, sto
 			start.Offset = 0
 		}
 		_, err = encoder.visitRecords(ctx, start, end, func(record []string, isQuoted []bool, line int) error {
-			if sample.StoredBytes >= storedBytes || maxBytes+int(sample.OmittedBytes) < 0 {
+			sampledBytes := 0
+			for target := range sample.Records {
+				sampledBytes += sample.Records[target].GetSizeBytes()
+			}
+			if sample.StoredBytes >= storedBytes || sampledBytes > maxBytes {
 				return errStop
 			}
 			sizeBytes, err := encoder.encodeRecord(record, isQuoted, line, sample)
-			if maxBytes -= sizeBytes; err == nil {
+			if err == nil {
 				sample.FinishRow(sizeBytes)
 			}
 			for _, field := range record {
@@ -68,6 +71,7 @@ func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, sto
 			return err
 		})
 	}
+	encoder.flushEntries(sample)
 	if sample.row = (block.Vector{}); isInputError(err) {
 		return sample, nil
 	}

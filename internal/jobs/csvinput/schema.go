@@ -1,8 +1,6 @@
 package csvinput
 
 import (
-	"bytes"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -13,8 +11,8 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// The sort record of an index entry is the entry and its location. That of a row is its key, its location, its tuple
-// and the key's length. Keys are prefix-free, so records are ordered by key, and then by location.
+// The sort record of a row is its key, its location, its tuple and the key's length. That of an index entry is the
+// entry and, in a unique index, its location. Keys are prefix-free, so records are ordered by key, and then by location.
 const (
 	locationBytes  = 8
 	keyLengthBytes = 2
@@ -25,6 +23,8 @@ type Schema struct {
 	codec   *rowcodec.Table
 	checks  []*rowcodec.Check
 	indexes []*rowcodec.IndexEncoder
+	// indexedColumns are those from which entries are computed, beside the row key.
+	indexedColumns []uint32
 	// autoIncrementColumn is -1 if there is none.
 	autoIncrementColumn int
 }
@@ -43,8 +43,10 @@ func NewSchema(table *pb.Table) (schema *Schema, err error) {
 		if err != nil {
 			return nil, err
 		}
-		schema.indexes = append(schema.indexes, encoder)
+		schema.indexes, schema.indexedColumns = append(schema.indexes, encoder), append(schema.indexedColumns, encoder.GetFieldIndexes()...)
 	}
+	slices.Sort(schema.indexedColumns)
+	schema.indexedColumns = slices.Compact(schema.indexedColumns)
 	return schema, nil
 }
 
@@ -53,11 +55,21 @@ func (schema *Schema) IsRow(record []byte) bool {
 	return keys.GetKeyspaceID(record) == schema.codec.Descriptor.KeyspaceId
 }
 
-// SplitRecord returns the row key and the tuple, or the index entry and nil.
-func (schema *Schema) SplitRecord(record []byte) (key, tuple []byte) {
-	if !schema.IsRow(record) {
-		return record[:len(record)-locationBytes], nil
+// RemoveLocations returns the entries of the records, at least one, of one index. It may overwrite buffer.
+func (schema *Schema) RemoveLocations(records, buffer *block.Vector) *block.Vector {
+	if !schema.findIndex(records.At(0)).Descriptor.IsUnique {
+		return records
 	}
+	buffer.Reset()
+	for position := range records.Len() {
+		record := records.At(position)
+		buffer.Append(record[:len(record)-locationBytes])
+	}
+	return buffer
+}
+
+// SplitRow takes the record of a row.
+func SplitRow(record []byte) (key, tuple []byte) {
 	tupleEnd := len(record) - keyLengthBytes
 	keyLength := int(binary.BigEndian.Uint16(record[tupleEnd:]))
 	return record[:keyLength], record[keyLength+locationBytes : tupleEnd]
@@ -76,73 +88,25 @@ func (schema *Schema) findIndex(record []byte) *rowcodec.IndexEncoder {
 
 // GetKey returns the prefix of record with which no other record may start.
 func (schema *Schema) GetKey(record []byte) []byte {
-	return schema.getUniquePrefix(schema.findIndex(record), record)
+	return getUniquePrefix(schema.findIndex(record), record)
 }
 
-func (schema *Schema) getUniquePrefix(index *rowcodec.IndexEncoder, record []byte) []byte {
-	key, _ := schema.SplitRecord(record)
+// getStoredKey returns the row key if index is nil, and otherwise the entry.
+func getStoredKey(index *rowcodec.IndexEncoder, record []byte) []byte {
+	if index == nil {
+		record, _ = SplitRow(record)
+	} else if index.Descriptor.IsUnique {
+		record = record[:len(record)-locationBytes]
+	}
+	return record
+}
+
+func getUniquePrefix(index *rowcodec.IndexEncoder, record []byte) []byte {
+	key := getStoredKey(index, record)
 	if index != nil && index.Descriptor.IsUnique {
 		if prefix, hasNull := index.GetUniquePrefix(key); !hasNull {
 			return prefix
 		}
 	}
 	return key
-}
-
-// DuplicateChecker finds two records with one primary or unique key.
-type DuplicateChecker struct {
-	input  *Input
-	schema *Schema
-	// previous is the last record, and previousKeyLength the length of its GetKey.
-	previous          []byte
-	previousKeyLength int
-	failure           error
-}
-
-// NewDuplicateChecker returns a checker of the records that schema encodes for the input.
-func (input *Input) NewDuplicateChecker(schema *Schema) *DuplicateChecker {
-	return &DuplicateChecker{input: input, schema: schema}
-}
-
-// AddRecords inspects the next records in ascending order.
-func (checker *DuplicateChecker) AddRecords(sorted *block.Vector) {
-	previous, previousKey := checker.previous, checker.previous[:checker.previousKeyLength]
-	for position := 0; position < sorted.Len() && checker.failure == nil; {
-		index := checker.schema.findIndex(sorted.At(position))
-		end, _ := sorted.Search(keys.MakeKeyspaceSpan(keys.GetKeyspaceID(sorted.At(position))).EndKey)
-		for ; position < end && checker.failure == nil; position++ {
-			record := sorted.At(position)
-			key := checker.schema.getUniquePrefix(index, record)
-			if bytes.Equal(key, previousKey) {
-				checker.failure = checker.describeDuplicate(index, previous, record)
-			}
-			previous, previousKey = record, key
-		}
-	}
-	checker.previous, checker.previousKeyLength = append(checker.previous[:0], previous...), len(previousKey)
-}
-
-// CheckRecords returns nil, or a *pb.JobFailure that names both lines of the first duplicate.
-func (checker *DuplicateChecker) CheckRecords(context.Context) error { return checker.failure }
-
-func (checker *DuplicateChecker) describeDuplicate(index *rowcodec.IndexEncoder, left, right []byte) error {
-	leftKey, _ := checker.schema.SplitRecord(left)
-	rightKey, _ := checker.schema.SplitRecord(right)
-	leftLocation, rightLocation := binary.BigEndian.Uint64(left[len(leftKey):]), binary.BigEndian.Uint64(right[len(rightKey):])
-	var description string
-	switch {
-	case index == nil:
-		description = "duplicate primary key " + checker.schema.codec.FormatRowKey(rightKey)
-	case bytes.Equal(leftKey, rightKey):
-		rowKey, err := index.AppendRowKey(nil, rightKey)
-		if err != nil {
-			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "index %s: %v", index.Descriptor.Name, err)
-		}
-		description = "duplicate primary key " + checker.schema.codec.FormatRowKey(rowKey)
-	default:
-		description = index.FormatDuplicate(rightKey)
-	}
-	firstPath, firstLine := checker.input.splitLocation(min(leftLocation, rightLocation))
-	path, line := checker.input.splitLocation(max(leftLocation, rightLocation))
-	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY, "%s, line %d: %s, also in %s, line %d", path, line, description, firstPath, firstLine)
 }

@@ -3,6 +3,7 @@ package tableimport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"rangefill/internal/encoding/block"
@@ -152,13 +153,11 @@ type tableTarget struct {
 
 // WriteRecords implements pipeline.Target.
 func (target *tableTarget) WriteRecords(writer *segment.Writer, sorted *block.Vector) (err error) {
-	target.entries.Reset()
+	if sorted.Len() > 0 && !target.IsRow(sorted.At(0)) {
+		return writer.AddKeys(target.RemoveLocations(sorted, &target.entries))
+	}
 	for index := range sorted.Len() {
-		key, tuple := target.SplitRecord(sorted.At(index))
-		if tuple == nil {
-			target.entries.Append(key)
-			continue
-		}
+		key, tuple := csvinput.SplitRow(sorted.At(index))
 		if target.fields, err = keys.SplitTuple(target.fields[:0], tuple); err != nil {
 			return err
 		}
@@ -166,10 +165,21 @@ func (target *tableTarget) WriteRecords(writer *segment.Writer, sorted *block.Ve
 			return err
 		}
 	}
-	return writer.AddKeys(&target.entries)
+	return nil
 }
 
 // NewChecker implements pipeline.Target.
 func (target *tableTarget) NewChecker() pipeline.Checker {
-	return target.input.NewDuplicateChecker(target.Schema)
+	return duplicateChecker{target.input.NewDuplicateChecker(target.Schema)}
+}
+
+type duplicateChecker struct{ *csvinput.DuplicateChecker }
+
+// CheckRecords leaves a repeated entry to the ingest of the rows, which is claimed first and names both lines.
+func (checker duplicateChecker) CheckRecords(ctx context.Context) error {
+	err := checker.DuplicateChecker.CheckRecords(ctx)
+	if errors.Is(err, csvinput.ErrRepeatedEntry) {
+		return worker.ErrInputChanged
+	}
+	return err
 }

@@ -128,6 +128,17 @@ func TestImportJob(t *testing.T) {
 		contents, checksum := makeNotes(1, 3, keys.MaxValueBytes-30)
 		cluster.requireImport(t, checksum, objectstore.MakeFileURL(writeFiles(t, string(contents))[0]))
 	})
+	t.Run("repeated row in another run", func(t *testing.T) {
+		cluster.executeStatements(t, "CREATE DATABASE e", "CREATE TABLE e.items (id INT PRIMARY KEY, body TEXT, KEY (body(4)))")
+		table, err := catalog.New(cluster.meta.Runtime, cluster.meta.KV, cluster.meta).GetTable(t.Context(), "e", "items")
+		require.NoError(t, err)
+		var contents []byte
+		for position := range 5001 {
+			contents = fmt.Appendf(contents, "%d,a\n", position%5000)
+		}
+		_, err = Import(t.Context(), cluster.meta, table, writeFiles(t, string(contents)), Options{})
+		require.ErrorContains(t, err, "line 5001: duplicate primary key 0, also in")
+	})
 	t.Run("bad input", func(t *testing.T) {
 		notes, _ := makeNotes(1, notesPerFile, 90)
 		oversized, _ := makeNotes(1, 1, keys.MaxValueBytes)
