@@ -96,6 +96,7 @@ An independent model tester found the first three before it was merged.
 | An insert after a unique build got 1213. | The commit's check of its guard counted the ingested segment as a commit. | That read ignores segments; the safe point covers the compacted ones. |
 | `FOR UPDATE` after a replacement locked the whole table. | It could use neither index. | The second sentence of rule 4 |
 | The drop of an index with lost ranges failed an `INSERT` after 60 s. | The statement waited for those ranges, and its pin stopped the drop that would have freed it. | Such a drop ends the retention. |
+| After a pause, a locking join missed a committed row. | Rule 4 took the statement's timestamp at the first table. The second table's expired lease was then compared only with the transaction's first timestamp, and its index was no longer maintained. | A pin also checks the newest timestamp. |
 
 ## Limits
 

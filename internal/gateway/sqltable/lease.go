@@ -69,6 +69,10 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 	if table == &added {
 		transaction.tables = append(transaction.tables, added)
 	}
+	if access.IsPinning && !access.IsRetryable {
+		// access has only a lower bound, and the statement may have taken its timestamp before this lease.
+		return table.schema, table.reference.CheckTimestamp(transaction.started.GetStartTimestamp())
+	}
 	return table.schema, nil
 }
 

@@ -1,0 +1,34 @@
+package sqlexec
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/rpc/pb"
+)
+
+func TestLeaseOfSecondTableMustCoverStatementTimestamp(t *testing.T) {
+	harness := newHarness(t)
+	harness.resetData(t, setup.MydbData)
+	reader, other, cluster := harness.NewSession(), harness.NewSession(), harness.executor.cluster
+	require.Empty(t, harness.run(other, "USE mydb", "CREATE TABLE t (id INT PRIMARY KEY, v INT, KEY i (v))",
+		"CREATE TABLE reindexed LIKE t", "CREATE TABLE unrelated (id INT PRIMARY KEY)", "INSERT INTO reindexed VALUES (1, 1)"))
+	require.Equal(t, "[]", harness.run(reader, "USE mydb", "BEGIN", "SELECT id FROM unrelated"))
+
+	// A manager that does not run keeps its lease after the expiry, as a paused gateway does.
+	runningManager, pausedManager := cluster.Leases, catalog.NewLeaseManager(cluster.Catalog, time.Second)
+	cluster.Leases = pausedManager
+	require.Equal(t, "[]", harness.run(other, "SELECT id FROM t"))
+	cluster.Leases = runningManager
+	// The reader's next statement then takes its timestamp while it resolves this table.
+	require.Empty(t, harness.run(other, "DROP INDEX i ON reindexed", "CREATE INDEX i ON reindexed (v)"))
+	harness.setIndexState(t, pb.IndexState_INDEX_STATE_DELETE_ONLY)
+	require.Empty(t, harness.run(other, "INSERT INTO t VALUES (7, 1)"))
+
+	cluster.Leases = pausedManager
+	require.Equal(t, "error 1213", harness.run(reader, "SELECT t.id FROM reindexed JOIN t FORCE INDEX (i) WHERE t.v = 1 FOR UPDATE"))
+}
