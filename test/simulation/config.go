@@ -86,6 +86,8 @@ type Faults struct {
 	ExpiredStagingProbability float64
 	// OrphanProbability applies to each parallel commit (isOrphanedRequest).
 	OrphanProbability float64
+	// HasOneOrphan keeps later orphans from stalling the recovery of the first.
+	HasOneOrphan bool
 	// HasExpiredHolds hides all reader holds from the garbage collector, as if their leases had expired.
 	HasExpiredHolds bool
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -96,7 +97,7 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 		}
 	}
 	if transport.isOrphanedRequest(request) {
-		return nil, errors.Join(errStoreUnreachable, client.sleep(ctx, maxLongDelay))
+		return nil, errors.Join(errStoreUnreachable, client.sleep(ctx, 300*time.Millisecond))
 	}
 	address, err := client.meta.GetStoreAddress(ctx, storeID)
 	if ctx.Err() != nil {
@@ -116,6 +117,9 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 		return &pb.KVResponse{}, nil
 	}
 	if request.GetPrewrite().GetRedoneOutcome() != nil {
+		if transport.isRedoRefused(request.GetPrewrite().StartTimestamp) {
+			return &pb.KVResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "injected")}, nil
+		}
 		world.statistics.RedoCount++
 	}
 	data := encodeMessage(request)
@@ -146,7 +150,7 @@ func (transport *kvTransport) isOrphanedRequest(request *pb.KVRequest) bool {
 	case !world.areFaultsActive:
 		return false
 	case len(prewrite.GetSecondaryKeys()) > 0:
-		if world.drawFault(world.config.OrphanProbability) {
+		if (!world.config.HasOneOrphan || len(world.orphanGateways) == 0) && world.drawFault(world.config.OrphanProbability) {
 			world.orphanGateways[prewrite.StartTimestamp] = transport
 		}
 		return false
@@ -155,13 +159,21 @@ func (transport *kvTransport) isOrphanedRequest(request *pb.KVRequest) bool {
 	case check != nil:
 		return world.orphanGateways[check.StartTimestamp] != nil && check.CurrentTimestamp == 0
 	case request.GetResolve().GetMinReadTimestamp() != 0:
-		delete(world.orphanGateways, request.GetResolve().StartTimestamp)
+		world.forceTimes[request.GetResolve().StartTimestamp] = world.now
 		return false
 	default:
 		resolve := request.GetResolve()
 		startTimestamp := max(resolve.GetStartTimestamp(), request.GetExtendLock().GetStartTimestamp())
-		return world.orphanGateways[startTimestamp] == transport && !request.IsLazy
+		return world.orphanGateways[startTimestamp] == transport && world.forceTimes[startTimestamp] == 0 && !request.IsLazy
 	}
+}
+
+// isRedoRefused fails the gateways' scans of an orphan's entries for a while, so that the garbage collector comes
+// first or, in half of the cases, the orphan's own gateway.
+func (transport *kvTransport) isRedoRefused(startTimestamp uint64) bool {
+	world := transport.client.world
+	return world.areFaultsActive && strings.HasPrefix(transport.client.name, "gateway") && world.now < world.forceTimes[startTimestamp]+10*time.Second &&
+		(world.orphanGateways[startTimestamp] != transport || world.config.Seed%4 == 0)
 }
 
 func (transport *kvTransport) getConnection(server *listener) *kvConnection {

@@ -142,8 +142,9 @@ var scenarios = map[string]scenario{
 		stagesCommits: true,
 		faults:        Faults{OrphanProbability: 0.3, ChurnInterval: 3 * time.Second, DuplicateProbability: 0.02, HasExpiredHolds: true},
 		adjust: func(config *Config) {
-			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = time.Duration(config.Seed%2)*100*time.Millisecond, 1
-			config.RowCount, config.SessionCount, config.StatementInterval, config.FaultDuration = 20, 3, 700*time.Millisecond, 30*time.Second
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+			config.RowCount, config.SessionCount, config.StatementInterval, config.FaultDuration = 20, 3, 700*time.Millisecond, 40*time.Second
+			config.HasOneOrphan = config.Seed%2 == 0
 			config.HotRowProbability, config.LargeTransactionProbability = 0, 0
 		},
 		getCounts: func(total Statistics) []int { return []int{total.RedoCount} },

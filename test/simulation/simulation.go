@@ -63,7 +63,8 @@ type world struct {
 	metaLeader                         *nodeProcess
 	listeners                          map[string]*listener
 	blockedLinks                       map[link]int
-	// orphanGateways is indexed by start timestamp.
+	// orphanGateways and forceTimes are indexed by start timestamp.
+	forceTimes     map[uint64]time.Duration
 	orphanGateways map[uint64]*kvTransport
 
 	areFaultsActive, isSequenceActive, isReadOnly bool
@@ -116,7 +117,7 @@ func (world *world) reportViolation(format string, arguments ...any) {
 func newWorld(config Config) *world {
 	world := &world{
 		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler), appliedEntries: map[uint64][]*pb.AppliedRecord{},
-		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
+		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, forceTimes: map[uint64]time.Duration{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
 	}
 	if config.LogOutput != nil {
 		world.logger = slog.New(slog.NewTextHandler(config.LogOutput, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
