@@ -28,12 +28,21 @@ func (failover *Failover) getMember(address string) *monitoredMember {
 			(*cancel.(*context.CancelFunc))()
 		}
 	}
+	member.monitor.OnPathFailure = func() {
+		if socket := failover.pool.findSocket(address); socket != nil && socket.hasUnansweredCall.Load() {
+			_ = socket.NetConn().Close()
+		}
+	}
 	actual, _ := failover.members.LoadOrStore(address, member)
 	return actual.(*monitoredMember)
 }
 
 // ProbeMember pings a member that is slow to answer. If it stays silent, the calls move to another one.
 func (failover *Failover) ProbeMember(address string) {
+	// The pool must keep monitoring its own connection after the calls have left it.
+	if socket := failover.pool.findSocket(address); socket != nil {
+		socket.hasUnansweredCall.Store(true)
+	}
 	failover.getMember(address).monitor.SendProbe()
 }
 

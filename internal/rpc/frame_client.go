@@ -92,6 +92,13 @@ func (client *FrameClient) FlushLazily() {
 // GetReadCount returns a number that rises from 0 whenever a connection opens or receives bytes.
 func (client *FrameClient) GetReadCount() uint64 { return client.readCount.Load() }
 
+// ResetConnection closes the connection, if there is one. The next message dials again.
+func (client *FrameClient) ResetConnection(cause error) {
+	if connection := client.current.Load(); connection != nil && connection.isConnected() {
+		connection.Close(cause)
+	}
+}
+
 // sendPing dials if necessary. Like a message, the ping makes a silent connection fail.
 func (client *FrameClient) sendPing() {
 	connection := client.getConnection()

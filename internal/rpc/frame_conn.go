@@ -88,6 +88,12 @@ func (connection *FrameConn) MonitorPeer() {
 	connection.isMonitored = true
 }
 
+func (connection *FrameConn) isConnected() bool {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return connection.secure != nil
+}
+
 // MeasureSilence returns the age of the unanswered ping, and sends one if there is none.
 func (connection *FrameConn) MeasureSilence() time.Duration {
 	uptime := concurrency.System.GetUptime()

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,8 @@ var suspicionCounter = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "rangefill_rpc_suspicions_total", Help: "Times that a peer was suspected because it answered no ping.",
 })
 
-// PeerMonitor suspects the peer of a FrameClient that stays silent despite pings. It leaves the connection open,
-// and has no timer while nothing is expected. It is safe for concurrent use, and no method blocks.
+// PeerMonitor suspects the peer of a FrameClient that stays silent despite pings. It has no timer
+// while nothing is expected. It is safe for concurrent use, and no method blocks.
 type PeerMonitor struct {
 	// Client, HasPendingRequests and OnSuspicion must be set before the first call.
 	Client *FrameClient
@@ -31,6 +32,8 @@ type PeerMonitor struct {
 	HasPendingRequests func() bool
 	// OnSuspicion is called every pingInterval while the peer is suspected.
 	OnSuspicion func()
+	// OnPathFailure, if set, is called when a new connection has reached a suspected peer.
+	OnPathFailure func()
 
 	// isRequested is true if a response was expected since the last tick.
 	isRequested atomic.Bool
@@ -127,6 +130,7 @@ func (monitor *PeerMonitor) advanceSilence(hasPendingRequests bool) {
 		if monitor.silence += pingInterval; monitor.silence >= monitor.timeout.GetDuration(uptime) && !monitor.IsSuspected() {
 			monitor.suspectedReadCount.Store(monitor.lastReadCount + 1)
 			suspicionCounter.Inc()
+			go monitor.checkOtherPaths(monitor.lastReadCount)
 		}
 	}
 	isNeeded := monitor.idleDuration == 0 || monitor.isPingPending && monitor.idleDuration < maxSilence
@@ -135,5 +139,23 @@ func (monitor *PeerMonitor) advanceSilence(hasPendingRequests bool) {
 	} else {
 		monitor.silence, monitor.isPingPending = 0, false
 		monitor.suspectedReadCount.Store(0)
+	}
+}
+
+// checkOtherPaths replaces a connection that stays silent although a new one opens, as one through a relay may.
+func (monitor *PeerMonitor) checkOtherPaths(readCount uint64) {
+	client := monitor.Client
+	ctx := client.pool.lifetime
+	secure, err := client.dialPeer(ctx, 0)
+	if err != nil {
+		return
+	}
+	_ = secure.NetConn().Close()
+	// A peer that has just resumed needs time to answer on the old connection.
+	if concurrency.Sleep(ctx, concurrency.System, failuredetector.MinTimeout) != nil || client.readCount.Load() != readCount {
+		return
+	}
+	if client.ResetConnection(errors.New("the peer answers only on new connections")); monitor.OnPathFailure != nil {
+		monitor.OnPathFailure()
 	}
 }

@@ -133,6 +133,16 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 	return connection.client, nil
 }
 
+// findSocket returns the latest foreground socket to address, or nil.
+func (pool *Pool) findSocket(address string) *monitoredSocket {
+	pool.mutex.RLock()
+	defer pool.mutex.RUnlock()
+	if connection := pool.connections[connectionKey{address, Foreground}]; connection != nil {
+		return connection.socket.Load()
+	}
+	return nil
+}
+
 func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
 	if err := ValidateAddress(address); err != nil {
 		return nil, err

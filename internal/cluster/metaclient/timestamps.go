@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// maxTimestampRetryDelay limits the delay after consecutive failures, which starts at 0.
 	maxTimestampRetryDelay = 20 * time.Millisecond
 )
+
+var errMemberSuspected = errors.New("no answer to a ping")
 
 // timestampBatcher keeps one request in flight. Callers that arrive meanwhile form the next batch,
 // so no timestamp is requested before its caller asked for it. It has no goroutine: a caller sends
@@ -194,7 +197,8 @@ func (batcher *timestampBatcher) handleTimer() {
 	switch delay := time.Until(batcher.dueTime); {
 	case batcher.current == nil:
 	case batcher.address != "" && batcher.client.members.IsAvoided(batcher.address):
-		batcher.failAttempt("no answer to a ping")
+		batcher.getConnection(batcher.address).ResetConnection(errMemberSuspected)
+		batcher.failAttempt(errMemberSuspected.Error())
 	case delay > 0:
 		if batcher.address != "" && !batcher.probe.hasGrant && batcher.timeout-delay >= probeTimeout {
 			batcher.client.members.ProbeMember(batcher.address)
