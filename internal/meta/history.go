@@ -27,7 +27,7 @@ func (server *Server) CheckCall(ctx context.Context) error {
 		return rpc.NewUnconfirmedError(cmp.Or(leader.registry.CheckHistory(), "they are writing its position to their disks"))
 	}
 	if !server.hasStoreRecord.Load() {
-		if hasStoreRecord, err := registry.HasStoreRecord(ctx, server.meta.KV); err != nil {
+		if hasStoreRecord, err := registry.HasStoreRecord(ctx, server.localStore); err != nil {
 			return rpc.NewRedirectError("")
 		} else if !hasStoreRecord {
 			return rpc.NewUnconfirmedError(registry.EmptyHistoryReason)
@@ -38,7 +38,7 @@ func (server *Server) CheckCall(ctx context.Context) error {
 	if writeCount, isCached := server.containedWriteCounts.Load(cacheKey); known.WriteCount == 0 || isCached && known.WriteCount <= writeCount.(uint64) {
 		return nil
 	}
-	isContained, err := registry.ContainsClientPosition(ctx, server.meta.KV, known)
+	isContained, err := registry.ContainsClientPosition(ctx, server.localStore, known)
 	if err != nil {
 		return rpc.NewRedirectError("")
 	}

@@ -21,6 +21,7 @@ import (
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta/member"
 	"rangefill/internal/meta/placement"
@@ -84,6 +85,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		defer socketPoller.Close()
 	}
 	server = NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta, socketPoller})
+	server.localStore = metakv.NewEtcd(rpc.NewFailover(environment.Meta.Pool, []string{config.AdvertiseAddress}))
 
 	var duties sync.WaitGroup
 	defer duties.Wait()

@@ -12,6 +12,7 @@ import (
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
@@ -48,6 +49,8 @@ type Server struct {
 	member    Member
 	baseline  registry.Baseline
 	directory *directory.Directory
+	// localStore reads linearizably from this node's own member, so a follower serves while the leader's database hangs.
+	localStore metakv.Store
 	// directoryCopyTime is when directory last had all of another leader's changes, or nil.
 	directoryCopyTime atomic.Pointer[time.Time]
 	// isHistoryConfirmed stays true for the life of the process, since a restore of its data ends that.
@@ -64,7 +67,7 @@ type Server struct {
 func NewServer(name string, options Options, logger *slog.Logger, meta *metaclient.Client, kv *kvclient.Client, member Member) *Server {
 	options.RangeMaxBytes = cmp.Or(options.RangeMaxBytes, DefaultRangeMaxBytes)
 	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
-	return &Server{name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member, directory: directory.New()}
+	return &Server{name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member, directory: directory.New(), localStore: meta.KV}
 }
 
 // Register adds the Meta service to a gRPC server.

@@ -95,11 +95,18 @@ func (failover *Failover) GetCurrentAddress() string {
 	return failover.addresses[failover.currentIndex]
 }
 
-// GetConnection returns the current member. It does not block.
-func (failover *Failover) GetConnection() (address string, connection *grpc.ClientConn, err error) {
-	address = failover.GetCurrentAddress()
-	connection, err = failover.pool.Get(address, Foreground)
-	return address, connection, err
+// selectOtherAddress returns the current member or, if that is at timedOutAddress, the next one that is not avoided.
+// The redirects of other calls return to a leader at once, although it may be unable to serve this call.
+func (failover *Failover) selectOtherAddress(timedOutAddress string) string {
+	failover.mutex.Lock()
+	defer failover.mutex.Unlock()
+	for offset := range failover.addresses {
+		address := failover.addresses[(failover.currentIndex+offset)%len(failover.addresses)]
+		if address != timedOutAddress && (offset == 0 || !failover.isAvoidedLocked(address)) {
+			return address
+		}
+	}
+	return timedOutAddress
 }
 
 // ReportFailure leaves the member at address, if it is still current, after a call failed with err.
@@ -158,8 +165,10 @@ func (failover *Failover) Call(ctx context.Context, attemptTimeout time.Duration
 func (failover *Failover) CallUninterrupted(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
 	backoff := concurrency.Backoff{Limit: maxFailoverBackoff}
 	var lastError error
+	var timedOutAddress string
 	for timeoutCount := 0; ctx.Err() == nil; {
-		address, connection, err := failover.GetConnection()
+		address := failover.selectOtherAddress(timedOutAddress)
+		connection, err := failover.pool.Get(address, Foreground)
 		if err != nil {
 			return err
 		}
@@ -169,7 +178,8 @@ func (failover *Failover) CallUninterrupted(ctx context.Context, attemptTimeout 
 		} else {
 			err = failover.Intercept(attemptContext, connection, attempt)
 		}
-		if attemptContext.Err() != nil {
+		if timedOutAddress = ""; attemptContext.Err() != nil {
+			timedOutAddress = address
 			timeoutCount++
 		}
 		cancel()

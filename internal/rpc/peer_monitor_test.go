@@ -52,3 +52,18 @@ func TestFailoverLeavesSuspectedMemberAndIgnoresRedirectToIt(t *testing.T) {
 	}))
 	require.Equal(t, []string{leaderAddress, followerAddress, followerAddress}, addresses)
 }
+
+func TestFailoverRetriesElsewhereAfterTimeoutDespiteRedirect(t *testing.T) {
+	pool := rpc.NewPool(createCredentials(t))
+	defer pool.Close()
+	expectedAddresses := []string{listenOnLoopback(t).Addr().String(), listenOnLoopback(t).Addr().String()}
+	var addresses []string
+	require.NoError(t, rpc.NewFailover(pool, expectedAddresses).Call(t.Context(), time.Millisecond, func(ctx context.Context, connection *grpc.ClientConn) error {
+		if addresses = append(addresses, rpc.GetAddress(connection)); len(addresses) > 1 {
+			return nil
+		}
+		<-ctx.Done()
+		return rpc.NewRedirectError(expectedAddresses[0])
+	}))
+	require.Equal(t, expectedAddresses, addresses)
+}
