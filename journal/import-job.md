@@ -55,3 +55,33 @@ No step of the argument uses a clock or a bound on pauses.
 - **An accepted loss** first cancels every import, as it revokes every bulk load ([why](bug-import-outlives-accepted-loss.md)).
 - **A rollback deletes only the job's own keyspaces.** A job in rollback has not published, except in an old copy of etcd. There the recovery gives the table the published keyspaces before workers
   resume, so the rollback skips keyspaces that the table uses, conditional on the table's version. It writes no tombstone.
+
+The simulation's scenario `imports` fails without the check of the findings, the check for rows, or the job's conditions on the publication, and passed 1,000 seeds with them.
+It cannot restore an old etcd, so `TestAcceptedOldMetaKeepsImportThatHasPublishedSince` covers the last rule on processes.
+
+## Speed
+
+Measured with `go run ./test/imports -binary BINARY` on an otherwise idle 32-core AMD EPYC virtual machine with one disk, alternating. The default is
+20 million unsorted rows of five columns with two indexes, on 3 stores and 2 workers.
+
+| Commit | Seconds |
+|---|---|
+| 3983302 | 6.53, 5.73, 5.19 |
+| ee0662f2, the first job | 2.97, 3.04, 3.20 |
+
+Of those 3.0 s, the command and the publication took 0.2, the survey and the plan 0.17, the scan 1.45 and the ingest 1.1. The scan was bound by the CPU of its 24 slots, which the workers'
+default memory allows. The ingest spent over half of its time waiting for the three replicas' writes.
+
+The steps below were measured with `BenchmarkEncodeRows` on a busy shared Xeon, once each, in ns per row. Only their ratios mean anything.
+
+| Conversion | Integers and a time | With a DECIMAL | With a quoted text |
+|---|---|---|---|
+| The old code, with a splitter for chunks without quotes | 2,120 | 4,540 | 2,460 |
+| A fast path for the spellings that databases export | 740 to 920 | 940 to 1,010 | 1,190 to 1,380 |
+| Entries by batch, no line in entries that are not unique, and no copy of the text (c95b72fb) | 730 | 760 | 690 |
+
+**Wrong guesses.** The sort was expected to dominate, but half of the first profile was the conversion: checks for NULL, spaces and ambiguous numbers on values that had none.
+The first fault test passed under churn that never touched the import, because no table refers to its keyspaces. It reported no stale epoch, and the churn now finds them through the job.
+
+**Large rows.** 30 rows of 15 MB took 1,817 MiB in a worker with a budget of 384 MiB when all slots could hold one, and 388 MiB with the limit on such subtasks
+(`test/knownbugs/import_of_large_rows_exceeds_memory.py`). Both took about 15 s.
