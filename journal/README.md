@@ -55,6 +55,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [lost-writes](lost-writes.md): a borrowed timestamp, rows changed in place and generated ids, and why the chaos suite missed them.
 - [indexed-writes](indexed-writes.md): fewer steps per indexed write, and a parallel commit whose rows outlive their index.
 - [latest-reads](latest-reads.md): writes and locking reads see the latest commits, and validation replaces gap locks.
+- [independent-test-of-new-rules](independent-test-of-new-rules.md): what reading, directed faults and histories found in these and other new rules.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
 - [sharded-keys](sharded-keys.md): when the last range limits ascending inserts, and hash-sharded keys.
