@@ -44,6 +44,15 @@ func (vector *Vector) Reset() {
 	vector.data, vector.ends, vector.count, vector.width = vector.data[:0], vector.ends[:0], 0, 0
 }
 
+// ResetWithCapacity empties the vector, and replaces its buffer unless that holds sizeBytes and not many more.
+func (vector *Vector) ResetWithCapacity(sizeBytes int) {
+	const maxSpareBytes = 1 << 20
+	vector.Reset()
+	if spareBytes := cap(vector.data) - sizeBytes - PaddingBytes; spareBytes < 0 || spareBytes > maxSpareBytes {
+		vector.data = make([]byte, 0, sizeBytes+sizeBytes/32+PaddingBytes)
+	}
+}
+
 // At returns the value at index. It is valid until the vector changes.
 func (vector *Vector) At(index int) []byte {
 	if len(vector.ends) == 0 {

@@ -29,7 +29,7 @@ func (run *Run) GetRecords() *block.Vector { return run.task.buffers.builder.Get
 
 // FinishRows follows the records of rowCount rows.
 func (run *Run) FinishRows(rowCount int) {
-	run.task.buffers.builder.EncodeFullBatch()
+	run.task.buffers.builder.SortFullBatch()
 	run.rowCount += uint64(rowCount)
 }
 
@@ -77,6 +77,7 @@ func (task *execution) readRows(ctx context.Context) (nextKey []byte, run *Run, 
 	rowLimit, sortBytes := sizing.GetRunCapacity(task.SlotBytes, task.Job.Plan)
 	rowLimit = min(rowLimit, task.Job.Plan.CheckpointRowLimit)
 	run = &Run{UpdateSubtask: func(*pb.Subtask) {}, task: task, sortBytes: sortBytes}
+	task.buffers.builder.KeepsRawBatches = sizing.CanKeepRawBatches(task.SlotBytes, task.Job.Plan)
 	task.buffers.builder.Reset()
 
 	span := task.Subtask.GetRemainingSpan()

@@ -57,7 +57,7 @@ func (layout *Layout) measureTrialRuns(ctx context.Context, client *kvclient.Cli
 				rowCount += uint64(batch.Len())
 				memoryBytes := 0
 				for position := range builders {
-					builders[position].EncodeFullBatch()
+					builders[position].SortFullBatch()
 					memoryBytes += builders[position].GetMemoryBytes()
 				}
 				return uint64(memoryBytes) >= layout.Plan.ScanSlotBytes

@@ -285,9 +285,21 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 // GetRunCapacity returns how many rows, at least 1, a slot can sort and encode as one run, and the
 // memory for them. A quarter of the slot is left for scanned blocks and for the batch being sorted.
 func GetRunCapacity(slotBytes uint64, plan *pb.JobPlan) (rowCount, sortBytes uint64) {
+	if CanKeepRawBatches(slotBytes, plan) {
+		return computeRunCapacity(slotBytes, plan, sortrun.EstimateRawMemoryBytes)
+	}
+	return computeRunCapacity(slotBytes, plan, sortrun.EstimateMemoryBytes)
+}
+
+func computeRunCapacity(slotBytes uint64, plan *pb.JobPlan, estimateBytes func(keyBytes, encodedBytes int) int) (rowCount, sortBytes uint64) {
 	sortBytes = slotBytes / 4 * 3
-	bytesPerRow := sortrun.EstimateMemoryBytes(int(plan.EntryBytesPerRow), int(plan.RunBytesPerRow))
-	return max(sortBytes/uint64(max(bytesPerRow, 1)), 1), sortBytes
+	return max(sortBytes/uint64(max(estimateBytes(int(plan.EntryBytesPerRow), int(plan.RunBytesPerRow)), 1)), 1), sortBytes
+}
+
+// CanKeepRawBatches reports whether the smaller runs of sortrun.RunBuilder.KeepsRawBatches stay well below the merge width.
+func CanKeepRawBatches(slotBytes uint64, plan *pb.JobPlan) bool {
+	runRowCount, _ := computeRunCapacity(slotBytes, plan, sortrun.EstimateRawMemoryBytes)
+	return plan.EstimatedRowCount <= runRowCount*getMergeWidth(min(slotBytes/2, minMergeSlotBytes))/2
 }
 
 // GetMergeBytes returns the part of a slot's memory that holds the input of a merge. The output may

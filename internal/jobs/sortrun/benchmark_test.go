@@ -61,7 +61,7 @@ func encodeRun(builder *RunBuilder, merger *Merger, buffer []byte, keys *block.V
 	builder.Reset()
 	for from := 0; from < keys.Len(); from += 512 {
 		builder.GetKeys().AppendRange(keys, from, min(from+512, keys.Len()))
-		builder.EncodeFullBatch()
+		builder.SortFullBatch()
 	}
 	run, _ := builder.EncodeRun(buffer, nil, merger)
 	return run
@@ -72,11 +72,15 @@ func reportPerKey(b *testing.B, keyCount, sizeBytes int) {
 	b.ReportMetric(float64(sizeBytes)/float64(keyCount), "bytes/key")
 }
 
-func BenchmarkEncodeRun(b *testing.B) {
+func BenchmarkEncodeRun(b *testing.B) { benchmarkEncodeRun(b, false) }
+
+func BenchmarkEncodeRunFromRawBatches(b *testing.B) { benchmarkEncodeRun(b, true) }
+
+func benchmarkEncodeRun(b *testing.B, keepsRawBatches bool) {
 	for _, shape := range benchmarkShapes {
 		for _, keyCount := range []uint64{1 << 18, 1 << 20, 1 << 22} {
 			b.Run(fmt.Sprintf("%s/%d", shape, keyCount), func(b *testing.B) {
-				var builder RunBuilder
+				builder := RunBuilder{KeepsRawBatches: keepsRawBatches}
 				var merger Merger
 				keys := makeOrders(shape, 0, keyCount)
 				run := encodeRun(&builder, &merger, nil, keys)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 
 	"rangefill/internal/encoding/block"
 )
@@ -11,27 +12,31 @@ import (
 // batchBytes keeps a batch of keys and its sort records within the L2 cache.
 const batchBytes = 768 << 10
 
-// RunBuilder sorts any number of keys into a run. It sorts and encodes them in batches that fit the
-// cache, and merges the batches at the end. A key therefore takes only its encoded size in memory, and
-// is never accessed at random outside the cache. The zero value is empty. Reset keeps all buffers.
+// RunBuilder sorts any number of keys into a run. It sorts them in batches that fit the cache, and
+// merges the batches at the end, so a key is never accessed at random outside the cache. The zero value
+// is empty. Reset keeps all buffers.
 type RunBuilder struct {
 	// OnSorted, if set, sees the consecutive batches of the sorted keys during EncodeRun.
 	OnSorted func(keys *block.Vector)
+	// KeepsRawBatches does not encode the batches. That saves a third of the time, but takes up to
+	// twice the memory (journal/index-kinds.md). Set it before Reset.
+	KeepsRawBatches bool
 
-	sorter Sorter
+	sorter     Sorter
+	rawBatches []block.Vector
 	// batches holds the full batches, each encoded as a slice without checksums of its keys.
-	batches                      [][]byte
-	encodedKeyCount, memoryBytes int
-	rows                         block.Rows
-	encoded                      []byte
-	writer                       RunWriter
+	batches                                    [][]byte
+	batchedKeyCount, encodedBytes, memoryBytes int
+	rows                                       block.Rows
+	encoded                                    []byte
+	writer                                     RunWriter
 }
 
-// GetKeys returns the vector to which a producer appends keys. It then calls EncodeFullBatch.
+// GetKeys returns the vector to which a producer appends keys. It then calls SortFullBatch.
 func (builder *RunBuilder) GetKeys() *block.Vector { return builder.sorter.GetKeys() }
 
 // Len returns the number of keys.
-func (builder *RunBuilder) Len() int { return builder.encodedKeyCount + builder.sorter.Len() }
+func (builder *RunBuilder) Len() int { return builder.batchedKeyCount + builder.sorter.Len() }
 
 // GetMemoryBytes returns about the memory that the full batches take while they become a run.
 func (builder *RunBuilder) GetMemoryBytes() int { return builder.memoryBytes }
@@ -40,22 +45,61 @@ func (builder *RunBuilder) GetMemoryBytes() int { return builder.memoryBytes }
 // batches, their run, and the decoded blocks of the merge.
 func EstimateMemoryBytes(keyBytes, encodedBytes int) int { return 2*encodedBytes + keyBytes/8 }
 
+// EstimateRawMemoryBytes is EstimateMemoryBytes under KeepsRawBatches. It allows for offsets and spare capacity.
+func EstimateRawMemoryBytes(keyBytes, encodedBytes int) int {
+	return keyBytes + keyBytes/8 + encodedBytes
+}
+
 // Reset removes all keys.
 func (builder *RunBuilder) Reset() {
 	builder.sorter.Reset()
-	builder.batches, builder.encodedKeyCount, builder.memoryBytes = builder.batches[:0], 0, 0
+	builder.batches, builder.rawBatches = builder.batches[:0], builder.rawBatches[:0]
+	builder.batchedKeyCount, builder.encodedBytes, builder.memoryBytes = 0, 0, 0
+	if builder.KeepsRawBatches {
+		builder.batches = nil
+	} else {
+		builder.rawBatches = nil
+	}
 }
 
-// EncodeFullBatch empties the vector of GetKeys if it holds a full batch.
-func (builder *RunBuilder) EncodeFullBatch() {
+// SortFullBatch empties the vector of GetKeys if it holds a full batch.
+func (builder *RunBuilder) SortFullBatch() {
 	if builder.sorter.GetMemoryBytes() >= batchBytes {
+		builder.finishBatch()
+	}
+}
+
+func (builder *RunBuilder) finishBatch() {
+	sorter := &builder.sorter
+	if sorter.Len() == 0 {
+		return
+	}
+	if sorter.order.sortKeys(&sorter.keys); builder.KeepsRawBatches {
+		builder.copyBatch()
+	} else {
 		builder.encodeBatch()
 	}
+	builder.batchedKeyCount += sorter.Len()
+	sorter.Reset()
+}
+
+// copyBatch encodes only one block, to predict the size of the run.
+func (builder *RunBuilder) copyBatch() {
+	sorter := &builder.sorter
+	builder.rawBatches = slices.Grow(builder.rawBatches, 1)[:len(builder.rawBatches)+1]
+	batch, sample := &builder.rawBatches[len(builder.rawBatches)-1], &builder.rows
+	batch.ResetWithCapacity(sorter.keys.GetSizeBytes())
+	sorter.order.gatherKeys(batch, 0, sorter.Len())
+	sample.Reset()
+	sample.Keys.AppendRange(batch, batch.Len()/2, min(batch.Len()/2+getRowsPerBlock(batch), batch.Len()))
+	builder.encoded = appendBlock(builder.encoded[:0], sample, 0)
+	encodedBytes := batch.GetSizeBytes() * len(builder.encoded) / max(sample.Keys.GetSizeBytes(), len(builder.encoded))
+	builder.encodedBytes += encodedBytes
+	builder.memoryBytes += EstimateRawMemoryBytes(batch.GetSizeBytes(), encodedBytes)
 }
 
 func (builder *RunBuilder) encodeBatch() {
 	sorter := &builder.sorter
-	sorter.order.sortKeys(&sorter.keys)
 	builder.encoded = builder.encoded[:0]
 	for from, rowCount := 0, getRowsPerBlock(&sorter.keys); from < sorter.Len(); from += rowCount {
 		builder.rows.Reset()
@@ -67,18 +111,16 @@ func (builder *RunBuilder) encodeBatch() {
 		reused = builder.batches[:count+1][count][:0]
 	}
 	builder.batches = append(builder.batches, append(reused, builder.encoded...))
-	builder.encodedKeyCount += sorter.Len()
+	builder.encodedBytes += len(builder.encoded)
 	builder.memoryBytes += EstimateMemoryBytes(sorter.keys.GetSizeBytes(), len(builder.encoded))
-	sorter.Reset()
 }
 
 // EncodeRun returns the keys as a run, overwriting buffer. It resets merger.
 func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger *Merger) ([]byte, Digest) {
-	builder.encodeBatch()
-	sources, expectedBytes := make([]io.Reader, len(builder.batches)), (len(boundaries)+1)*SliceOverheadBytes
+	builder.finishBatch()
+	sources, expectedBytes := make([]io.Reader, len(builder.batches)), builder.encodedBytes+(len(boundaries)+1)*SliceOverheadBytes
 	for index, batch := range builder.batches {
 		sources[index] = bytes.NewReader(batch)
-		expectedBytes += len(batch)
 	}
 	// Growing by appends would leave several times the run's size as garbage.
 	if cap(buffer) < expectedBytes {
@@ -86,6 +128,7 @@ func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger 
 	}
 	builder.writer.Reset(buffer, boundaries)
 	merger.Reset(sources)
+	defer merger.borrowVectors(builder.rawBatches)()
 	for {
 		if err := merger.Next(&builder.rows.Keys, 4*maxBlockRowCount); err == io.EOF {
 			return builder.writer.Finish()

@@ -92,6 +92,17 @@ func (merger *Merger) Reset(sources []io.Reader) {
 	merger.position, merger.quota, merger.decoded = 0, roundKeysPerSource, Digest{}
 }
 
+// borrowVectors adds sorted vectors to a merge that has not started, and that VerifyPrefix will not check. The
+// merger refers to them until release is called.
+func (merger *Merger) borrowVectors(vectors []block.Vector) (release func()) {
+	sources := make([]mergeSource, len(vectors))
+	for index, vector := range vectors {
+		sources[index] = mergeSource{keys: vector, isEnded: true}
+		merger.active = append(merger.active, &sources[index])
+	}
+	return func() { clear(sources) }
+}
+
 // Next replaces the contents of destination with the next 1 to maxCount keys, or returns io.EOF.
 // Equal keys are all returned.
 func (merger *Merger) Next(destination *block.Vector, maxCount int) error {

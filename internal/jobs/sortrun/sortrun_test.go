@@ -62,10 +62,11 @@ func TestMergedPartitionsEqualSortedInput(t *testing.T) {
 		boundaries := slices.SortedFunc(slices.Values(input[:random.IntN(10)]), bytes.Compare)
 		var runs [][]byte
 		for keys := range slices.Chunk(input, 1+len(input)/(1+random.IntN(1<<random.IntN(6)))) {
+			builder.KeepsRawBatches = random.IntN(2) == 0
 			builder.Reset()
 			for _, key := range keys {
 				builder.GetKeys().Append(key)
-				builder.EncodeFullBatch()
+				builder.SortFullBatch()
 			}
 			run, digest := builder.EncodeRun(nil, boundaries, new(Merger))
 			require.EqualValues(t, len(keys), digest.RowCount)
@@ -104,14 +105,20 @@ func TestRunOfManyBatchesIsSorted(t *testing.T) {
 			run := encodeRun(&builder, new(Merger), nil, keys)
 			require.Greater(t, len(builder.batches), 3)
 			require.Less(t, len(slices.Concat(builder.batches...)), keys.GetSizeBytes()/2)
+			rawBuilder := RunBuilder{KeepsRawBatches: true}
+			rawRun := encodeRun(&rawBuilder, new(Merger), nil, keys)
+			require.Greater(t, len(rawBuilder.rawBatches), 3)
+			require.InEpsilon(t, keys.GetSizeBytes()+len(rawRun), rawBuilder.GetMemoryBytes(), 0.25)
 			expected := make([][]byte, keys.Len())
 			for index := range expected {
 				expected[index] = keys.At(index)
 			}
 			slices.SortFunc(expected, bytes.Compare)
-			actual, _, err := mergeAll([]io.Reader{openSlice(run, getOnlySlice(t, run))})
-			require.NoError(t, err)
-			require.True(t, slices.EqualFunc(expected, actual, bytes.Equal))
+			for _, run := range [][]byte{run, rawRun} {
+				actual, _, err := mergeAll([]io.Reader{openSlice(run, getOnlySlice(t, run))})
+				require.NoError(t, err)
+				require.True(t, slices.EqualFunc(expected, actual, bytes.Equal))
+			}
 		})
 	}
 }
