@@ -8,7 +8,7 @@
 //   - A partition is merged only from runs that cover every position of the source exactly once.
 //   - Before each checkpoint, the merged records match the digests of the runs.
 //   - An ingest replaces its whole span, so a successor erases what a predecessor left uncommitted.
-//   - The keyspaces are sealed only after the ingest checkpoints cover every key exactly once.
+//   - Unless the source is empty, the keyspaces are sealed only after the ingest checkpoints cover every key exactly once.
 package pipeline
 
 import (

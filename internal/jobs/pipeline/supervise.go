@@ -12,13 +12,20 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// StartSubtasks writes the scan and ingest subtasks, and moves the job to JOB_STEP_BACKFILL. Every ingested
-// record gets barrierTimestamp.
+// StartSubtasks writes the scan and ingest subtasks, and moves the job to JOB_STEP_BACKFILL, or to JOB_STEP_SEAL
+// if sourceSpan is empty. Every ingested record gets barrierTimestamp.
 func StartSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan *pb.Span, barrierTimestamp uint64) error {
 	return startBoundedSubtasks(ctx, driver, sourceSpan, nil, barrierTimestamp)
 }
 
 func startBoundedSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan *pb.Span, shardEndKeys [][]byte, barrierTimestamp uint64) error {
+	if sourceSpan.IsEmpty() {
+		// No ingest subtask has ever existed, so the base of the targets is empty already.
+		next := driver.Job.CloneVT()
+		next.Step, next.BarrierTimestamp, next.SourceSpan = pb.JobStep_JOB_STEP_SEAL, barrierTimestamp, sourceSpan
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "there are no rows to scan")
+		return driver.WriteJob(ctx, next, nil)
+	}
 	subtasks := owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, sourceSpan, driver.Plan.ScanKeys, 1)
 	scanCount := len(subtasks)
 	subtasks = append(subtasks, MakeTargetSubtasks(driver, pb.SubtaskKind_SUBTASK_KIND_INGEST, driver.Plan.ListKeyspaceIDs())...)
