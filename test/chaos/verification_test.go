@@ -72,6 +72,19 @@ func TestVerificationKeepsItsSnapshotAndCheckpointsThroughCrashes(t *testing.T) 
 	cluster.checkCluster(1)
 }
 
+func TestVerificationFinishesDespiteABlockedWorker(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startVerificationCluster(t)
+	cluster.setTriggers(node.RoleWorker)
+	cluster.getControllers(node.RoleWorker)[0].setTriggers(makeSleepTrigger(validateCheckpointPoint, time.Hour))
+	verification := cluster.startVerification()
+	verification.requireVerified(1)
+	require.NotZero(t, verification.getStatus().InterruptedClaimCount)
+	cluster.setTriggers(node.RoleWorker)
+	cluster.checkCluster(1)
+}
+
 func TestVerificationStartsAgainAfterLosingItsSnapshot(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
