@@ -46,7 +46,9 @@ const (
 
 	// 64 sampled rows per partition give its size a standard deviation of at most an eighth.
 	sampleRowsPerPartition = 64
-	firstSampleRowCount    = 1024
+	// Each range contributes its exact share of the sample, so scans need fewer rows.
+	sampleRowsPerScan   = 32
+	firstSampleRowCount = 1024
 	// The rows of a range may be adjacent in the index too, so a partition is sampled from several.
 	sampleRangesPerPartition = 8
 	firstSampleRangeCount    = 256
@@ -60,8 +62,10 @@ const (
 	// A merge holds at most one decoded block of about 32 KiB per run.
 	slotBytesPerMergedRun = 32 << 10
 	minMergeSlotBytes     = 32 << 20
-	minMergeWidth         = 8
-	maxMergeWidth         = 16 << 10
+	// Larger partitions take fewer file syncs and commits, each of which flushes a disk.
+	preferredMergeSlotBytes = 64 << 20
+	minMergeWidth           = 8
+	maxMergeWidth           = 16 << 10
 )
 
 // Options overrides how a job is divided. The zero value derives everything from the table and the
@@ -173,8 +177,7 @@ func getMergeWidth(slotBytes uint64) uint64 {
 }
 
 // chooseSlotBytes returns the least memory per subtask with which the runs are well below the merge
-// width, or else the most that all workers allow. Less memory per subtask lets more run at once, and a
-// merge needs half as much as the sort of a run.
+// width, or else the most that all workers allow. Less memory per subtask lets more run at once.
 func chooseSlotBytes(plan *pb.JobPlan, workers []*pb.WorkerRegistration) (scanBytes, mergeBytes uint64) {
 	maxSlotBytes := uint64(math.MaxUint64)
 	for _, worker := range workers {
@@ -188,7 +191,7 @@ func chooseSlotBytes(plan *pb.JobPlan, workers []*pb.WorkerRegistration) (scanBy
 			runRowCount, _ = GetRunCapacity(scanBytes, plan)
 		}
 		if 2*plan.EstimatedRowCount <= runRowCount*getMergeWidth(mergeBytes) {
-			return scanBytes, mergeBytes
+			return scanBytes, max(mergeBytes, min(scanBytes, preferredMergeSlotBytes))
 		}
 	}
 	return maxSlotBytes, maxSlotBytes
@@ -246,7 +249,7 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	plan.PartitionsPerSubtask = uint32(partitionsPerSubtask)
 	partitionCount := ingestCount * partitionsPerSubtask
 
-	sampleRowCount := min(max(sampleRowsPerPartition*max(partitionCount, scanCount), minSampleRowCount),
+	sampleRowCount := min(max(sampleRowsPerPartition*partitionCount, sampleRowsPerScan*scanCount, minSampleRowCount),
 		rowCount, maxSampleRowCount, sampleBytes/max(plan.EntryBytesPerRow-sample.OmittedBytesPerRow, 1))
 	if sample, err = sampler.SampleRows(ctx, sampleRowCount, sampleBytes); err != nil {
 		return nil, err
