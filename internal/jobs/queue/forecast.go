@@ -11,14 +11,18 @@ const (
 	// A rate is the mean over the latest quarter of its phase, and over at least minRateWindow.
 	minRateWindow     = 20 * time.Second
 	rateWindowDivisor = 4
+	// A claim may be stalled, so its uncommitted work counts for at most this many mean checkpoints.
+	maxUncommittedLagCount = 2
 
 	// Until it starts, an ingest is predicted to cost the scan's time multiplied by JobPlan.IndexSizeRatio.
 	// A scan of narrow rows spends up to narrowReadShare of its time reading. Further reads, as of wide rows,
 	// are left out. A change of either phase's speed may need a new fit (journal/build-sizing.md).
 	narrowReadShare   = 0.53
 	minIndexSizeRatio = 0.4
-	// volatileRunFactor allows for the shorter scan of a build with one unsynced copy of each run.
-	volatileRunFactor = 1.3
+	// volatileRunFactor allows for the shorter scan of a build whose runs do not reach the disks. Stores
+	// defer their syncs for about unsyncedScanSeconds.
+	volatileRunFactor   = 1.3
+	unsyncedScanSeconds = 15
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
@@ -30,7 +34,7 @@ const (
 type phaseMeasurement struct {
 	rowCount, seconds float64
 	// lagSeconds is the time from the end of the window until now, and laterRowCount the rows of that
-	// time that are committed.
+	// time that are committed, minus the earlier ones that are not.
 	lagSeconds, laterRowCount float64
 	// readShare is the share of a scan's time before its sorts.
 	readShare float64
@@ -51,10 +55,11 @@ func (job *Job) measurePhase(kind pb.SubtaskKind, indexCount int, resumeTime, no
 	if len(records) == 0 {
 		return result
 	}
-	var checkpointMicroseconds, readMicroseconds uint64
+	var checkpointMicroseconds, readMicroseconds, checkpointRowCount uint64
 	for _, record := range records {
 		checkpointMicroseconds += record.LastCheckpointMicroseconds
 		readMicroseconds += record.LastReadMicroseconds
+		checkpointRowCount += min(record.LastCheckpointRowCount, countEntries(record)/uint64(max(indexCount, 1)))
 	}
 	result.readShare = float64(readMicroseconds) / float64(max(checkpointMicroseconds, 1))
 	endTime := lastTime
@@ -69,8 +74,25 @@ func (job *Job) measurePhase(kind pb.SubtaskKind, indexCount int, resumeTime, no
 		result.rowCount += rowsPerMicrosecond * float64(max(min(to, endTime)-max(from, startTime), 0))
 		result.laterRowCount += rowsPerMicrosecond * float64(max(to-max(from, endTime), 0))
 	}
+	// A checkpoint that takes longer than the mean also covers a part of the window. The first ones to commit are the shortest.
+	for _, subtask := range job.GetSubtasks() {
+		if subtask.Kind == kind && subtask.FencingToken != 0 && !subtask.Record.IsRescan {
+			microseconds := min(float64(max(endTime-max(findCheckpointStart(subtask.Record), startTime), 0)), maxUncommittedLagCount*result.lagSeconds*1e6)
+			rowCount := microseconds * float64(checkpointRowCount) / float64(max(checkpointMicroseconds, 1))
+			result.rowCount, result.laterRowCount = result.rowCount+rowCount, result.laterRowCount-rowCount
+		}
+	}
 	result.seconds = float64(max(endTime-startTime, 0)) / 1e6
 	return result
+}
+
+// findCheckpointStart returns the time, in Unix microseconds, of a subtask's latest checkpoint or claim.
+func findCheckpointStart(record *pb.Subtask) int64 {
+	startTime := record.LastCheckpointUnixMicroseconds
+	for _, event := range record.Events {
+		startTime = max(startTime, event.UnixMilliseconds*1000)
+	}
+	return startTime
 }
 
 // countEntries returns the rows or entries that a subtask has committed.
@@ -92,9 +114,9 @@ func (phase phaseMeasurement) getRemainingSeconds(uncommittedRowCount, cost floa
 }
 
 // predictIngestCostFactor returns the cost of an ingest relative to that of the scan.
-func predictIngestCostFactor(plan *pb.JobPlan, readShare float64) float64 {
+func predictIngestCostFactor(plan *pb.JobPlan, scanSeconds, readShare float64) float64 {
 	factor := max(float64(cmp.Or(plan.GetIndexSizeRatio(), 1)), minIndexSizeRatio) * min((1-readShare)/(1-narrowReadShare), 1)
-	if plan.GetHasVolatileRuns() {
+	if plan.GetHasVolatileRuns() || scanSeconds < unsyncedScanSeconds {
 		return factor * volatileRunFactor
 	}
 	return factor
@@ -131,7 +153,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 		return max(min(predictionWeight*float64(status.RowsTotal), previous.rowCount/rateWindowDivisor), 1e-9)
 	}
 	scanCost := scan.getCost(0, 1e-9)
-	ingestCost := max(ingest.getCost(max(scanCost*predictIngestCostFactor(job.Record.Plan, scan.readShare), limitCost), getWeight(scan)), limitCost)
+	ingestCost := max(ingest.getCost(max(scanCost*predictIngestCostFactor(job.Record.Plan, scanCost*float64(status.RowsTotal), scan.readShare), limitCost), getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {
 		// The limit sets the pace, and it does not apply to validation.

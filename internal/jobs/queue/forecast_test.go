@@ -87,3 +87,19 @@ func TestForecastFollowsALoweredRowLimitAtOnce(t *testing.T) {
 	require.InEpsilon(t, 1200, status.ETASeconds, 0.01)
 	require.InDelta(t, 0.25, status.Progress, 0.001)
 }
+
+func TestRateIncludesTheClaimsWithoutACheckpoint(t *testing.T) {
+	startTime := time.Unix(1_000_000, 0)
+	job := &Job{Record: &pb.Job{SubtaskCount: modelSlotCount}, subtasks: make([]Subtask, modelSlotCount)}
+	for index := range job.subtasks {
+		record := &pb.Subtask{Span: &pb.Span{StartKey: []byte{1}, EndKey: []byte{2}}, NextKey: []byte{1}, Counters: &pb.JobCounters{}}
+		AddSubtaskEvent(record, startTime, ClaimEventKind, "claimed")
+		job.subtasks[index].setRecord(record, 0)
+		job.subtasks[index].FencingToken = 1
+	}
+	first := job.subtasks[0].Record
+	first.Counters.ScannedRowCount, first.LastCheckpointRowCount, first.LastCheckpointMicroseconds = 1000, 1000, 1e6
+	first.StartUnixMicroseconds, first.LastCheckpointUnixMicroseconds = startTime.UnixMicro(), startTime.UnixMicro()+1e6
+	scan := job.measurePhase(pb.SubtaskKind_SUBTASK_KIND_SCAN, 1, time.Unix(0, 0), startTime.Add(1500*time.Millisecond))
+	require.InEpsilon(t, modelSlotCount*1000, scan.rowCount/scan.seconds, 0.01)
+}
