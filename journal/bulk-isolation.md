@@ -77,6 +77,7 @@ files between two processes, and was not built. More threads per store, less tim
 | A point read that misses the page cache leaves the poller (`RWF_NOWAIT`) | Adaptive first builds, medians of six: from 5.3 s at 17.8 to 4.8 s at 16.5. Such reads had blocked a store's thread for 11 to 26% of the time, now 4 to 7%. Three of the six also had spaced transfers. |
 | One early probe instead of three | Projected: 0.4 s |
 | Budgets per store for the CPU and the disk, from its own delays | Not measured by itself. They protect a store whose statements are too few to show in the cluster's p99. |
+| The scrub of segments is 8 times as slow during bulk work | Projected: an eighth of the bulk bytes on the disk. The baseline still includes the scrub. |
 | The scrub reuses a buffer | It had made half of a store's allocations. No effect on latency was measured. |
 
 Without any probe, the baseline is known only within a factor of 2: the first index of a table takes the write p50 from 2.5 to 4.8 ms, and a further one may cost nothing.
