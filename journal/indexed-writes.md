@@ -24,16 +24,40 @@ AMD EPYC virtual machine, in three alternating runs. The figures are the write p
 | A, and the commit timestamp requested beside the locks | 2.52, 2.30, 2.33 | 3.98, 3.64, 3.46 | 3.86, 3.79, 3.82 | 1.58, 1.64 |
 | B: parallel commit | 2.33, 2.57, 2.40 | 3.29, 3.43, 3.07 | 3.43, 3.29, 3.13 | 1.33, 1.30 |
 
-A and B are kept; A serves the commits that B does not stage. The third row is an upper bound from a three-line experiment that is unsafe: a read of the index can pass that timestamp
+A is the default, and also serves the commits that B does not stage. The third row is an upper bound from a three-line experiment that is unsafe: a read of the index can pass that timestamp
 before the lock arrives. Leaders would have to report their newest read. Two rounds cannot reach the target in any case.
 
-These were rejected by argument:
+## What B costs elsewhere
+
+The same host, three alternating runs of `test/statements/scenarios.sh saturation` (statements/s) and of `rangefill bench --scenario live --rows 40000000 --baseline-duration 3s`.
+A and B are one binary, which also has other changes since 3983302.
+
+| | 3983302 | A | B |
+|---|---|---|---|
+| Skewed updates, 256 connections | 19,897, 23,226, 23,180 | 23,569, 25,131, 24,216 | 26,406, 27,026, 26,972 |
+| Ascending inserts, 256 connections | 18,801, 19,089, 21,491 | 20,394, 23,540, 23,501 | 23,589, 21,419, 25,155 |
+| One row, 400 connections | 21,205, 22,164, 26,568 | 21,381, 24,646, 23,802 | 21,312, 21,676, 24,371 |
+| One row, 4 connections | 1,722, 1,907, 2,136 | 1,825, 2,150, 2,239 | 1,726, 2,240, 2,025 |
+| Build (s) | 5.05, 3.24, 3.84 | 3.93, 3.18, 3.21 | 3.87, 2.94, 3.30 |
+| Write p50 during it (ms) | 6.67, 6.04, 5.47 | 5.69, 5.10, 5.92 | 4.57, 4.57, 4.44 |
+| Write p99 during it | 18.8, 19.9, 13.9 | 14.7, 13.4, 14.7 | 65.2, 13.3, 19.2 |
+| Write p99 after it | 11.5, 10.2, 10.3 | 12.7, 9.6, 15.9 | 9.0, 8.7, 8.6 |
+| Read p99 during it | 7.2, 6.5, 6.4 | 6.5, 5.8, 5.8 | 24.6, 7.8, 12.4 |
+| Read p99 after it | 4.7, 4.2, 4.0 | 5.1, 4.0, 6.5 | 5.5, 5.5, 5.0 |
+
+B missed the latency guard in all three builds, and A in none, so **B is off by default** (`rangefill gateway --parallel-commits`). It also misses the target of 1.25, and reads
+slow down by a fifth in the same windows, so the rest is probably the 40% more CPU per statement. The cause of the tail is not established. My guess is that a reader of a staged row waits
+for the index's range, which is ingesting, and then for up to 2 ms until the gateway sends the commit. Sending it at once could not be measured, because the host was busy.
+
+## Designs that were not built
+
 
 | Option | Reason |
 |---|---|
 | Ship the entries of an index that is not public from the row's log entry | It helps only during the build, and needs a drain and a catch-up after a gateway's death. B covers that time too. |
 | Let the index's leader acknowledge a lock from memory | After a failover together with a gateway's death, as when a zone fails, the new leader must search every range of the table. |
 | Let the index's replicas acknowledge before their sync | Every power loss would need a verification of all indexes. |
+| Stage a unique guard too | A forced commit could then add a duplicate. |
 | Mark the index as unverified to force a commit | One unavailable range would take the whole index from all plans until a full scan. |
 
 ## Safety of A
@@ -74,6 +98,8 @@ which also restores the entry. `TestParallelCommit` covers this, since the simul
 - The collector skipped the entries of a dropped keyspace, and let the safe point pass them while an old snapshot could still scan it.
 - A delayed write could lower the timestamp of an accepted loss.
 - A wrong suspicion of the gateway failed its staged commit with 1213. That is now repeated like a stalled one.
+
+After these fixes, the tester's histories on real processes had 14 forced commits, 4 accepted losses or drops of an index without a quorum, and no violation.
 
 ## Cost
 

@@ -53,7 +53,7 @@ type Options struct {
 	// MaxConnectionCount includes the connections that have not authenticated. 0 = derived from MaxHeapBytes.
 	MaxConnectionCount int
 	// UsesParallelCommits lowers the p50 of indexed writes by about a quarter (journal/indexed-writes.md). It is off
-	// by default until its recovery has been read independently; turn it on where write latency matters.
+	// by default because index builds then miss the latency guard; turn it on where the median matters more than that tail.
 	UsesParallelCommits bool
 }
 
