@@ -2,7 +2,9 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/google/btree"
 
@@ -23,6 +25,8 @@ type ScanOptions struct {
 	IsKeysOnly bool
 	// FirstPageRowCount is the size of the first request; later ones grow. 0 = 32.
 	FirstPageRowCount int
+	// MaxGrownPageBytes, unless 0, ends that growth before a page would exceed it.
+	MaxGrownPageBytes int
 	// MinTimestamp replaces the timestamp of the view if that is lower. The oracle has issued it.
 	MinTimestamp uint64
 	// CheckPage, if set, runs after each page has been read. Its error fails the scan.
@@ -157,9 +161,7 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 		}
 	}
 	transaction.recordPageRead(request, unreadSpan, page)
-	if len(page) >= iterator.pageRowCount {
-		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, maxPageRowCount)
-	}
+	isFull := len(page) >= iterator.pageRowCount
 	if iterator.writtenRows != nil {
 		if page, err = iterator.options.Index.removeWrittenRows(page, iterator.writtenRows); err != nil {
 			return err
@@ -168,6 +170,9 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	iterator.page, iterator.unreadSpan = page, unreadSpan
 	for _, pair := range page {
 		iterator.unreadBytes += len(pair.Key) + len(pair.Value)
+	}
+	if isFull && iterator.unreadBytes*pageGrowthFactor <= cmp.Or(iterator.options.MaxGrownPageBytes, math.MaxInt) {
+		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, maxPageRowCount)
 	}
 	return nil
 }

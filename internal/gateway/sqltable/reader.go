@@ -240,6 +240,9 @@ func (reader *Reader) startScans(ctx context.Context) error {
 	reader.scanBytes = 0
 	options := reader.statement.makeScanOptions(ctx, reader.table.schema, reader.path.Key, reader.options.ColumnIndexes)
 	options.IsReverse, options.FirstPageRowCount, options.CheckPage = reader.path.IsReverse, reader.getFirstPageRowCount(), reader.checkIndexRead
+	if reader.path.NeedsMerge() {
+		options.MaxGrownPageBytes = maxMergedPageBytes / int(reader.path.Key.Keyspace.ShardCount)
+	}
 	for len(reader.spans) > 0 && (len(reader.scans) < reader.scanBatchSize || reader.mustStartNextShard()) {
 		span := reader.takeSpan()
 		pairs, isPrefetched := reader.prefetched.findPairs(span)

@@ -8,6 +8,9 @@ import (
 	"slices"
 )
 
+// maxMergedPageBytes is the size to which the pages of all shards may grow together.
+const maxMergedPageBytes = 16 << 20
+
 // mustStartNextShard reports whether the next span starts together with the previous one, although the batch is full.
 func (reader *Reader) mustStartNextShard() bool {
 	path := reader.path
