@@ -45,7 +45,7 @@ A and B are one binary, which also has other changes since 3983302.
 | Read p99 during it | 7.2, 6.5, 6.4 | 6.5, 5.8, 5.8 | 24.6, 7.8, 12.4 |
 | Read p99 after it | 4.7, 4.2, 4.0 | 5.1, 4.0, 6.5 | 5.5, 5.5, 5.0 |
 
-B missed the latency guard in all three builds, and A in none, so **B is off by default** (`rangefill gateway --parallel-commits`). It also misses the target of 1.25, and reads
+B missed the latency guard in all three builds, A in none and 3983302 in two, so **B is off by default** (`rangefill gateway --parallel-commits`). It also misses the target of 1.25, and reads
 slow down by a fifth in the same windows, so the rest is probably the 40% more CPU per statement. The cause of the tail is not established. My guess is that a reader of a staged row waits
 for the index's range, which is ingesting, and then for up to 2 ms until the gateway sends the commit. Sending it at once could not be measured, because the host was busy.
 

@@ -47,6 +47,8 @@ type source struct {
 	storedRow slot
 	// ignoresGaps is as in sqltable.ReadOptions.
 	ignoresGaps bool
+	// listedBy is set if each row of the table is a value of that subquery.
+	listedBy *membership
 	// tableName is name without the alias, and privileges are those that the reference requires.
 	tableName  string
 	privileges []sql.PrivilegeType

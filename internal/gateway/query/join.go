@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/sqlmemory"
@@ -128,8 +127,7 @@ type hashLookup struct {
 	rowsByKey map[string][]sql.Row
 	buffer    []byte
 	memory    sqlmemory.Reservation
-	// probedHashes is nil unless a commit validates input.
-	probedHashes map[uint64]struct{}
+	probes    *probedKeys
 }
 
 func (lookup *hashLookup) produceRows(ctx *sql.Context, row sql.Row, emit func() error) (err error) {
@@ -152,9 +150,7 @@ func (lookup *hashLookup) produceRows(ctx *sql.Context, row sql.Row, emit func()
 	if lookup.buffer, hasNull, err = appendKeys(ctx, lookup.buffer[:0], lookup.probeKeys, row); hasNull || err != nil {
 		return err
 	}
-	if lookup.probedHashes != nil && len(lookup.probedHashes) < maxProbedHashCount {
-		lookup.probedHashes[xxh3.Hash(lookup.buffer)] = struct{}{}
-	}
+	lookup.probes.addKey(lookup.buffer)
 	return lookup.live.emitRows(ctx, row, lookup.rowsByKey[string(lookup.buffer)], emit)
 }
 

@@ -128,6 +128,9 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 			list.storedKeys, list.probeKeys = append(list.storedKeys, stored), append(list.probeKeys, probe)
 		}
 	}
+	if body, isBlock := test.body.(*block); isBlock && len(body.from.sources) == 1 && body.isSelectProjectJoin() {
+		body.from.sources[0].listedBy = list
+	}
 	return list
 }
 
@@ -199,6 +202,7 @@ type membership struct {
 	rowsByKey    map[string][]sql.Row
 	rowsWithNull []sql.Row
 	buffer       []byte
+	probes       *probedKeys
 }
 
 func (test *membership) hashRows(ctx *sql.Context, row sql.Row) error {
@@ -223,6 +227,7 @@ func (test *membership) hashRows(ctx *sql.Context, row sql.Row) error {
 
 func (test *membership) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err := test.hashRows(ctx, row); err != nil || len(test.rows) == 0 {
+		test.probes.addAllKeys()
 		return false, err
 	}
 	if err := test.evaluateLeft(ctx, row); err != nil {
@@ -233,8 +238,10 @@ func (test *membership) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	if hasNull || slices.ContainsFunc(test.leftSlots, func(current slot) bool { return row[current] == nil }) {
+		test.probes.addAllKeys()
 		return test.compareRows(ctx, row, test.rows, nil)
 	}
+	test.probes.addKey(key)
 	if result, err := test.compareRows(ctx, row, test.rowsByKey[string(key)], true); result != false || err != nil {
 		return result, err
 	}
@@ -247,6 +254,7 @@ func (test *membership) VisitAlternatives(ctx *sql.Context, row sql.Row, tableSl
 		test.hashRows(ctx, row) != nil || len(test.rows) > maxLookupValueCount {
 		return false
 	}
+	test.probes.addAllKeys()
 	return !slices.ContainsFunc(test.rows, func(candidate sql.Row) bool {
 		test.resultSlots.restoreRow(row, candidate)
 		return !visit(test.comparison)

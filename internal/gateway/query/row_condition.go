@@ -26,6 +26,58 @@ func (block *block) ignoreGaps() {
 // maxProbedHashCount probes of a hash table stand for all keys.
 const maxProbedHashCount = 1 << 20
 
+// probedKeys are the keys that a statement has looked up in a hash table. It is nil unless a commit validates that table's input.
+type probedKeys struct {
+	storedKeys []sortKey
+	// matchesNull is set for IN, whose results depend on any stored NULL.
+	matchesNull bool
+	// hashes is nil for all keys.
+	hashes map[uint64]struct{}
+}
+
+func (probes *probedKeys) addKey(key []byte) {
+	if probes == nil || probes.hashes == nil {
+		return
+	}
+	if probes.hashes[xxh3.Hash(key)] = struct{}{}; len(probes.hashes) == maxProbedHashCount {
+		probes.addAllKeys()
+	}
+}
+
+func (probes *probedKeys) addAllKeys() {
+	if probes != nil {
+		probes.hashes = nil
+	}
+}
+
+func (probes *probedKeys) mayFindRow(ctx *sql.Context, row sql.Row) bool {
+	if probes == nil || probes.hashes == nil {
+		return true
+	}
+	key, hasNull, err := appendKeys(ctx, nil, probes.storedKeys, row)
+	_, isProbed := probes.hashes[xxh3.Hash(key)]
+	return isProbed || hasNull && probes.matchesNull || err != nil
+}
+
+// recordProbes returns nil unless the access fills a hash table whose keys are its columns.
+func (access *tableAccess) recordProbes() *probedKeys {
+	startRecording := func(probes **probedKeys, storedKeys []sortKey, matchesNull bool) *probedKeys {
+		isComputed := func(key sortKey) bool { return !access.member.slots.Contains(getFieldSlot(key.value)) }
+		if *probes == nil && len(storedKeys) > 0 && !slices.ContainsFunc(storedKeys, isComputed) {
+			*probes = &probedKeys{storedKeys: storedKeys, matchesNull: matchesNull, hashes: map[uint64]struct{}{}}
+		}
+		return *probes
+	}
+	switch list := access.member.listedBy; {
+	case access.hashedBy != nil:
+		return startRecording(&access.hashedBy.probes, access.hashedBy.storedKeys, false)
+	case list != nil && !list.isMerged:
+		return startRecording(&list.probes, list.storedKeys, true)
+	default:
+		return nil
+	}
+}
+
 // readsOneTable ignores the target of an INSERT.
 func (planner *planner) readsOneTable() bool {
 	_, isInsert := planner.syntax.(*ast.Insert)
@@ -81,31 +133,19 @@ func (access *tableAccess) CopyDescription() func() string {
 
 // CopyCondition implements sqltable.Condition. A row in a hash table also needs a key that the statement has probed.
 func (access *tableAccess) CopyCondition() func(sql.Row) bool {
-	var storedKeys []sortKey
-	var probedHashes map[uint64]struct{}
-	if lookup := access.hashedBy; lookup != nil && len(lookup.storedKeys) > 0 && !slices.ContainsFunc(lookup.storedKeys, isComputedKey) {
-		lookup.probedHashes = map[uint64]struct{}{}
-		storedKeys, probedHashes = lookup.storedKeys, lookup.probedHashes
-	} else if !slices.ContainsFunc(access.conjuncts, func(conjunct *predicate) bool { return conjunct.slots.SubsetOf(access.member.slots) }) {
+	probes := access.recordProbes()
+	if probes == nil && !slices.ContainsFunc(access.conjuncts, func(conjunct *predicate) bool { return conjunct.slots.SubsetOf(access.member.slots) }) {
 		return nil
 	}
 	getConjuncts, firstSlot := access.copyConjuncts(), int(access.member.columns[0].slot)
 	return func(columns sql.Row) bool {
 		copied, row := getConjuncts(), append(make(sql.Row, firstSlot, firstSlot+len(columns)), columns...)
-		if storedKeys != nil && len(probedHashes) < maxProbedHashCount {
-			key, _, err := appendKeys(copied.ctx, nil, storedKeys, row)
-			if _, isProbed := probedHashes[xxh3.Hash(key)]; !isProbed && err == nil {
-				return false
-			}
-		}
-		return !slices.ContainsFunc(copied.conditions, func(condition sql.Expression) bool {
+		return probes.mayFindRow(copied.ctx, row) && !slices.ContainsFunc(copied.conditions, func(condition sql.Expression) bool {
 			result, err := sql.EvaluateCondition(copied.ctx, condition, row)
 			return err == nil && result != true
 		})
 	}
 }
-
-func isComputedKey(key sortKey) bool { return getFieldSlot(key.value) == 0 }
 
 func copyParameters(values map[*scalar.Parameter]scalar.Parameter, root sql.Expression) {
 	if parameter, isParameter := root.(*scalar.Parameter); isParameter {

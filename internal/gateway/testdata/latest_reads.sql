@@ -171,6 +171,14 @@ BEGIN
 INSERT INTO jobs (id, v) SELECT other.id, other.id FROM other LEFT JOIN jobs ON jobs.v = other.id WHERE jobs.id IS NULL AND other.id >= 200
 b> INSERT INTO jobs (id, v) VALUES (11, 201)
 COMMIT => error 1213
+BEGIN
+INSERT INTO jobs (id, v) SELECT id, id FROM other WHERE id = 200 AND id NOT IN (SELECT v FROM jobs)
+b> INSERT INTO jobs (id, v) VALUES (14, -2)
+COMMIT
+BEGIN
+INSERT INTO jobs (id, v) SELECT id, id FROM other WHERE id = 202 AND id NOT IN (SELECT v FROM jobs)
+b> INSERT INTO jobs (id, v) VALUES (15, 202)
+COMMIT => error 1213
 
 -- The target of a join that matches nothing has gaps too.
 BEGIN
