@@ -91,6 +91,7 @@ matched them. Only locks that wait prevent that without starving large writes.
 | `oltp_write_only`, 10,000, special | 1.1% | 0.8% | 1.0% |
 
 The middle column has two runs. It is the price of losing no update: `oltp_read_write` scans 400 rows before it updates some of them.
+With uniform keys on 10 reserved cores and a shared disk, `oltp_read_write` went from 526, 486 and 488 commits/s to 442, 481 and 487, and `oltp_write_only` from 1,618, 1,253 and 1,407 to 1,565, 1,420 and 1,352.
 
 `go test ./test/differential -interleavings 100` sends two or three interleaved transactions to MySQL 8.4 too. Of the statements that MySQL did not block,
 13,508 had its answer, 35 statements or commits got 1213, and none differed. It found that InnoDB ends its snapshot at a rollback to a savepoint that precedes every use of a table.
