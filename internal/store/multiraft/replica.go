@@ -22,8 +22,10 @@ type Replica struct {
 	applied AppliedState
 	log     *raftlog.Log
 	// node is nil until the group first has work.
-	node        *raft.RawNode
-	syncWaiters []*syncWaiter
+	node *raft.RawNode
+	// mayHaveOutput is set by loadNode, through which node gets all its input.
+	mayHaveOutput bool
+	syncWaiters   []*syncWaiter
 	// lastSender locates a member that this replica's descriptor does not list yet.
 	lastSender struct{ replicaID, storeID uint64 }
 
@@ -115,7 +117,7 @@ func (raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 // loadNode returns the Raft state machine, and schedules the processing of its output.
 func (replica *Replica) loadNode() *raft.RawNode {
 	replica.markDirty()
-	if replica.node != nil {
+	if replica.mayHaveOutput = true; replica.node != nil {
 		return replica.node
 	}
 	node, err := raft.NewRawNode(&raft.Config{
@@ -188,7 +190,7 @@ func (replica *Replica) processPendingWork() {
 			break
 		}
 		replica.requests.advanceRequests()
-		if replica.node == nil || !replica.node.HasReady() {
+		if !replica.hasRaftOutput() {
 			replica.recovery.dropSatisfiedStatuses()
 			replica.replication.truncateLog()
 			replica.assertInvariants()
@@ -202,9 +204,15 @@ func (replica *Replica) isActive() bool {
 	return !replica.isDestroyed && !replica.isInstalling
 }
 
+// hasRaftOutput avoids most calls of HasReady, which allocates.
+func (replica *Replica) hasRaftOutput() bool {
+	replica.mayHaveOutput = replica.mayHaveOutput && replica.node != nil && replica.node.HasReady()
+	return replica.mayHaveOutput
+}
+
 // processRaftOutput brings the log and the replica's role up to date with the messages stepped so far.
 func (replica *Replica) processRaftOutput() {
-	for replica.node != nil && replica.node.HasReady() {
+	for replica.hasRaftOutput() {
 		ready := replica.node.Ready()
 		isSaveRequired := false
 		if hardState := ready.HardState; !raft.IsEmptyHardState(hardState) {

@@ -127,7 +127,7 @@ func (replica *Replica) tickLeader() {
 	}
 	if replica.election.transferEndTick != 0 && core.tick >= replica.election.transferEndTick {
 		replica.election.transferEndTick = 0
-		replica.node.TransferLeader(replica.ReplicaID) // Aborts the transfer.
+		replica.loadNode().TransferLeader(replica.ReplicaID) // Aborts the transfer.
 	}
 	if replica.applier.isReportDue {
 		replica.applier.isReportDue = false
