@@ -33,16 +33,15 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 		return rangestate.AdvanceSafePoint(state, command.AdvanceSafePoint), response, nil
 	}
 
-	cursor, finishCursor, err := engine.getApplyCursor(batch)
-	if err != nil {
-		return nil, nil, err
-	}
+	cursor, finishCursor := engine.getApplyCursor(batch)
 	writer := commandWriterPool.Get().(*commandWriter)
 	writer.engine, writer.batch, writer.state, writer.cursor, writer.response = engine, batch, state, cursor, response
 	writer.base = engine.makeSegmentCursors(projection{})
 	defer writer.close()
-	if err = errors.Join(writer.applyCommand(command), finishCursor(cursor)); err != nil {
-		// The filter may rely on deletions in the batch, which the caller can now discard.
+	err := errors.Join(writer.applyCommand(command), finishCursor(cursor))
+	if err != nil {
+		// The filter and the summary may rely on deletions in the batch, which the caller can now discard.
+		engine.writeSummaries.Remove(state.Range.RangeId)
 		engine.appendFilters.Remove(state.Range.RangeId)
 	}
 	if state = writer.state; writer.added.UncollectedCount > 0 {
@@ -58,6 +57,7 @@ type commandWriter struct {
 	batch       *pebble.Batch
 	state       *pb.RangeState
 	cursor      *keyCursor
+	summary     *writeSummary
 	response    *pb.KVResponse
 	added       pb.DeltaStatistics
 	keyBuffer   []byte
@@ -77,7 +77,10 @@ func (writer *commandWriter) close() {
 	commandWriterPool.Put(writer)
 }
 
-func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
+func (writer *commandWriter) applyCommand(command *pb.DataCommand) (err error) {
+	if writer.summary, err = writer.findWriteSummary(); err != nil {
+		return err
+	}
 	for _, resolution := range command.Resolutions {
 		if err := writer.applyResolve(resolution); err != nil {
 			return err
@@ -211,7 +214,8 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 		conflictTimestamp = min(mutation.ConflictTimestamp, startTimestamp)
 		hasConflict = !mutation.IgnoresSegment && rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
 	}
-	cursor.isValid = filter.mayContainKey(key) && cursor.seek(key, math.MaxUint64)
+	needsRecords := mutation.IsExpectedAbsent || !writer.summary.isUnchangedSince(key, conflictTimestamp)
+	cursor.isValid = needsRecords && filter.mayContainKey(key) && cursor.seek(key, math.MaxUint64)
 	for ; cursor.isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); cursor.isValid = cursor.next() {
 		switch {
 		case cursor.record.startTimestamp == startTimestamp:
@@ -285,13 +289,16 @@ func (writer *commandWriter) resolveKey(key []byte, startTimestamp, commitTimest
 	if lock := cursor.run.findLock(key); lock != nil && lock.startTimestamp == startTimestamp && commitTimestamp != 0 {
 		return pb.MakeFinalStatus(commitTimestamp), writer.commitDeferredLock(lock, commitTimestamp)
 	}
+	if lock, isCached := writer.summary.findLock(key, startTimestamp); isCached && commitTimestamp != 0 {
+		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp, lock)
+	}
 	isFound := cursor.seekTransaction(key, startTimestamp)
 	isLocked := isFound && cursor.record.isLock
 	switch {
 	case cursor.err != nil:
 		return nil, cursor.err
 	case isLocked && commitTimestamp != 0:
-		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp)
+		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp, cursor.record)
 	case isFound && !isLocked && cursor.timestamp >= writer.state.SafePoint:
 		return pb.MakeFinalStatus(cursor.timestamp), nil
 	case !isLocked && startTimestamp < writer.state.SafePoint:
@@ -387,9 +394,9 @@ func (writer *commandWriter) applyExtendLock(request *pb.ExtendLockRequest) erro
 		binary.BigEndian.AppendUint64([]byte{markerExtended}, max(expiryTimestamp, request.ExpiryTimestamp))...)
 }
 
-// commitLock replaces the lock at the cursor with a version.
-func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) error {
-	lock := writer.cursor.record
+// commitLock replaces a stored lock with a version.
+func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64, lock record) error {
+	writer.summary.removeLock(key)
 	if commitTimestamp != lock.startTimestamp {
 		if err := writer.deleteKey(versionPrefix, key, lock.startTimestamp); err != nil {
 			return err
@@ -400,6 +407,7 @@ func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) erro
 
 func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, version record) error {
 	version.isLock = false
+	writer.summary.addVersion(key, commitTimestamp)
 	addUncollected(&writer.added, commitTimestamp)
 	writer.added.VersionCount++
 	writer.added.SizeBytes += version.estimateSize(key)
@@ -414,6 +422,7 @@ func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, ve
 // rollBackKey leaves a marker that rejects a delayed prewrite. If isLocked, the cursor is at the lock.
 func (writer *commandWriter) rollBackKey(key []byte, startTimestamp uint64, isLocked bool) error {
 	if isLocked {
+		writer.summary.removeLock(key)
 		if err := errors.Join(writer.deleteGroups(key, &writer.cursor.record), writer.deleteKey(versionPrefix, key, startTimestamp)); err != nil {
 			return err
 		}

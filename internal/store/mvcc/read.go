@@ -25,10 +25,7 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	if rejection := rangestate.CheckReadTimestamp(view.State, request.Timestamp); rejection != nil {
 		return nil, rejection
 	}
-	cursor, err := openKeyCursor(view.Reader)
-	if err != nil {
-		return nil, err
-	}
+	cursor := openKeyCursor(view.Reader)
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	response, sizeBytes := &pb.KVResponse{}, 0
 	maxBytes := int(min(cmp.Or(request.MaxBytes, MaxGetBytes), MaxGetBytes))
@@ -171,10 +168,7 @@ func (*Engine) ScanLocks(view View, request *pb.ScanLocksRequest) (_ *pb.KVRespo
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, markers.Close()) }()
-	cursor, err := openKeyCursor(view.Reader)
-	if err != nil {
-		return nil, err
-	}
+	cursor := openKeyCursor(view.Reader)
 	defer func() { err = errors.Join(err, cursor.close()) }()
 
 	response := &pb.KVResponse{}
@@ -205,10 +199,7 @@ func (*Engine) ReadTransactionStatus(view View, request *pb.CheckTransactionRequ
 	if rejection := rangestate.CheckKey(view.State, request.PrimaryKey); rejection != nil {
 		return nil, rejection
 	}
-	cursor, err := openKeyCursor(view.Reader)
-	if err != nil {
-		return nil, err
-	}
+	cursor := openKeyCursor(view.Reader)
 	status, err := evaluateTransaction(view.State, cursor, request)
 	return status, errors.Join(err, cursor.close())
 }

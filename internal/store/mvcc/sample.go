@@ -67,9 +67,7 @@ func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, 
 	sample := &spanSampler{Sampler: sampler, view: view, probability: probability, base: engine.makeSegmentCursors(fields), row: fields.makeRow()}
 	sample.blockCredit = sampler.Random.Float64()
 	defer sample.base.close()
-	if sample.delta, err = openKeyCursor(view.Reader); err != nil {
-		return err
-	}
+	sample.delta = openKeyCursor(view.Reader)
 	defer func() { err = errors.Join(err, sample.delta.close()) }()
 	for _, part := range rangestate.FindSegments(view.State, span) {
 		if err := sample.sampleSegment(engine, part, span); err != nil {

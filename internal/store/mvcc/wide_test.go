@@ -182,8 +182,7 @@ func TestHotRowHasAShortChainOfPatches(t *testing.T) {
 	for range 100 {
 		table.changeRows(0, 1, 1, makeFieldUpdate(statusField))
 	}
-	cursor, err := openKeyCursor(table.database)
-	require.NoError(t, err)
+	cursor := openKeyCursor(table.database)
 	chainLength := 0
 	for isValid := cursor.seek(makeRowKey(0), table.now); isValid && cursor.record.operation == pb.Operation_OPERATION_PATCH; isValid = cursor.next() {
 		chainLength++
