@@ -33,15 +33,16 @@ func (engine *Engine) Apply(batch *pebble.Batch, state *pb.RangeState, command *
 		return rangestate.AdvanceSafePoint(state, command.AdvanceSafePoint), response, nil
 	}
 
-	cursor, finishCursor := engine.getApplyCursor(batch)
+	cursor, finishCursor, err := engine.getApplyCursor(batch)
+	if err != nil {
+		return nil, nil, err
+	}
 	writer := commandWriterPool.Get().(*commandWriter)
 	writer.engine, writer.batch, writer.state, writer.cursor, writer.response = engine, batch, state, cursor, response
 	writer.base = engine.makeSegmentCursors(projection{})
 	defer writer.close()
-	err := errors.Join(writer.applyCommand(command), finishCursor(cursor))
-	if err != nil {
-		// The filter and the summary may rely on deletions in the batch, which the caller can now discard.
-		engine.writeSummaries.Remove(state.Range.RangeId)
+	if err = errors.Join(writer.applyCommand(command), finishCursor(cursor)); err != nil {
+		// The filter may rely on deletions in the batch, which the caller can now discard.
 		engine.appendFilters.Remove(state.Range.RangeId)
 	}
 	if state = writer.state; writer.added.UncollectedCount > 0 {
@@ -57,7 +58,6 @@ type commandWriter struct {
 	batch       *pebble.Batch
 	state       *pb.RangeState
 	cursor      *keyCursor
-	summary     *writeSummary
 	response    *pb.KVResponse
 	added       pb.DeltaStatistics
 	keyBuffer   []byte
@@ -77,10 +77,7 @@ func (writer *commandWriter) close() {
 	commandWriterPool.Put(writer)
 }
 
-func (writer *commandWriter) applyCommand(command *pb.DataCommand) (err error) {
-	if writer.summary, err = writer.findWriteSummary(); err != nil {
-		return err
-	}
+func (writer *commandWriter) applyCommand(command *pb.DataCommand) error {
 	for _, resolution := range command.Resolutions {
 		if err := writer.applyResolve(resolution); err != nil {
 			return err
@@ -214,8 +211,7 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 		conflictTimestamp = min(mutation.ConflictTimestamp, startTimestamp)
 		hasConflict = !mutation.IgnoresSegment && rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
 	}
-	needsRecords := mutation.IsExpectedAbsent || !writer.summary.isUnchangedSince(key, conflictTimestamp)
-	cursor.isValid = needsRecords && filter.mayContainKey(key) && cursor.seek(key, math.MaxUint64)
+	cursor.isValid = filter.mayContainKey(key) && cursor.seek(key, math.MaxUint64)
 	for ; cursor.isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); cursor.isValid = cursor.next() {
 		switch {
 		case cursor.record.startTimestamp == startTimestamp:
@@ -289,16 +285,13 @@ func (writer *commandWriter) resolveKey(key []byte, startTimestamp, commitTimest
 	if lock := cursor.run.findLock(key); lock != nil && lock.startTimestamp == startTimestamp && commitTimestamp != 0 {
 		return pb.MakeFinalStatus(commitTimestamp), writer.commitDeferredLock(lock, commitTimestamp)
 	}
-	if lock, isCached := writer.summary.findLock(key, startTimestamp); isCached && commitTimestamp != 0 {
-		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp, lock)
-	}
 	isFound := cursor.seekTransaction(key, startTimestamp)
 	isLocked := isFound && cursor.record.isLock
 	switch {
 	case cursor.err != nil:
 		return nil, cursor.err
 	case isLocked && commitTimestamp != 0:
-		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp, cursor.record)
+		return pb.MakeFinalStatus(commitTimestamp), writer.commitLock(key, commitTimestamp)
 	case isFound && !isLocked && cursor.timestamp >= writer.state.SafePoint:
 		return pb.MakeFinalStatus(cursor.timestamp), nil
 	case !isLocked && startTimestamp < writer.state.SafePoint:
@@ -394,9 +387,9 @@ func (writer *commandWriter) applyExtendLock(request *pb.ExtendLockRequest) erro
 		binary.BigEndian.AppendUint64([]byte{markerExtended}, max(expiryTimestamp, request.ExpiryTimestamp))...)
 }
 
-// commitLock replaces a stored lock with a version.
-func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64, lock record) error {
-	writer.summary.removeLock(key)
+// commitLock replaces the lock at the cursor with a version.
+func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) error {
+	lock := writer.cursor.record
 	if commitTimestamp != lock.startTimestamp {
 		if err := writer.deleteKey(versionPrefix, key, lock.startTimestamp); err != nil {
 			return err
@@ -407,7 +400,6 @@ func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64, lock
 
 func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, version record) error {
 	version.isLock = false
-	writer.summary.addVersion(key, commitTimestamp)
 	addUncollected(&writer.added, commitTimestamp)
 	writer.added.VersionCount++
 	writer.added.SizeBytes += version.estimateSize(key)
@@ -422,7 +414,6 @@ func (writer *commandWriter) writeVersion(key []byte, commitTimestamp uint64, ve
 // rollBackKey leaves a marker that rejects a delayed prewrite. If isLocked, the cursor is at the lock.
 func (writer *commandWriter) rollBackKey(key []byte, startTimestamp uint64, isLocked bool) error {
 	if isLocked {
-		writer.summary.removeLock(key)
 		if err := errors.Join(writer.deleteGroups(key, &writer.cursor.record), writer.deleteKey(versionPrefix, key, startTimestamp)); err != nil {
 			return err
 		}

@@ -28,7 +28,10 @@ type deferredLock struct {
 // BeginRun makes the calls of Apply on batch share one iterator, and with it the open files of each level.
 // The batch is complete only after endRun. Nothing else may write their range meanwhile.
 func (engine *Engine) BeginRun(batch *pebble.Batch) (endRun func() error) {
-	cursor := openKeyCursor(batch)
+	cursor, err := openKeyCursor(batch)
+	if err != nil {
+		return func() error { return err }
+	}
 	run := &applyRun{batch: batch, cursor: cursor, lockIndexes: map[string]int{}}
 	cursor.run = run
 	engine.runCursors.Store(batch, cursor)
@@ -44,10 +47,11 @@ func (engine *Engine) BeginRun(batch *pebble.Batch) (endRun func() error) {
 	}
 }
 
-func (engine *Engine) getApplyCursor(batch *pebble.Batch) (_ *keyCursor, finishCursor func(*keyCursor) error) {
+func (engine *Engine) getApplyCursor(batch *pebble.Batch) (_ *keyCursor, finishCursor func(*keyCursor) error, _ error) {
 	shared, isShared := engine.runCursors.Load(batch)
 	if !isShared {
-		return openKeyCursor(batch), (*keyCursor).close
+		cursor, err := openKeyCursor(batch)
+		return cursor, (*keyCursor).close, err
 	}
 	cursor := shared.(*keyCursor)
 	cursor.refreshBatchView()
@@ -55,7 +59,7 @@ func (engine *Engine) getApplyCursor(batch *pebble.Batch) (_ *keyCursor, finishC
 		cursor.merger.close()
 		cursor.merger = recordMerger{reader: cursor.merger.reader}
 		return cursor.err
-	}
+	}, nil
 }
 
 func (lock deferredLock) writeTo(batch *pebble.Batch, keyBuffer *[]byte) error {
@@ -70,7 +74,6 @@ func (lock deferredLock) writeTo(batch *pebble.Batch, keyBuffer *[]byte) error {
 // writeLock writes a lock and its marker, or leaves that to the run.
 func (writer *commandWriter) writeLock(key []byte, entry *record) error {
 	writer.valueBuffer = appendRecord(writer.valueBuffer[:0], entry)
-	writer.summary.addLock(key, writer.valueBuffer)
 	lock, run := deferredLock{key, writer.valueBuffer, entry.startTimestamp}, writer.cursor.run
 	if run == nil || run.deferredBytes >= maxDeferredLockBytes {
 		return lock.writeTo(writer.batch, &writer.keyBuffer)
@@ -112,7 +115,6 @@ func (run *applyRun) writeDeferredLock(key []byte) error {
 func (writer *commandWriter) commitDeferredLock(lock *deferredLock, commitTimestamp uint64) error {
 	var version record
 	version.decodeValue(lock.encodedRecord)
-	writer.summary.removeLock(lock.key)
 	defer writer.cursor.run.removeLock(lock)
 	return writer.writeVersion(lock.key, commitTimestamp, version)
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -18,8 +17,7 @@ import (
 	"rangefill/internal/store/rangestate"
 )
 
-// A run defers its locks, and an append filter and a write summary skip seeks.
-// Pebble also continues an ascending seek from the previous position, which the batch's later writes may precede.
+// A run defers its locks, and an append filter skips seeks. Pebble also continues an ascending seek from the previous position, which the batch's later writes may precede.
 func TestRunHasTheEffectOfSeparateCommands(t *testing.T) {
 	const runCount, commandsPerRun, keyCount = 200, 30, 12
 	var patch packedrow.Packer
@@ -36,8 +34,6 @@ func TestRunHasTheEffectOfSeparateCommands(t *testing.T) {
 		engine, random, timestamp := NewEngine(nil), rand.New(rand.NewPCG(1, 1)), uint64(100)
 		if engine.maxPatchChainLength = 1; isShared {
 			engine.minFilteredInsertCount = 1
-		} else {
-			engine.minSummarizedCommandCount = math.MaxInt
 		}
 		state := &pb.RangeState{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1)}}
 		response := &pb.KVResponse{}

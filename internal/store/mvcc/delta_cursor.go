@@ -26,7 +26,6 @@ type versionCursor interface {
 // keyCursor visits the records of single keys, newest first. Its seeks use the Bloom filters.
 // After a failure every method returns false and err is set.
 type keyCursor struct {
-	// iterator is opened by the first seek.
 	iterator     *pebble.Iterator
 	merger       recordMerger
 	key, seekKey []byte
@@ -35,47 +34,29 @@ type keyCursor struct {
 	record       record
 	err          error
 	// run is set if the cursor belongs to one.
-	run                 *applyRun
-	isBatchViewOutdated bool
+	run *applyRun
 }
 
 var keyCursorOptions = pebble.IterOptions{LowerBound: []byte{markerPrefix}, UpperBound: []byte{versionPrefix + 1}, UseL6Filters: true}
 
 var keyCursorPool = sync.Pool{New: func() any { return new(keyCursor) }}
 
-func openKeyCursor(reader pebble.Reader) *keyCursor {
+func openKeyCursor(reader pebble.Reader) (*keyCursor, error) {
+	iterator, err := reader.NewIter(&keyCursorOptions)
 	cursor := keyCursorPool.Get().(*keyCursor)
-	cursor.merger.reader = reader
-	return cursor
+	cursor.iterator, cursor.merger.reader = iterator, reader
+	return cursor, err
 }
 
-// refreshBatchView makes the next seek see all writes of the cursor's batch.
+// refreshBatchView makes the cursor of a batch see the writes since it was opened.
 func (cursor *keyCursor) refreshBatchView() {
-	cursor.isBatchViewOutdated = true
-}
-
-// seekPhysicalKey moves the iterator to seekKey, or to an older record of the same key.
-func (cursor *keyCursor) seekPhysicalKey() bool {
-	if cursor.err == nil && cursor.iterator == nil {
-		cursor.iterator, cursor.err = cursor.merger.reader.NewIter(&keyCursorOptions)
-	} else if cursor.err == nil && cursor.isBatchViewOutdated {
-		cursor.iterator.SetOptions(&keyCursorOptions)
-	}
-	if cursor.isBatchViewOutdated = false; cursor.err != nil {
-		return false
-	}
-	isValid := cursor.iterator.SeekPrefixGE(cursor.seekKey)
-	cursor.err = cursor.iterator.Error()
-	return isValid
+	cursor.iterator.SetOptions(&keyCursorOptions)
 }
 
 // close recycles the cursor.
 func (cursor *keyCursor) close() error {
 	cursor.merger.close()
-	err := cursor.err
-	if cursor.iterator != nil {
-		err = errors.Join(err, cursor.iterator.Close())
-	}
+	err := errors.Join(cursor.err, cursor.iterator.Close())
 	*cursor = keyCursor{seekKey: cursor.seekKey}
 	keyCursorPool.Put(cursor)
 	return err
@@ -87,17 +68,16 @@ func (cursor *keyCursor) seek(key []byte, timestamp uint64) bool {
 		cursor.err = cursor.run.writeDeferredLock(key)
 	}
 	cursor.key, cursor.seekKey = key, appendPhysicalKey(cursor.seekKey[:0], versionPrefix, key, timestamp)
-	return cursor.loadKey(cursor.seekPhysicalKey())
+	return cursor.err == nil && cursor.loadKey(cursor.iterator.SeekPrefixGE(cursor.seekKey))
 }
 
 func (cursor *keyCursor) next() bool {
-	isValid := cursor.iterator.Next()
-	cursor.err = cursor.iterator.Error()
-	return cursor.loadKey(isValid)
+	return cursor.loadKey(cursor.iterator.Next())
 }
 
 func (cursor *keyCursor) loadKey(isValid bool) bool {
 	if cursor.isValid = isValid; !isValid {
+		cursor.err = cursor.iterator.Error()
 		return false
 	}
 	cursor.timestamp = getTimestamp(cursor.iterator.Key())
@@ -134,8 +114,8 @@ func (cursor *keyCursor) isRolledBack(state *pb.RangeState, key []byte, startTim
 		return false, cursor.err
 	}
 	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], markerPrefix, key, startTimestamp)
-	if !cursor.seekPhysicalKey() {
-		return false, cursor.err
+	if !cursor.iterator.SeekPrefixGE(cursor.seekKey) {
+		return false, cursor.iterator.Error()
 	}
 	return hasMarker(cursor.iterator, markerRolledBack)
 }
@@ -143,8 +123,8 @@ func (cursor *keyCursor) isRolledBack(state *pb.RangeState, key []byte, startTim
 // readExtendedExpiry returns the expiry in a key's markerExtended, or 0. It invalidates the cursor's position.
 func (cursor *keyCursor) readExtendedExpiry(key []byte, startTimestamp uint64) (uint64, error) {
 	cursor.seekKey = appendPhysicalKey(cursor.seekKey[:0], markerPrefix, key, startTimestamp)
-	if !cursor.seekPhysicalKey() {
-		return 0, cursor.err
+	if !cursor.iterator.SeekPrefixGE(cursor.seekKey) {
+		return 0, cursor.iterator.Error()
 	}
 	value, err := cursor.iterator.ValueAndErr()
 	if len(value) != 1+timestampLength || value[0] != markerExtended {

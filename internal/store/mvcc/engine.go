@@ -57,9 +57,6 @@ type Engine struct {
 	// appendFilters maps a range id to its *appendFilter, which starts after minFilteredInsertCount inserts.
 	appendFilters          *lru.Cache
 	minFilteredInsertCount int
-	// writeSummaries maps a range id to its *writeSummary, which starts after minSummarizedCommandCount commands.
-	writeSummaries            *lru.Cache
-	minSummarizedCommandCount int
 	// MinCompactedVersionCount is the number of old versions from which a range of small rows is compacted.
 	MinCompactedVersionCount uint64
 	// segmentBytes is the size at which a compaction starts a new segment.
@@ -77,10 +74,8 @@ type Engine struct {
 func NewEngine(fileStore *files.Store) *Engine {
 	segmentSizes, _ := lru.New(maxCachedSizeCount) // It fails only for a capacity below 1.
 	appendFilters, _ := lru.New(maxAppendFilterCount)
-	writeSummaries, _ := lru.New(maxWriteSummaryCount)
 	return &Engine{
 		files: fileStore, segmentSizes: segmentSizes, appendFilters: appendFilters, minFilteredInsertCount: 4096,
-		writeSummaries: writeSummaries, minSummarizedCommandCount: 4,
 		MinCompactedVersionCount: 256, segmentBytes: 16 << 20, rewriteDivisor: 10, maxDeletionCount: 1024, maxPatchChainLength: 16,
 	}
 }

@@ -74,7 +74,6 @@ func checkEngineAgainstReference(t *testing.T, listExtraActions func(*modelMachi
 		machine.patchChainLength = rapid.SampledFrom([]int{1000, 1, 3}).Draw(t, "max_patch_chain_length")
 		machine.store.engine.maxPatchChainLength = 1000
 		machine.store.engine.minFilteredInsertCount = rapid.SampledFrom([]int{1000, 1}).Draw(t, "min_filtered_insert_count")
-		machine.store.engine.minSummarizedCommandCount = rapid.SampledFrom([]int{1, 4, 1000}).Draw(t, "min_summarized_command_count")
 		machine.store.engine.maxDeletionCount = rapid.SampledFrom([]int{1, 1000}).Draw(t, "max_deletion_count")
 		actions := []func(*rapid.T){
 			machine.runTransaction, machine.runTransaction, machine.runTransaction, machine.sendAnyCommand, machine.sendAnyCommand,

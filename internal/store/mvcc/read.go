@@ -25,7 +25,10 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	if rejection := rangestate.CheckReadTimestamp(view.State, request.Timestamp); rejection != nil {
 		return nil, rejection
 	}
-	cursor := openKeyCursor(view.Reader)
+	cursor, err := openKeyCursor(view.Reader)
+	if err != nil {
+		return nil, err
+	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	response, sizeBytes := &pb.KVResponse{}, 0
 	maxBytes := int(min(cmp.Or(request.MaxBytes, MaxGetBytes), MaxGetBytes))
@@ -168,7 +171,10 @@ func (*Engine) ScanLocks(view View, request *pb.ScanLocksRequest) (_ *pb.KVRespo
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, markers.Close()) }()
-	cursor := openKeyCursor(view.Reader)
+	cursor, err := openKeyCursor(view.Reader)
+	if err != nil {
+		return nil, err
+	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 
 	response := &pb.KVResponse{}
@@ -199,7 +205,10 @@ func (*Engine) ReadTransactionStatus(view View, request *pb.CheckTransactionRequ
 	if rejection := rangestate.CheckKey(view.State, request.PrimaryKey); rejection != nil {
 		return nil, rejection
 	}
-	cursor := openKeyCursor(view.Reader)
+	cursor, err := openKeyCursor(view.Reader)
+	if err != nil {
+		return nil, err
+	}
 	status, err := evaluateTransaction(view.State, cursor, request)
 	return status, errors.Join(err, cursor.close())
 }

@@ -26,7 +26,7 @@ func (writer *commandWriter) applyRedo(request *pb.PrewriteRequest) error {
 		if !cursor.record.isLock {
 			return nil
 		}
-		return writer.commitLock(entry.Key, outcome.CommitTimestamp, cursor.record)
+		return writer.commitLock(entry.Key, outcome.CommitTimestamp)
 	}
 	// A lock must remain its key's newest record.
 	if cursor.seek(entry.Key, math.MaxUint64) && cursor.record.isLock && cursor.timestamp <= outcome.CommitTimestamp {

@@ -67,7 +67,9 @@ func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, 
 	sample := &spanSampler{Sampler: sampler, view: view, probability: probability, base: engine.makeSegmentCursors(fields), row: fields.makeRow()}
 	sample.blockCredit = sampler.Random.Float64()
 	defer sample.base.close()
-	sample.delta = openKeyCursor(view.Reader)
+	if sample.delta, err = openKeyCursor(view.Reader); err != nil {
+		return err
+	}
 	defer func() { err = errors.Join(err, sample.delta.close()) }()
 	for _, part := range rangestate.FindSegments(view.State, span) {
 		if err := sample.sampleSegment(engine, part, span); err != nil {

@@ -182,7 +182,8 @@ func TestHotRowHasAShortChainOfPatches(t *testing.T) {
 	for range 100 {
 		table.changeRows(0, 1, 1, makeFieldUpdate(statusField))
 	}
-	cursor := openKeyCursor(table.database)
+	cursor, err := openKeyCursor(table.database)
+	require.NoError(t, err)
 	chainLength := 0
 	for isValid := cursor.seek(makeRowKey(0), table.now); isValid && cursor.record.operation == pb.Operation_OPERATION_PATCH; isValid = cursor.next() {
 		chainLength++
