@@ -36,6 +36,13 @@ func (election *election) isLeaderStoreSuspected() bool {
 	return election.leaderID != 0 && election.replica.core.peers.isStoreSuspected(election.replica.findStoreID(election.leaderID))
 }
 
+// isTransferTargetSuspected lets a leader resume its proposals before transferTimeoutTicks.
+func (election *election) isTransferTargetSuspected() bool {
+	replica := election.replica
+	targetID := replica.node.BasicStatus().LeadTransferee
+	return targetID != 0 && replica.core.peers.isStoreSuspected(replica.findStoreID(targetID))
+}
+
 // probeLeaderStore starts the failure detector for the store of the leader that a client has bypassed.
 func (election *election) probeLeaderStore() {
 	if peers, storeID := &election.replica.core.peers, election.replica.findStoreID(election.leaderID); storeID != 0 {

@@ -59,6 +59,17 @@ func TestOneSuspiciousFollowerDeposesNoLeader(t *testing.T) {
 	require.Equal(t, term, cluster.getStore(3).getReplica().log.Record.Term)
 }
 
+func TestLeaderAbortsTransferToStoppedStore(t *testing.T) {
+	cluster := startLedRange(t)
+	leader := cluster.getStore(1)
+	cluster.getStore(2).core = nil
+	leader.addEvent(func() {
+		leader.getReplica().election.startTransfer(leader.getReplica().getDescriptor().FindReplica(2))
+		leader.core.HandleDisconnection(2, true)
+	})
+	require.True(t, leader.retryWrite(2))
+}
+
 func TestRepeatedSilenceIsNoLongerSuspected(t *testing.T) {
 	cluster := startLedRange(t)
 	peers := &cluster.getStore(2).core.peers

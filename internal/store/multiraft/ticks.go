@@ -125,7 +125,7 @@ func (replica *Replica) tickLeader() {
 		replica.stepLocalMessage(raftpb.MsgCheckQuorum)
 		return
 	}
-	if replica.election.transferEndTick != 0 && core.tick >= replica.election.transferEndTick {
+	if replica.election.transferEndTick != 0 && (core.tick >= replica.election.transferEndTick || replica.election.isTransferTargetSuspected()) {
 		replica.election.transferEndTick = 0
 		replica.loadNode().TransferLeader(replica.ReplicaID) // Aborts the transfer.
 	}
