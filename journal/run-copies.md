@@ -55,3 +55,5 @@ after which it writes them as bulk requests. The kernel's own writeback, which n
 
 A crash of the process loses nothing, and a store's death or power failure leaves the other copy. If both stores lose power, their runs of the last 15 s
 fail their checksums and are recomputed, as those of `--run-copies 1` always were.
+
+Idle builds defer their syncs too, because [the scan of UUID keys is bound by the disk](index-kinds.md#uuid-keys).

@@ -482,7 +482,7 @@ type JobPlan struct {
 	ScanSlotBytes uint64 `protobuf:"varint,9,opt,name=scan_slot_bytes,json=scanSlotBytes,proto3" json:"scan_slot_bytes,omitempty"`
 	// The same for the other kinds of subtask.
 	MergeSlotBytes uint64 `protobuf:"varint,10,opt,name=merge_slot_bytes,json=mergeSlotBytes,proto3" json:"merge_slot_bytes,omitempty"`
-	// If set, a run has one copy that is not synced. Otherwise it has two synced copies.
+	// If set, a run has one copy that is not synced. Otherwise it has two copies.
 	HasVolatileRuns bool `protobuf:"varint,11,opt,name=has_volatile_runs,json=hasVolatileRuns,proto3" json:"has_volatile_runs,omitempty"`
 	// The estimated size of one copy of the indexes, divided by that of the runs. Only for the forecast.
 	IndexSizeRatio float32 `protobuf:"fixed32,20,opt,name=index_size_ratio,json=indexSizeRatio,proto3" json:"index_size_ratio,omitempty"`

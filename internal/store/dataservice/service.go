@@ -54,7 +54,7 @@ type Config struct {
 	PollBudget    pacing.PollFunction
 	// DiskLock may be nil.
 	DiskLock admission.DiskLock
-	// MaxUnsyncedRunBytes limits the runs whose sync is deferred under traffic.
+	// MaxUnsyncedRunBytes limits the runs whose sync is deferred.
 	MaxUnsyncedRunBytes uint64
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error

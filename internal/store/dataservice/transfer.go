@@ -53,7 +53,7 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer, response *pb.B
 	defer writer.Close()
 	if request.IsVolatile {
 		writer.SkipSync()
-	} else if service.admission.IsPacing() {
+	} else {
 		writer.DeferSync(service.config.MaxUnsyncedRunBytes)
 	}
 	if request.IsReadSoon {
