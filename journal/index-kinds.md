@@ -1,0 +1,83 @@
+# The cost of each kind of index
+
+## Problem
+
+Builds had been tuned on integer, text and UUID columns. **Wrong guess: that UUID keys were the worst.** A survey found that an index on any expression took 8 to 17 times the
+workers' CPU of the integer index.
+
+All figures are measured unless marked. The Xeon is 10 cores of an Intel Xeon virtual machine whose other cores and disk were busy, running
+`rangefill bench --rows 40000000 --ranges 400 --stores 3 --workers 1 --gateways 1`. Its times vary by 50%, and its CPU times by 20%, so variants alternate. The EPYC is a 32-core
+AMD EPYC virtual machine on a contended host, running `rangefill bench --rows 100000000`. Every index was verified.
+
+## Result
+
+Idle Xeon, one run per figure, before 6740f11e and at 8b959cf2:
+
+| Index | Before: s; workers' CPU s | After |
+|---|---|---|
+| Integers | 1.56, 1.61, 2.32; 7.6, 7.8, 9.2 | 1.55, 2.38, 1.96; 6.6, 8.2, 7.3 |
+| `--keys text` | 3.99; 22.9 | 3.80; 20.5 |
+| `--keys uuid`, 20 million rows | 3.23, 3.34; 13.0, 13.3 | 2.89, 3.25; 11.5, 12.4 |
+| `UNIQUE (customer_id, id)` | 2.52; 13.6 | 2.40; 10.7 |
+| `((DATE(created_at)))` | 13.04; 83.8 | **1.03; 4.7** |
+| `((amount_cents * 2 + status))` | CPU 97, scaled from 12 million rows | 1.69; 8.6 |
+| `((LOWER(customer_id)))`, text | CPU 171, scaled likewise | 3.76; 19.6 |
+| `(amount_cents DESC, created_at DESC)` | | 1.93; 8.7 |
+| Three indexes of integers | | 3.86; 20.1 |
+
+After `--rewrites 2`, a row costs the stores 1.3 us, most of it in Pebble's iterator. That is the largest gap left.
+
+## Each change by itself
+
+| Change | Gain |
+|---|---|
+| Kernels for integer `+`, `-`, `*`, `DATE`, `LOWER` and `UPPER` (ac957af5) | About 2,000 ns per row in a build, to 12-22 in `BenchmarkAppendEntries`. Other expressions reuse their context and buffers, and still take 840 there. |
+| Unique entries are parsed only as far as they equal their neighbor (506f5570) | Workers: 13.6 to 12.0 s, one run each |
+| Received file data is copied once (251a65c2) | Copies in the gRPC codec: 3.0 to 1.6% of a build's profile |
+| Sorted batches stay unencoded (f7b97adf) | Workers: 7.1, 7.3, 8.9 to 6.7, 7.5, 7.6 s. The scan's part of a profile: 32 to 26%. Text, 15 million rows: 8.0, 7.9 to 7.5, 7.2 s. |
+| Merge slots of 64 instead of 32 MiB, so half as many files, ranges and ingest checkpoints (082db8d6) | EPYC, ingest: idle 1.13, 1.04 to 0.83 s; `live` 3.73, 4.66 to 3.32, 3.52 s. None on the Xeon. 128 MiB gave 2.69 and 4.03 s. |
+| Half the sample per scan subtask (the same commit) | Not measured by itself |
+| An empty table gets no subtasks (5ebf5bae) | 92, 67 to 79, 64 ms, each the mean of 30 builds |
+
+**Kernels** are a second implementation of six operations, so they handle only what is plainly equal: no overflow, no NULL integer, no date before 1970, only ASCII. Any other batch goes to
+the interpreter, which also serves writes and `index verify`. Pooling the interpreter's call frames would help every function, but a result may refer to its frame.
+
+**The sort.** `BenchmarkEncodeRun`, ns per key, two runs on busy cores:
+
+| Batches | Integers, 2^18 keys | 2^20 | UUIDs, 2^20 | Text, 2^20 |
+|---|---|---|---|---|
+| Encoded | 74, 76 | 76, 78 | 167, 174 | 213, 207 |
+| **Unencoded** | 45, 50 | 52, 50 | 109, 106 | 135, 120 |
+| None: one sort of the whole run | 42, 42 | 52, 46 | 139, 136 | 173, 163 |
+
+One sort loses where ties make it read keys at random. **Wrong guess:** a build was expected to gain the same third. It first touches the larger buffers, and in the first three pairs of builds
+it gained nothing. Unencoded batches also halve a run, so a job that would have more than 512 runs keeps encoding them.
+
+## UUID keys
+
+An entry takes 20 bytes in a segment against 5.15, and 26 in a run against 5.5. A build that the disk bounds therefore takes four times as long, and **the target of 2.5 is out of reach** while an entry
+holds the row's random key. On the EPYC it took 10.2 s, against 2.2 to 3.1 s for integers, and wrote 113 bytes per row at 1.3 to 1.8 GB/s in both phases. In the next run the virtual disk fell to 0.3 GB/s for several seconds, and the build took 20 s.
+That probably also explains the earlier ingest of 9.9 s.
+
+Idle builds now defer the syncs of runs too. On the Xeon that gave 2.89 and 2.48 s against 2.89 and 3.25, and 42 instead of 63 bytes read per row. On the EPYC it should keep 3 of 11 GB off the disk (projected).
+
+## Not built
+
+| Option | Why |
+|---|---|
+| One region per column in narrow files | A scan would skip about a third of the bytes, but in more requests, and requests bound a live build. Point reads would need several. |
+| An index on an empty table in one schema version | A gateway can take a lease, write and release it between the check and the commit, and etcd cannot compare against a deleted key. A dozen serial commits remain. |
+| Claim the next subtask in the last checkpoint's transaction | It would halve the commits in etcd, each of which flushes three disks. This is the next thing to try. |
+
+## The ETA
+
+Errors here are those of the predicted end, as a share of the whole build, from a fifth of it on. `bench --json` records the ETA in its timeline.
+
+| Build | Before | Cause |
+|---|---|---|
+| EPYC, idle integers | +137 to +423% at first, then -7 to +42% | The rate counted only the first, smallest subtasks. |
+| EPYC, `live` integers; text | -38 to +47%; -36 to -4% | Runs no longer reach the disk, so the ingest takes longer than the scan. |
+
+Claims without a checkpoint now count at the rate of the others, and a scan below 15 s gets the factor for unsynced runs. The EPYC was not measured again.
+On the idle Xeon, whose ingest the CPU bounds, that factor is too high: the first sample of 11 builds is off by +2 to +57%, and samples during the ingest by -9 to +14%.
+**The target of 20% is still missed during the scan**, which cannot observe the disks' write rate.
