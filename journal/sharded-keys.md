@@ -88,6 +88,28 @@ The first guess was 256. It is the best for reads, but keeps a third of the gain
 The page with `LIMIT` was the worst cost, because it has no upper bound. The path now first reads the next `2 * LIMIT` ids, which are in few
 shards, and asks all shards only if those have too few rows. Sparse ids pay one more round trip for that.
 
+## What a small cluster pays
+
+Three stores with one core each and unlimited disks, one million rows, 3 s per case, three alternating runs in statements/s. This includes the change for `LIMIT`.
+
+```sh
+STORES=3 SHARDS=16 ROWS=1000000 DURATION_SECONDS=3 test/scale/append.sh BINARY STATEMENTS '-window 3s -connections 32 -kind read-page -batch-rows 20'
+```
+
+| Statement | Unsharded | 16 shards | Ratio in each pair |
+|---|---|---|---|
+| `BETWEEN`, 10 rows | 22,100; 21,800; 18,400 | 17,900; 21,400; 11,800 | 0.64-0.98 |
+| `BETWEEN`, 100 rows | 12,600; 13,700; 13,400 | 5,300; 6,580; 4,670 | 0.35-0.48 |
+| `BETWEEN`, 10,000 rows | 269; 297; 273 | 214; 312; 175 | 0.64-1.05 |
+| `id > ? ORDER BY id LIMIT 20` | 16,100; 22,100; 12,300 | 8,900; 12,000; 6,620 | 0.54-0.55 |
+| Insert of one row, 600 connections | 29,500; 39,900; 25,800 | 28,900; 34,100; 20,300 | 0.78-0.98 |
+| Insert of 100 rows | 1,520; 1,880; 1,270 | 714; 763; 553 | 0.41-0.47 |
+
+Three stores gain nothing in return, since each has every row. **So no key is sharded by default**, and the status advises shards only if they would reach more stores.
+
+An ordered scan of 500 MB in 256 shards first took the gateway to 746 MiB, because each shard's page grew by itself. With a shared limit on
+that growth, the peak was 397 MiB. The scans took 2.9 and 8.1 s, in one run each under different load from other work, so the limit's cost in time is not known.
+
 ## Gain with more stores
 
 ```sh
