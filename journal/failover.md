@@ -61,3 +61,88 @@ every 20 s. An election needs a majority that suspects the leader, because the o
 - A suspected lock takes the path of an expired one: the rollback is a Raft command at the primary key, ordered with the commit, and a staged commit is recovered from its locks.
   A paused gateway could always outlive its locks, so a commit never relied on their expiry. The request's timestamp stays one that the oracle has issued, because it enters the timestamp cache.
   Replicas of 3983302 would ignore the new field and diverge, so the cluster version gates it. In a third of the simulation's seeds, gateways suspect the owners of 20% of the locks that they meet.
+
+**Slow nodes.** A process that runs a fifth of the time is never silent for long, but it can see that its own ticks are late. Three delays of 75 ms in its last
+20 ticks, and eight times its peers' figure, make a store or the meta leader hand over. Stores reuse [the rule for slow disks](slow-disks.md), and its message field.
+
+**Zones.** While all stores of a zone are dead, they are presumed lost only after 12 times the usual timeout. The price is a longer time with two copies.
+
+## Each change's gain
+
+Slowest statement in ms, two runs each on the machine above, with 500,000 rows. A row includes the changes above it.
+
+| Change | Fault, share of capacity | Before | After |
+|---|---|---|---|
+| 4fd62280, clients ping stores | Store frozen, 25% | 3,494; 3,389 | 2,185; 2,107 |
+| 559b029f, elections on demand | The same | 2,185; 2,107 | 560; 580 |
+| | Store killed, 25% | 320; 392 | 109; 539, and 66 to 130 in four later runs |
+| b59cf966, meta followers ping | Meta leader killed, 25% | 1,133; 1,231 | 234; 156 |
+| | Meta leader frozen, 25% | 2,503; 2,796 | 1,128; 1,086 |
+| ab9e354d, clients ping meta | The same | 1,128; 1,086 | 663; 766, and 328 to 645 in four later runs |
+| b02b62c3, early expiry of locks | Gateway killed, 60% | 63; 41 | 317; 102 |
+| 0e3ca2b1, slow nodes | Store running a fifth of the time, 60% | 1,484; 2,214 | 663; 655 |
+| | The same for the meta leader | 2,204; 2,882 | 692; 663 |
+
+The last three results are those of ec78d0ab. The early expiry shows no gain there, because no statement met a dead lock. That is rare in this workload: it took 3.3 s in one of five kills of 3983302's gateways.
+
+These are the longest outages in `TestWritesResumeDuringEachFault`, in seconds.
+
+| Change | Fault | Before | After, three runs |
+|---|---|---|---|
+| f03fbd87, dial a new connection at a suspicion | Store cut from the gateways | 3.7 | 1.5 to 1.6 |
+| | Meta leader cut from the gateways | 7.0 | 1.9 to 2.0 |
+| 0b2e925b, followers read locally | The meta leader's database hangs; a user other than root | 4.5 or 7.5 | 1.6 |
+
+## Against 3983302
+
+Three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine, with `-capacity 15000 -fault-duration 4s`. Two clusters ran at once, on ten cores each, and divided the faults.
+**That machine was nearly saturated:** the p99 before a fault was 22 ms to 3.2 s, so the load was well above 75%, and the first pair of runs also lost CPU to the host. ec78d0ab contains unrelated changes too.
+
+| Fault | 3983302: slowest, ms | ec78d0ab | Statements over 1 s, worst run: before, after | Failed, ec78d0ab |
+|---|---|---|---|---|
+| Store killed | 670; 1,492; 487 | 253; 196; 243 | 14, 0 | 0 |
+| Store frozen | 3,337; 3,415; 3,335 | 817; 698; 523 | 36,977, 0 | 0 |
+| Store running a fifth of the time | 2,896; 2,741; 2,558 | 966; 940; 684 | 45,583, 0 | 0 |
+| Meta leader killed | 1,755; 1,351; 1,318 | 447; 270; 218 | 24,667, 0 | 0 |
+| Meta leader frozen | 2,778; 1,204; 2,636 | 580; 462; 418 | 53,788, 0 | 0 |
+| Gateway killed | 1,193; 558; 333 | 2,308; 524; 298 | 8,731, 53,839 (already backlogged) | 0; 12; 9 |
+| Gateway frozen | 3,739; 3,589; 3,381 | 3,422; 3,495; 3,205 | 42,148, 67 | 15; 65; 67 |
+| Zone killed | 2,905; 2,829; 1,796 | 757; 809; 1,402 | 58,109, 16 | 9; 10; 6 |
+| Zone frozen | 4,072; 3,575; 3,553 | 3,587; 3,501; 3,288 | 59,395, 255 | 1; 14; 11 |
+| Store stopped | 158; 278; 531 | 292; 149; 1,001 | 0, 1 | 0 |
+| Store restarted | 357; 571; 993 | 330; 985; 122 | 0, 0 | 0 |
+| Meta leader stopped | 559; 393; 216 | 408; 275; 195 | 0, 0 | 0 |
+| Gateway stopped | 266; 571; 212 | 2,610; 344; 246 | 0, 42,241 (already backlogged) | 0 |
+| Zone stopped | 1,267; 763; 548 | 1,344; 761; 287 | 7,944, 12,554 | 0 |
+
+The stalls of 1 s at a stop equal `transferTimeoutTicks`. By reading, the scheduler moves a leader back to the stopping store, which ignores it. 318fc1b8 aborts such a transfer.
+Afterwards eight runs each, at 40% on the shared machine, took 57 to 274 ms for a store's stop, 28 to 205 for its restart, 85 to 149 for the meta leader's stop and 13 to 219 for a gateway's.
+
+`TestSlowLinksAndHostPausesCauseNoElectionStorm` pauses all nodes ten times for 700 ms under load. In two runs, no leader changed with 50 ms on every link, and only meta's, once, with 300 ms. That delay does not reach etcd's own connections.
+
+## Mistakes
+
+- **A storm after all.** A test cluster did not serve the pings' protocol. Every dial failed, so the followers deposed each new leader: 118 terms in 25 s. An expired certificate would do the same.
+  A follower now campaigns only if the leader has answered since its last campaign.
+- **Leaving a suspect made one fault slower.** With no call left on it, a cut connection was no longer monitored, and two resets of 3.5 s ran one after the other.
+- **Row locks outlived their leader.** After a hand-over, requests with a stale route could queue for 2 s behind a holder that had committed elsewhere.
+- **The hung database** was first blamed on redirects alone. Retrying at another member changed nothing, because that member checked its caller with a read from the hung leader.
+
+## Options that were not built
+
+| Option | Why |
+|---|---|
+| Lower `peerTimeoutTicks` | A dead peer also wakes all its idle ranges, cancels snapshots and makes leaders step down, so a wrong verdict is expensive. |
+| Lower etcd's election timeout | The leader's heartbeats wait for its syncs, and the timeout cannot adapt. |
+| An oracle with its own epoch | The pings reach the target without a second consensus protocol. |
+| A designated successor | The follower with the longer log now campaigns at the first pre-vote that it rejects, which costs one round trip and no state. |
+| Hedged requests | Only the leader can serve one, so it would only find the new leader, which the retry does. |
+
+## Open
+
+- **A statement that was forwarded to a failed gateway** has an unknown outcome, so its connection is closed, after 3.5 s if that gateway is frozen. Giving up sooner would turn short pauses into failures.
+  The sender could resolve the outcome if the home named its transaction and waited for an acknowledgement before each commit. That adds a round trip to a hot row's serial path, and is a new commit rule.
+- In a frozen zone, up to a few hundred more statements exceed 1 s and succeed. The cause was not traced.
+- **A build that loses a zone** verified, but took 9.7 s (killed) and 11.7 s (frozen) instead of 4.2 s, in one run each of `-build -rows 20000000 -capacity 4000 -fault-duration 25s`. The new owner needed 3 to 4.4 s.
+- A hung store disk still costs 2.7 s, and a meta leader that is cut only from its peers 1.5 s. Lost packets are not detected, and a returning zone's catch-up is not paced.
+- Nothing here was measured on several machines.
