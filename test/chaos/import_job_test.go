@@ -124,6 +124,19 @@ func TestImportSurvivesKills(t *testing.T) {
 	}
 }
 
+// A store keeps an upload as a run, but unlike a sorted run it cannot be recomputed.
+func TestUploadedInputSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	notes := startNotesCluster(t, clusterOptions{}, false)
+	notes.createTable()
+	waitForPause := notes.armTrigger(faults.Trigger{Point: "worker.before_claim", Action: faults.ActionPause}, notes.getControllers(node.RoleWorker)...)
+	job := notes.startImport()
+	waitForPause()
+	cutPower(notes.getControllers(node.RoleStore))()
+	notes.setTriggers(node.RoleWorker)
+	notes.requireImported(job)
+}
+
 func TestImportUnderRandomFaults(t *testing.T) {
 	requireFullRun(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {

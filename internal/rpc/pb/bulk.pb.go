@@ -958,7 +958,7 @@ type PutFileRequest struct {
 	JobId uint64                 `protobuf:"varint,3,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// Required for a run.
 	Claim *Claim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
-	// The number of entries in the file, for the store's received-row counter.
+	// The number of entries in the file, for the store's received-row counter. A store may defer the sync of a run only if it is not 0.
 	RowCount uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	Data     []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	// A hint that this copy will soon be read in small extents, so the store should keep it cached.

@@ -53,7 +53,8 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer, response *pb.B
 	defer writer.Close()
 	if request.IsVolatile {
 		writer.SkipSync()
-	} else {
+	} else if request.RowCount > 0 {
+		// Only a file of sorted entries can be recomputed. An import's uploaded input has no other source.
 		writer.DeferSync(service.config.MaxUnsyncedRunBytes)
 	}
 	if request.IsReadSoon {
