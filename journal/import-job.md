@@ -17,6 +17,7 @@ an offset does not reveal whether it lies inside quotes, which line it is on, or
 
 A survey reports a piece's line count, the parity of its quotes, and its first line start under each parity. A prefix sum then gives exact
 boundaries. With generated ids, a second parallel pass counts the rows between them, because blank lines and repeated headers take no id.
+Files below 1/8192 of the input are not divided, and need no survey.
 A position is `(file, offset, line count, generated row count)`, and is itself the key of a checkpoint. A successor or a rescan therefore needs no other state.
 
 An unbalanced quote shifts all later boundaries, and later spans then report errors that are artifacts. So a scan does not fail the job. It commits its
@@ -71,6 +72,18 @@ Measured with `go run ./test/imports -binary BINARY` on an otherwise idle 32-cor
 
 Of those 3.0 s, the command and the publication took 0.2, the survey and the plan 0.17, the scan 1.45 and the ingest 1.1. The scan was bound by the CPU of its 24 slots, which the workers'
 default memory allows. The ingest spent over half of its time waiting for the three replicas' writes.
+
+Other sources and worker counts were measured at 8b959cf2 with `-rows 5000000`, alternating, on 10 cores of a Xeon whose disk other programs were using.
+
+| Variant | Seconds |
+|---|---|
+| A file in place | 2.04, 1.60, 2.07 |
+| S3, from `rclone serve s3` on the same cores | 2.31, 2.40, 2.34 |
+| A pipe, which is uploaded | 2.54, 3.27, 2.58 |
+| One gzip file | 4.24, 1.98, 2.50 |
+| 1 worker with `RANGEFILL_SLOTS=2` | 6.79, 5.00, 4.08 |
+| 2 such workers | 3.78, 4.00, 2.29 |
+| 4 such workers | 2.68, 2.37, 1.46 |
 
 The steps below were measured with `BenchmarkEncodeRows` on a busy shared Xeon, once each, in ns per row. Only their ratios mean anything.
 
