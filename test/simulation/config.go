@@ -148,7 +148,9 @@ func NewConfig(seed uint64) Config {
 		},
 	}
 	config.WrongSuspicionProbability = chooseProbability(0, 0, 0.2)
-	config.LostResolveProbability, config.StagesCommits = chooseProbability(0, 0.3), random.IntN(4) > 0
+	config.LostResolveProbability = chooseProbability(0, 0.3)
+	// Parallel commits are off by default, so most seeds run without them.
+	config.StagesCommits = seed%3 == 0
 	if config.MaxPayloadBytes > 1000 {
 		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
 	}

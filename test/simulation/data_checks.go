@@ -116,6 +116,12 @@ func (world *world) checkFinalState(ctx context.Context, checker *gateway) error
 			if attempt.getTable().Version != table.Version {
 				return fmt.Errorf("leased version=%d (expected %d)", attempt.getTable().Version, table.Version)
 			}
+			// compareIndexesWithTable would skip such an index.
+			for _, index := range table.Indexes {
+				if !catalog.IsIndexReadable(index, attempt.GetMinTimestamp()) {
+					return fmt.Errorf("index %s is not readable at timestamp=%d", index.Name, attempt.GetMinTimestamp())
+				}
+			}
 			return attempt.compareIndexesWithTable(ctx)
 		})
 	}))

@@ -21,7 +21,7 @@ import (
 
 var (
 	firstSeed       = flag.Uint64("seed", 1, "the first seed of TestSimulation")
-	seedCount       = flag.Uint64("seed-count", 200, "the number of seeds of TestSimulation; 1 prints the logs")
+	seedCount       = flag.Uint64("seed-count", 300, "the number of seeds of TestSimulation; 1 prints the logs")
 	scenarioName    = flag.String("scenario", "", "a scenario for TestSimulation, instead of the random fault mixes")
 	maxFailureCount = flag.Int("max-failures", 1, "the number of failed seeds after which no further seed starts")
 	replayCount     = flag.Uint64("replay-count", 20, "the number of seeds of TestSimulationReplaysSeed")
