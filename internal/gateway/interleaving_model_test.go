@@ -25,9 +25,11 @@ type modelTransaction struct {
 	lockIndexes map[int]int
 	// insertedIDs were first locked by an insert after the savepoint.
 	insertedIDs []int
-	// hasReadLostLock is set by a read of a locked row that another commit has changed. A write or a locking
-	// read may then see either version, and the commit must fail.
-	hasReadLostLock bool
+	// These are the current statement's, except that versionAges is 0 in a plain read.
+	versionAges      int
+	isSubqueryLatest bool
+	// plainReadValues has what REPEATABLE READ's plain reads have seen of rows that were not locked, and that no locking read has reread.
+	plainReadValues map[int]int
 	// A rollback to a savepoint that precedes every use of the table resets firstReadIndex.
 	firstReadIndex                        *int
 	hasUsedTable, hasUsedTableAtSavepoint bool
@@ -37,11 +39,29 @@ func (model *modelTransaction) getValue(id int) int {
 	if value, isWritten := model.writes[id]; isWritten {
 		return value
 	}
-	value := model.commits[model.snapshotIndex].values[id]
-	if lockIndex, isLocked := model.lockIndexes[id]; isLocked && model.commits[lockIndex].values[id] != value {
-		model.hasReadLostLock = true
+	lockIndex, isLocked := model.lockIndexes[id]
+	age := model.versionAges >> (versionAgeBits * (id - 1)) & (1<<versionAgeBits - 1)
+	if !isLocked || age == 0 {
+		return model.commits[model.snapshotIndex].values[id]
 	}
-	return value
+	var versions []int
+	for _, commit := range slices.Backward(model.commits[lockIndex : model.snapshotIndex+1]) {
+		versions = append(versions, commit.values[id])
+	}
+	versions = slices.Compact(versions)
+	return versions[min(age, len(versions)-1)]
+}
+
+// sumValues evaluates the subquery of an update.
+func (model *modelTransaction) sumValues(ids []int) (total int) {
+	subquery := *model
+	if model.isSubqueryLatest {
+		subquery.versionAges = 0
+	}
+	for _, id := range ids {
+		total += subquery.getValue(id)
+	}
+	return total
 }
 
 func (model *modelTransaction) findRows(ids []int) []int {
@@ -82,6 +102,7 @@ func (model *modelTransaction) rollBackToSavepoint() {
 	model.writes, model.insertedIDs = maps.Clone(model.savedWrites), nil
 	if model.hasUsedTable = model.hasUsedTableAtSavepoint; !model.hasUsedTable {
 		model.firstReadIndex = nil
+		clear(model.plainReadValues)
 	}
 }
 
@@ -95,11 +116,32 @@ func (model *modelTransaction) hasConflict() bool {
 	return false
 }
 
+// recordPlainRead omits the rows that a scan has not returned.
+func (model *modelTransaction) recordPlainRead(statement modelStatement) {
+	for _, id := range statement.ids {
+		if _, isLocked := model.lockIndexes[id]; !isLocked && (model.getValue(id) != 0 || statement.text != formatScanQuery("by_v")) {
+			model.plainReadValues[id] = model.getValue(id)
+		}
+	}
+}
+
+// hasLostUpdate reports whether the transaction writes a row that has changed since a plain read of it.
+func (model *modelTransaction) hasLostUpdate() bool {
+	for id := range model.writes {
+		if value, isRead := model.plainReadValues[id]; isRead && value != model.commits[len(model.commits)-1].values[id] {
+			return true
+		}
+	}
+	return false
+}
+
 func (model *modelTransaction) makeCommit() modelCommit {
 	values := maps.Clone(model.commits[len(model.commits)-1].values)
 	maps.Copy(values, model.writes)
 	return modelCommit{values: values, lockedIDs: slices.Collect(maps.Keys(model.lockIndexes))}
 }
+
+const versionAgeBits = 4
 
 // modelStatement is a statement, its effect on the model, and its result on the cluster.
 type modelStatement struct {
@@ -110,6 +152,11 @@ type modelStatement struct {
 	// commitIndex is the newest commit when the statement ran.
 	commitIndex int
 	actualRows  string
+	// A write or a locking read may see any version that a row has had since the transaction locked it. If there are several,
+	// the commit must fail. versionAges has versionAgeBits for each id: the number of newer versions that the statement has missed.
+	// If isSubqueryLatest, they do not apply to its subquery.
+	versionAges      int
+	isSubqueryLatest bool
 }
 
 func (statement modelStatement) isLockingRead() bool {
@@ -122,7 +169,7 @@ const statementCommit, firstReadCommit = -1, -2
 // replayStatements returns nil unless every statement has its actual result. Plain reads see commits[snapshotIndex], and the
 // others commits[latestIndex].
 func replayStatements(commits []modelCommit, statements []modelStatement, snapshotIndex, latestIndex int) *modelTransaction {
-	model := &modelTransaction{commits: commits, snapshotIndex: snapshotIndex, writes: map[int]int{}, lockIndexes: map[int]int{}}
+	model := &modelTransaction{commits: commits, snapshotIndex: snapshotIndex, writes: map[int]int{}, lockIndexes: map[int]int{}, plainReadValues: map[int]int{}}
 	model.createSavepoint()
 	selectCommit := func(index int) {
 		switch model.snapshotIndex = index; index {
@@ -136,16 +183,20 @@ func replayStatements(commits []modelCommit, statements []modelStatement, snapsh
 	for _, statement := range statements {
 		model.commitIndex = statement.commitIndex
 		selectCommit(latestIndex)
-		if statement.apply(model); model.hasReadLostLock {
-			return model
-		}
+		model.versionAges, model.isSubqueryLatest = statement.versionAges, statement.isSubqueryLatest
+		statement.apply(model)
 		if model.hasUsedTable = model.hasUsedTable || len(statement.ids) > 0; len(statement.ids) > 0 && !statement.isLockingRead() {
 			selectCommit(snapshotIndex)
+			model.versionAges = 0
 		}
 		if model.formatRows(statement.ids) != statement.actualRows {
 			return nil
 		}
-		model.hasReadLostLock = false
+		if statement.isLockingRead() {
+			maps.DeleteFunc(model.plainReadValues, func(id, _ int) bool { return slices.Contains(statement.ids, id) })
+		} else if snapshotIndex == firstReadCommit {
+			model.recordPlainRead(statement)
+		}
 	}
 	return model
 }

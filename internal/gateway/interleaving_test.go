@@ -119,7 +119,12 @@ func (run *interleaving) runStatement(session *interleavedSession) {
 	if isSuccessful {
 		statement.commitIndex, statement.actualRows = len(run.commits)-1, rows
 		session.statements = append(session.statements, statement)
-		run.requireTrue(findExecution(run.commits, session.statements, session.level) != nil, "no snapshot explains the results")
+		for last := &session.statements[len(session.statements)-1]; findExecution(run.commits, session.statements, session.level) == nil; {
+			if last.isSubqueryLatest = !last.isSubqueryLatest; !last.isSubqueryLatest {
+				last.versionAges++
+			}
+			run.requireTrue(last.versionAges < 1<<(versionAgeBits*len(interleavingIDs)), "no snapshot explains the results")
+		}
 	}
 }
 
@@ -127,6 +132,7 @@ func (run *interleaving) commitTransaction(session *interleavedSession) {
 	if _, isCommitted := run.sendStatement(session, "COMMIT"); isCommitted {
 		model := findExecution(run.commits, session.statements, session.level)
 		run.requireTrue(!model.hasConflict(), "the commit missed a conflict")
+		run.requireTrue(!model.hasLostUpdate(), "the commit wrote a row that had changed since a plain read of it")
 		if session.level == "SERIALIZABLE" && len(model.writes) > 0 {
 			run.requireTrue(replayStatements(run.commits, session.statements, len(run.commits)-1, len(run.commits)-1) != nil, "the commit is not serializable")
 		}
@@ -226,10 +232,7 @@ func (run *interleaving) makeUpdate(ids, summedIDs []int) modelStatement {
 	}
 	text := fmt.Sprintf("UPDATE t SET v = 1 + (v + %d + %s) %% %d WHERE %s", increment, subquery, valueModulus, formatIDCondition(ids))
 	return modelStatement{text: text, ids: ids, apply: func(model *modelTransaction) {
-		total := increment
-		for _, id := range summedIDs {
-			total += model.getValue(id)
-		}
+		total := increment + model.sumValues(summedIDs)
 		for _, id := range model.findRows(ids) {
 			model.writeRow(id, 1+(model.getValue(id)+total)%valueModulus)
 		}
