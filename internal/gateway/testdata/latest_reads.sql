@@ -180,6 +180,18 @@ INSERT INTO jobs (id, v) SELECT id, id FROM other WHERE id = 202 AND id NOT IN (
 b> INSERT INTO jobs (id, v) VALUES (15, 202)
 COMMIT => error 1213
 
+-- A stored NULL changes NOT IN for every probe, and any stored row may change it for a probe with a NULL.
+CREATE TABLE listed (id INT PRIMARY KEY, a INT, b INT)
+INSERT INTO listed VALUES (1, 1, 1)
+BEGIN
+INSERT INTO listed SELECT 2, 2, 2 FROM other WHERE id = 300 AND (id, NULLIF(id, 300)) NOT IN (SELECT a, b FROM listed)
+b> INSERT INTO listed VALUES (3, 300, 3)
+COMMIT => error 1213
+BEGIN
+INSERT INTO listed SELECT 2, 2, id FROM other WHERE id = 300 AND id NOT IN (SELECT b FROM listed)
+b> INSERT INTO listed VALUES (4, 4, NULL)
+COMMIT => error 1213
+
 -- The target of a join that matches nothing has gaps too.
 BEGIN
 UPDATE jobs JOIN (SELECT 0 AS zero) AS constants ON v = zero SET v = 1 WHERE state = 7
