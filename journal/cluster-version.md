@@ -52,7 +52,7 @@ and as an interval here. After adoption it is `5 to 5`, and the old binary's own
 
 An independent reading found two gaps in the first implementation. A restarted store that waits for a dead peer serves other ranges without
 becoming ready, and its gate stayed at 5; one that has adopted before now follows the version from its start. And a store that had an id but had
-never become ready had no node record, so the finalization did not wait for it.
+never become ready had no node record, so the finalization did not wait for it. `cluster status` and `cluster remove-node` did not know that store either, and now use the same list.
 
 ## Not covered
 

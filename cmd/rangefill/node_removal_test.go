@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/admin"
 )
 
@@ -26,4 +27,17 @@ func TestRemovedNodeJoinsAgainOnlyOnRequest(t *testing.T) {
 		require.NoFileExists(t, cluster.Directory+"/data/"+name+"/rejoin")
 	}
 	cluster.requireValues("d.items", "1")
+}
+
+// A store that has never become ready has no node record, and blocks a finalization until it is removed.
+func TestStoreWithoutNodeRecordIsRemovedByName(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("cluster", "add-node", "--role", "store")
+	client, err := admin.ConnectLocal(cluster.Cluster)
+	require.NoError(t, err)
+	defer client.Close()
+	client.Local = nil
+	require.NoError(t, node.RemoveRecord(t.Context(), client.Meta.KV, "store-4"))
+	require.NoError(t, client.RemoveNode(t.Context(), "store-4", func(uint64) {}, func() {}))
+	waitUntil(t, "the exit of store-4", func() bool { return cluster.GetPID("store-4") == 0 })
 }

@@ -10,6 +10,7 @@ import (
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 const adoptionPollInterval = 50 * time.Millisecond
@@ -75,20 +76,26 @@ func (client *Client) listPendingAdoptions(ctx context.Context) (names string, e
 	return joinNodeNames(records, func(record node.Record) bool { return !hasAdopted[record.Name] }), nil
 }
 
-// listParticipants adds to the registry's records the stores that can hold replicas but have never become ready.
 func (client *Client) listParticipants(ctx context.Context) ([]node.Record, error) {
 	stores, err := client.Meta.ListStores(ctx)
 	if err != nil {
 		return nil, err
 	}
 	records, err := node.ListRecords(ctx, client.Meta.KV)
-	for _, status := range stores.Stores {
+	return appendUnreadyStores(records, stores), err
+}
+
+// appendUnreadyStores adds to the registry's records the stores that can hold replicas but have never become ready.
+func appendUnreadyStores(records []node.Record, stores *pb.ListStoresResponse) []node.Record {
+	for _, status := range stores.GetStores() {
 		store := status.Store
 		if !store.IsLost && !store.IsReplaced && !slices.ContainsFunc(records, func(record node.Record) bool { return record.Name == store.Name }) {
-			records = append(records, node.Record{Name: store.Name, MaxClusterVersion: clusterversion.Current})
+			records = append(records, node.Record{
+				Name: store.Name, Role: node.RoleStore, Zone: store.Zone, Address: store.Address, MaxClusterVersion: clusterversion.Current,
+			})
 		}
 	}
-	return records, err
+	return records
 }
 
 func joinNodeNames(records []node.Record, isSelected func(node.Record) bool) string {

@@ -166,7 +166,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	}
 	view, err := client.readMetaView(ctx)
 	probing.Wait()
-	status.addRecords(view.records)
+	status.addRecords(appendUnreadyStores(view.records, view.stores))
 	if err != nil {
 		if len(status.Nodes) == 0 {
 			return nil, err
