@@ -84,11 +84,7 @@ func createValidationSubtasks(ctx context.Context, driver *owner.Driver) error {
 }
 
 func superviseValidation(ctx context.Context, driver *owner.Driver) error {
-	var isDone bool
-	current, err := driver.WaitForSnapshot(ctx, func(job *queue.Job) bool {
-		isDone = !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_VALIDATE)
-		return isDone
-	})
+	current, isDone, err := driver.WaitForSubtasks(ctx, pb.SubtaskKind_SUBTASK_KIND_VALIDATE)
 	if err != nil {
 		return err
 	}

@@ -88,11 +88,7 @@ func (kind Kind) startPass(ctx context.Context, driver *owner.Driver, table *pb.
 }
 
 func supervisePass(ctx context.Context, driver *owner.Driver) error {
-	var isDone bool
-	current, err := driver.WaitForSnapshot(ctx, func(job *queue.Job) bool {
-		isDone = !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_VALIDATE)
-		return isDone
-	})
+	current, isDone, err := driver.WaitForSubtasks(ctx, pb.SubtaskKind_SUBTASK_KIND_VALIDATE)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,15 @@ type Snapshot struct {
 	workers   []*pb.WorkerRegistration
 }
 
+// WaitForSubtasks is WaitForSnapshot for the end of all subtasks of kinds. isDone reports whether they have ended in current.
+func (driver *Driver) WaitForSubtasks(ctx context.Context, kinds ...pb.SubtaskKind) (current *Snapshot, isDone bool, err error) {
+	current, err = driver.WaitForSnapshot(ctx, func(job *queue.Job) bool {
+		isDone = !slices.ContainsFunc(kinds, job.HasUnfinished)
+		return isDone
+	})
+	return current, isDone, err
+}
+
 // WaitForSnapshot returns once needsOwner is true, or when SuperviseClaims is due. needsOwner runs under the
 // mirror's mutex, and its last call sees the state that is returned.
 func (driver *Driver) WaitForSnapshot(ctx context.Context, needsOwner func(job *queue.Job) bool) (*Snapshot, error) {

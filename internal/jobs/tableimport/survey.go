@@ -73,11 +73,7 @@ func addSurveySubtasks(ctx context.Context, driver *owner.Driver, kind pb.Subtas
 
 // superviseSurvey is JOB_STEP_SURVEY and JOB_STEP_COUNT.
 func (kind *Kind) superviseSurvey(ctx context.Context, driver *owner.Driver, input *jobInput) error {
-	var isDone bool
-	current, err := driver.WaitForSnapshot(ctx, func(job *queue.Job) bool {
-		isDone = !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SURVEY) && !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COUNT)
-		return isDone
-	})
+	current, isDone, err := driver.WaitForSubtasks(ctx, pb.SubtaskKind_SUBTASK_KIND_SURVEY, pb.SubtaskKind_SUBTASK_KIND_COUNT)
 	if err != nil {
 		return err
 	}
