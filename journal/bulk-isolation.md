@@ -3,7 +3,7 @@
 ## Problem
 
 100 million rows took 2.1 s idle and 6.4 to 9 s under traffic, because [pacing](pacing.md) had to throttle the build that much.
-The aim was 0.36 times that time, with the latency guard held in ten of ten runs. **Both were missed.**
+The aim was 0.36 times that time, with the latency guard held in ten of ten runs. **The guard held, but the time is 0.84 times.**
 
 Figures are measured on otherwise idle 32-core AMD EPYC virtual machines with the cluster and traffic of `rangefill bench --scenario live --rows 100000000`.
 In the experiments, temporary switches selected a variant, and one cluster built and dropped the index repeatedly, in random order and without
@@ -82,6 +82,29 @@ files between two processes, and was not built. More threads per store, less tim
 
 Without any probe, the baseline is known only within a factor of 2: the first index of a table takes the write p50 from 2.5 to 4.8 ms, and a further one may cost nothing.
 A controller that lowered the budget only above twice the old baseline broke the guard in the model of a sensitive load, in 20 of 20 seeds.
+
+## Result
+
+The unchanged benchmark, alternating. Every index was verified and every statement served. 4e0b008 also has other changes, among them half as many partitions.
+
+| 3983302: seconds | Write p99 (baseline) | 4e0b008: seconds | Write p99 (baseline) | Its ingest, s |
+|---|---|---|---|---|
+| 8.26 | 21.0 (12.6), missed | 6.84 | 14.1 (11.8) | 3.65 |
+| 6.01 | 17.2 (13.3) | 4.39 | 13.7 (10.8) | 2.35 |
+| 5.75 | 17.0 (12.5) | 5.34 | 13.3 (11.3) | 3.00 |
+| 6.23 | 16.7 (12.5) | 4.38 | 13.1 (10.7) | 2.23 |
+| 6.52 | 15.4 (14.1) | 5.40 | 16.0 (11.9) | 2.85 |
+| 8.67 | 18.6 (12.0), missed | 3.88 | 15.4 (10.3) | 1.97 |
+| 6.24 | 18.8 (12.6) | 4.76 | 15.4 (10.9) | 2.43 |
+| 7.64 | 17.3 (12.7) | 5.76 | 14.4 (26.3, with an unexplained stall) | 3.22 |
+| 6.08 | 43.3 (11.3), missed | 5.59 | 13.8 (10.4) | 3.13 |
+| 7.76 | 15.7 (12.5) | 5.71 | 13.4 (9.3) | 3.60 |
+
+**Wrong guess: about 4.5 s.** The controller now spends much of the gain on latency: the median ratio is 1.3, and the ingest takes up to 3.6 s where a fixed budget of 0.4 takes 2.0.
+The budgets of these runs were not recorded. Two suspects are the single probe, and a store's CPU budget, which falls with the square of the cluster's and also charges the wait
+for the disk. That square was added after the experiments above, to keep the minimum budget as low as it was. Light traffic, churn and 70% of capacity were not measured again.
+
+Unprivileged on two cores of a busy Intel Xeon host (10 million rows, 3 stores, 300 writes/s), 3983302 took 7.0, 4.6 and 3.8 s, and 8387d3b 3.2, 3.5 and 3.7 s. Other load on the disk made the latencies meaningless.
 
 ## The roofline
 

@@ -142,3 +142,38 @@ The scheduler ran four moves per receiving store under any traffic, and gave all
 multiplied the time without redundancy. So a store now runs the budget's share of four moves, at least one; balancing also pauses between moves; and
 once 32 operations wait for one store, further repairs go to others. Those replicas move a second time when balancing fills the replacement.
 On 36 stores, 4,000 replicas were restored in under 75 s. The bytes of one snapshot are not paced, because a slow snapshot of a busy range can fall behind its log.
+
+## Ten builds of 3bddb47
+
+`rangefill bench --scenario live --rows 100000000`. Every statement was served.
+
+| Seconds | Read p99, ms (baseline) | Write p99, ms (baseline) | Guard | Slowest statement, ms |
+|---|---|---|---|---|
+| 11.94, contended | 38.8 (17.4) | 60.2 (29.1) | Missed | 189 |
+| 5.24 | 7.0 (5.7) | 12.0 (9.6) | Held | 27 |
+| 6.38 | 8.3 (5.7) | 16.0 (9.2) | Missed | 37 |
+| 3.79 | 7.5 (4.8) | 13.00 (8.65) | Missed | 27 |
+| 5.87 | 5.9 (5.2) | 10.2 (8.2) | Held | 19 |
+| 4.66 | 6.8 (4.7) | 11.5 (8.1) | Held | 43 |
+| 5.85 | 8.1 (5.9) | 13.8 (9.6) | Held | 43 |
+| 5.31 | 7.9 (6.0) | 13.3 (10.0) | Held | 34 |
+| 4.44 | 7.5 (5.9) | 13.4 (9.8) | Held | 28 |
+| 5.46 | 7.0 (5.1) | 11.7 (8.6) | Held | 22 |
+
+## 9edc586 against 3bddb47
+
+Three alternating runs of each on one machine. Latencies are those of `live` with the index public.
+
+| Measure | 3bddb47 | 9edc586 |
+|---|---|---|
+| `calm` build, s | 2.27, 1.74, 1.83 | 2.20, 1.93, 2.06 |
+| `live` build, s | 5.39, 4.55, 5.65 | 7.48, 7.61, 6.73 |
+| Bytes written per row in `live` | 23.7, 23.3, 24.0 | 29.9, 30.2, 29.7 |
+| Read p50, ms | 1.56, 1.36, 1.43 | 1.47, 1.36, 1.40 |
+| Write p50, ms | 3.39, 3.01, 3.20 | 5.00, 4.62, 4.90 |
+| Write p99, ms | 9.8, 7.9, 8.7 | 11.5, 11.0, 11.2 |
+| Write p99 during the build, ms | 11.3, 11.8, 10.3 | 17.9, 13.5, 15.7 |
+| Runs in which the guard held | 3 | 2 |
+
+A write that changes an index takes two Raft rounds, and a build keeps two synced copies of its runs. In 3bddb47 these
+were one round and, for a short build, one unsynced copy.
