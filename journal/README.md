@@ -62,6 +62,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [overload](overload.md): the congestion collapse, and admission at the gateways.
 - [statement-cost](statement-cost.md): timers, system calls and thread wake-ups in the gateway.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
+- [statement-cpu](statement-cpu.md): the floor of a statement, huge pages, and the savings that did not appear.
 - [statement-speed](statement-speed.md): templates, batched joins, and the plans that read a whole table.
 - [subquery-plans](subquery-plans.md): the plans of subqueries and joins that changed results.
 - [query-planner](query-planner.md): why the gateway binds and runs statements itself; supersedes the corrections in the three entries above.

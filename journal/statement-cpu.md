@@ -1,0 +1,89 @@
+# CPU time per statement
+
+## Problem
+
+A statement of the live benchmark cost about 940 us over all nodes in 3983302. The target was 0.6 times that, with no slower median.
+**It is missed: the result is about 0.9 times.**
+
+Figures are measured unless marked projected. They use the cluster and traffic of `ROWS=2000000 RATE=4000 test/scale/statement-cost.sh`, with
+one worker, on 10 cores of a 32-core Intel Xeon virtual machine. Each is the median of five or six 1 s windows after 8 s of warm-up.
+Other work shared the disk and the host, so CPU time repeats within about 3%, and latency only within a factor of two.
+
+## The floor
+
+A separate program that only reproduces a statement's TLS messages and log syncs, with one epoll loop per process, used 356 and 332 us
+(stores 229 and 216, gateways 78 and 73, meta 48 and 42). Without any timestamp or read confirmation it used 291 and 255.
+Those runs had 22 busy cores. So the target leaves 220 us for SQL, transactions, Raft and Pebble, which took 580.
+
+## Where the time goes
+
+`perf record -g` at 5,000 statements/s. Shares of one role overlap.
+
+| Role | Shares |
+|---|---|
+| Stores | System calls 22%, replication core and Raft 21%, applies 22%, allocation 8%, reads 8% |
+| Gateways | System calls 25%, Go's scheduler 10%, allocation 7% |
+| Meta | System calls 37%, Go's scheduler and monitor 16%; about a quarter is etcd and gRPC, whatever the traffic |
+
+No function of a store has more than 4% by itself. A saturated cluster needs only about 490 us per statement. Batching
+of system calls cannot explain all of that. It suggested that ordinary code is slow when it runs for microseconds per wakeup, with cold caches and TLBs.
+
+The profiles of 3983302 have the same shares. Schema-lease references are 0.5% of a gateway, and the first two rows below show no regression.
+
+## Changes
+
+Three alternating runs, in us. Each row includes the one above.
+
+| Variant | Stores | Gateways | Meta | Total | Read p50; write p50 (ms) |
+|---|---|---|---|---|---|
+| 3983302 | 519, 520, 510 | 300, 298, 284 | 110, 110, 108 | 937, 936, 902 | 0.48, 0.83, 0.45; 1.61, 4.14, 1.44 |
+| 1c8f7fb8 | 532, 535, 542 | 282, 294, 282 | 92, 95, 97 | 910, 928, 920 | 1.18, 0.52, 0.61; 3.50, 1.83, 1.87 |
+| Write summary, and fewer calls of `HasReady` | 524, 528, 524 | 292, 284, 281 | 96, 95, 96 | 910, 911, 909 | 1.00, 0.52, 0.64; 2.87, 1.64, 1.91 |
+| **Huge pages** | 478, 485, 452 | 246, 262, 244 | 88, 94, 84 | 817, 846, 805 | 0.73, 0.76, 0.42; 2.30, 2.92, 1.27 |
+
+**Huge pages** are kept, and save 10%. Where transparent huge pages are set to `madvise`, Go gets none, and the executable's
+90 MB of code and tables depend on how its file was written. Under nested paging, a TLB miss walks two page tables.
+An [earlier trial](store-event-loop.md) covered only the heap, on AMD, and found nothing. Code and heap were not measured apart here.
+
+`MADV_HUGEPAGE` on everything saved 12% and 14% (890 to 781, 921 to 793), but gave a store 118 MB of huge pages, whatever it had touched. So
+`platform/hugepages` uses `MADV_COLLAPSE` instead: only in a busy process, only on extents that are half resident, and only far below its
+memory limit. An access waits while its extent is copied, so a pass ends after 30 ms. The effect on the p99 of a build was not measured by itself.
+
+**The write summary** (8e21fac0) was removed in 04a85bea. Each range kept its locks, and 128 hashed upper bounds of its keys' newest versions, so
+that a prewrite of an index entry and the commit of a lock needed no seek. Wrong guess: seeks were 7% of a store, so it would save
+most of that. It saved 2% of a store. Probably the following insert now takes the cache misses in the memtable, and an update of a cold row compares with
+an old timestamp, which no bound excludes. That does not justify a second copy of the state that decides conflicts.
+It may pay once delta has several levels, which these short runs never reached.
+
+**`HasReady`** allocates, and was 0.8% of a store. A replica now calls it only after Raft has had input. That is below the noise.
+
+## Switches that did not pay
+
+One cluster, with the switch changing every second, six windows each. The latencies drift with the disk.
+
+| Switch | Stores | Gateways | Meta | Context switches | Read p50, write p50 (ms) | Why not |
+|---|---|---|---|---|---|---|
+| None | 554 | 277 | 95 | 15.1 | 0.64, 1.94 | |
+| One thread per gateway | 566 | 218 | 100 | 12.2 | 0.76, 2.24 | Slower, and the p99 rose by half. |
+| `epoll_wait` as a raw call for 2 ms | 539 | 282 | 91 | 13.4 | 0.68, 2.02 | Within the noise, and it holds a processor. |
+| A deferral of 20 ms instead of 4 | 544 | 290 | 94 | 14.9 | 0.65, 1.83 | No gain. |
+| Lazy frames wait 25 ms instead of 2 | 548 | 275 | 98 | 15.9 | 0.52, 1.52 | No gain. |
+| No conflict check for index entries (unsafe) | 531 | 283 | 95 | 15.6 | 0.60, 1.71 | It only bounds the gain from those seeks. |
+| The urgent follower is the lowest store id | 523 | 288 | 94 | 16.2 | 0.50, 1.44 | It loads a few stores, and ignores which follower is slow. |
+
+Profile-guided optimization gave 838 and 989 us against 890 and 921, which decides nothing. It needs a second compilation of
+all dependencies, which took 6 CPU-minutes.
+
+Wrong guess: that commit notifications and their replies were still sent. [They were not](raft-coalescing.md), and messages and syncs
+were already batched across ranges. At these rates a batch has about one element, and only a delay would enlarge it.
+
+## What remains
+
+Projected from the profiles, local changes are each worth about 1% of the total or less: Pebble's snapshot per read, Raft's clone of
+each entry, the gateway's reads of empty sockets, the `eventfd` read per sync. The target needs fewer wakeups per statement, and so other
+protocols: index entries without a Raft round of their own, which are half of all proposals, and point reads without a timestamp.
+
+## Hot rows
+
+`workload run --rate 6000 --duration 6s --updates-only --read-share 0 --connections 32` on a table of one row, with both clusters side by
+side on 22 busy cores. Both served the whole rate, so this does not compare their limits. The p50 was 3.50, 2.28 and 4.14 ms, against 4.02, 2.70 and 4.53 for 3983302.
