@@ -27,7 +27,7 @@ const (
 // terminates TLS.
 func GetServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec{}),
+		MakeCodecOption(),
 		experimental.BufferPool(buffers),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -46,3 +46,6 @@ func NewServer(credentials *Credentials, options ...grpc.ServerOption) *grpc.Ser
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	return server
 }
+
+// MakeCodecOption selects the codec of NewServer. Handlers that reuse a message rely on its merging decoder.
+func MakeCodecOption() grpc.ServerOption { return grpc.ForceServerCodecV2(codec{}) }

@@ -203,7 +203,7 @@ func startStores(t *testing.T) (stores [2]*testStore) {
 }
 
 func (store *testStore) serve() {
-	listener, server := bufconn.Listen(1<<20), grpc.NewServer(grpc.WaitForHandlers(true))
+	listener, server := bufconn.Listen(1<<20), grpc.NewServer(grpc.WaitForHandlers(true), rpc.MakeCodecOption())
 	store.Register(server)
 	go func() { _ = server.Serve(listener) }()
 	connection, err := grpc.NewClient("passthrough:store", grpc.WithTransportCredentials(insecure.NewCredentials()),
