@@ -35,6 +35,8 @@ search in the same way. A statement that would change its timestamp after a read
 `UPDATE SET v = 110` commit. The independent model tester noted that 3983302 promised 1213 there. A row that a plain read has passed therefore has that
 read's timestamp as r, until a locking lookup by a unique key rereads its columns. So has a primary key that was absent, and after any
 plain scan of a table, a row that an upsert overwrites. Beyond 65,536 rows, a whole table counts as read.
+Before 7c254d78 added absent keys, `TestHotRowsUnderFaults` found an upsert that committed over such an insert. The first guess was an outdated checker,
+since InnoDB allows that history, but the checker was right: the script `upsert_after_absent_read` replays it, and fails only before that commit.
 
 **The identity is still unique.** Every statement's timestamp comes from the oracle, and no write is sent before the last one. Locks,
 retries, lost replies and the rule that a prewrite waits only for older transactions see a transaction that began with its last statement.
