@@ -26,6 +26,10 @@ Idle Xeon, one run per figure, before 6740f11e and at 8b959cf2:
 | Three indexes of integers | | 3.86; 20.1 |
 
 After `--rewrites 2`, a row costs the stores 1.3 us, most of it in Pebble's iterator. That is the largest gap left.
+300,000 rows of `--schema freight` take 0.21 s, of which 0.13 are planning. An empty table takes 103, 104 and 114 ms, against 108, 112 and 119 in 3983302 and 30 in MySQL on another machine.
+
+With `--scenario live --write-rate 1500 --read-rate 600`, one run each: integers 3.48 s, text 6.21, and for 20 million rows UUIDs 7.35, `UNIQUE` 6.18 and `DATE` 2.45. The last two ran together on
+22 overloaded cores. All five missed the guard, on a host whose other load varied. Verifying the `DATE` index took 29 s, because that uses the interpreter.
 
 ## Each change by itself
 
@@ -79,5 +83,6 @@ Errors here are those of the predicted end, as a share of the whole build, from 
 | EPYC, `live` integers; text | -38 to +47%; -36 to -4% | Runs no longer reach the disk, so the ingest takes longer than the scan. |
 
 Claims without a checkpoint now count at the rate of the others, and a scan below 15 s gets the factor for unsynced runs. The EPYC was not measured again.
-On the idle Xeon, whose ingest the CPU bounds, that factor is too high: the first sample of 11 builds is off by +2 to +57%, and samples during the ingest by -9 to +14%.
-**The target of 20% is still missed during the scan**, which cannot observe the disks' write rate.
+On the idle Xeon, whose ingest the CPU bounds, that factor is too high: the first sample of 12 builds is off by +2 to +57%, and samples during the ingest by -9 to +14%.
+The three `live` builds above were off by up to +42, +62 and +177%, as their rates changed with the host's load.
+**The target of 20% is still missed**, above all during the scan, which cannot observe the disks' write rate.
