@@ -73,6 +73,20 @@ Measured with `go run ./test/imports -binary BINARY` on an otherwise idle 32-cor
 Of those 3.0 s, the command and the publication took 0.2, the survey and the plan 0.17, the scan 1.45 and the ingest 1.1. The scan was bound by the CPU of its 24 slots, which the workers'
 default memory allows. The ingest spent over half of its time waiting for the three replicas' writes.
 
+A second comparison on such a machine followed c95b72fb and changes of the pipeline:
+
+| Variant | 3983302, s | 8b959cf2, s |
+|---|---|---|
+| Unsorted | 7.19, 5.87, 5.55 | 3.23, 2.95, 3.12 |
+| `-sorted` | 5.85, 5.61, 5.74 | 3.01, 2.83, 2.95 |
+| `-rows 10` | 0.26, 0.26, 0.25 | 0.33, 0.29, 0.31 |
+| 1 worker | | 4.41, 4.04, 4.21 |
+| 4 workers | | 2.85, 2.59, 2.73 |
+| S3, from `rclone serve s3` on that host | | 5.82, 5.42, 5.64 |
+
+The target of 3x is missed at 1.9x. **The cheaper conversion of c95b72fb did not shorten the import.** The one disk, which takes two copies of the runs and three replicas,
+is the likely limit, but that is unconfirmed; `RANGEFILL_RUN_COPIES=1` would show it. The extra 2.5 s of S3 are not profiled. One suspect is the survey, whose growing requests reach far beyond its subtask.
+
 Other sources and worker counts were measured at 8b959cf2 with `-rows 5000000`, alternating, on 10 cores of a Xeon whose disk other programs were using.
 
 | Variant | Seconds |
