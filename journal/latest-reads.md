@@ -97,3 +97,10 @@ With uniform keys on 10 reserved cores and a shared disk, `oltp_read_write` went
 
 `go test ./test/differential -interleavings 100` sends two or three interleaved transactions to MySQL 8.4 too. Of the statements that MySQL did not block,
 13,508 had its answer, 35 statements or commits got 1213, and none differed. It found that InnoDB ends its snapshot at a rollback to a savepoint that precedes every use of a table.
+
+## Open: the replay test's model
+
+`TestReplayOnMySQLUnderFaults` fails with `-full`. It replays an uncommitted `REPEATABLE READ` transaction at its snapshot's revision, but writes and locking reads now see later ones.
+In a diagnostic run of seeds 1 to 3, 65,946 statements had MySQL's answer, and 23 differed, all in such transactions (measured). Of those, 17 were writes or locking reads, and each had
+MySQL's answer at a later revision. The other 6 were plain reads after a write of the same transaction, and were not examined.
+Skipping those transactions would weaken the test. It needs a revision for each statement, and the transaction's own writes applied over it.
