@@ -50,9 +50,11 @@ About 110 clients ran beside churn and index builds.
 | 17482f7b | | 80 | 52,982 | 0 |
 | 17482f7b | Short limits; showed the open bug | 87 | 51,802 | 0 |
 | 17482f7b | Forwarded uploads; a store and a meta node restart on old disks | 87 | 56,132 | 0 |
+| 89fa1b4e | | 69 | 91,794 | 0 |
+| 89fa1b4e | Short limits | 65 | 78,083 | 0 |
 
 "Locking" clients use `FOR UPDATE` before a computed write. "Short limits" are 2 s for leases and for the retention of versions. One node of each run of 17482f7b died of `SIGHUP`, all within 0.2 s,
-probably because the shell that had started the runs ended. Apart from that and the open bug, a run without a loss violated no check.
+probably because the shell that had started the runs ended; those of 89fa1b4e ran under `setsid` and had no such exit. Apart from that and the open bug, a run without a loss violated no check.
 
 The checker had assumed one snapshot per transaction. Each write and locking read now has its own read event within its statement, and all 19 planted violations are still rejected.
 Its first versions raised false alarms about failed transactions that read back a row which their client had computed from an older read.
