@@ -90,11 +90,13 @@ func TestKnownBugs(t *testing.T) {
 }
 
 func TestDocsNameEveryReproduction(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
-	require.NoError(t, err)
-	guarantees, err := os.ReadFile("../../docs/guarantees.md")
-	require.NoError(t, err)
+	var docs []byte
+	for _, path := range []string{"README.md", "docs/known-issues.md", "docs/guarantees.md"} {
+		page, err := os.ReadFile("../../" + path)
+		require.NoError(t, err)
+		docs = append(docs, page...)
+	}
 	for name := range reproductions {
-		assert.Contains(t, string(readme)+string(guarantees), "`"+name+"`")
+		assert.Contains(t, string(docs), "`"+name+"`")
 	}
 }
