@@ -83,7 +83,7 @@ The 5.0 s is for a meta leader that sends but receives nothing. That took 3.5 s 
 
 ## Separate machines
 
-The cluster and the command are those of [availability.md](../docs/availability.md#method), for 320 to 330 s, with an account other than root and churn at 2 operations/s.
+The cluster and the command are those of [failover.md](failover.md#method), for 320 to 330 s, with an account other than root and churn at 2 operations/s.
 Of the fault runs, only these use the default binary, in which the poller also reads the Raft connections that a store has dialled.
 
 | Fault | Longest outage at 95d4193, s | At 53331da |

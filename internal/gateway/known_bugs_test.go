@@ -1,0 +1,85 @@
+package gateway_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/sqlclient"
+)
+
+func TestKnownBugForwardedWriteFailsWithHomeGateway(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
+	fixture := newFixture(t, cluster, "hot")
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n BIGINT)", "INSERT INTO t VALUES (1, 0)")
+	var isStopped atomic.Bool
+	var clientsByGateway [2]errgroup.Group
+	for client := range 16 {
+		pool := fixture.openPool(client)
+		clientsByGateway[client%2].Go(func() (err error) {
+			for err == nil && !isStopped.Load() {
+				_, err = pool.ExecContext(t.Context(), "UPDATE t SET n = n + 1 WHERE id = 1")
+			}
+			return err
+		})
+	}
+	var originIndex int
+	waitUntil(t, func() bool {
+		originIndex = 1 - originIndex
+		return fixture.countForwards(originIndex) > 100
+	})
+	homeName := cluster.GetNodes(node.RoleGateway)[1-originIndex].Name
+	// The pause leaves the origin's statements unanswered at the time of the kill.
+	require.NoError(t, cluster.PauseNode(homeName))
+	time.Sleep(100 * time.Millisecond)
+	require.NoError(t, cluster.KillNode(homeName))
+	isStopped.Store(true)
+	_ = clientsByGateway[1-originIndex].Wait()
+	err := clientsByGateway[originIndex].Wait()
+	require.ErrorIs(t, err, mysql.ErrInvalidConn)
+	t.Skipf("expected failure on the surviving gateway: %v", err)
+}
+
+func TestKnownBugHavingRejectsGroupedName(t *testing.T) {
+	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}), "known")
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+	_, err := queryText(t.Context(), fixture.getSession("a"),
+		"SELECT COUNT(*) FROM (SELECT 5 AS x) a, (SELECT id AS x, id AS y FROM t) b GROUP BY a.x, b.y HAVING x = 5")
+	require.EqualValues(t, 1052, sqlclient.GetErrorNumber(err), "%v", err)
+	t.Skipf("expected failure, where MySQL 8.4 returns no rows: %v", err)
+}
+
+// MySQL 8.4 executes each statement, which commits the transaction.
+func TestKnownBugRejectedStatementLeavesTransactionOpen(t *testing.T) {
+	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}), "known")
+	runQuery := func(statement string) string {
+		text, err := queryText(t.Context(), fixture.getSession("a"), statement)
+		require.NoError(t, err, statement)
+		return text
+	}
+	runQuery("CREATE TABLE t (id INT PRIMARY KEY)")
+	for statement, arguments := range map[string][]any{
+		"ALTER TABLE t ORDER BY id":        nil,
+		"COMMIT RELEASE":                   nil,
+		"CREATE TABLE u AS SELECT ? AS id": {1},
+	} {
+		runQuery("BEGIN")
+		runQuery("INSERT INTO t VALUES (1)")
+		_, err := queryText(t.Context(), fixture.getSession("a"), statement, arguments...)
+		t.Logf("%s: %v", statement, err)
+		assert.Error(t, err, statement)
+		runQuery("INSERT INTO t VALUES (2)")
+		runQuery("ROLLBACK")
+		assert.Empty(t, runQuery("SELECT id FROM t"), statement)
+		runQuery("DELETE FROM t")
+	}
+	t.Skip("expected failure: ROLLBACK undoes the writes from before and after the rejected statement")
+}
