@@ -7,16 +7,16 @@ MariaDB. The goal, a million statements without a difference, is not met.
 
 | First seed | Executions | Differences | Rejected with matching types |
 |---|---|---|---|
-| 8100000 | 160,092 | 4, of which [2 were changed by an index](bug-column-bound-loses-rows.md) | 1.82% |
+| 8100000 | 160,092 | 4, of which [2 were changed by an index](bugs/column-bound-loses-rows.md) | 1.82% |
 | 7002 | 48,017 | 0 | 1.56% |
 | 8200000 | 202,096 | 0 | 1.71% |
 | 8400000 | 418,780 | 4, with 3 causes | 1.55% |
 
-None needed that excuse. All but that of seed 8400224 were [fixed](bug-values-differ-from-mysql.md) after their run, as were the type differences of `TestNestedExpressions` below.
+None needed that excuse. All but that of seed 8400224 were [fixed](bugs/values-differ-from-mysql.md) after their run, as were the type differences of `TestNestedExpressions` below.
 
 ## Result of the strict comparison
 
-Measured against MySQL 8.4.2 on 6 cores of a heavily loaded host, while the [fixes](bug-conversions-of-operands.md) were made. Each cell is matching types, then mixed types.
+Measured against MySQL 8.4.2 on 6 cores of a heavily loaded host, while the [fixes](bugs/conversions-of-operands.md) were made. Each cell is matching types, then mixed types.
 
 | Outcome | From seed 7100000 | From seed 7200000 | From seed 7300000 |
 |---|---|---|---|
@@ -98,7 +98,7 @@ Every long run has found new causes, and about 60 of 280 hand-written statements
 [fixed](review-of-gateway.md). Widening the grammar should find more than further seeds.
 
 One statement (seed 3364045) kept a gateway busy for over 10 minutes: it joins three copies of a common table expression under
-`x < NULL XOR ...`. MySQL returned no rows without that delay, presumably because it folds the condition. That folding is [now implemented](bug-quadratic-queries.md); `KILL QUERY` and `max_execution_time` end other joins of that size (`checkJoinCancellation`). MySQL itself crashes on some statements;
+`x < NULL XOR ...`. MySQL returned no rows without that delay, presumably because it folds the condition. That folding is [now implemented](bugs/quadratic-queries.md); `KILL QUERY` and `max_execution_time` end other joins of that size (`checkJoinCancellation`). MySQL itself crashes on some statements;
 the test then restarts it and ends the seeds that were running.
 
 A quotient of a derived table that MySQL merges has a second, hidden column with all its digits, which operators read. Rejecting it instead would have

@@ -53,7 +53,7 @@ No step of the argument uses a clock or a bound on pauses.
 - **The publication is atomic.** It is the existing replacement of an offline, empty table, whose last transaction now also finishes the job, conditional on the election
   and the job's revision. A cancellation changes that revision, so exactly one of the two commits, also after a lost reply or a paused owner. An owner that dies leaves the table offline
   until its lease ends. Its successor repeats the step, since the version that undoes the attempt has the same definition.
-- **An accepted loss** first cancels every import, as it revokes every bulk load ([why](bug-import-outlives-accepted-loss.md)).
+- **An accepted loss** first cancels every import, as it revokes every bulk load ([why](bugs/import-outlives-accepted-loss.md)).
 - **A rollback deletes only the job's own keyspaces.** A job in rollback has not published, except in an old copy of etcd. There the recovery gives the table the published keyspaces before workers
   resume, so the rollback skips keyspaces that the table uses, conditional on the table's version. It writes no tombstone.
 

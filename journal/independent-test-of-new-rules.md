@@ -15,9 +15,9 @@ cores of an Intel Xeon virtual machine, with programs that share no code with th
 | [Index changes](index-changes-and-transactions.md) | Three kinds of transaction failed without a fault. | 4968019b |
 | | A locking join read an unmaintained index under an expired lease. | 42023e12 |
 | [Parallel commits](indexed-writes.md) | A gateway that resumed after its commit was forced read the old entry of its own acknowledged write. | 71bb9fc5 |
-| [Failed statements](bug-failed-commit-leaves-transaction-open.md) | `OPTIMIZE TABLE` and `SET PASSWORD` were syntax errors, and so left the transaction open. Other valid DDL that the parser lacks still does. | 7b7dec24 |
+| [Failed statements](bugs/failed-commit-leaves-transaction-open.md) | `OPTIMIZE TABLE` and `SET PASSWORD` were syntax errors, and so left the transaction open. Other valid DDL that the parser lacks still does. | 7b7dec24 |
 | [Deferred syncs](run-copies.md#deferred-syncs) | They also covered an import's uploaded input, which cannot be recomputed, so a power failure failed the job. `TestImportIsAtomicUnderFaults` missed it, because the workers now read its file in place. | 984e9a8a |
-| [Scrub](bug-background-reads-stop-damaged-stores.md) | Damage to the table with a store's identity ended two starts 50 s apart. A start after `--store-lost-timeout` was not tried. | None |
+| [Scrub](bugs/background-reads-stop-damaged-stores.md) | Damage to the table with a store's identity ended two starts 50 s apart. A start after `--store-lost-timeout` was not tried. | None |
 
 Nearly all came from reading, followed by one directed interleaving. The random histories showed only the lost updates and the next bug.
 

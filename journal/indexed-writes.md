@@ -4,7 +4,7 @@
 
 In 3983302 an index raises the write p50 by a factor of 1.9, from the start of `CREATE INDEX` on. The target is 1.25. An indexed write took a
 start timestamp, locked its entries, took a commit timestamp and committed its row. The [parallel commit](parallel-commit.md) had been
-[turned off](bug-parallel-commit.md), because a row was unreadable or lost together with a range of its index.
+[turned off](bugs/parallel-commit.md), because a row was unreadable or lost together with a range of its index.
 
 ## What one round must give up
 

@@ -5,7 +5,7 @@
 In 3983302 every statement of a `REPEATABLE READ` transaction read one snapshot. Without any fault:
 
 1. After any read, `UPDATE` and `DELETE` skipped a row that another transaction had since inserted or changed to match, and `COMMIT` succeeded.
-2. [An empty locking read excluded nothing](bug-empty-locking-read-excludes-nothing.md).
+2. [An empty locking read excluded nothing](bugs/empty-locking-read-excludes-nothing.md).
 3. Under `READ COMMITTED`, a transaction that had lost its row lock got 1062 for the number that it had drawn.
 
 ## Options
@@ -16,7 +16,7 @@ In 3983302 every statement of a `REPEATABLE READ` transaction read one snapshot.
 | A lock with a start timestamp and a later "for update" timestamp | Not built. A lock is stored as [its key's newest version](lock-layout.md), which it would no longer be. |
 | Commit under the last statement's timestamp, and give each key its own `conflict_timestamp` | Chosen. Speculative reads already use that field, so the stores of 3983302 understand it. |
 
-It replaces the snapshot that [advanced until a read pinned it](bug-snapshot-advance.md), and the rereads of written rows under `READ COMMITTED`.
+It replaces the snapshot that [advanced until a read pinned it](bugs/snapshot-advance.md), and the rereads of written rows under `READ COMMITTED`.
 
 ## Safety argument
 

@@ -417,5 +417,5 @@ passed in 14 s once idle.
 | Check | Commit | Result |
 |---|---|---|
 | `test/chaos -full`, seeds 42000 to 42049, at a load average of up to 320 | 12d09bf | All tests passed, with 450 seeded runs. |
-| Simulation, seeds 9000000 to 9099999 | 15bbc71 | [One failure](bug-removal-of-old-disk-removes-node.md) |
-| The independent model tester of histories: 2,388,928 operations and 1,094 faults | f6a38aa | No violation; a separate script found [an open transaction after a failed commit](bug-failed-commit-leaves-transaction-open.md). |
+| Simulation, seeds 9000000 to 9099999 | 15bbc71 | [One failure](bugs/removal-of-old-disk-removes-node.md) |
+| The independent model tester of histories: 2,388,928 operations and 1,094 faults | f6a38aa | No violation; a separate script found [an open transaction after a failed commit](bugs/failed-commit-leaves-transaction-open.md). |

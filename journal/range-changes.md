@@ -76,7 +76,7 @@ A merge has no such window: every voter has synced the frozen right replica, whi
 neighbour needs it, and a snapshot of the merged range contains its rows. A split after an unapplied merge
 falls under the rule above. This was read, not tested.
 
-That rule left three cases open, which [a later fix](bug-split-child-without-copy.md) and [its sequel](bug-blocked-follower-drops-split.md) closed.
+That rule left three cases open, which [a later fix](bugs/split-child-without-copy.md) and [its sequel](bugs/blocked-follower-drops-split.md) closed.
 None reproduces at 3983302: their tests passed 10 of 10 runs, and each failed once its safeguard was removed with `go test -overlay`.
 
 | Case, while the child has no second replica | Removed safeguard | Failing test |

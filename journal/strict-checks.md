@@ -10,7 +10,7 @@ written none of them restored each, or judged the original. The runs were on one
 | `TestWritesResumeDuringEachFault` | Logged its outages | At most 5 s, for root and for another account | 43 of 43 faults passed; the longest outage was 4.5 s |
 | Index probes | Discarded all errors | An SQL error other than 1205, 1213 and 1317 fails the history | Found a bug in the probe, below |
 | A node's exit in `test/chaos` | Excused by any injected error or hung disk in the process's log | Excused by its own message, or by an injected power loss | No exit failed it in 16 seeds and 15 named tests |
-| The simulation's replicas beside a dead store | 2, if only two stores were alive | 3, which holds since 212263d | 4,199 of seeds 1 to 4,200 passed. Seed 506 found [a deadlock](bug-removal-waits-for-its-own-effect.md). |
+| The simulation's replicas beside a dead store | 2, if only two stores were alive | 3, which holds since 212263d | 4,199 of seeds 1 to 4,200 passed. Seed 506 found [a deadlock](bugs/removal-waits-for-its-own-effect.md). |
 | The simulation's longest delay | 6 s | 12 s | The same runs. Each removed safeguard still fails. |
 | Seeds per scenario | At least 8 | At least 16 | All 27 scenarios passed |
 | The dashboard's view | 384 KiB for another input | `TestViewOfManySubtasksStaysSmall` has the original input and 256 KiB | Passed. The other input adds a full history, events and claims, and takes 343 KiB. |

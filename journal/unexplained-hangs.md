@@ -10,12 +10,12 @@ All runs shared one host of 32 cores with a load average of 190 to 940, so they 
 | A slow statement delays a hot row | `SLEEP(15)` in an `UPDATE`, beside eight other writers | They wait for 15 s, as for a row lock in MySQL. No update is lost. |
 | Contenders for a named lock make no progress | 300 sessions | All succeed, at 3 acquisitions per second. |
 | Large rows exhaust a store | One transaction with 30 rows of 16 MB | It commits, with peaks of 1.4, 1.4 and 3.2 GB. No memory limit was set. |
-| Interrupted checkpoints leave files | A build that a full disk pauses | Unbounded, and [fixed](bug-run-copies-fill-one-store.md) |
-| Owner changes keep stalled claims | A change every 20 s | Unbounded, and [fixed](bug-partitioned-workers-stall-builds.md) |
+| Interrupted checkpoints leave files | A build that a full disk pauses | Unbounded, and [fixed](bugs/run-copies-fill-one-store.md) |
+| Owner changes keep stalled claims | A change every 20 s | Unbounded, and [fixed](bugs/partitioned-workers-stall-builds.md) |
 | The status reports unavailable ranges for 75 s after a drop | Reading | Not reproduced. A pause of 4 s during an assessment delayed the next by 80 s; that is now at most 5 s. |
 | `RangefillNoMetaLeader` cannot fire without a meta node | Reading | True. The rule now uses `absent`; it was not run in Prometheus. |
 
-A store that [ignores a restored peer](bug-store-ignores-restored-peer.md), and a voter that [waits for all others](bug-proved-restart-waits-for-dead-store.md), had been fixed.
+A store that [ignores a restored peer](bugs/store-ignores-restored-peer.md), and a voter that [waits for all others](bugs/proved-restart-waits-for-dead-store.md), had been fixed.
 
 Not attempted, since they need an idle host: the outage of a meta leader that cannot receive, and the goodput under overload.
 A follower's apply lag was reproduced later (`apply_lag_delays_failover`). Eight crashes of a validation redid about 7,000 entries, against a bound of 16,000.

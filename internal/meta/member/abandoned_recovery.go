@@ -5,7 +5,7 @@ package member
 // is abandoned if they have admitted the old cluster's since.
 //
 // AdmissionTime and RecoveryCount are values of one hybrid logical clock. Wall clocks order only an admission and a
-// recovery of which no member can know the order. See journal/bug-old-meta-members-miss-recovery.md.
+// recovery of which no member can know the order. See journal/bugs/old-meta-members-miss-recovery.md.
 
 import (
 	"errors"

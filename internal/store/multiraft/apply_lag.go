@@ -1,7 +1,7 @@
 package multiraft
 
 // A follower acknowledges entries before it applies them, so it completes a quorum whatever its apply lag. As
-// a leader it would answer nothing until it has applied them all. See journal/bug-apply_lag_delays_failover.md.
+// a leader it would answer nothing until it has applied them all. See journal/bugs/apply_lag_delays_failover.md.
 
 import (
 	"slices"

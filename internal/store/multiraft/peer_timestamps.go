@@ -10,7 +10,7 @@ import (
 
 // A store that has once started without a proof may have forgotten whole replicas, but only of ranges that existed
 // while an earlier process could act. It therefore stores, per peer, a timestamp at which that peer already ignored
-// those processes. A missing voter of a later range needs no recovery. See journal/bug-proved-restart-waits-for-dead-store.md.
+// those processes. A missing voter of a later range needs no recovery. See journal/bugs/proved-restart-waits-for-dead-store.md.
 
 // LoadPeerTimestamp adds a stored timestamp, or deletes it after a start without a proof.
 func (core *Core) LoadPeerTimestamp(storeID, timestamp uint64) error {

@@ -16,7 +16,7 @@ import (
 // The descriptor that replaces or removes a replica covers only the start of its span if the replica has missed
 // a split. The other keys may have no better copy, so their data stays in place as a retained span, which no
 // replica overlaps and only the rebuild of a peer reads. Each part stays until a snapshot overwrites it, its range has left
-// this store, or its keyspace is dropped. See journal/bug-split-child-without-copy.md.
+// this store, or its keyspace is dropped. See journal/bugs/split-child-without-copy.md.
 
 // maxRetainedLookupCount limits the lookups of one audit.
 const maxRetainedLookupCount = 16

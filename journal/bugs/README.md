@@ -1,0 +1,306 @@
+# Bugs
+
+Each entry gives who found the bug, how it showed, its cause, the fix with its cost, and its test.
+
+- [Stores that had been down confirmed an old copy of meta](absent-stores-accept-old-meta.md)
+- [A waiter for a named lock could starve](named-lock-starves.md)
+- [A pooled connection rejected all writes](pooled-connection-rejects-writes.md)
+- [Reservations blocked healthy writers](reservations-block-writers.md)
+- [A large UPDATE starved after the backoff of its reservation](large-update-starves-after-backoff.md)
+- [A reservation deadlocks with a transaction until a row lock expires](reservation-deadlocks-with-transaction.md)
+- [Read validation blocks rows of healthy ranges](read-validation-blocks-healthy-rows.md)
+- [An upsert of an existing row failed with 1869](upsert-of-existing-row-fails.md)
+- [An upsert succeeded where MySQL gives 1869](upsert-omits-id-conflict.md)
+- [Commits took a gateway beyond twice its memory limit](commits-exceed-gateway-memory.md)
+- [A scan with LIMIT resolved abandoned locks one at a time](limited-scan-resolves-locks-singly.md)
+- [The loss of one zone blocked schema changes](zone-loss-blocks-ddl.md)
+- [Returned stores confirmed an old copy of meta](returned-stores-confirm-old-meta.md)
+- [A replaced disk or an added store let an old copy of meta be confirmed](replaced-disk-confirms-old-meta.md)
+- [A returned store could not confirm meta](returned-store-cannot-confirm-meta.md)
+- [Removed stores confirm an old copy of meta](removed-stores-confirm-old-meta.md) (open)
+- [Two of five stores confirmed an old copy of meta](minority-confirms-old-meta.md)
+- [A damaged meta leader and its copy outvoted the intact node](damaged-meta-leader-outvotes-intact-peer.md)
+- [A survivor that had abandoned its recovery removed healthy members](abandoned-survivor-removes-members.md)
+- [Root read revoked privileges on another gateway](root-reads-stale-accounts.md)
+- [`DROP INDEX` of an index without a quorum took 63 s](drop-index-waits-for-lost-quorum.md)
+- [`accept-old-meta` undid the last removal of a store](accepted-old-meta-undoes-last-removal.md)
+- [`accept-old-meta` restored revoked access](old-meta-restores-revoked-access.md)
+- [Every account change rewrote all accounts](account-changes-rewrite-all-accounts.md)
+- [Account statements were accepted without their effect](account-clauses-without-effect.md)
+- [Accounts from format 3 could not be changed or revoked](account-migration.md)
+- [An ignored alias, and two faults of parameters](aliases-and-retained-parameters.md)
+- [An apply batch exceeded Pebble's limit](apply-batch-overflow.md)
+- [Generated ids were not consecutive, ran out, repeated or descended](auto-increment.md)
+- [The backlog test replaced its own leader](backlog-test-replaces-leader.md)
+- [Builds that did not fit, used the reserve, or stayed paused](build-disk-space.md)
+- [Builds that stopped making progress with every quorum present](build-livelocks.md)
+- [Workers that exceeded `--memory-bytes`](build-memory.md)
+- [A transaction confused two tables](case-folded-tables.md)
+- [Only stores noticed an old copy of meta, and not always](clients-use-old-meta.md)
+- [A clock that was set back hid a replaced disk](clock-hides-replaced-disk.md)
+- [A garbage collection continued across a snapshot](collection-across-snapshot.md)
+- [A key lost rows if a bound was a column](column-bound-loses-rows.md)
+- [Operator commands took a quorum, or deleted healthy replicas](commands-take-quorum.md)
+- [A commit could take effect after its named lock had passed to another session](commit-outlives-named-lock.md)
+- [`KILL QUERY` through another gateway cancelled another client's statement](connection-ids-repeat.md)
+- [Operands that MySQL converts by special rules](conversions-of-operands.md)
+- [Damaged files were not found, or not repaired](damage-is-not-found-or-repaired.md)
+- [A meta node served a damaged file](damaged-meta-member-serves.md)
+- [A degraded worker kept its claims beside idle, healthy workers](degraded-worker-keeps-claims.md)
+- [Deleted large rows kept their space](deleted-large-rows-keep-space.md)
+- [DROP TABLE freed no space on full disks](drop-frees-no-space-on-full-disks.md)
+- [A waiting `DROP INDEX` acted on a renamed table](drop-index-on-renamed-table.md)
+- [One unavailable dropped table stopped all garbage collection](dropped-table-stops-collection.md)
+- [A dump changed the types inside JSON, and empty members](dump-changes-typed-json.md)
+- [A restore changed values of 22dcf4d, and equal members](dump-changes-upgraded-values.md)
+- [Dumps did not restore, or ran injected SQL](dump-does-not-restore.md)
+- [A dump omitted an index that was rebuilt meanwhile](dump-omits-rebuilt-index.md)
+- [A dump omitted a default that INSERT applies](dump-omits-working-default.md)
+- [A dump rounded FLOAT values](dump-rounds-float.md)
+- [Index jobs that were retried without end, or outlived their cancellation](endless-index-jobs.md)
+- [A paused meta leader ended live leases, and renewed dead ones](etcd-leases-do-not-exclude.md)
+- [A retried etcd transaction applied twice](etcd-transaction-applies-twice.md)
+- [A follower with an exhausted disk could not rejoin a quorum](exhausted-follower-blocks-reads.md)
+- [A transaction with an expired schema lease read a marked index](expired-lease-reads-marked-index.md)
+- [Expressions and metadata that ORMs use](expressions-of-orms.md)
+- [A failed `INSERT ... SELECT` used up the ids of all its rows](failed-insert-exhausts-ids.md)
+- [A follower of a busy range never caught up](follower-repeats-snapshots.md)
+- [A forwarded statement computed another value](forwarded-literals.md)
+- [Full disks stalled the stores for good](full-disks-stall-stores.md)
+- [A generated id equalled an uncommitted explicit id](generated-id-equals-uncommitted-id.md)
+- [A meta follower stayed disconnected after a partition](healed-meta-follower-stays-disconnected.md)
+- [Import stored values that INSERT rejects](import-accepts-invalid-values.md)
+- [Import changed or dropped values of database exports](import-changes-exported-values.md)
+- [An import just after an upgrade failed with a schema change](import-fails-after-upgrade.md)
+- [Import split a file without a header at the wrong delimiter](import-guesses-delimiter.md)
+- [Import stored rows for which a CHECK constraint warns](import-ignores-check-warnings.md)
+- [Import stored an id of 0, for which `INSERT` generates one](import-keeps-zero-id.md)
+- [Import loaded all rows of one key before it reported the duplicate](import-loads-all-duplicates.md)
+- [An import outlived an accepted loss](import-outlives-accepted-loss.md)
+- [Index entries and CHECK constraints depended on the current date](index-depends-on-current-date.md)
+- [Wrong figures of `index estimate`](index-estimate-errors.md)
+- [A query used a key that held other values](index-matched-by-text.md)
+- [An interrupted import reported a failure after it had filled the table](interrupted-import-fills-table.md)
+- [Bytes that are not UTF-8 equalled U+FFFD](invalid-utf8-matches-replacement-character.md)
+- [A gateway that was cut from meta held forwarded writes for a minute](isolated-home-holds-forwarded-writes.md)
+- [JSON results ignored `character_set_results`](json-ignores-result-character-set.md)
+- [One absent etcd key deleted a table from all stores](keyspace-deleted-on-absence.md)
+- [A migration ran twice](knex-migration-lock.md)
+- [Concurrent row lookups exhausted a store's memory](large-gets-exhaust-store-memory.md)
+- [A large autocommit statement starves](large-retry-starves.md)
+- [A latin1 column counted UTF-8 bytes](latin1-length.md)
+- [A login with `utf8mb4_0900_bin` was refused](login-with-truncated-collation.md)
+- [A very long retention made tables unreadable](long-retention.md)
+- [Schema leases expired on a gateway with many tables](many-tables-expire-schema-leases.md)
+- [A meta failover hid new ranges for a minute](meta-failover-forgets-new-ranges.md)
+- [Meta formed two histories](meta-forms-two-histories.md)
+- [The checks against old copies of meta stopped a healthy cluster](meta-restart-checks-stop-healthy-cluster.md)
+- [A multi-statement query took quadratic time](multi-statement-quadratic-parse.md)
+- [Two statements that exchanged named locks waited for their whole timeout](named-lock-exchange-hangs.md)
+- [A named lock outlived a connection that waited in `LOCK TABLES`](named-lock-outlives-connection.md)
+- [Session values read in another order](order-of-session-values.md)
+- [An outage was reported as healthy](outage-reported-as-healthy.md)
+- [A text key of the first encoding changed answers](outdated-key-changes-answers.md)
+- [The outcome of a commit depended on its index](parallel-commit.md)
+- [Parameters lost their declared or derived types](parameters-lose-their-types.md)
+- [The parser dropped or misread parts of statements](parser-drops-syntax.md)
+- [A worker that was cut from the stores stalled builds and verifications](partitioned-workers-stall-builds.md)
+- [Attempts to reproduce recorded hangs](../unexplained-hangs.md)
+- [Character sets and metadata of the protocol differed from MySQL's](protocol-metadata-and-character-sets.md)
+- [A proved restart waited for a dead store](proved-restart-waits-for-dead-store.md)
+- [Ordinary statements that took quadratic time](quadratic-queries.md)
+- [`range recover` failed although a survivor had every row](range-recover-misses-survivor.md)
+- [Rows that a statement reads ahead](read-ahead-memory.md)
+- [An account with only `SELECT` could use `FOR UPDATE` and list the tables of `mysql`](read-only-account-locks-rows.md)
+- [One `READ` lock aborted the holder of another, and 200 lockers stalled](reader-aborts-lock-holder.md)
+- [Crashes that redid more than one checkpoint](redone-work.md)
+- [Commands accepted losses before they had checked or named them](refused-command-accepts-loss.md)
+- [A refused survivor replaced the current meta data](refused-survivor-replaces-current-meta.md)
+- [Two regressions of the fixes to parameters and row lists](regressions-of-stricter-binding.md)
+- [`remove-node` waited for a snapshot that needed the removal](removal-waits-for-its-own-effect.md)
+- [A removed store joined again, and a removed meta node could not](removed-node-rejoins.md)
+- [Replacing all meta nodes stopped the cluster](replaced-meta-nodes-are-not-discovered.md)
+- [A plain restart of a meta node was reported as an old disk](restart-reported-as-old-disk.md)
+- [A restored store can vote although it has forgotten writes (not fixed)](restored-machine-votes-with-old-disk.md)
+- [A list of rows compared strings as numbers](row-list-uses-scalar-rules.md)
+- [Rows with more than 4,096 fields were unreadable](rows-above-4096-fields.md)
+- [ROLLBACK TO SAVEPOINT dropped locks](savepoint-locks.md)
+- [Session functions and diagnostics differed from MySQL's](session-diagnostics-differ.md)
+- [Seven queries differed from MySQL without an error](silent-differences-in-queries.md)
+- [A slow migration ran twice](slow-migration-runs-twice.md)
+- [Seven small results differed from MySQL](small-wrong-answers.md)
+- [A transaction moved its start past another commit](snapshot-advance.md)
+- [A store deleted the only other copy of a split's child](split-child-without-copy.md)
+- [Idle connections kept syntax trees outside every memory budget](statement-caches-outside-budget.md)
+- [One statement crashed or exhausted a gateway](statement-crashes-gateway.md)
+- [A store ignored a peer that was restored with meta](store-ignores-restored-peer.md)
+- [A store that accepted no connections kept leading](store-with-blocked-port-leads.md)
+- [Stored expressions changed their meaning](stored-expression-text.md)
+- [Surplus copies of runs paused a build that fitted](surplus-run-copies.md)
+- [Three locking statements differed from MySQL](table-lock-error-codes.md)
+- [Deadlocks with table locks were invented or missed](table-lock-wait-graph.md)
+- [`LOCK TABLES` did not exclude](table-locks-do-not-exclude.md)
+- [Statements acted on what they had read before a lock wait](tables-change-during-lock-wait.md)
+- [information_schema gave a quarter of a TEXT column's length](text-column-length.md)
+- [An index on a TIME column lost rows](time-index-rounds-bound.md)
+- [Transactions took memory that nothing counted](transaction-memory.md)
+- [Wrong transaction state](transaction-state.md)
+- [`TRUNCATE TABLE` during an index build failed with the generic error 1105](truncate-during-build-has-generic-error.md)
+- [Statements for an unavailable range stalled their gateway](unavailable-range-stalls-gateway.md)
+- [Slow readers and JSON columns exceeded a gateway's memory](uncharged-operator-memory.md)
+- [Work that outlived KILL](uninterruptible-expressions.md)
+- [A unique build admits a duplicate, and then rolls back](unique-build-admits-duplicate.md)
+- [Ingest checkpoints that no digest covered](unverified-ingest-checkpoints.md)
+- [UPDATE IGNORE did not conflict on a skipped row](update-ignore-skips-lock.md)
+- [An upsert updated another row than MySQL](upsert-key-order.md)
+- [An upsert stored an id that was reserved for another of its rows](upsert-stores-reserved-id.md)
+- [The documented differences from MySQL](values-differ-from-mysql.md)
+- [Lock waiters stalled an idle gateway, and load shedding sustained itself](waiters-hold-admission-slots.md)
+- [A waiting schema change acted on a renamed table](waiting-change-follows-renamed-table.md)
+- [Waiting meta members resumed the cluster from before a recovery](waiting-members-resume-abandoned-meta.md)
+- [A wrong index stayed in use after an upgrade or an accepted loss](wrong-index-stays-in-use.md)
+- [A peer's outage used up the last bytes of a full disk](peer-outage-exhausts-full-disk.md)
+- [`range recover` ignored a former member with the only copy](range-recover-ignores-former-member.md)
+- [Rows that an UPDATE had shrunk kept their space](shrunken-rows-keep-space.md)
+- [A removal waited for the snapshot of a split's child](removal-waits-for-split-child.md)
+- [Damaged replicas could not repair each other](damaged-replicas-cannot-repair-each-other.md)
+- [A damaged follower dropped a split that it had acknowledged](blocked-follower-drops-split.md)
+- [A meta leader that could not reach the stores created no ranges](meta-leader-cut-from-stores.md)
+- [`accept-old-meta` revived dropped indexes, and removed renamed ones](old-meta-index-blocks-writes.md)
+- [A late survivor stopped the cluster that had resumed without it](old-meta-members-miss-recovery.md)
+- [A paused node never found the meta nodes that had replaced its own](paused-node-misses-replaced-meta.md)
+- [A restart of the third replica made a range wait for an operator](restart-loses-relayed-status.md)
+- [Background reads stopped damaged stores, and the scrub omitted value blocks](background-reads-stop-damaged-stores.md)
+- [A restart hid known damage from a removal](restart-hides-damage.md)
+- [Damage to Pebble's tables was not found, and needed an operator](database-damage-is-not-found.md)
+- [A damaged store retired in reliance on damaged peers](retirement-trusts-unscrubbed-peers.md)
+- [A damaged store exited after each restart](damaged-store-exits-after-each-restart.md)
+- [Unrepairable files stalled the scrub](lost-file-stalls-scrub.md)
+- [Unrepairable files were reread continuously](unrepairable-file-is-reread.md)
+- [A lagging replica could not repair its peer](lagging-replica-cannot-repair-peer.md)
+- [Damaged databases needed an operator](damaged-databases-need-operator.md)
+- [The repair of two damaged stores stopped both](damage-repair-stops-both-stores.md)
+- [A compaction stopped two damaged stores](compaction-stops-damaged-stores.md)
+- [A damaged store reclaims almost no space (open)](failed-compaction-retains-all-space.md)
+- [A rebuild discarded the ingested segment that a peer needed](rebuild-discards-shared-ingest.md)
+- [A missing format marker needed an operator](missing-format-marker-needs-operator.md)
+- [A rebuilt replica kept waiting for a snapshot](rebuilt-replica-stays-blocked.md)
+- [A full follower refused one missed entry](full-follower-refuses-one-entry.md)
+- [A write failed although only one disk was full](failed-transfer-reports-full-disk.md)
+- [A tombstone destroyed a recovered range](tombstone-destroys-recovered-range.md)
+- [Inserts failed after an upgrade of many tables](upgrade-of-many-tables-rejects-inserts.md)
+- [A build on an unavailable table starved the others](unavailable-table-starves-builds.md)
+- [A store that had missed many drops got no answer to its heartbeats](missed-drops-block-heartbeats.md)
+- [An import stored duplicates in an outdated key](import-admits-duplicates-in-outdated-key.md)
+- [An import failed while most stores were down](import-fails-during-store-outage.md)
+- [A removed node blocked `cluster start`](removed-node-blocks-cluster-start.md)
+- [An upgrade keeps what earlier releases have stored](upgrade-keeps-earlier-damage.md) (open)
+- [A commit of a few large rows was slow to fail over](large-rows-delay-failover.md)
+- [A large `INSERT IGNORE` starved beside upserts](bulk-insert-starves-beside-upserts.md)
+- [A large `INSERT IGNORE` starved beside plain inserts](bulk-insert-starves-beside-plain-inserts.md) (open)
+- [A locking read that found no row excluded nothing](empty-locking-read-excludes-nothing.md)
+- [Autocommit lookups never split a range](point-reads-never-split-range.md)
+- [Meta nodes on empty directories served an empty catalog](empty-meta-serves-empty-catalog.md)
+- [Queued reservations timed out one after another](reservations-time-out-in-series.md)
+- [A node's start removed the restart proof of another](start-removes-proof-of-other-node.md)
+- [The largest commit to meta timed out on a busy host](large-meta-commit-times-out.md)
+- [A new range omitted a zone with a live store](new-range-omits-live-zone.md)
+- [Queued transfers to a dead store delayed its repair](queued-transfers-delay-repair.md)
+- [An import of large rows exceeded its memory](import-of-large-rows-exceeds-memory.md)
+- [An index on JSON documents exceeded a worker's memory](json-index-exceeds-worker-memory.md)
+- [Commands that hung, gave poor advice or used too much memory](operator-commands-hang-or-mislead.md)
+- [`remove-node` acted on outdated evidence](removal-trusts-outdated-evidence.md)
+- [A second restart voided the proof of the first](second-restart-voids-proof.md)
+- [Concurrent scans of large rows exhausted a store's memory](scans-of-large-rows-exhaust-store.md)
+- [Run files kept an accepted build paused, or went missing unnoticed](run-copies-fill-one-store.md)
+- [A running meta node served damage to its file](running-meta-serves-damage.md)
+- [A meta node with a hidden record outvoted the intact one](missing-record-outvotes-intact-meta.md)
+- [A damaged page header deadlocked a meta node](damaged-page-deadlocks-meta.md)
+- [The upgrade filled the disks of meta nodes](upgrade-needs-free-meta-space.md)
+- [Abandoned drops kept their connections and locks](abandoned-drops-hold-connections.md)
+- [One run under an old copy of meta voided a store's restart proof](unconfirmed-meta-voids-proof.md)
+- [An old disk that had run under an old copy of meta gained a restart proof](rehearsed-copy-gains-restart-proof.md)
+- [A damaged revision key prevented the recovery of meta](damaged-revision-prevents-recovery.md)
+- [A damaged record length prevented the recovery of meta](damaged-record-length-prevents-recovery.md)
+- [The recovery of meta dropped a counter, and ids were issued again](dropped-counter-reissues-range-ids.md)
+- [The recovery of meta missed damage, or kept damaged records](recovery-of-meta-misses-damage.md)
+- [The peers of a recovered meta node exit or panic (open)](former-meta-members-exit-after-recovery.md)
+- [A table's previous definition conflicts with the catalog (open)](previous-definition-is-inconsistent.md)
+- [A run of an earlier build made all meta nodes seem damaged](rollback-invalidates-key-digest.md)
+- [Stores were presumed lost as they reconnected](reconnecting-stores-are-presumed-lost.md)
+- [`cluster status` advised dropping tables whose ranges were not reported yet](status-advises-dropping-unreported-ranges.md)
+- [Duplicate appends stalled meta after a pause](duplicate-appends-stall-meta.md)
+- [The removal of a meta node failed statements](meta-removal-fails-statements.md)
+- [Changes of large definitions exhausted the memory of meta nodes](schema-changes-exhaust-meta-memory.md)
+- [A meta node with a stalled disk kept its watches](stalled-meta-disk-keeps-watches.md)
+- [`wait-until-stoppable` counted meta followers that could not reach each other](stoppable-ignores-meta-link.md)
+- [An unverified unique index admitted a duplicate](unverified-unique-index-admits-duplicate.md)
+- [An upgrade from 22dcf4d waited for a dead store](upgrade-waits-for-dead-store.md)
+- [A scan traversed its page for each row](scan-rescans-page-per-row.md)
+- [A list of quoted ids was searched linearly](quoted-id-list-is-quadratic.md)
+- [A write rejected a BLOB parameter in a derived table](derived-table-rejects-blob-parameter.md)
+- [Assigning a SET column to itself dropped the empty member](set-assignment-drops-empty-member.md)
+- [DISTINCT rejected a quotient without a unique key](distinct-rejects-quotient-without-key.md)
+- [Time parameters that 3bddb47 accepted were rejected](time-parameters-are-rejected.md)
+- [A random sample in a subquery was drawn again for each row](random-sample-is-redrawn-per-row.md)
+- [A join of a BIGINT with a string matched adjacent ids](bigint-key-joins-adjacent-strings.md)
+- [ROW_NUMBER() OVER () ignored the order of its query](empty-window-ignores-query-order.md)
+- [TEXT(n) counted bytes](text-length-counts-bytes.md)
+- [UUID() was not ordered by time](uuid-is-not-time-ordered.md)
+- [Computed integers had other type codes than in MySQL](result-integer-types-differ.md)
+- [A parameter of the wrong type changes the others in MySQL](mismatched-parameter-changes-others.md)
+- [A list reported a conflict of collations that MySQL resolves](list-reports-resolved-collation-conflict.md)
+- [An ENUM rejected the string '0'](enum-rejects-zero-string.md)
+- [A dump in utf8mb3 replaced characters](dump-replaces-characters.md)
+- [One large value delayed KILL and timeouts](large-value-delays-timeout.md)
+- [A binary string as JSON had another error than in MySQL](binary-json-error-differs.md)
+- [A test of forwarding assumed that a hot row stays marked](forwarding-test-assumes-timing.md)
+- [A store was ready before it accepted connections](store-is-ready-before-listening.md)
+- [Valid statements gave error 1064](valid-syntax-gives-1064.md)
+- [The filters of SHOW were case-sensitive](show-filters-are-case-sensitive.md)
+- [System variables were missing or showed defaults](state-variables-are-constants.md)
+- [A follower's apply lag delayed a failover](apply_lag_delays_failover.md)
+- [A size split ignored old versions](split-ignores-old-versions.md)
+- [A dump with an index on YEAR() of a zero date did not restore](upgraded-expression-index-breaks-restore.md)
+- [A DECIMAL parameter lost its scale](decimal-parameter-loses-scale.md)
+- [An unsigned parameter counted as signed](unsigned-parameter-counts-as-mismatch.md)
+- [A date for a TIME was rejected beside an integer parameter](time-parameter-rejected-beside-integer.md)
+- [Existing definitions were rejected as new ones](upgraded-definitions-are-rejected.md)
+- [A write drew a mergeable random sample for each row](merged-random-sample-is-redrawn.md)
+- [JSON_VALUE overrode the collation of a column](json-value-overrides-column-collation.md)
+- [A subquery of an upsert missed the statement's earlier rows](upsert-subquery-misses-earlier-rows.md)
+- [The name of a first select item lost its NOT](leading-not-shadows-column.md)
+- [An upsert from a query reported an existing id](select-upsert-reports-existing-id.md)
+- [SHOW TABLES kept the previous FOUND_ROWS()](show-keeps-previous-found-rows.md)
+- [A subquery's predicate became a JSON boolean](subquery-predicate-becomes-json-boolean.md)
+- [A user variable determined a result type](user-variable-is-typed-as-literal.md)
+- [Listed functions rejected common forms](listed-functions-reject-common-forms.md)
+- [SHOW VARIABLES panicked if one variable was unreadable](show-variables-panics-without-meta.md)
+- [A latin1 dump succeeded and did not restore](latin1-dump-does-not-restore.md)
+- [An expression of 22dcf4d rejects a restored row](old-expression-rejects-restored-row.md)
+- [A selected parameter overrode a collation](derived-parameter-overrides-collation.md)
+- [A derived table of a write shared one random sample](nested-random-sample-is-drawn-once.md)
+- [JSON_VALUE was rejected in a list](json-value-list-is-rejected.md)
+- [YEAR() counted as signed beside a parameter](year-function-counts-as-signed.md)
+- [`\s` missed a vertical tab](regexp-misses-vertical-tab.md)
+- [Random derived tables in subqueries were evaluated at other times than in MySQL](random-derived-tables-differ.md)
+- [A default with JSON_VALUE rejected rows that 3bddb47 accepted](json-value-default-rejects-rows.md)
+- [A predicate beside an aggregate became a JSON boolean](grouped-predicate-becomes-json-boolean.md)
+- [Column names kept commas, comments and carriage returns](column-names-keep-separators.md)
+- [A failed COMMIT or ROLLBACK left its transaction open](failed-commit-leaves-transaction-open.md)
+- [A failed preparation of UNLOCK TABLES released the locks](failed-prepare-releases-table-locks.md)
+- [A killed USE changed the database](killed-use-changes-database.md)
+- [Regular expressions had other matches than in MySQL](regexp-differs-without-error.md)
+- [Date and year literals matched other rows than in MySQL](temporal-literals-match-other-rows.md)
+- [Invalid values were stored as other values](invalid-values-are-stored.md)
+- [An index missed the error value of an ENUM](enum-index-misses-error-value.md)
+- [A string parameter failed under SET NAMES binary](binary-session-parameter-panics.md)
+- [Every session of a deadlock of named locks could get error 3058](deadlock-fails-every-session.md)
+- [Further differences from MySQL](further-sql-differences.md)
+- [The default mode stored zero dates](default-mode-stores-zero-dates.md)
+- [A parameter in a write stored another value than in MySQL](parameter-in-write-stores-other-value.md)
+- [The removal of an old disk removed its node (open)](removal-of-old-disk-removes-node.md)
+- [Arithmetic on a rounded parameter was inexact](rounded-parameter-sum-is-inexact.md)
+- [A second `DROP TABLE IF EXISTS` returned while the table could still be written](second-drop-returns-early.md)
+- [DDL on an unrelated table failed a dump](unrelated-ddl-fails-dump.md)
+- [A read after DROP DATABASE returned rows](read-after-drop-database-returns-rows.md)

@@ -1,0 +1,23 @@
+# A damaged store reclaims almost no space (open)
+
+**Found by** the independent model tester of the stores' fixes, after [a failed compaction no longer ended a store](compaction-stops-damaged-stores.md).
+
+**Symptom.** Two of three stores had damaged blocks of a dropped table of 3 MB. After 330 MB of inserts and truncations of an intact table, they kept 199 to 298 MiB of Pebble's tables,
+and the intact store none. On disks of 400 MiB, writes failed with `disk_full`. Restarting one with its `store` directory moved aside restored all replicas within 40 s.
+
+**Cause,** in part. Pebble repeats the failing compaction every 4 to 5 s. Probably it includes the new files of level 0, which span the Raft logs and all tables.
+
+| Built and discarded | MiB on the two damaged stores, in one run each |
+|---|---|
+| After a corruption error, `reclaimSpace` compacts the keys before and after the damaged file | 236, 222 |
+| The same, after excising dropped keyspaces | 273, 269 |
+| It does so in every round, with the bounds from Pebble's corruption event | 192, 189 |
+| The same, after excising dropped keyspaces | 260, 18 |
+
+**Wrong guess.** These assumed that the compaction of `reclaimSpace` fails and returns. The first store's log had no trace line of the new code in any of the four runs,
+so that call apparently waits for ever behind the repeated compaction. A timeout on that call was not tried.
+
+The earlier exit at every start took quorums, so it was not restored. `cluster status` now mentions the disks, and no longer advises a check of the network
+(`TestDamagedDatabasesServeButAreNotRedundant`).
+
+**Test.** `failed_compaction_retains_all_space` is expected to fail.

@@ -1,0 +1,30 @@
+# A restored store can vote although it has forgotten writes (not fixed)
+
+**Found by** reading: [restart-proofs](../restart-proofs.md#what-is-still-assumed) lists both cases. `store_restored_with_meta_forgets_write` reproduces the second.
+
+**A virtual machine is restored with its memory.** No fix exists with majority commits. The process does not restart, and none of its
+state differs from that of a process that was only paused. The one peer that holds the forgotten write may be down. A
+rule that stopped this store from voting would also stop every paused store beside a dead peer.
+
+**A disk serves on another machine, an older copy returns to the first without a reboot, and all meta nodes are restored to that moment.**
+The record in shared memory matches the copy, and the restored meta nodes know no later process.
+
+The attempt was to distrust shared memory whenever the meta leader's process has started since the store last ran. That closes
+the case, but those stores cannot be told from ones that merely restart together with a meta node. In seed 135 of the simulation, one store was
+dead, a second stopped cleanly for 1.3 s, and a meta node was killed meanwhile. The ranges then waited for an operator, although a quorum
+had intact disks. The same would follow every restart of a whole cluster in which one store does not return. That outage
+needs only ordinary faults, so the change was undone.
+
+The identity of the directory or of its mount does not separate the cases either: the returning copy can be the untouched original, after
+the directory was copied to the other machine.
+
+No rule at the restart can separate them. In the script, the third store is down while the disk serves elsewhere. The disks and the shared memory of
+all nodes that run afterwards are thus those of a cluster that was stopped at the time of the copy.
+
+**A meta node is restored to its last 5 ms (fixed).** Its record in shared memory sampled the commit index. The gap was wider than 5 ms: a follower
+acknowledges an entry before it learns of the commit, which it never does if the leader dies. Votes were not recorded at all.
+`restored_meta_forgets_acknowledgement` showed such a follower electing a leader on real processes.
+
+The member now [wraps etcd's log](running-meta-serves-damage.md#the-reads-that-etcd-makes-for-itself), as it does the store, and records the last entry, the term and the vote
+between the sync and the send. A start without a proof revokes the record, since its log may lower it. The cost is a second page of shared memory.
+The test is `TestProofNeedsUncommittedEntriesAndVotes`.
