@@ -20,7 +20,6 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
-	"rangefill/internal/platform/hugepages"
 	"rangefill/internal/rpc"
 )
 
@@ -66,10 +65,6 @@ func Start(ctx context.Context, config Config) (*Environment, error) {
 	var registration sync.WaitGroup
 	registration.Go(func() { environment.registerNode(ctx) })
 	registration.Go(func() { environment.followClusterVersion(ctx) })
-	// A worker serves no statements, and has no memory to spare.
-	if config.Role != RoleWorker {
-		go hugepages.CollapseWhileBusy(ctx, GetAvailableMemoryBytes())
-	}
 	environment.addCleanup(func() {
 		cancel()
 		registration.Wait()

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package hugepages
-
-import "context"
-
-// CollapseWhileBusy does nothing.
-func CollapseWhileBusy(context.Context, int64) {}
