@@ -3,7 +3,7 @@
 ## Problem
 
 A statement of the live benchmark cost about 940 us over all nodes in 3983302. The target was 0.6 times that, with no slower median.
-**It is missed: the result is about 0.9 times.**
+**It is missed: on a quiet host, the cost is unchanged.**
 
 Figures are measured unless marked projected. They use the cluster and traffic of `ROWS=2000000 RATE=4000 test/scale/statement-cost.sh`, with
 one worker, on 10 cores of a 32-core Intel Xeon virtual machine. Each is the median of five or six 1 s windows after 8 s of warm-up.
@@ -39,15 +39,15 @@ Three alternating runs, in us. Each row includes the one above.
 | 3983302 | 519, 520, 510 | 300, 298, 284 | 110, 110, 108 | 937, 936, 902 | 0.48, 0.83, 0.45; 1.61, 4.14, 1.44 |
 | 1c8f7fb8 | 532, 535, 542 | 282, 294, 282 | 92, 95, 97 | 910, 928, 920 | 1.18, 0.52, 0.61; 3.50, 1.83, 1.87 |
 | Write summary, and fewer calls of `HasReady` | 524, 528, 524 | 292, 284, 281 | 96, 95, 96 | 910, 911, 909 | 1.00, 0.52, 0.64; 2.87, 1.64, 1.91 |
-| **Huge pages** | 478, 485, 452 | 246, 262, 244 | 88, 94, 84 | 817, 846, 805 | 0.73, 0.76, 0.42; 2.30, 2.92, 1.27 |
+| Huge pages | 478, 485, 452 | 246, 262, 244 | 88, 94, 84 | 817, 846, 805 | 0.73, 0.76, 0.42; 2.30, 2.92, 1.27 |
 
-**Huge pages** are kept, and save 10%. Where transparent huge pages are set to `madvise`, Go gets none, and the executable's
+**Huge pages** (0337b0f0) saved 10% here, but bb933eb3 removed them after [the runs on a quiet host](#on-a-quiet-host). Where transparent huge pages are set to `madvise`, Go gets none, and the executable's
 90 MB of code and tables depend on how its file was written. Under nested paging, a TLB miss walks two page tables.
 An [earlier trial](store-event-loop.md) covered only the heap, on AMD, and found nothing. Code and heap were not measured apart here.
 
 `MADV_HUGEPAGE` on everything saved 12% and 14% (890 to 781, 921 to 793), but gave a store 118 MB of huge pages, whatever it had touched. So
-`platform/hugepages` uses `MADV_COLLAPSE` instead: only in a busy process, only on extents that are half resident, and only far below its
-memory limit. An access waits while its extent is copied, so a pass ends after 30 ms. The effect on the p99 of a build was not measured by itself.
+that commit used `MADV_COLLAPSE` instead: only in a busy process, only on extents that are half resident, and only far below its
+memory limit. An access waits while its extent is copied, so a pass ended after 30 ms.
 
 **The write summary** (8e21fac0) was removed in 04a85bea. Each range kept its locks, and 128 hashed upper bounds of its keys' newest versions, so
 that a prewrite of an index entry and the commit of a lock needed no seek. Wrong guess: seeks were 7% of a store, so it would save
@@ -56,6 +56,23 @@ an old timestamp, which no bound excludes. That does not justify a second copy o
 It may pay once delta has several levels, which these short runs never reached.
 
 **`HasReady`** allocates, and was 0.8% of a store. A replica now calls it only after Raft has had input. That is below the noise.
+
+## On a quiet host
+
+A 32-core AMD EPYC virtual machine that ran nothing else, with 5 million rows, 4 workers and 7,000 statements/s. Two series of three
+alternating runs, each the median of eight 1 s windows after 10 s.
+
+| | 3983302 | e1fa92c6, huge pages | 3983302 | **bb933eb3**, without them |
+|---|---|---|---|---|
+| CPU time (us) | 956, 911, 945 | 940, 932, 887 | 949, 861, 939 | 935, 940, 960 |
+| Read p50 (ms) | 1.35, 1.21, 1.33 | 1.33, 1.30, 1.20 | 1.30, 1.17, 1.33 | 1.37, 1.29, 1.32 |
+| Write p50 | 4.55, 4.20, 4.51 | 4.16, 3.96, 3.71 | 4.53, 4.00, 4.64 | 4.16, 4.04, 4.14 |
+| Read p99 | 4.2, 4.3, 4.5 | 6.9, 10.5, 5.5 | 4.2, 4.0, 4.1 | 4.4, 4.4, 4.4 |
+| Write p99 | 10.6, 10.5, 10.8 | 16.9, 20.2, 14.4 | 10.2, 9.6, 10.4 | 10.5, 10.1, 9.6 |
+
+Wrong guess: that a gain on one kind of virtual machine holds on another. Here huge pages saved nothing, and raised both p99s by 60%, which the
+noise of the shared host would have hidden. They shorten page walks far less if the host backs the guest with small pages, and a collapse may then
+wait for 512 faults in the host. Neither was verified, nor whether the p99 recovers once the heap has stopped growing.
 
 ## Switches that did not pay
 
@@ -71,7 +88,7 @@ One cluster, with the switch changing every second, six windows each. The latenc
 | No conflict check for index entries (unsafe) | 531 | 283 | 95 | 15.6 | 0.60, 1.71 | It only bounds the gain from those seeks. |
 | The urgent follower is the lowest store id | 523 | 288 | 94 | 16.2 | 0.50, 1.44 | It loads a few stores, and ignores which follower is slow. |
 
-Profile-guided optimization gave 838 and 989 us against 890 and 921, which decides nothing. It needs a second compilation of
+Profile-guided optimization gave 838 and 989 us against 890 and 921, and in the last two later pairs, with huge pages, 709 and 643 against 712 and 710. That decides nothing. It needs a second compilation of
 all dependencies, which took 6 CPU-minutes.
 
 Wrong guess: that commit notifications and their replies were still sent. [They were not](raft-coalescing.md), and messages and syncs
@@ -85,5 +102,5 @@ protocols: index entries without a Raft round of their own, which are half of al
 
 ## Hot rows
 
-`workload run --rate 6000 --duration 6s --updates-only --read-share 0 --connections 32` on a table of one row, with both clusters side by
+`workload run --rate 6000 --duration 6s --updates-only --read-share 0 --connections 32` on a table of one row, with huge pages and both clusters side by
 side on 22 busy cores. Both served the whole rate, so this does not compare their limits. The p50 was 3.50, 2.28 and 4.14 ms, against 4.02, 2.70 and 4.53 for 3983302.
