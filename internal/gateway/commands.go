@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"net"
 	"strings"
 	"time"
 
@@ -141,7 +143,8 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 	if connection.server.isDraining.Load() && !connection.session.IsInTransaction() {
 		return sqlerror.ServerShutdown.New("Server shutdown in progress")
 	}
-	tree := connection.session.ResolveNamed(statement).Tree
+	resolved := connection.session.ResolveNamed(statement)
+	tree := resolved.Tree
 	startTime, durationMetric := time.Now(), getDurationMetric(tree)
 	// The watchdog lets schema changes and commands run to their end.
 	switch tree.(type) {
@@ -171,7 +174,10 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 		connection.server.latencies[pacing.ClassWrite].RecordLatency(duration)
 	}
 	if err == nil {
-		writer.finishResult()
+		if writer.finishResult(); resolved.ReleasesConnection {
+			defer connection.close()
+			return cmp.Or(connection.flushOutput(), net.ErrClosed)
+		}
 		return nil
 	}
 	failureCount.Inc()

@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
-	"rangefill/internal/operator/sqlclient"
 )
 
 func TestKnownBugForwardedWriteFailsWithHomeGateway(t *testing.T) {
@@ -46,40 +44,4 @@ func TestKnownBugForwardedWriteFailsWithHomeGateway(t *testing.T) {
 	err := clientsByGateway[originIndex].Wait()
 	require.ErrorIs(t, err, mysql.ErrInvalidConn)
 	t.Skipf("expected failure on the surviving gateway: %v", err)
-}
-
-func TestKnownBugHavingRejectsGroupedName(t *testing.T) {
-	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}), "known")
-	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)")
-	_, err := queryText(t.Context(), fixture.getSession("a"),
-		"SELECT COUNT(*) FROM (SELECT 5 AS x) a, (SELECT id AS x, id AS y FROM t) b GROUP BY a.x, b.y HAVING x = 5")
-	require.EqualValues(t, 1052, sqlclient.GetErrorNumber(err), "%v", err)
-	t.Skipf("expected failure, where MySQL 8.4 returns no rows: %v", err)
-}
-
-// MySQL 8.4 executes each statement, which commits the transaction.
-func TestKnownBugRejectedStatementLeavesTransactionOpen(t *testing.T) {
-	fixture := newFixture(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}), "known")
-	runQuery := func(statement string) string {
-		text, err := queryText(t.Context(), fixture.getSession("a"), statement)
-		require.NoError(t, err, statement)
-		return text
-	}
-	runQuery("CREATE TABLE t (id INT PRIMARY KEY)")
-	for statement, arguments := range map[string][]any{
-		"ALTER TABLE t ORDER BY id":        nil,
-		"COMMIT RELEASE":                   nil,
-		"CREATE TABLE u AS SELECT ? AS id": {1},
-	} {
-		runQuery("BEGIN")
-		runQuery("INSERT INTO t VALUES (1)")
-		_, err := queryText(t.Context(), fixture.getSession("a"), statement, arguments...)
-		t.Logf("%s: %v", statement, err)
-		assert.Error(t, err, statement)
-		runQuery("INSERT INTO t VALUES (2)")
-		runQuery("ROLLBACK")
-		assert.Empty(t, runQuery("SELECT id FROM t"), statement)
-		runQuery("DELETE FROM t")
-	}
-	t.Skip("expected failure: ROLLBACK undoes the writes from before and after the rejected statement")
 }

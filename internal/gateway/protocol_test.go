@@ -50,6 +50,7 @@ var protocolTests = map[string]func(*fixture){
 	"large_results":         testLargeResults,
 	"multi_statements":      testMultiStatements,
 	"stock_client":          testStockClient,
+	"commit_release":        testCommitRelease,
 }
 
 func testLogins(fixture *fixture) {
@@ -285,4 +286,15 @@ func testLoginCollation(fixture *fixture) {
 		require.NoError(fixture, err)
 		assert.Equal(fixture, expected, actual, collation)
 	}
+}
+
+func testCommitRelease(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+	session := fixture.getSession("b")
+	for _, statement := range []string{"BEGIN", "INSERT INTO t VALUES (1)", "COMMIT NO RELEASE", "BEGIN", "INSERT INTO t VALUES (2)", "COMMIT WORK RELEASE"} {
+		_, err := session.ExecContext(fixture.Context(), statement)
+		require.NoError(fixture, err, statement)
+	}
+	require.Error(fixture, session.PingContext(fixture.Context()))
+	assert.Equal(fixture, "1 | 2", fixture.query("SELECT id FROM t"))
 }

@@ -30,3 +30,11 @@ That fix covered one check and two statements. Every other error that precedes a
 **A wrong guess.** We expected MySQL to refuse DDL after `START TRANSACTION READ ONLY`. It commits and runs the DDL. Here the transaction ends too, but the DDL still gets 1792, on which a program may rely.
 
 **Test.** `internal/gateway/testdata/failed_transaction_end.sql`, whose rows MySQL 8.4 also returned, and `failed_implicit_commit.sql`.
+
+## The three cases that remained
+
+`COMMIT RELEASE` and `AND CHAIN` were rejected, and so left the transaction open. They are implemented now.
+
+Valid MySQL DDL that the parser lacks gets 1064, and DDL can be rejected at prepare. We considered rolling back with 1213 whenever a statement with a DDL keyword
+has a syntax error. The parser cannot tell missing syntax from a typing error, so one typing error would discard an interactive user's transaction, which MySQL keeps.
+MySQL also leaves the transaction open after its own 1064 and after a failed prepare, and the status flags say so. Both cases are therefore deliberate, and in `docs/sql.md`.

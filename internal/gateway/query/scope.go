@@ -85,6 +85,11 @@ func (planner *planner) findInScope(names *scope, name *ast.ColName, isOuter boo
 	if names.clause == havingClause && !names.isInAggregate {
 		candidates := names.findCandidates(name)
 		if keys, _ := partitionSlice(candidates, func(candidate *column) bool { return block.keySlots.Contains(candidate.slot) }); len(keys) > 0 {
+			if named, _ := partitionSlice(keys, func(key *column) bool { return slices.Contains(block.namedKeys, key) }); len(named) > 0 {
+				keys = slices.DeleteFunc(keys, func(key *column) bool {
+					return !slices.Contains(named, key) && slices.ContainsFunc(block.namedKeys, func(other *column) bool { return other.slot == key.slot })
+				})
+			}
 			// The columns of a derived table share a slot if they select the same column, and GROUP BY may have named either.
 			if slices.ContainsFunc(names.columns, func(other *column) bool {
 				return other.slot == keys[0].slot && !strings.EqualFold(other.Name, keys[0].Name)

@@ -37,7 +37,9 @@ type block struct {
 
 	groupKeys []sql.Expression
 	// keySlots are the slots that are keys of GROUP BY.
-	keySlots   sql.ColSet
+	keySlots sql.ColSet
+	// namedKeys are the columns that GROUP BY names. Others can share their slots.
+	namedKeys  []*column
 	aggregates []*aggregate
 	// ungrouped are the columns that ONLY_FULL_GROUP_BY requires the keys to determine.
 	ungrouped []columnUse
@@ -168,6 +170,9 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	for _, key := range syntax.GroupBy {
 		block.groupKeys = append(block.groupKeys, planner.bindKey(names.enterClause(groupClause), key, nil))
 		block.keySlots.Add(getFieldSlot(block.groupKeys[len(block.groupKeys)-1]))
+		if name, isName := key.(*ast.ColName); isName {
+			block.namedKeys = append(block.namedKeys, names.findCandidates(name)...)
+		}
 	}
 	if syntax.Having != nil {
 		block.having = planner.appendConjuncts(nil, names.enterClause(havingClause), syntax.Having.Expr)

@@ -259,12 +259,8 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 	switch tree := statement.Tree.(type) {
 	case *ast.Begin:
 		return session.beginTransaction(ctx, tree, statement)
-	case *ast.Commit:
-		session.nextIsolation, session.nextTransactionIsReadOnly, session.aborted = "", nil, abortedTransaction{}
-		return session.commitTransaction(ctx)
-	case *ast.Rollback:
-		session.executeRollback()
-		return nil
+	case *ast.Commit, *ast.Rollback:
+		return session.endTransaction(ctx, statement)
 	case *ast.Savepoint:
 		if err := sqlparse.CheckIdentifier(tree.Identifier); err != nil {
 			return err

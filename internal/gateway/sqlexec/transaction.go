@@ -59,6 +59,23 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, sta
 	return nil
 }
 
+// endTransaction is COMMIT or ROLLBACK.
+func (session *Session) endTransaction(ctx *sql.Context, statement *sqlparse.Statement) (err error) {
+	isolation, isReadOnly := session.nextIsolation, session.nextTransactionIsReadOnly
+	if session.transaction != nil {
+		isolation, isReadOnly = session.isolation, new(session.isReadOnly)
+	}
+	if _, isCommit := statement.Tree.(*ast.Commit); isCommit {
+		err = session.commitTransaction(ctx)
+	}
+	if session.executeRollback(); err == nil && statement.ChainsTransaction {
+		session.nextIsolation, session.nextTransactionIsReadOnly = isolation, isReadOnly
+		session.releaseTableLocks()
+		session.openTransaction()
+	}
+	return err
+}
+
 func (session *Session) openTransaction() {
 	session.transaction, session.isReadOnly = session.executor.cluster.NewTransaction(false, nil), session.takeReadOnlyMode()
 	session.isolation, session.nextIsolation = cmp.Or(session.nextIsolation, session.settings.isolation), ""

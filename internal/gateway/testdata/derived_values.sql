@@ -72,3 +72,7 @@ SELECT INTERVAL 1 DAY + DATE '2024-01-01' > DATE '2024-01-01' => error 1235
 SELECT (INTERVAL 1 DAY + DATE '2024-01-01') > DATE '2024-01-01' => 1
 SET sql_mode = 'REAL_AS_FLOAT'
 SELECT CAST(1 / 3 AS REAL) => 0.333333
+
+-- b.x has the value of a key of GROUP BY, but only a.x is one.
+SELECT COUNT(*) FROM (SELECT 5 AS x) a, (SELECT id AS x, id AS y FROM o WHERE id = 3) b GROUP BY a.x, b.y HAVING x = 5 => 1
+SELECT COUNT(*) FROM (SELECT 5 AS x) a, (SELECT id AS x, id AS y FROM o) b GROUP BY a.x, b.x, b.y HAVING x = 5 => error 1052

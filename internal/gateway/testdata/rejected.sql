@@ -13,8 +13,6 @@ SET SESSION transaction_isolation = 'READ-UNCOMMITTED' => error 1231
 SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ
 SET auto_increment_increment = 2 => error 1231
 SET sql_safe_updates = 1 => error 1231
-COMMIT AND CHAIN => error 1235
-ROLLBACK RELEASE => error 1235
 FLUSH TABLES WITH READ LOCK ~> error
 CHECK TABLE t => error 1235
 ANALYZE TABLE t => error 1235

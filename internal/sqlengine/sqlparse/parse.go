@@ -39,6 +39,8 @@ type Statement struct {
 	VisibilityChanges []VisibilityChange
 	// UnlocksAccount is set for ALTER USER ... ACCOUNT UNLOCK, whose clause Tree lacks.
 	UnlocksAccount bool
+	// These are AND CHAIN and RELEASE of a COMMIT or ROLLBACK, which Tree lacks.
+	ChainsTransaction, ReleasesConnection bool
 	// Partitioning is nil unless a CREATE TABLE has that clause, which Text and Tree lack.
 	Partitioning  *Partitioning
 	isForwardable bool

@@ -32,8 +32,12 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		return 0, sqlerror.NewNotSupported("SET PASSWORD; use ALTER USER")
 	case source.matchesAt(0, "CREATE|ALTER", routines), source.matchesAt(0, "CREATE|ALTER", "DEFINER") && source.countMatches(routines) > 0:
 		return 0, sqlerror.NewNotSupported("triggers, stored routines and events")
-	case source.matchesAt(0, "COMMIT|ROLLBACK") && source.countMatches("AND", "CHAIN")+source.countMatches("COMMIT|ROLLBACK|WORK|CHAIN", "RELEASE") > 0:
-		return 0, sqlerror.NewNotSupported("AND CHAIN and RELEASE")
+	case source.matchesAt(0, "COMMIT|ROLLBACK"):
+		statement.ChainsTransaction = source.countMatches("AND", "CHAIN") > 0
+		statement.ReleasesConnection = source.countMatches("COMMIT|ROLLBACK|WORK|CHAIN", "RELEASE") > 0
+		if statement.ChainsTransaction && statement.ReleasesConnection {
+			return 0, sqlerror.Syntax.New("syntax error: RELEASE after AND CHAIN")
+		}
 	case source.matchesAt(0, "ALTER", "TABLE") && source.countMatches("PARTITION", "BY") > 0:
 		return 0, errUnsupportedPartitioning
 	case source.matchesAt(0, "ALTER", "TABLE"), source.matchesAt(0, "CREATE|DROP", "INDEX"), source.matchesAt(0, "CREATE", "UNIQUE|FULLTEXT|SPATIAL", "INDEX"):
