@@ -23,13 +23,13 @@ RACE_TEST = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 $(TEST) -race -
 
 # Packages that start clusters of processes run one at a time.
 PROCESS_TESTS = $(shell go list -tags $(TAGS) -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/localcluster/ {print $$1}')
-UNIT_TESTS = $(filter-out $(PROCESS_TESTS),$(shell go list -tags $(TAGS) ./...))
+UNIT_TESTS = $(filter-out $(PROCESS_TESTS) rangefill/test/simulation,$(shell go list -tags $(TAGS) ./...))
 # Compiling the SQL engine a second time takes minutes, so only `make test-race` does.
 SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.Deps}}' ./... | awk '/go-mysql-server/ {sub(/\.test$$/, "", $$1); print $$1}')
 # These tests have one goroutine, and the race detector would only slow them.
 MODEL_TEST := EngineMatchesReference
 
-.PHONY: build demo test lint test-unit test-process test-race chaos simulate bench-peers bench-plans generate clean
+.PHONY: build demo test lint test-unit test-process test-deterministic test-models test-race chaos simulate bench-peers bench-plans generate clean
 
 build:
 	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
@@ -37,7 +37,9 @@ build:
 demo: build
 	bin/rangefill demo
 
-test: lint test-unit test-process
+# The tests on processes mostly wait, so the deterministic checks use the idle cores meanwhile.
+test: test-unit
+	@$(MAKE) --no-print-directory --jobs 2 test-process test-deterministic
 	@for program in mariadb mariadb-dump chromium python3; do command -v $$program >/dev/null || \
 		echo "skipped the tests that need $$program; .ci/run installs it"; done
 	@[ -n "$$RANGEFILL_MYSQLD" ] || echo "skipped the comparisons with MySQL 8.4; install micromamba or set RANGEFILL_MYSQLD"
@@ -52,10 +54,16 @@ lint: $(LINT) $(RUFF)
 
 test-unit: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))
-	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
 	GODEBUG=cpu.avx2=off CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 ./internal/encoding/block ./internal/jobs/sortrun
 	@CGO_ENABLED=0 $(TEST) -tags $(TAGS) $(filter $(SQL_ENGINE_USERS),$(UNIT_TESTS))
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject ./internal/platform/faults
+
+test-deterministic:
+	@nice -n 19 $(MAKE) --no-print-directory lint test-models
+
+test-models:
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS) ./test/simulation
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -run Safeguard ./test/simulation
 
 test-process: build $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
