@@ -52,7 +52,7 @@ func testUpsertSkipsExistingValue(fixture *fixture) {
 				// Such a table has no spare values, so only an outdated counter repeats one.
 				table, err := catalog.New(concurrency.System, meta.KV, meta).GetTable(fixture.Context(), fixture.database, "t")
 				require.NoError(fixture, err)
-				_, err = meta.KV.Commit(fixture.Context(), nil, metakv.Put(catalog.MakeSequenceKey(table.KeyspaceId, 0), metakv.EncodeNumber(101)))
+				_, err = meta.KV.Commit(fixture.Context(), nil, metakv.Put(catalog.MakeSequenceKey(table.Table, 0), metakv.EncodeNumber(101)))
 				require.NoError(fixture, err)
 			}
 			fixture.execute(upsert)

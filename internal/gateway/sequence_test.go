@@ -67,7 +67,7 @@ func testCounterIsPublishedWithTable(fixture *fixture) {
 	meta := clustertest.ConnectMeta(fixture, fixture.cluster)
 	table, err := catalog.New(concurrency.System, meta.KV, meta).GetTable(fixture.Context(), fixture.database, "t")
 	require.NoError(fixture, err)
-	counter, err := meta.KV.Get(fixture.Context(), catalog.MakeSequenceKey(table.KeyspaceId, 0))
+	counter, err := meta.KV.Get(fixture.Context(), catalog.MakeSequenceKey(table.Table, 0))
 	require.NoError(fixture, err)
 	require.Equal(fixture, table.Revision, counter.CreateRevision)
 	fixture.execute("INSERT INTO t VALUES ()")

@@ -45,10 +45,14 @@ func (cluster *Cluster) CheckReplicas(ctx context.Context, tableName string) (Re
 	}
 	defer release()
 
+	codec, err := rowcodec.NewTable(table)
+	if err != nil {
+		return ReplicaReport{}, err
+	}
 	var encoders []*rowcodec.IndexEncoder
 	for _, index := range table.Indexes {
 		if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
-			encoder, err := rowcodec.NewIndexEncoder(table, index)
+			encoder, err := codec.NewIndexEncoder(index)
 			if err != nil {
 				return ReplicaReport{}, err
 			}
@@ -57,9 +61,9 @@ func (cluster *Cluster) CheckReplicas(ctx context.Context, tableName string) (Re
 	}
 	expectedEntries := make([][][]byte, len(encoders))
 	var fields [][]byte
-	err = scanner.scanKeyspace(ctx, table.KeyspaceId, len(table.Columns), func(row storedRow) (err error) {
+	err = scanner.scanKeyspace(ctx, table.KeyspaceId, table.CountFields(), func(row storedRow) (err error) {
 		scanner.report.RowCount++
-		fields, err = keys.SplitTuple(fields[:0], row.tuple)
+		fields, err = codec.SplitTuple(fields, row.tuple)
 		for position := 0; position < len(encoders) && err == nil; position++ {
 			// The build uses the vectorized encoder; this is the row-at-a-time one.
 			var entry []byte

@@ -83,7 +83,8 @@ func (world *world) compareReplicas(ctx context.Context, descriptor *pb.RangeDes
 			continue
 		}
 		response, err := world.client.transport.ChecksumRanges(ctx, member.StoreId, &pb.ChecksumRangesRequest{
-			Spans: []*pb.RangeSpan{{Header: descriptor.MakeHeader(), Span: descriptor.Span}}, Timestamp: timestamp,
+			TrimsTuples: true,
+			Spans:       []*pb.RangeSpan{{Header: descriptor.MakeHeader(), Span: descriptor.Span}}, Timestamp: timestamp,
 		})
 		if err == nil {
 			err = response.Checksums[0].Error.AsError()

@@ -10,14 +10,17 @@ import (
 )
 
 // MakeSequenceKey returns the etcd key of the first value of a column that no gateway has reserved.
-func MakeSequenceKey(keyspaceID uint32, columnIndex int) string {
-	return fmt.Sprint(MakeSequencePrefix(keyspaceID), columnIndex)
+func MakeSequenceKey(table *pb.Table, columnIndex int) string {
+	return fmt.Sprint(MakeSequencePrefix(table.KeyspaceId), table.GetFieldIndex(columnIndex))
 }
 
 // makeAutoIncrementKey returns false if table has no AUTO_INCREMENT column.
 func makeAutoIncrementKey(table *pb.Table) (key string, hasColumn bool) {
 	columnIndex := slices.IndexFunc(table.Columns, (*pb.Column).GetIsAutoIncrement)
-	return MakeSequenceKey(table.KeyspaceId, columnIndex), columnIndex >= 0
+	if columnIndex < 0 {
+		return "", false
+	}
+	return MakeSequenceKey(table, columnIndex), true
 }
 
 // GetAutoIncrement returns the counter of the table's AUTO_INCREMENT column, or 0 if there is none.

@@ -327,10 +327,11 @@ func (catalog *Catalog) withEmptyKeyspaces(ctx context.Context, definition *pb.T
 	return use(table, session.GetLease())
 }
 
-// CopyWithCurrentEncodings returns definition with the key encodings of new keyspaces.
+// CopyWithCurrentEncodings returns definition with the key encodings and the tuples of new, empty keyspaces.
 func CopyWithCurrentEncodings(definition *pb.Table) *pb.Table {
 	table := definition.CloneVT()
-	table.PrimaryKeyEncoding = pb.CurrentKeyEncoding
+	table.ResetFields()
+	table.PrimaryKeyEncoding, table.SequenceId, table.MinAutoIncrement = pb.CurrentKeyEncoding, 0, 0
 	for _, index := range table.Indexes {
 		index.Encoding = chooseEncoding(table, index)
 	}

@@ -33,3 +33,9 @@ var ImportJob = Feature{Name: "an import", MinVersion: 6}
 
 // ForwardedUploads is pb.PutFileRequest.ForwardStoreIds.
 var ForwardedUploads = Feature{Name: "an upload that a store forwards", MinVersion: 6}
+
+// TableChanges covers switches, pb.JobKind_JOB_KIND_TABLE_CHANGE, and the fields of pb.Table and pb.Column that they set.
+var TableChanges = Feature{Name: "a change of columns, constraints or table options", MinVersion: 6}
+
+// GeneratedColumns is pb.Column.GenerationExpression.
+var GeneratedColumns = Feature{Name: "a generated column", MinVersion: 6}

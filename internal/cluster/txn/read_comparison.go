@@ -29,13 +29,13 @@ func (record *ReadRecord) isMatch(value []byte) bool {
 }
 
 func (record *ReadRecord) hasEqualFields(leftTuple, rightTuple []byte) bool {
-	if isEqual := bytes.Equal(leftTuple, rightTuple); isEqual || record.FieldIndexes == nil {
+	if isEqual := bytes.Equal(keys.TrimTuple(leftTuple), keys.TrimTuple(rightTuple)); isEqual || record.FieldIndexes == nil {
 		return isEqual
 	}
 	left, leftErr := keys.SplitTuple(nil, leftTuple)
 	right, rightErr := keys.SplitTuple(nil, rightTuple)
 	return leftErr == nil && rightErr == nil && !slices.ContainsFunc(record.FieldIndexes, func(index int) bool {
-		return index >= min(len(left), len(right)) || !isEqualField(left[index], right[index])
+		return !isEqualField(keys.GetField(left, index), keys.GetField(right, index))
 	})
 }
 

@@ -75,9 +75,10 @@ func (transaction *Transaction) GetReadSetBytes() int {
 
 func hashPairs(hasher hash.Hash, pairs []*pb.KeyValue) {
 	for _, pair := range pairs {
-		hasher.Write(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(pair.Key))), uint64(len(pair.Value))))
+		value := keys.TrimTuple(pair.Value)
+		hasher.Write(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(pair.Key))), uint64(len(value))))
 		hasher.Write(pair.Key)
-		hasher.Write(pair.Value)
+		hasher.Write(value)
 	}
 }
 

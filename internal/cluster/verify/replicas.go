@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/txn"
@@ -72,9 +73,14 @@ func CheckReplicas(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...
 	check := &replicaCheck{kv: kvclient.Connect(meta), attemptCounts: map[string]int{}, report: &ReplicaReport{
 		MismatchedRanges: []RangeChecksums{}, IncompleteRanges: []RangeChecksums{},
 	}}
+	// Delete with clusterversion.Previous, whose stores never trim.
+	var err error
+	if check.trimsTuples, err = catalog.New(concurrency.System, meta.KV, meta).IsFeatureEnabled(ctx, clusterversion.TableChanges); err != nil {
+		return nil, err
+	}
 	check.batchSlots = make(chan struct{}, checksumParallelism)
 	report := check.report
-	err := WithSnapshot(ctx, meta, check.kv, func(snapshot *txn.Transaction) error {
+	err = WithSnapshot(ctx, meta, check.kv, func(snapshot *txn.Transaction) error {
 		report.Timestamp = snapshot.GetStartTimestamp()
 		group, ctx := concurrency.NewGroup(ctx, concurrency.System, checksumParallelism)
 		for _, keyspaceID := range keyspaceIDs {
@@ -109,7 +115,8 @@ type replicaCheck struct {
 	// attemptCounts counts the retries by start key.
 	attemptCounts map[string]int
 	// batchSlots limits the concurrent batches of all keyspaces.
-	batchSlots chan struct{}
+	batchSlots  chan struct{}
+	trimsTuples bool
 }
 
 // compareKeyspace succeeds if the keyspace is dropped meanwhile.
@@ -152,7 +159,8 @@ func (check *replicaCheck) compareBatch(ctx context.Context, batch kvclient.Batc
 	for storeID, pieces := range piecesByStore {
 		group.Go(func() {
 			checksums, err := check.kv.ChecksumRanges(ctx, storeID, &pb.ChecksumRangesRequest{
-				Timestamp: check.report.Timestamp, Spans: kvclient.Batch{Pieces: pieces}.MakeRangeSpans(),
+				TrimsTuples: check.trimsTuples,
+				Timestamp:   check.report.Timestamp, Spans: kvclient.Batch{Pieces: pieces}.MakeRangeSpans(),
 			})
 			check.mutex.Lock()
 			defer check.mutex.Unlock()

@@ -166,6 +166,18 @@ func encodeBlock(destination []byte, rows *Rows, options encodeOptions) []byte {
 	return destination
 }
 
+// MakeNullColumn returns a column of rowCount NULL values.
+func MakeNullColumn(rowCount int) Column {
+	var values Vector
+	for range rowCount {
+		values.Append(nil)
+	}
+	codec := codecPool.Get().(*columnCodec)
+	defer codecPool.Put(codec)
+	payload := codec.encodeColumn(nil, &values)
+	return Column{computeChecksum(rowCount, payload), payload}
+}
+
 // Decode replaces the contents of rows with the block's. The result does not alias data.
 func Decode(rows *Rows, data []byte) error {
 	return useLayout(data, func(layout *Layout) error {

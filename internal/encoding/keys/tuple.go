@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 )
@@ -30,4 +31,16 @@ func SplitTuple(fields [][]byte, tuple []byte) ([][]byte, error) {
 		tuple = tuple[tag-1:]
 	}
 	return fields, nil
+}
+
+// TrimTuple returns bytes that are equal for two tuples exactly if they differ only in trailing NULL fields, which a
+// compaction may add. The result need not be a tuple.
+func TrimTuple(tuple []byte) []byte { return bytes.TrimRight(tuple, "\x00") }
+
+// GetField returns a field of a row, or NULL if the row is older than the field and ends before it.
+func GetField(fields [][]byte, fieldIndex int) []byte {
+	if fieldIndex < len(fields) {
+		return fields[fieldIndex]
+	}
+	return nil
 }

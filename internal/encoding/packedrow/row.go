@@ -170,15 +170,12 @@ func (row *Row) AppendTuple(destination []byte) []byte {
 	return destination
 }
 
-// SelectFields appends the given fields of a whole row to selected.
-func (row *Row) SelectFields(selected [][]byte, fieldIndexes []uint32) ([][]byte, error) {
+// SelectFields appends the given fields of a whole row to selected. Those after its end are NULL.
+func (row *Row) SelectFields(selected [][]byte, fieldIndexes []uint32) [][]byte {
 	for _, index := range fieldIndexes {
-		if !row.IsSet(int(index)) {
-			return nil, fmt.Errorf("the row has no field_index=%d", index)
-		}
-		selected = append(selected, row.Fields[index])
+		selected = append(selected, keys.GetField(row.Fields, int(index)))
 	}
-	return selected, nil
+	return selected
 }
 
 // ValidatePatch checks that head is a patch without groups.

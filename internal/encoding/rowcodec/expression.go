@@ -35,8 +35,10 @@ type compiledExpression struct {
 	// hasFunction is set if the expression has any operation but +, - and *, or a NULL.
 	hasFunction bool
 	// isStrict makes a warning an error, as in an INSERT.
-	isStrict      bool
-	columnIndexes []uint32
+	isStrict bool
+	// assignedColumn, unless nil, converts the values.
+	assignedColumn *Column
+	columnIndexes  []uint32
 	// evaluators holds *evaluator values; the engine's expressions cache state and cannot be shared.
 	evaluators sync.Pool
 }
@@ -58,19 +60,7 @@ func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*com
 		return nil, nil, err
 	}
 	compiled := &compiledExpression{table: table, text: text, encoding: encoding}
-	sql.Inspect(first.ctx, first.root, func(_ *sql.Context, node sql.Expression) bool {
-		if field, ok := node.(*expression.GetField); ok {
-			compiled.columnIndexes = append(compiled.columnIndexes, uint32(field.Index()))
-		} else if call, isCall := node.(sql.FunctionExpression); isCall {
-			compiled.hasFunction = compiled.hasFunction || !slices.Contains([]string{"+", "-", "*"}, call.FunctionName())
-		} else if literal, isLiteral := node.(*expression.Literal); !isLiteral || literal.Value() == nil {
-			compiled.hasFunction = true
-		}
-		return true
-	})
-	if len(compiled.columnIndexes) == 0 {
-		return nil, nil, fmt.Errorf("index expression %s refers to no column", text)
-	}
+	compiled.inspectNodes(first)
 	valueType := first.root.Type(first.ctx)
 	switch {
 	// A result can be longer or wider than the type that the engine infers.
@@ -101,6 +91,20 @@ func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*com
 		compiled.hasOutdatedSign = types.IsUnsigned(current.root.Type(current.ctx)) && transform.InspectExpr(first.ctx, first.root, scalarv1.IsSignedArithmetic)
 	}
 	return compiled, column, err
+}
+
+// inspectNodes sets columnIndexes and hasFunction.
+func (compiled *compiledExpression) inspectNodes(first *evaluator) {
+	sql.Inspect(first.ctx, first.root, func(_ *sql.Context, node sql.Expression) bool {
+		if field, ok := node.(*expression.GetField); ok {
+			compiled.columnIndexes = append(compiled.columnIndexes, uint32(field.Index()))
+		} else if call, isCall := node.(sql.FunctionExpression); isCall {
+			compiled.hasFunction = compiled.hasFunction || !slices.Contains([]string{"+", "-", "*"}, call.FunctionName())
+		} else if literal, isLiteral := node.(*expression.Literal); !isLiteral || literal.Value() == nil {
+			compiled.hasFunction = true
+		}
+		return true
+	})
 }
 
 // SetLiteralCollation gives a session's literals DefaultCollation. The engine would compare them as bytes.
@@ -136,6 +140,9 @@ func (compiled *compiledExpression) acquireEvaluator() (*evaluator, error) {
 	if err == nil && compiled.isStrict {
 		current.ctx = scalar.WithDefaultSettings(current.ctx)
 	}
+	if column := compiled.assignedColumn; err == nil && column != nil {
+		current.root, err = scalar.NewAssignment(current.ctx, current.root, column.Descriptor.Name, column.Type)
+	}
 	return current, err
 }
 
@@ -149,7 +156,7 @@ func (compiled *compiledExpression) evaluateBlock(current *evaluator, limits eva
 	current.fields.Reset()
 	fields, buffer := make([][]byte, len(compiled.table.Columns)), make([]byte, 0, 256)
 	for row := range rows.Len() {
-		for position, columnIndex := range rows.fieldIndexes {
+		for position, columnIndex := range rows.columnIndexes {
 			fields[columnIndex] = rows.Fields[position].At(row)
 		}
 		field, err := compiled.appendValue(buffer, current, &limits, fields, result)

@@ -1,9 +1,11 @@
 // Package rowcodec converts between the SQL engine's values and rows, and computes the keys of a row.
 //
-// A row is a tuple (keys.AppendField) with one field per column. Package keycodec defines the bytes of keys.
+// A row is a tuple (keys.AppendField) with one field for each column that its keyspace has ever had. In memory, its
+// fields are indexed by column. Package keycodec defines the bytes of keys.
 //
 // Invariants:
 //   - Integer, float, enum and time fields are FixedFieldBytes long, and ordered like their values.
+//   - A tuple means the same with and without trailing NULL fields, so stores need not tell absent from NULL.
 //   - field.go and decimal.go define the bytes of fields, and do not import the SQL engine.
 //   - The stored bytes in testdata/ never change.
 //   - Table, Column, KeyPart and IndexEncoder are immutable and safe for concurrent use.

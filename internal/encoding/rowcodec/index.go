@@ -20,9 +20,9 @@ type IndexEncoder struct {
 
 	table *Table
 	// entryParts are Parts followed by the parts of the primary key.
-	entryParts   []*KeyPart
-	fieldIndexes []uint32
-	limits       evaluationLimits
+	entryParts    []*KeyPart
+	columnIndexes []uint32
+	limits        evaluationLimits
 }
 
 // NewIndexEncoder returns the encoder of an index on table.
@@ -46,22 +46,27 @@ func (table *Table) NewIndexEncoder(index *pb.Index) (*IndexEncoder, error) {
 	})
 	for partIndex, part := range encoder.entryParts {
 		if part.expression != nil {
-			encoder.fieldIndexes = append(encoder.fieldIndexes, part.expression.columnIndexes...)
+			encoder.columnIndexes = append(encoder.columnIndexes, part.expression.columnIndexes...)
 		} else if partIndex < len(parts) || !part.IsOrderedByBytes() {
-			encoder.fieldIndexes = append(encoder.fieldIndexes, part.Descriptor.ColumnIndex)
+			encoder.columnIndexes = append(encoder.columnIndexes, part.Descriptor.ColumnIndex)
 		}
 	}
-	slices.Sort(encoder.fieldIndexes)
-	encoder.fieldIndexes = slices.Compact(encoder.fieldIndexes)
+	slices.Sort(encoder.columnIndexes)
+	encoder.columnIndexes = slices.Compact(encoder.columnIndexes)
 	return encoder, nil
 }
 
-// GetFieldIndexes returns, in ascending order, the columns from which entries are computed in
+// GetColumnIndexes returns, in ascending order, the columns from which entries are computed in
 // addition to the row key. The caller must not modify the result.
-func (encoder *IndexEncoder) GetFieldIndexes() []uint32 { return encoder.fieldIndexes }
+func (encoder *IndexEncoder) GetColumnIndexes() []uint32 { return encoder.columnIndexes }
+
+// NewProjection returns the projection of GetColumnIndexes.
+func (encoder *IndexEncoder) NewProjection() *Projection {
+	return encoder.table.NewProjection(encoder.columnIndexes)
+}
 
 // AppendEntry appends the entry of one row. fields is indexed by column; only those of
-// GetFieldIndexes are read. An error is permanent for that row: the entry is too large
+// GetColumnIndexes are read. An error is permanent for that row: the entry is too large
 // (*SizeError), an expression fails, or a field is corrupt.
 func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]byte) ([]byte, error) {
 	var buffer [stackPartCount][]byte
@@ -89,21 +94,21 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 }
 
 // AppendEntries appends the entry of each row, in row order. rows.Fields[i] holds column
-// GetFieldIndexes()[i]. Only expression parts allocate per row. Errors are those of AppendEntry.
+// GetColumnIndexes()[i]. Only expression parts allocate per row. Errors are those of AppendEntry.
 func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
 	if rows.Len() == 0 {
 		return nil
 	}
-	if len(rows.Fields) != len(encoder.fieldIndexes) {
-		return fmt.Errorf("index %s: field_count=%d, expected %d", encoder.Descriptor.Name, len(rows.Fields), len(encoder.fieldIndexes))
+	if len(rows.Fields) != len(encoder.columnIndexes) {
+		return fmt.Errorf("index %s: field_count=%d, expected %d", encoder.Descriptor.Name, len(rows.Fields), len(encoder.columnIndexes))
 	}
-	if encoder.appendColumnEntries(entries, projectedRows{rows, encoder.fieldIndexes}) {
+	if encoder.appendColumnEntries(entries, projectedRows{rows, encoder.columnIndexes}) {
 		return nil
 	}
 	var entry []byte
 	fields := make([][]byte, len(encoder.table.Columns))
 	for row := range rows.Len() {
-		for position, columnIndex := range encoder.fieldIndexes {
+		for position, columnIndex := range encoder.columnIndexes {
 			fields[columnIndex] = rows.Fields[position].At(row)
 		}
 		var err error

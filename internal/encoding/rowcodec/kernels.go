@@ -18,15 +18,15 @@ import (
 	"rangefill/internal/platform/simd"
 )
 
-// projectedRows holds the column fieldIndexes[i] in Fields[i].
+// projectedRows holds the column columnIndexes[i] in Fields[i].
 type projectedRows struct {
 	*block.Rows
-	fieldIndexes []uint32
+	columnIndexes []uint32
 }
 
 // findColumn returns nil for a column that was not read.
 func (rows projectedRows) findColumn(columnIndex uint32) *block.Vector {
-	if position, isRead := slices.BinarySearch(rows.fieldIndexes, columnIndex); isRead {
+	if position, isRead := slices.BinarySearch(rows.columnIndexes, columnIndex); isRead {
 		return &rows.Fields[position]
 	}
 	return nil

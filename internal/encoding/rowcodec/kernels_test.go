@@ -36,7 +36,7 @@ func TestBlockEvaluationEqualsRowEvaluation(t *testing.T) {
 				hasFailed := false
 				for range rapid.IntRange(1, 3).Draw(t, "rowCount") {
 					fields := make([][]byte, len(table.Columns))
-					for _, columnIndex := range encoder.GetFieldIndexes() {
+					for _, columnIndex := range encoder.GetColumnIndexes() {
 						if rapid.IntRange(0, 9).Draw(t, "nullChance") != 5 {
 							fields[columnIndex], err = table.Columns[columnIndex].AppendField(current.ctx, nil, generators[columnIndex].Draw(t, "value"))
 							require.NoError(t, err)
@@ -46,7 +46,7 @@ func TestBlockEvaluationEqualsRowEvaluation(t *testing.T) {
 					expected, hasFailed = append(expected, field), hasFailed || err != nil
 					appendProjectedRow(&rows, encoder, []byte{}, fields)
 				}
-				actual := part.expression.evaluateBlock(current, encoder.limits, projectedRows{&rows, encoder.fieldIndexes}, part.Column)
+				actual := part.expression.evaluateBlock(current, encoder.limits, projectedRows{&rows, encoder.columnIndexes}, part.Column)
 				require.Equal(t, hasFailed, actual == nil)
 				for row := 0; row < rows.Len() && !hasFailed; row++ {
 					require.Equal(t, expected[row], actual.At(row))

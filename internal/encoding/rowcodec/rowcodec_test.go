@@ -138,7 +138,7 @@ func TestNegativeZeroEqualsZero(t *testing.T) {
 func TestPrefixAndExpressionParts(t *testing.T) {
 	table := makeTable(t, "bigint", "varchar(20) collate utf8mb4_0900_ai_ci", "varchar(20)")
 	encoder := makeEncoder(t, table, &pb.KeyPart{ColumnIndex: 1, PrefixLength: 2}, &pb.KeyPart{Expression: "lower(C2)"})
-	require.Equal(t, []uint32{1, 2}, encoder.GetFieldIndexes())
+	require.Equal(t, []uint32{1, 2}, encoder.GetColumnIndexes())
 	require.False(t, encoder.IsCovered(1) || encoder.IsCovered(2))
 
 	_, _, first := encodeRow(t, encoder, 1, "Äbc", "Mail")

@@ -3,9 +3,9 @@ package rowcodec
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"rangefill/internal/encoding/keycodec"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -26,6 +26,10 @@ type Table struct {
 	Columns    []*Column
 	PrimaryKey []*KeyPart
 	Keyspace   *keycodec.Keyspace
+	// generated has the generated columns in ascending order. Each reads only earlier ones of them.
+	generated []computedColumn
+	// hasPlainTuples is set if field i of a tuple is the value of column i.
+	hasPlainTuples bool
 }
 
 // NewTable returns the codec of a table version.
@@ -38,7 +42,12 @@ func NewTable(descriptor *pb.Table) (*Table, error) {
 		}
 		table.Columns = append(table.Columns, column)
 	}
-	var err error
+	table.hasPlainTuples = descriptor.FieldCount == 0 &&
+		!slices.ContainsFunc(descriptor.Columns, func(column *pb.Column) bool { return column.MissingValue != nil || column.IsVirtual })
+	err := table.compileGeneratedColumns()
+	if err != nil {
+		return nil, err
+	}
 	table.PrimaryKey, err = table.makeKeyParts(&pb.Index{Parts: descriptor.PrimaryKey, IsUnique: true, Encoding: descriptor.PrimaryKeyEncoding})
 	table.Keyspace = keycodec.NewKeyspace(keycodec.KeyFormat{
 		KeyspaceID: descriptor.KeyspaceId, ShardCount: descriptor.ShardCount, IsUnique: true, Parts: listCodecs(table.PrimaryKey),
@@ -46,7 +55,7 @@ func NewTable(descriptor *pb.Table) (*Table, error) {
 	return table, err
 }
 
-// EncodeFields converts one value per column to fields.
+// EncodeFields converts one value per column to fields. It computes the generated columns, also in values.
 func (table *Table) EncodeFields(ctx context.Context, values []any) ([][]byte, error) {
 	if len(values) < len(table.Columns) {
 		return nil, fmt.Errorf("row has %d values, expected %d", len(values), len(table.Columns))
@@ -54,7 +63,7 @@ func (table *Table) EncodeFields(ctx context.Context, values []any) ([][]byte, e
 	fields := make([][]byte, len(table.Columns))
 	buffer := make([]byte, 0, FixedFieldBytes*len(fields))
 	for index, column := range table.Columns {
-		if values[index] == nil {
+		if values[index] == nil || column.Descriptor.IsGenerated() {
 			continue
 		}
 		start := len(buffer)
@@ -64,30 +73,5 @@ func (table *Table) EncodeFields(ctx context.Context, values []any) ([][]byte, e
 		}
 		fields[index] = buffer[start:len(buffer):len(buffer)]
 	}
-	return fields, nil
-}
-
-// MakeTuple returns the stored value of a row, or a *SizeError.
-func (table *Table) MakeTuple(fields [][]byte) ([]byte, error) {
-	capacity := 2 * len(fields)
-	for _, field := range fields {
-		capacity += len(field)
-	}
-	tuple := make([]byte, 0, capacity)
-	for _, field := range fields {
-		tuple = keys.AppendField(tuple, field)
-	}
-	if len(tuple) > keys.MaxValueBytes {
-		return nil, &SizeError{"row of table " + table.Descriptor.Name, len(tuple), keys.MaxValueBytes}
-	}
-	return tuple, nil
-}
-
-// SplitTuple is the inverse of MakeTuple. It overwrites fields, and the result aliases tuple.
-func (table *Table) SplitTuple(fields [][]byte, tuple []byte) ([][]byte, error) {
-	fields, err := keys.SplitTuple(fields[:0], tuple)
-	if err == nil && len(fields) != len(table.Columns) {
-		err = fmt.Errorf("corrupt row of table %s: field_count=%d, expected %d", table.Descriptor.Name, len(fields), len(table.Columns))
-	}
-	return fields, err
+	return fields, table.GenerateColumns(fields, values)
 }

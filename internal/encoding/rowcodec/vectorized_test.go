@@ -16,10 +16,10 @@ import (
 
 func appendProjectedRow(rows *block.Rows, encoder *IndexEncoder, rowKey []byte, fields [][]byte) {
 	if rows.Fields == nil {
-		rows.Fields = make([]block.Vector, len(encoder.GetFieldIndexes()))
+		rows.Fields = make([]block.Vector, len(encoder.GetColumnIndexes()))
 	}
 	rows.Keys.Append(rowKey)
-	for position, columnIndex := range encoder.GetFieldIndexes() {
+	for position, columnIndex := range encoder.GetColumnIndexes() {
 		rows.Fields[position].Append(fields[columnIndex])
 	}
 }

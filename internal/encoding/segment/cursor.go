@@ -223,6 +223,11 @@ func (cursor *Cursor) copyColumns(fieldIndexes []uint32) error {
 		if position > 0 {
 			column = cursor.blocks.reader.findColumn(fieldIndexes[position-1])
 		}
+		if column >= len(layout.Columns) {
+			// The block is older than the field.
+			projected.Columns = append(projected.Columns, block.MakeNullColumn(layout.RowCount))
+			continue
+		}
 		err := cursor.blocks.loadColumn(column)
 		if err == nil {
 			err = layout.VerifyColumn(column)
@@ -245,12 +250,10 @@ func (cursor *Cursor) unpackColumns(row *packedrow.Row, fieldIndexes []uint32) e
 	var fields [][]byte
 	for cursor.row = range blockKeys.Len() {
 		row.Reset()
-		if err = cursor.MergeRow(row); err == nil {
-			fields, err = row.SelectFields(fields[:0], fieldIndexes)
-		}
-		if err != nil {
+		if err = cursor.MergeRow(row); err != nil {
 			return err
 		}
+		fields = row.SelectFields(fields[:0], fieldIndexes)
 		cursor.projectedRows.AppendRow(blockKeys.At(cursor.row), fields)
 	}
 	cursor.encoded = block.Encode(cursor.encoded[:0], &cursor.projectedRows)

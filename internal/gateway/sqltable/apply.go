@@ -145,12 +145,13 @@ func (editor *editor) writeRow(change *rowChange) error {
 	if change.before == nil {
 		return transaction.started.PutNewRow(change.rowKey, tuple)
 	}
-	return transaction.started.Update(change.rowKey, tuple, change.before, change.after)
+	codec := editor.schema.Codec
+	return transaction.started.Update(change.rowKey, tuple, codec.ListStoredFields(change.before), codec.ListStoredFields(change.after))
 }
 
 // writeEntries maintains one index for one change, and appends the unique check that it needs.
 func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, key *accesspath.Key, change *rowChange) ([]uniqueCheck, error) {
-	if change.before != nil && change.after != nil && hasEqualFields(change.before, change.after, key.Encoder.GetFieldIndexes()) {
+	if change.before != nil && change.after != nil && hasEqualFields(change.before, change.after, key.Encoder.GetColumnIndexes()) {
 		return checks, nil
 	}
 	transaction := editor.statement.transaction.started

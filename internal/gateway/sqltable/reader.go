@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keycodec"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
@@ -64,6 +65,7 @@ type Reader struct {
 	rowKeys, tuples [][]byte
 	batchSize       int
 	fields          [][]byte
+	virtualColumns  rowcodec.VirtualColumns
 
 	// scanBytes and tupleBytes are the sizes of the current batches.
 	scanBytes, tupleBytes int
@@ -112,6 +114,7 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		statement: statement, table: table, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,
 		view: statement.getView(table), record: statement.getReadRecord(table, path.Path, options),
 		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
+		virtualColumns: rowcodec.SelectVirtualColumns(table.schema.Codec, options.ColumnIndexes),
 		// The locks of an autocommit query would be released at once.
 		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
 	}
@@ -193,7 +196,7 @@ func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err
 	}
 	readRowCount.Inc()
 	if len(reader.options.ColumnIndexes) > 0 {
-		reader.fields, err = reader.table.schema.Codec.SplitTuple(reader.fields, tuple)
+		reader.fields, err = reader.table.schema.Codec.SplitColumns(reader.fields, tuple, reader.virtualColumns)
 	}
 	return rowKey, tuple, err
 }

@@ -104,7 +104,7 @@ func (schema *Schema) getSearchRank(key *accesspath.Key) (rank int) {
 	if slices.ContainsFunc(key.GetDeclaredParts(), (*rowcodec.KeyPart).IsExpression) {
 		rank += expressionRank
 	}
-	if slices.ContainsFunc(key.Encoder.GetFieldIndexes(), func(index uint32) bool { return schema.Descriptor.Columns[index].IsNullable }) {
+	if slices.ContainsFunc(key.Encoder.GetColumnIndexes(), func(index uint32) bool { return schema.Descriptor.Columns[index].IsNullable }) {
 		rank += nullableRank
 	}
 	if slices.ContainsFunc(key.GetDeclaredParts(), func(part *rowcodec.KeyPart) bool {

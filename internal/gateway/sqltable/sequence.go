@@ -40,9 +40,11 @@ const (
 	maxPeekAttemptCount = 20
 )
 
+// sequenceID stays the same when a change of the table moves the counter to another key.
 type sequenceID struct {
-	keyspaceID  uint32
-	columnIndex int
+	// tableSequenceID is pb.Table.SequenceId.
+	tableSequenceID uint64
+	isRowID         bool
 }
 
 // sequence generates the values of an AUTO_INCREMENT or row id column. Values are unique among
@@ -50,8 +52,6 @@ type sequenceID struct {
 type sequence struct {
 	cluster *Cluster
 	id      sequenceID
-	// maxValue is the greatest value of the column's type.
-	maxValue uint64
 	// requestedCount is the number of values that the holder of lock and its waiters need.
 	requestedCount atomic.Uint64
 	// requestedMinimum is the greatest minimum of advanceSequence. One write to etcd serves all its waiting calls.
@@ -61,8 +61,8 @@ type sequence struct {
 
 	// lock is a mutex that a killed statement can stop waiting for. It guards the fields below.
 	lock chan struct{}
-	// table is the version that the holder of lock uses.
-	table *pb.Table
+	// schema is the version that the last holder of lock used.
+	schema *Schema
 	// The reserved values are [next, end).
 	next, end  uint64
 	reservedAt time.Time
@@ -82,22 +82,39 @@ var maxValueByType = map[querypb.Type]uint64{
 	sqltypes.Int24: 1<<23 - 1, sqltypes.Uint24: 1<<24 - 1, sqltypes.Int32: math.MaxInt32, sqltypes.Uint32: math.MaxUint32, sqltypes.Int64: math.MaxInt64,
 }
 
+func makeSequenceID(table *pb.Table, isRowID bool) sequenceID {
+	return sequenceID{cmp.Or(table.SequenceId, uint64(table.KeyspaceId)), isRowID}
+}
+
+func (id sequenceID) getColumnIndex(schema *Schema) int {
+	return selectValue(id.isRowID, len(schema.columnIndexes)-1, schema.generatedColumn)
+}
+
+// getMaxValue returns the greatest value of an integer column.
+func (schema *Schema) getMaxValue(columnIndex int) uint64 {
+	return cmp.Or(maxValueByType[schema.Codec.Columns[columnIndex].Type.Type()], math.MaxUint64)
+}
+
+// makeCounterKey requires lock.
+func (sequence *sequence) makeCounterKey() string {
+	return catalog.MakeSequenceKey(sequence.schema.Descriptor, sequence.id.getColumnIndex(sequence.schema))
+}
+
 func (cluster *Cluster) getSequence(schema *Schema, columnIndex int) *sequence {
-	id := sequenceID{schema.Descriptor.KeyspaceId, columnIndex}
+	id := makeSequenceID(schema.Descriptor, columnIndex != schema.generatedColumn)
 	value, isPresent := cluster.sequences.Load(id)
 	if !isPresent {
-		maxValue := cmp.Or(maxValueByType[schema.Codec.Columns[columnIndex].Type.Type()], math.MaxUint64)
-		value, _ = cluster.sequences.LoadOrStore(id, &sequence{cluster: cluster, id: id, maxValue: maxValue, lock: make(chan struct{}, 1)})
+		value, _ = cluster.sequences.LoadOrStore(id, &sequence{cluster: cluster, id: id, lock: make(chan struct{}, 1)})
 	}
 	return value.(*sequence)
 }
 
 // runLocked calls use while it holds lock.
-func (sequence *sequence) runLocked(ctx context.Context, table *pb.Table, use func() error) error {
+func (sequence *sequence) runLocked(ctx context.Context, schema *Schema, use func() error) error {
 	select {
 	case sequence.lock <- struct{}{}:
 		defer func() { <-sequence.lock }()
-		sequence.table = table
+		sequence.schema = cmp.Or(schema, sequence.schema)
 		return use()
 	case <-ctx.Done():
 		return ctx.Err()
@@ -107,12 +124,12 @@ func (sequence *sequence) runLocked(ctx context.Context, table *pb.Table, use fu
 // takeValues returns the first of count consecutive values that are at least minimum.
 func (sequence *sequence) takeValues(ctx context.Context, schema *Schema, minimum, count uint64) (first uint64, err error) {
 	// Without a unique key, no conflict would reveal that an open transaction has stored a value of an earlier block.
-	needsNewBlock := schema.allowsEqualIDs && sequence.id.columnIndex == schema.generatedColumn
+	needsNewBlock := schema.allowsEqualIDs && !sequence.id.isRowID
 	initialWriteCount := sequence.writeCount.Load()
 	sequence.requestedCount.Add(count)
 	withdrawRequest := sync.OnceFunc(func() { sequence.requestedCount.Add(-count) })
 	defer withdrawRequest()
-	err = sequence.runLocked(ctx, schema.Descriptor, func() error {
+	err = sequence.runLocked(ctx, schema, func() error {
 		// The next holder of the lock must not reserve these values again.
 		defer withdrawRequest()
 		if needsNewBlock && count > 0 && sequence.blockWriteCount <= initialWriteCount {
@@ -142,7 +159,7 @@ func (sequence *sequence) returnValues(ctx context.Context, end uint64) error {
 			return nil
 		}
 		sequence.next = sequence.lastOrigin
-		entry, err := sequence.cluster.Metadata.Get(ctx, catalog.MakeSequenceKey(sequence.id.keyspaceID, sequence.id.columnIndex))
+		entry, err := sequence.cluster.Metadata.Get(ctx, sequence.makeCounterKey())
 		if counter, _ := metakv.DecodeNumber(entry); err != nil || counter != sequence.end || entry.ModRevision != sequence.counterRevision {
 			return err
 		}
@@ -194,7 +211,8 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 		writeCount := sequence.writeCount.Add(1)
 		if allowsSpareValues {
 			end = max(end, sequence.requestedMinimum.Load())
-			end += min(sequence.usedCount/usedValueDivisor, (sequence.maxValue-min(end, sequence.maxValue))/remainingValueDivisor)
+			maxValue := sequence.schema.getMaxValue(sequence.id.getColumnIndex(sequence.schema))
+			end += min(sequence.usedCount/usedValueDivisor, (maxValue-min(end, maxValue))/remainingValueDivisor)
 		}
 		if entry.Exists() && addSaturating(start, count) <= counter {
 			// This gateway caches counter as a lower bound. A new revision keeps returnValues on another from lowering it.
@@ -216,17 +234,18 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 
 // readCounter returns the first unreserved value. A table can have rows but no counter, as after accept-old-meta.
 func (sequence *sequence) readCounter(ctx context.Context) (metakv.Entry, uint64, error) {
-	key := catalog.MakeSequenceKey(sequence.id.keyspaceID, sequence.id.columnIndex)
+	key := sequence.makeCounterKey()
 	entry, err := sequence.cluster.Metadata.Get(ctx, key)
 	if err != nil {
 		return entry, 0, err
 	}
+	minValue := selectValue(sequence.id.isRowID, 0, sequence.schema.Descriptor.MinAutoIncrement)
 	if entry.Exists() {
 		start, err := metakv.DecodeNumber(entry)
-		return entry, start, err
+		return entry, max(start, minValue), err
 	}
 	greatest, err := sequence.readGreatestValue(ctx)
-	return metakv.Entry{Key: key}, addSaturating(greatest, 1), err
+	return metakv.Entry{Key: key}, max(addSaturating(greatest, 1), minValue), err
 }
 
 // readGreatestValue reads the column from the end of a key that it leads. CREATE TABLE and DROP
@@ -235,14 +254,16 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 	// An autocommit transaction would fail if an index changed just after its start.
 	transaction := sequence.cluster.NewTransaction(false, nil)
 	defer transaction.Rollback()
-	schema, err := transaction.getSchema(ctx, sequence.table.Database, sequence.table.Name)
+	table := sequence.schema.Descriptor
+	schema, err := transaction.getSchema(ctx, table.Database, table.Name)
 	if err != nil {
 		return 0, err
 	}
-	if schema.Descriptor.KeyspaceId != sequence.id.keyspaceID {
-		return 0, fmt.Errorf("%w: table %s was replaced", catalog.ErrSchemaChanged, sequence.table.Name)
+	if schema.Descriptor.KeyspaceId != table.KeyspaceId || schema.Descriptor.SwitchTimestamp != table.SwitchTimestamp {
+		return 0, fmt.Errorf("%w: table %s was replaced", catalog.ErrSchemaChanged, table.Name)
 	}
-	leadingKeys := schema.FindKeysLedBy(sequence.id.columnIndex)
+	columnIndex := sequence.id.getColumnIndex(schema)
+	leadingKeys := schema.FindKeysLedBy(columnIndex)
 	if len(leadingKeys) == 0 {
 		return 0, sql.ErrWrongAutoKey.New()
 	}
@@ -258,12 +279,12 @@ func (sequence *sequence) readGreatestValue(ctx context.Context) (uint64, error)
 	// The statement that needs the value checks the table locks, which its own session may hold.
 	statement := transaction.NewStatement(StatementKind{})
 	statement.permitted = []tableAccess{{tableID: schema.Descriptor.TableId}}
-	reader, err := newReader(ctx, statement, &Table{schema: schema}, &Choice{Path: path}, ReadOptions{ColumnIndexes: []int{sequence.id.columnIndex}})
+	reader, err := newReader(ctx, statement, &Table{schema: schema}, &Choice{Path: path}, ReadOptions{ColumnIndexes: []int{columnIndex}})
 	if err != nil {
 		return 0, err
 	}
 	row := make(sql.Row, len(schema.columnIndexes))
-	for greatest := uint64(0); ; greatest = max(greatest, convertToUnsigned(ctx, row[sequence.id.columnIndex])) {
+	for greatest := uint64(0); ; greatest = max(greatest, convertToUnsigned(ctx, row[columnIndex])) {
 		if _, err := reader.ReadRow(ctx, row); errors.Is(err, io.EOF) {
 			return greatest, nil
 		} else if err != nil {
@@ -314,7 +335,7 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 // peekNextValue returns the next AUTO_INCREMENT value of schema without reserving it.
 func (cluster *Cluster) peekNextValue(ctx context.Context, schema *Schema) (value uint64, err error) {
 	sequence := cluster.getSequence(schema, schema.generatedColumn)
-	err = sequence.runLocked(ctx, schema.Descriptor, func() (err error) {
+	err = sequence.runLocked(ctx, schema, func() (err error) {
 		// A dump needs a value above those of all gateways.
 		if _, value, err = sequence.readCounter(ctx); value == sequence.end {
 			value = sequence.next

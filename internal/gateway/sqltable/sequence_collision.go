@@ -28,7 +28,7 @@ func (statement *Statement) SkipTakenValues(ctx context.Context) error {
 		}
 		var greatest uint64
 		sequence := cluster.getSequence(schema, columnIndex)
-		err := sequence.runLocked(ctx, schema.Descriptor, func() (err error) {
+		err := sequence.runLocked(ctx, schema, func() (err error) {
 			greatest, err = sequence.readGreatestValue(ctx)
 			return err
 		})

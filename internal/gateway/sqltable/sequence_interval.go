@@ -67,7 +67,7 @@ func (inserter *Inserter) peekGeneratedValue(ctx *sql.Context) (uint64, error) {
 	schema, values := inserter.schema, &inserter.values
 	sequence, count := inserter.statement.transaction.cluster.getSequence(schema, schema.generatedColumn), max(values.expectedCount, 1)
 	// A value that is out of range fails the statement, which must then not exhaust the column.
-	if values.next >= values.end && values.next <= sequence.maxValue && values.next < math.MaxUint64 {
+	if values.next >= values.end && values.next <= schema.getMaxValue(schema.generatedColumn) && values.next < math.MaxUint64 {
 		if taken := values.taken; taken.sequence != sequence || taken.first < values.next || taken.end-taken.first < count {
 			first, err := sequence.takeValues(ctx, schema, values.next, count)
 			if err != nil {

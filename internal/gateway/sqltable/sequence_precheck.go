@@ -13,8 +13,8 @@ const precheckBatchSize = 256
 
 // IsLargeInterval reports whether a failure after taking valueCount AUTO_INCREMENT values would leave a larger gap than a block does.
 func (inserter *Inserter) IsLargeInterval(valueCount int) bool {
-	schema, cluster := inserter.schema, inserter.statement.transaction.cluster
-	return valueCount > maxLostValueCount && uint64(valueCount) > cluster.getSequence(schema, schema.generatedColumn).maxValue/remainingValueDivisor
+	schema := inserter.schema
+	return valueCount > maxLostValueCount && uint64(valueCount) > schema.getMaxValue(schema.generatedColumn)/remainingValueDivisor
 }
 
 // CheckDuplicates returns error 1062 if rows would violate a unique key, whatever their generated values. It takes no value.
@@ -28,7 +28,7 @@ func (inserter *Inserter) CheckDuplicates(ctx *sql.Context, rows []sql.Row) erro
 		if key.Encoder == nil {
 			return schema.hasRowID || schema.hasGeneratedKeyPart()
 		}
-		return !key.Descriptor.IsUnique || slices.Contains(key.Encoder.GetFieldIndexes(), uint32(schema.generatedColumn))
+		return !key.Descriptor.IsUnique || slices.Contains(key.Encoder.GetColumnIndexes(), uint32(schema.generatedColumn))
 	})
 	if len(checkedKeys) == 0 {
 		return nil

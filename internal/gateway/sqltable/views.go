@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 )
 
@@ -114,7 +115,7 @@ func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, o
 			return existing.ReadRecord
 		}
 	}
-	record := &txn.ReadRecord{Gaps: selectValue(table.isLocking, txn.GapsOfEmptyResult, txn.GapsOfOwnInserts), FieldIndexes: append([]int{}, options.ColumnIndexes...)}
+	record := &txn.ReadRecord{Gaps: selectValue(table.isLocking, txn.GapsOfEmptyResult, txn.GapsOfOwnInserts), FieldIndexes: rowcodec.ListFieldIndexes(table.schema.Codec, options.ColumnIndexes)}
 	record.MinTimestamp = minTimestamp
 	if options.Condition != nil && !path.IsRowKeyList {
 		record.MayMatch = transaction.makeTupleTest(table.schema, options.ColumnIndexes, options.Condition.CopyCondition())
@@ -197,13 +198,13 @@ func (editor *editor) checkDuplicate(ctx context.Context, existing [][]byte) err
 
 // listUniqueFields returns the fields of the unique secondary indexes, and never nil.
 func (schema *Schema) listUniqueFields() []int {
-	fieldIndexes := []int{}
+	var columnIndexes []int
 	for _, key := range schema.maintainedIndexes {
-		for _, index := range key.Encoder.GetFieldIndexes() {
+		for _, index := range key.Encoder.GetColumnIndexes() {
 			if key.Descriptor.IsUnique {
-				fieldIndexes = append(fieldIndexes, int(index))
+				columnIndexes = append(columnIndexes, int(index))
 			}
 		}
 	}
-	return fieldIndexes
+	return rowcodec.ListFieldIndexes(schema.Codec, columnIndexes)
 }

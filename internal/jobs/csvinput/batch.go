@@ -48,7 +48,7 @@ func (batch *rowBatch) flushEntries(schema *Schema, output Output) (errorLocatio
 
 func (batch *rowBatch) appendEntries(index *rowcodec.IndexEncoder, records *block.Vector) error {
 	batch.view = block.Rows{Keys: batch.rows.Keys, Fields: batch.view.Fields[:0]}
-	for _, column := range index.GetFieldIndexes() {
+	for _, column := range index.GetColumnIndexes() {
 		batch.view.Fields = append(batch.view.Fields, batch.rows.Fields[column])
 	}
 	if !index.Descriptor.IsUnique || batch.rows.Len() == 0 {

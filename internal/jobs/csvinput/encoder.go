@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/encoding/block"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
@@ -99,6 +98,9 @@ func (encoder *Encoder) encodeRecord(record []string, isQuoted []bool, line int,
 	if err := encoder.recordAutoIncrement(); err != nil {
 		return 0, err
 	}
+	if err := encoder.schema.codec.GenerateColumns(converter.fields, nil); err != nil {
+		return 0, err
+	}
 	for _, check := range encoder.schema.checks {
 		if err := check.CheckRow(converter.fields); err != nil {
 			return 0, err
@@ -113,14 +115,10 @@ func (encoder *Encoder) appendRecords(fields [][]byte, location uint64, output O
 		return 0, err
 	}
 	keyLength := len(row)
-	row = binary.BigEndian.AppendUint64(row, location)
-	for _, field := range fields {
-		row = keys.AppendField(row, field)
+	if row, err = encoder.schema.codec.AppendTuple(binary.BigEndian.AppendUint64(row, location), fields); err != nil {
+		return 0, err
 	}
 	tupleBytes := len(row) - keyLength - locationBytes
-	if tupleBytes > keys.MaxValueBytes {
-		return 0, &rowcodec.SizeError{Subject: "row", SizeBytes: tupleBytes, LimitBytes: keys.MaxValueBytes}
-	}
 	if row = binary.BigEndian.AppendUint16(row, uint16(keyLength)); cap(row) > cap(encoder.row) {
 		encoder.row = row
 	}

@@ -330,7 +330,7 @@ func (layout *layout) fillMissingColumns(codec *rowcodec.Table, headerLine int) 
 	layout.defaultFields = make([][]byte, len(codec.Columns))
 	for index, column := range codec.Columns {
 		switch descriptor := column.Descriptor; {
-		case slices.Contains(layout.columnIndexes, index):
+		case slices.Contains(layout.columnIndexes, index), descriptor.IsGenerated():
 		case descriptor.IsAutoIncrement || descriptor.IsHidden:
 			layout.generatedColumns = append(layout.generatedColumns, index)
 		case layout.defaults[index].Error != "":

@@ -43,7 +43,7 @@ func NewSchema(table *pb.Table) (schema *Schema, err error) {
 		if err != nil {
 			return nil, err
 		}
-		schema.indexes, schema.indexedColumns = append(schema.indexes, encoder), append(schema.indexedColumns, encoder.GetFieldIndexes()...)
+		schema.indexes, schema.indexedColumns = append(schema.indexes, encoder), append(schema.indexedColumns, encoder.GetColumnIndexes()...)
 	}
 	slices.Sort(schema.indexedColumns)
 	schema.indexedColumns = slices.Compact(schema.indexedColumns)

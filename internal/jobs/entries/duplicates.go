@@ -107,7 +107,8 @@ func (finder *DuplicateFinder) ConfirmDuplicates(ctx context.Context, client *kv
 }
 
 func (pair entryPair) compareRows(ctx context.Context, client *kvclient.Client) (isDuplicate bool, err error) {
-	options := kvclient.ScanOptions{FieldIndexes: pair.encoder.GetFieldIndexes(), RowLimit: 1}
+	projection := pair.encoder.NewProjection()
+	options := kvclient.ScanOptions{FieldIndexes: projection.FieldIndexes, RowLimit: 1}
 	if options.Timestamp, err = client.GetTimestamp(ctx); err != nil {
 		return false, err
 	}
@@ -119,7 +120,9 @@ func (pair entryPair) compareRows(ctx context.Context, client *kvclient.Client) 
 				return err
 			}
 			// The scan reports a row that has no valid entry.
-			_ = pair.encoder.AppendEntries(&current, &rows)
+			if columns, err := projection.DecodeColumns(&rows); err == nil {
+				_ = pair.encoder.AppendEntries(&current, columns)
+			}
 		}
 		return nil
 	}

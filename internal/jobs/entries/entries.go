@@ -19,7 +19,9 @@ import (
 
 // Encoder encodes the entries of several indexes. It is not safe for concurrent use.
 type Encoder struct {
-	encoders     []*rowcodec.IndexEncoder
+	encoders []*rowcodec.IndexEncoder
+	// projections has one element for each of encoders.
+	projections  []*rowcodec.Projection
 	fieldIndexes []uint32
 	// view aliases the columns that one index needs.
 	view block.Rows
@@ -38,7 +40,8 @@ func NewEncoder(ctx context.Context, table *pb.Table, indexes []*pb.Index) (*Enc
 			return nil, makeFailure(index, err)
 		}
 		encoder.encoders = append(encoder.encoders, indexEncoder.WithMemoryLimit(ctx))
-		encoder.fieldIndexes = append(encoder.fieldIndexes, indexEncoder.GetFieldIndexes()...)
+		projection := indexEncoder.NewProjection()
+		encoder.projections, encoder.fieldIndexes = append(encoder.projections, projection), append(encoder.fieldIndexes, projection.FieldIndexes...)
 	}
 	slices.Sort(encoder.fieldIndexes)
 	encoder.fieldIndexes = slices.Compact(encoder.fieldIndexes)
@@ -68,7 +71,7 @@ func (encoder *Encoder) GetIndexEncoder(position int) *rowcodec.IndexEncoder {
 // entry of keys.MaxKeyBytes, so its entries for a whole block may not fit in memory.
 func (encoder *Encoder) SplitRows(rows *block.Rows) iter.Seq[*block.Rows] {
 	const maxBatchEntryCount = 64
-	if !slices.ContainsFunc(encoder.encoders, (*rowcodec.IndexEncoder).HasExpression) {
+	if !slices.ContainsFunc(encoder.encoders, (*rowcodec.IndexEncoder).HasExpression) && !slices.ContainsFunc(encoder.projections, (*rowcodec.Projection).HasVirtualColumn) {
 		return slices.Values([]*block.Rows{rows})
 	}
 	return func(yield func(*block.Rows) bool) {
@@ -104,13 +107,17 @@ func (encoder *Encoder) AppendIndexEntries(position int, entries *block.Vector, 
 	if rows.Len() == 0 {
 		return nil
 	}
-	indexEncoder := encoder.encoders[position]
+	indexEncoder, projection := encoder.encoders[position], encoder.projections[position]
 	encoder.view = block.Rows{Keys: rows.Keys, Fields: encoder.view.Fields[:0]}
-	for _, fieldIndex := range indexEncoder.GetFieldIndexes() {
+	for _, fieldIndex := range projection.FieldIndexes {
 		field, _ := slices.BinarySearch(encoder.fieldIndexes, fieldIndex)
 		encoder.view.Fields = append(encoder.view.Fields, rows.Fields[field])
 	}
-	if err := indexEncoder.AppendEntries(entries, &encoder.view); err != nil {
+	columns, err := projection.DecodeColumns(&encoder.view)
+	if err == nil {
+		err = indexEncoder.AppendEntries(entries, columns)
+	}
+	if err != nil {
 		return makeFailure(indexEncoder.Descriptor, err)
 	}
 	return nil

@@ -28,6 +28,8 @@ type spanDigester struct {
 	entry  []byte
 	// hashes holds those of the current block.
 	hashes []uint64
+	// projection is nil for a span of the index.
+	projection *rowcodec.Projection
 	// chunkEntries and sortedEntries hold the current chunk of a unique index.
 	chunkEntries  block.Vector
 	sortedEntries [][]byte
@@ -43,7 +45,8 @@ func (comparison *comparison) digestSpan(ctx context.Context, pass *pb.Verificat
 	digester := &spanDigester{pass: pass, encoder: encoder.WithContext(ctx), digest: digest, fields: make([][]byte, len(comparison.table.Columns))}
 	addChunk := digester.addIndexChunk
 	if options.Timestamp = pass.Timestamp; comparison.isTableSpan(options.Span) {
-		options.FieldIndexes, addChunk = encoder.GetFieldIndexes(), digester.addTableChunk
+		digester.projection = encoder.NewProjection()
+		options.FieldIndexes, addChunk = digester.projection.FieldIndexes, digester.addTableChunk
 	}
 	return comparison.kv.ScanBlocks(ctx, options, addChunk)
 }
@@ -86,17 +89,17 @@ func appendEntry(digest *pb.EntryDigest, list *[][]byte, entry []byte) {
 }
 
 // addTableChunk encodes row by row, as SQL writes do, so that it also checks the build's vectorized encoder.
-func (digester *spanDigester) addTableChunk(chunk *pb.ScanChunk) (err error) {
-	rows, fieldIndexes := &digester.rows, digester.encoder.GetFieldIndexes()
+func (digester *spanDigester) addTableChunk(chunk *pb.ScanChunk) error {
 	for _, rowBlock := range chunk.Blocks {
-		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
+		if err := entries.DecodeRowBlock(&digester.rows, rowBlock); err != nil {
 			return err
 		}
-		if rows.Len() > 0 && len(rows.Fields) != len(fieldIndexes) {
-			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "a block has %d fields (expected %d)", len(rows.Fields), len(fieldIndexes))
+		rows, err := digester.projection.DecodeColumns(&digester.rows)
+		if err != nil {
+			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ENTRY, "%v", err)
 		}
 		for row := range rows.Len() {
-			for position, columnIndex := range fieldIndexes {
+			for position, columnIndex := range digester.encoder.GetColumnIndexes() {
 				digester.fields[columnIndex] = rows.Fields[position].At(row)
 			}
 			if digester.entry, err = digester.encoder.AppendEntry(digester.entry[:0], rows.Keys.At(row), digester.fields); err != nil {

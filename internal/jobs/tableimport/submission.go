@@ -54,6 +54,7 @@ func BeginSubmission(ctx context.Context, meta *metaclient.Client, kv *kvclient.
 	if details.FirstAutoIncrement, err = catalog.New(meta.Runtime, meta.KV, meta).GetAutoIncrement(ctx, table.Table); err != nil {
 		return nil, err
 	}
+	details.FirstAutoIncrement = max(details.FirstAutoIncrement, table.MinAutoIncrement)
 	if submission.session, err = metakv.NewSession(ctx, meta.Runtime, meta.KV, clientLeaseTTL); err != nil {
 		return nil, err
 	}

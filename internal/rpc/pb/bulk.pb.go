@@ -1573,9 +1573,11 @@ func (x *SealRequest) GetRanges() []*RangeHeader {
 }
 
 type ChecksumRangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Spans         []*RangeSpan           `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Spans     []*RangeSpan           `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Ignores trailing NULL fields, in which replicas differ once a table has gained a column.
+	TrimsTuples   bool `protobuf:"varint,3,opt,name=trims_tuples,json=trimsTuples,proto3" json:"trims_tuples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1624,13 @@ func (x *ChecksumRangesRequest) GetSpans() []*RangeSpan {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *ChecksumRangesRequest) GetTrimsTuples() bool {
+	if x != nil {
+		return x.TrimsTuples
+	}
+	return false
 }
 
 type ChecksumRangesResponse struct {
@@ -1855,10 +1864,11 @@ const file_bulk_proto_rawDesc = "" +
 	"\aingests\x18\x02 \x03(\v2\x16.rangefill.RangeIngestR\aingests\"e\n" +
 	"\vSealRequest\x12&\n" +
 	"\x05claim\x18\x01 \x01(\v2\x10.rangefill.ClaimR\x05claim\x12.\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\"a\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\"\x84\x01\n" +
 	"\x15ChecksumRangesRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12*\n" +
-	"\x05spans\x18\x02 \x03(\v2\x14.rangefill.RangeSpanR\x05spans\"P\n" +
+	"\x05spans\x18\x02 \x03(\v2\x14.rangefill.RangeSpanR\x05spans\x12!\n" +
+	"\ftrims_tuples\x18\x03 \x01(\bR\vtrimsTuples\"P\n" +
 	"\x16ChecksumRangesResponse\x126\n" +
 	"\tchecksums\x18\x01 \x03(\v2\x18.rangefill.RangeChecksumR\tchecksums\"\x97\x01\n" +
 	"\rRangeChecksum\x12&\n" +

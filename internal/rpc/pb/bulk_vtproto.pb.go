@@ -620,6 +620,7 @@ func (m *ChecksumRangesRequest) CloneVT() *ChecksumRangesRequest {
 	}
 	r := new(ChecksumRangesRequest)
 	r.Timestamp = m.Timestamp
+	r.TrimsTuples = m.TrimsTuples
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*RangeSpan, len(rhs))
 		for k, v := range rhs {
@@ -1543,6 +1544,9 @@ func (this *ChecksumRangesRequest) EqualVT(that *ChecksumRangesRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.TrimsTuples != that.TrimsTuples {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3124,6 +3128,16 @@ func (m *ChecksumRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrimsTuples {
+		i--
+		if m.TrimsTuples {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Spans) > 0 {
 		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3826,6 +3840,9 @@ func (m *ChecksumRangesRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TrimsTuples {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7682,6 +7699,26 @@ func (m *ChecksumRangesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimsTuples", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrimsTuples = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

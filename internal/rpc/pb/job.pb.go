@@ -29,21 +29,24 @@ const (
 	JobKind_JOB_KIND_INDEX_DROP   JobKind = 1
 	JobKind_JOB_KIND_INDEX_VERIFY JobKind = 2
 	JobKind_JOB_KIND_IMPORT       JobKind = 3
+	JobKind_JOB_KIND_TABLE_CHANGE JobKind = 10
 )
 
 // Enum value maps for JobKind.
 var (
 	JobKind_name = map[int32]string{
-		0: "JOB_KIND_INDEX_BUILD",
-		1: "JOB_KIND_INDEX_DROP",
-		2: "JOB_KIND_INDEX_VERIFY",
-		3: "JOB_KIND_IMPORT",
+		0:  "JOB_KIND_INDEX_BUILD",
+		1:  "JOB_KIND_INDEX_DROP",
+		2:  "JOB_KIND_INDEX_VERIFY",
+		3:  "JOB_KIND_IMPORT",
+		10: "JOB_KIND_TABLE_CHANGE",
 	}
 	JobKind_value = map[string]int32{
 		"JOB_KIND_INDEX_BUILD":  0,
 		"JOB_KIND_INDEX_DROP":   1,
 		"JOB_KIND_INDEX_VERIFY": 2,
 		"JOB_KIND_IMPORT":       3,
+		"JOB_KIND_TABLE_CHANGE": 10,
 	}
 )
 
@@ -229,6 +232,10 @@ const (
 	FailureKind_FAILURE_KIND_INDEX_REQUIRED FailureKind = 9
 	// A row has a value that the index does not support.
 	FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE FailureKind = 10
+	// The new definition of a table does not admit one of its rows.
+	FailureKind_FAILURE_KIND_INVALID_ROW FailureKind = 11
+	// The table's definition changed before the job started, so its statement must be resolved again.
+	FailureKind_FAILURE_KIND_OUTDATED_DEFINITION FailureKind = 12
 	// An import's file is unreadable, has changed or has a bad row.
 	FailureKind_FAILURE_KIND_INVALID_INPUT FailureKind = 20
 )
@@ -247,21 +254,25 @@ var (
 		8:  "FAILURE_KIND_TOO_MANY_INDEXES",
 		9:  "FAILURE_KIND_INDEX_REQUIRED",
 		10: "FAILURE_KIND_UNSUPPORTED_VALUE",
+		11: "FAILURE_KIND_INVALID_ROW",
+		12: "FAILURE_KIND_OUTDATED_DEFINITION",
 		20: "FAILURE_KIND_INVALID_INPUT",
 	}
 	FailureKind_value = map[string]int32{
-		"FAILURE_KIND_INTERNAL":           0,
-		"FAILURE_KIND_CANCELLED":          1,
-		"FAILURE_KIND_DUPLICATE_KEY":      2,
-		"FAILURE_KIND_INDEX_EXISTS":       3,
-		"FAILURE_KIND_INDEX_NOT_FOUND":    4,
-		"FAILURE_KIND_TABLE_CHANGED":      5,
-		"FAILURE_KIND_INSUFFICIENT_SPACE": 6,
-		"FAILURE_KIND_INVALID_ENTRY":      7,
-		"FAILURE_KIND_TOO_MANY_INDEXES":   8,
-		"FAILURE_KIND_INDEX_REQUIRED":     9,
-		"FAILURE_KIND_UNSUPPORTED_VALUE":  10,
-		"FAILURE_KIND_INVALID_INPUT":      20,
+		"FAILURE_KIND_INTERNAL":            0,
+		"FAILURE_KIND_CANCELLED":           1,
+		"FAILURE_KIND_DUPLICATE_KEY":       2,
+		"FAILURE_KIND_INDEX_EXISTS":        3,
+		"FAILURE_KIND_INDEX_NOT_FOUND":     4,
+		"FAILURE_KIND_TABLE_CHANGED":       5,
+		"FAILURE_KIND_INSUFFICIENT_SPACE":  6,
+		"FAILURE_KIND_INVALID_ENTRY":       7,
+		"FAILURE_KIND_TOO_MANY_INDEXES":    8,
+		"FAILURE_KIND_INDEX_REQUIRED":      9,
+		"FAILURE_KIND_UNSUPPORTED_VALUE":   10,
+		"FAILURE_KIND_INVALID_ROW":         11,
+		"FAILURE_KIND_OUTDATED_DEFINITION": 12,
+		"FAILURE_KIND_INVALID_INPUT":       20,
 	}
 )
 
@@ -352,9 +363,11 @@ func (SubtaskKind) EnumDescriptor() ([]byte, []int) {
 
 // JobFailure is the cause of a rollback. It implements Go's error interface.
 type JobFailure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          FailureKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefill.FailureKind" json:"kind,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    FailureKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefill.FailureKind" json:"kind,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// The MySQL error of a FAILURE_KIND_INVALID_ROW.
+	ErrorCode     uint32 `protobuf:"varint,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +414,13 @@ func (x *JobFailure) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *JobFailure) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
 }
 
 type JobEvent struct {
@@ -832,13 +852,18 @@ type Job struct {
 	//	*Job_VerificationPass
 	//	*Job_VerificationResult
 	//	*Job_Import
+	//	*Job_TableChange
 	Details isJob_Details `protobuf_oneof:"details"`
 	// The indexes that cease to be public in the version that makes those of a build public.
 	ReplacedIndexes []*Index `protobuf:"bytes,40,rep,name=replaced_indexes,json=replacedIndexes,proto3" json:"replaced_indexes,omitempty"`
 	// The job that then removes replaced_indexes.
-	DropJobId     uint64 `protobuf:"varint,41,opt,name=drop_job_id,json=dropJobId,proto3" json:"drop_job_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DropJobId uint64 `protobuf:"varint,41,opt,name=drop_job_id,json=dropJobId,proto3" json:"drop_job_id,omitempty"`
+	// That of the table at the submission. The column indexes in the job are valid while it is unchanged.
+	SwitchTimestamp uint64 `protobuf:"varint,71,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
+	// From this timestamp on, no transaction adds a row that violates the table's change.
+	ValidationTimestamp uint64 `protobuf:"varint,72,opt,name=validation_timestamp,json=validationTimestamp,proto3" json:"validation_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1066,6 +1091,15 @@ func (x *Job) GetImport() *ImportDetails {
 	return nil
 }
 
+func (x *Job) GetTableChange() *TableChange {
+	if x != nil {
+		if x, ok := x.Details.(*Job_TableChange); ok {
+			return x.TableChange
+		}
+	}
+	return nil
+}
+
 func (x *Job) GetReplacedIndexes() []*Index {
 	if x != nil {
 		return x.ReplacedIndexes
@@ -1076,6 +1110,20 @@ func (x *Job) GetReplacedIndexes() []*Index {
 func (x *Job) GetDropJobId() uint64 {
 	if x != nil {
 		return x.DropJobId
+	}
+	return 0
+}
+
+func (x *Job) GetSwitchTimestamp() uint64 {
+	if x != nil {
+		return x.SwitchTimestamp
+	}
+	return 0
+}
+
+func (x *Job) GetValidationTimestamp() uint64 {
+	if x != nil {
+		return x.ValidationTimestamp
 	}
 	return 0
 }
@@ -1096,11 +1144,18 @@ type Job_Import struct {
 	Import *ImportDetails `protobuf:"bytes,30,opt,name=import,proto3,oneof"`
 }
 
+type Job_TableChange struct {
+	// Until the job has published it with the table.
+	TableChange *TableChange `protobuf:"bytes,70,opt,name=table_change,json=tableChange,proto3,oneof"`
+}
+
 func (*Job_VerificationPass) isJob_Details() {}
 
 func (*Job_VerificationResult) isJob_Details() {}
 
 func (*Job_Import) isJob_Details() {}
+
+func (*Job_TableChange) isJob_Details() {}
 
 // Subtask is a span of work with its last checkpoint.
 type Subtask struct {
@@ -1558,11 +1613,13 @@ var File_job_proto protoreflect.FileDescriptor
 
 const file_job_proto_rawDesc = "" +
 	"\n" +
-	"\tjob.proto\x12\trangefill\x1a\fcommon.proto\x1a\fimport.proto\x1a\fschema.proto\x1a\fverify.proto\"R\n" +
+	"\tjob.proto\x12\trangefill\x1a\fcommon.proto\x1a\fimport.proto\x1a\fschema.proto\x1a\fverify.proto\"q\n" +
 	"\n" +
 	"JobFailure\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.rangefill.FailureKindR\x04kind\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"e\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x03 \x01(\rR\terrorCode\"e\n" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
@@ -1596,7 +1653,8 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xe3\t\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xfe\n" +
+	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1630,8 +1688,11 @@ const file_job_proto_rawDesc = "" +
 	"\x11verification_pass\x18\x17 \x01(\v2\x1b.rangefill.VerificationPassH\x00R\x10verificationPass\x12P\n" +
 	"\x13verification_result\x18\x18 \x01(\v2\x1d.rangefill.VerificationResultH\x00R\x12verificationResult\x122\n" +
 	"\x06import\x18\x1e \x01(\v2\x18.rangefill.ImportDetailsH\x00R\x06import\x12;\n" +
+	"\ftable_change\x18F \x01(\v2\x16.rangefill.TableChangeH\x00R\vtableChange\x12;\n" +
 	"\x10replaced_indexes\x18( \x03(\v2\x10.rangefill.IndexR\x0freplacedIndexes\x12\x1e\n" +
-	"\vdrop_job_id\x18) \x01(\x04R\tdropJobIdB\t\n" +
+	"\vdrop_job_id\x18) \x01(\x04R\tdropJobId\x12)\n" +
+	"\x10switch_timestamp\x18G \x01(\x04R\x0fswitchTimestamp\x121\n" +
+	"\x14validation_timestamp\x18H \x01(\x04R\x13validationTimestampB\t\n" +
 	"\adetails\"\x94\a\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
@@ -1678,12 +1739,14 @@ const file_job_proto_rawDesc = "" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
 	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
-	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*l\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\x87\x01\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_INDEX_BUILD\x10\x00\x12\x17\n" +
 	"\x13JOB_KIND_INDEX_DROP\x10\x01\x12\x19\n" +
 	"\x15JOB_KIND_INDEX_VERIFY\x10\x02\x12\x13\n" +
-	"\x0fJOB_KIND_IMPORT\x10\x03*\x9d\x01\n" +
+	"\x0fJOB_KIND_IMPORT\x10\x03\x12\x19\n" +
+	"\x15JOB_KIND_TABLE_CHANGE\x10\n" +
+	"*\x9d\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +
@@ -1701,7 +1764,7 @@ const file_job_proto_rawDesc = "" +
 	"\x11JOB_STEP_VALIDATE\x10\x06\x12\x11\n" +
 	"\rJOB_STEP_DROP\x10\a\x12\x13\n" +
 	"\x0fJOB_STEP_SURVEY\x10\x14\x12\x12\n" +
-	"\x0eJOB_STEP_COUNT\x10\x15*\x92\x03\n" +
+	"\x0eJOB_STEP_COUNT\x10\x15*\xd6\x03\n" +
 	"\vFailureKind\x12\x19\n" +
 	"\x15FAILURE_KIND_INTERNAL\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_CANCELLED\x10\x01\x12\x1e\n" +
@@ -1714,7 +1777,9 @@ const file_job_proto_rawDesc = "" +
 	"\x1dFAILURE_KIND_TOO_MANY_INDEXES\x10\b\x12\x1f\n" +
 	"\x1bFAILURE_KIND_INDEX_REQUIRED\x10\t\x12\"\n" +
 	"\x1eFAILURE_KIND_UNSUPPORTED_VALUE\x10\n" +
-	"\x12\x1e\n" +
+	"\x12\x1c\n" +
+	"\x18FAILURE_KIND_INVALID_ROW\x10\v\x12$\n" +
+	" FAILURE_KIND_OUTDATED_DEFINITION\x10\f\x12\x1e\n" +
 	"\x1aFAILURE_KIND_INVALID_INPUT\x10\x14*\xa3\x01\n" +
 	"\vSubtaskKind\x12\x15\n" +
 	"\x11SUBTASK_KIND_SCAN\x10\x00\x12\x18\n" +
@@ -1761,7 +1826,8 @@ var file_job_proto_goTypes = []any{
 	(*VerificationPass)(nil),   // 18: rangefill.VerificationPass
 	(*VerificationResult)(nil), // 19: rangefill.VerificationResult
 	(*ImportDetails)(nil),      // 20: rangefill.ImportDetails
-	(*ImportResult)(nil),       // 21: rangefill.ImportResult
+	(*TableChange)(nil),        // 21: rangefill.TableChange
+	(*ImportResult)(nil),       // 22: rangefill.ImportResult
 }
 var file_job_proto_depIdxs = []int32{
 	3,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
@@ -1778,21 +1844,22 @@ var file_job_proto_depIdxs = []int32{
 	18, // 11: rangefill.Job.verification_pass:type_name -> rangefill.VerificationPass
 	19, // 12: rangefill.Job.verification_result:type_name -> rangefill.VerificationResult
 	20, // 13: rangefill.Job.import:type_name -> rangefill.ImportDetails
-	16, // 14: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
-	4,  // 15: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	17, // 16: rangefill.Subtask.span:type_name -> rangefill.Span
-	17, // 17: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	12, // 18: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	9,  // 19: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
-	6,  // 20: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	21, // 21: rangefill.Subtask.import_result:type_name -> rangefill.ImportResult
-	17, // 22: rangefill.Run.span:type_name -> rangefill.Span
-	12, // 23: rangefill.Run.parts:type_name -> rangefill.RunPart
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 14: rangefill.Job.table_change:type_name -> rangefill.TableChange
+	16, // 15: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
+	4,  // 16: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
+	17, // 17: rangefill.Subtask.span:type_name -> rangefill.Span
+	17, // 18: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	12, // 19: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	9,  // 20: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	6,  // 21: rangefill.Subtask.events:type_name -> rangefill.JobEvent
+	22, // 22: rangefill.Subtask.import_result:type_name -> rangefill.ImportResult
+	17, // 23: rangefill.Run.span:type_name -> rangefill.Span
+	12, // 24: rangefill.Run.parts:type_name -> rangefill.RunPart
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_job_proto_init() }
@@ -1808,6 +1875,7 @@ func file_job_proto_init() {
 		(*Job_VerificationPass)(nil),
 		(*Job_VerificationResult)(nil),
 		(*Job_Import)(nil),
+		(*Job_TableChange)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

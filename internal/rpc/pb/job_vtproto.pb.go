@@ -28,6 +28,7 @@ func (m *JobFailure) CloneVT() *JobFailure {
 	r := new(JobFailure)
 	r.Kind = m.Kind
 	r.Message = m.Message
+	r.ErrorCode = m.ErrorCode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -173,6 +174,8 @@ func (m *Job) CloneVT() *Job {
 	r.Kind = m.Kind
 	r.IsIrreversible = m.IsIrreversible
 	r.DropJobId = m.DropJobId
+	r.SwitchTimestamp = m.SwitchTimestamp
+	r.ValidationTimestamp = m.ValidationTimestamp
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*Index, len(rhs))
 		for k, v := range rhs {
@@ -241,6 +244,15 @@ func (m *Job_Import) CloneVT() isJob_Details {
 	}
 	r := new(Job_Import)
 	r.Import = m.Import.CloneVT()
+	return r
+}
+
+func (m *Job_TableChange) CloneVT() isJob_Details {
+	if m == nil {
+		return (*Job_TableChange)(nil)
+	}
+	r := new(Job_TableChange)
+	r.TableChange = m.TableChange.CloneVT()
 	return r
 }
 
@@ -384,6 +396,9 @@ func (this *JobFailure) EqualVT(that *JobFailure) bool {
 		return false
 	}
 	if this.Message != that.Message {
+		return false
+	}
+	if this.ErrorCode != that.ErrorCode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -695,6 +710,12 @@ func (this *Job) EqualVT(that *Job) bool {
 			return false
 		}
 	}
+	if this.SwitchTimestamp != that.SwitchTimestamp {
+		return false
+	}
+	if this.ValidationTimestamp != that.ValidationTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -772,6 +793,31 @@ func (this *Job_Import) EqualVT(thatIface isJob_Details) bool {
 		}
 		if q == nil {
 			q = &ImportDetails{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Job_TableChange) EqualVT(thatIface isJob_Details) bool {
+	that, ok := thatIface.(*Job_TableChange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TableChange, that.TableChange; p != q {
+		if p == nil {
+			p = &TableChange{}
+		}
+		if q == nil {
+			q = &TableChange{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1035,6 +1081,11 @@ func (m *JobFailure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErrorCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErrorCode))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Message) > 0 {
 		i -= len(m.Message)
@@ -1393,6 +1444,20 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ValidationTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidationTimestamp))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.SwitchTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchTimestamp))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.ShardEndKeys) > 0 {
 		for iNdEx := len(m.ShardEndKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ShardEndKeys[iNdEx])
@@ -1666,6 +1731,27 @@ func (m *Job_Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Job_TableChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Job_TableChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TableChange != nil {
+		size, err := m.TableChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2093,6 +2179,9 @@ func (m *JobFailure) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ErrorCode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErrorCode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2332,6 +2421,12 @@ func (m *Job) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SwitchTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SwitchTimestamp))
+	}
+	if m.ValidationTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValidationTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2368,6 +2463,18 @@ func (m *Job_Import) SizeVT() (n int) {
 	_ = l
 	if m.Import != nil {
 		l = m.Import.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Job_TableChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TableChange != nil {
+		l = m.TableChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2625,6 +2732,25 @@ func (m *JobFailure) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Message = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErrorCode", wireType)
+			}
+			m.ErrorCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErrorCode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4218,6 +4344,85 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			m.ShardEndKeys = append(m.ShardEndKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ShardEndKeys[len(m.ShardEndKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Details.(*Job_TableChange); ok {
+				if err := oneof.TableChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TableChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Details = &Job_TableChange{TableChange: v}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchTimestamp", wireType)
+			}
+			m.SwitchTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwitchTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidationTimestamp", wireType)
+			}
+			m.ValidationTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidationTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

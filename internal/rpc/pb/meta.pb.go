@@ -1097,9 +1097,10 @@ type ReplacedTable struct {
 	KeyspaceId         uint32                 `protobuf:"varint,2,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
 	PrimaryKeyEncoding KeyEncoding            `protobuf:"varint,3,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
 	// Only public indexes.
-	Indexes       []*ReplacedIndex `protobuf:"bytes,4,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Indexes         []*ReplacedIndex `protobuf:"bytes,4,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	SwitchTimestamp uint64           `protobuf:"varint,5,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplacedTable) Reset() {
@@ -1158,6 +1159,13 @@ func (x *ReplacedTable) GetIndexes() []*ReplacedIndex {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *ReplacedTable) GetSwitchTimestamp() uint64 {
+	if x != nil {
+		return x.SwitchTimestamp
+	}
+	return 0
 }
 
 type ReplacedIndex struct {
@@ -3108,13 +3116,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x10required_indexes\x18\x04 \x03(\tR\x0frequiredIndexes\"`\n" +
 	"\x0eReplacedTables\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
-	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xc9\x01\n" +
+	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xf4\x01\n" +
 	"\rReplacedTable\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
 	"keyspaceId\x12H\n" +
 	"\x14primary_key_encoding\x18\x03 \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x122\n" +
-	"\aindexes\x18\x04 \x03(\v2\x18.rangefill.ReplacedIndexR\aindexes\"\x8d\x01\n" +
+	"\aindexes\x18\x04 \x03(\v2\x18.rangefill.ReplacedIndexR\aindexes\x12)\n" +
+	"\x10switch_timestamp\x18\x05 \x01(\x04R\x0fswitchTimestamp\"\x8d\x01\n" +
 	"\rReplacedIndex\x12'\n" +
 	"\x0fdefinition_hash\x18\x01 \x01(\x06R\x0edefinitionHash\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +

@@ -382,6 +382,7 @@ func (m *ReplacedTable) CloneVT() *ReplacedTable {
 	r.TableId = m.TableId
 	r.KeyspaceId = m.KeyspaceId
 	r.PrimaryKeyEncoding = m.PrimaryKeyEncoding
+	r.SwitchTimestamp = m.SwitchTimestamp
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*ReplacedIndex, len(rhs))
 		for k, v := range rhs {
@@ -1569,6 +1570,9 @@ func (this *ReplacedTable) EqualVT(that *ReplacedTable) bool {
 				return false
 			}
 		}
+	}
+	if this.SwitchTimestamp != that.SwitchTimestamp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3559,6 +3563,11 @@ func (m *ReplacedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SwitchTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchTimestamp))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Indexes) > 0 {
 		for iNdEx := len(m.Indexes) - 1; iNdEx >= 0; iNdEx-- {
@@ -5836,6 +5845,9 @@ func (m *ReplacedTable) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SwitchTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9082,6 +9094,25 @@ func (m *ReplacedTable) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchTimestamp", wireType)
+			}
+			m.SwitchTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwitchTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,3 +63,25 @@ func (table *Table) IsAutoIncrementIndexed() bool {
 		return index.State == IndexState_INDEX_STATE_PUBLIC && isLedByColumn(index.Parts)
 	})
 }
+
+// CountFields returns the number of fields in a tuple of the table. A stored one lacks those that were added after it.
+func (table *Table) CountFields() int { return max(int(table.FieldCount), len(table.Columns)) }
+
+// GetFieldIndex returns the position of a column in the tuples of the table.
+func (table *Table) GetFieldIndex(columnIndex int) int {
+	if table.FieldCount == 0 {
+		return columnIndex
+	}
+	return int(table.Columns[columnIndex].FieldIndex)
+}
+
+// ResetFields removes the history of the columns, for a new keyspace of rows.
+func (table *Table) ResetFields() {
+	table.FieldCount = 0
+	for _, column := range table.Columns {
+		column.FieldIndex, column.MissingValue = 0, nil
+	}
+}
+
+// IsGenerated reports whether the column is computed from others.
+func (column *Column) IsGenerated() bool { return column.GenerationExpression != "" }

@@ -204,7 +204,6 @@ func (KeyEncoding) EnumDescriptor() ([]byte, []int) {
 	return file_schema_proto_rawDescGZIP(), []int{2}
 }
 
-// Column is field i of a row's tuple, where i is its position in Table.columns.
 type Column struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -219,8 +218,17 @@ type Column struct {
 	OnUpdateExpression string `protobuf:"bytes,7,opt,name=on_update_expression,json=onUpdateExpression,proto3" json:"on_update_expression,omitempty"`
 	IsAutoIncrement    bool   `protobuf:"varint,8,opt,name=is_auto_increment,json=isAutoIncrement,proto3" json:"is_auto_increment,omitempty"`
 	// The generated primary key of a table that declares none.
-	IsHidden      bool   `protobuf:"varint,9,opt,name=is_hidden,json=isHidden,proto3" json:"is_hidden,omitempty"`
-	Comment       string `protobuf:"bytes,10,opt,name=comment,proto3" json:"comment,omitempty"`
+	IsHidden bool   `protobuf:"varint,9,opt,name=is_hidden,json=isHidden,proto3" json:"is_hidden,omitempty"`
+	Comment  string `protobuf:"bytes,10,opt,name=comment,proto3" json:"comment,omitempty"`
+	// The column's field in a row's tuple, if Table.field_count is set. Never reused in one keyspace.
+	FieldIndex uint32 `protobuf:"varint,11,opt,name=field_index,json=fieldIndex,proto3" json:"field_index,omitempty"`
+	// The field of the rows that are older than the column, unless that is NULL. A tuple holds NULL, or ends, for
+	// this value, and holds this value for NULL. It is fixed for the life of a keyspace.
+	MissingValue []byte `protobuf:"bytes,12,opt,name=missing_value,json=missingValue,proto3,oneof" json:"missing_value,omitempty"`
+	// Empty unless the column is generated.
+	GenerationExpression string `protobuf:"bytes,13,opt,name=generation_expression,json=generationExpression,proto3" json:"generation_expression,omitempty"`
+	// A virtual column is computed by each read. Its field in a tuple is NULL.
+	IsVirtual     bool `protobuf:"varint,14,opt,name=is_virtual,json=isVirtual,proto3" json:"is_virtual,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +331,34 @@ func (x *Column) GetComment() string {
 		return x.Comment
 	}
 	return ""
+}
+
+func (x *Column) GetFieldIndex() uint32 {
+	if x != nil {
+		return x.FieldIndex
+	}
+	return 0
+}
+
+func (x *Column) GetMissingValue() []byte {
+	if x != nil {
+		return x.MissingValue
+	}
+	return nil
+}
+
+func (x *Column) GetGenerationExpression() string {
+	if x != nil {
+		return x.GenerationExpression
+	}
+	return ""
+}
+
+func (x *Column) GetIsVirtual() bool {
+	if x != nil {
+		return x.IsVirtual
+	}
+	return false
 }
 
 type KeyPart struct {
@@ -759,7 +795,7 @@ type Table struct {
 	Locks              []*TableLock `protobuf:"bytes,32,rep,name=locks,proto3" json:"locks,omitempty"`
 	Checks             []*Check     `protobuf:"bytes,14,rep,name=checks,proto3" json:"checks,omitempty"`
 	PrimaryKeyEncoding KeyEncoding  `protobuf:"varint,15,opt,name=primary_key_encoding,json=primaryKeyEncoding,proto3,enum=rangefill.KeyEncoding" json:"primary_key_encoding,omitempty"`
-	// The number of hash shards of the rows, or 0. It is fixed for the life of the table.
+	// The number of hash shards of the rows, or 0. It is fixed for the life of a keyspace.
 	ShardCount uint32 `protobuf:"varint,16,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The name and the keyspace have not changed since this timestamp, so a snapshot at or after it may
 	// read the rows. 0 = activation_timestamp.
@@ -769,8 +805,20 @@ type Table struct {
 	UnverifiedIndexes  []*UnverifiedIndex `protobuf:"bytes,30,rep,name=unverified_indexes,json=unverifiedIndexes,proto3" json:"unverified_indexes,omitempty"`
 	// Unset in a descriptor from before format 4, all of whose indexes are unverified.
 	IsVerificationTracked bool `protobuf:"varint,31,opt,name=is_verification_tracked,json=isVerificationTracked,proto3" json:"is_verification_tracked,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The number of field indexes that have been assigned. If 0, column i has field i.
+	FieldCount uint32 `protobuf:"varint,50,opt,name=field_count,json=fieldCount,proto3" json:"field_count,omitempty"`
+	// The activation of the last version that a switch published. No transaction used an earlier version after it.
+	SwitchTimestamp uint64 `protobuf:"varint,51,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
+	// A switch is about to replace this version, so gateways delay their leases on it.
+	IsPaused bool `protobuf:"varint,52,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// Tables with equal values share the blocks of their AUTO_INCREMENT counter. 0 = keyspace_id.
+	SequenceId uint64 `protobuf:"varint,53,opt,name=sequence_id,json=sequenceId,proto3" json:"sequence_id,omitempty"`
+	// The value of the last ALTER TABLE ... AUTO_INCREMENT.
+	MinAutoIncrement uint64 `protobuf:"varint,54,opt,name=min_auto_increment,json=minAutoIncrement,proto3" json:"min_auto_increment,omitempty"`
+	// Set while a job prepares the switch to another definition.
+	Change        *TableChange `protobuf:"bytes,55,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -943,6 +991,184 @@ func (x *Table) GetIsVerificationTracked() bool {
 	return false
 }
 
+func (x *Table) GetFieldCount() uint32 {
+	if x != nil {
+		return x.FieldCount
+	}
+	return 0
+}
+
+func (x *Table) GetSwitchTimestamp() uint64 {
+	if x != nil {
+		return x.SwitchTimestamp
+	}
+	return 0
+}
+
+func (x *Table) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
+func (x *Table) GetSequenceId() uint64 {
+	if x != nil {
+		return x.SequenceId
+	}
+	return 0
+}
+
+func (x *Table) GetMinAutoIncrement() uint64 {
+	if x != nil {
+		return x.MinAutoIncrement
+	}
+	return 0
+}
+
+func (x *Table) GetChange() *TableChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+// TableChange describes how the rows of a table become those of another definition.
+type TableChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its keyspaces are the table's, or new ones that the job fills. A new one has the id 0 until it exists.
+	Target *Table `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// One for each column of target.
+	Origins []*ColumnOrigin `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
+	// That of the new keyspaces. From INDEX_STATE_WRITE_ONLY on, a write fails unless target admits its row.
+	State IndexState `protobuf:"varint,3,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
+	JobId uint64     `protobuf:"varint,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// The catalog.HashDefinition of the table to which the change applies.
+	SourceHash    uint64 `protobuf:"fixed64,5,opt,name=source_hash,json=sourceHash,proto3" json:"source_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableChange) Reset() {
+	*x = TableChange{}
+	mi := &file_schema_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableChange) ProtoMessage() {}
+
+func (x *TableChange) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
+func (*TableChange) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TableChange) GetTarget() *Table {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *TableChange) GetOrigins() []*ColumnOrigin {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+func (x *TableChange) GetState() IndexState {
+	if x != nil {
+		return x.State
+	}
+	return IndexState_INDEX_STATE_ABSENT
+}
+
+func (x *TableChange) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *TableChange) GetSourceHash() uint64 {
+	if x != nil {
+		return x.SourceHash
+	}
+	return 0
+}
+
+// ColumnOrigin gives a column of a TableChange its values.
+type ColumnOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The column of the table, or -1 for a new column.
+	ColumnIndex int32 `protobuf:"zigzag32,1,opt,name=column_index,json=columnIndex,proto3" json:"column_index,omitempty"`
+	// A new column has its default_expression if this is set, and otherwise its missing_value.
+	IsComputedDefault bool `protobuf:"varint,2,opt,name=is_computed_default,json=isComputedDefault,proto3" json:"is_computed_default,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ColumnOrigin) Reset() {
+	*x = ColumnOrigin{}
+	mi := &file_schema_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColumnOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColumnOrigin) ProtoMessage() {}
+
+func (x *ColumnOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColumnOrigin.ProtoReflect.Descriptor instead.
+func (*ColumnOrigin) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ColumnOrigin) GetColumnIndex() int32 {
+	if x != nil {
+		return x.ColumnIndex
+	}
+	return 0
+}
+
+func (x *ColumnOrigin) GetIsComputedDefault() bool {
+	if x != nil {
+		return x.IsComputedDefault
+	}
+	return false
+}
+
 type Database struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -953,7 +1179,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_schema_proto_msgTypes[7]
+	mi := &file_schema_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1191,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[7]
+	mi := &file_schema_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1204,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{7}
+	return file_schema_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Database) GetName() string {
@@ -999,7 +1225,7 @@ var File_schema_proto protoreflect.FileDescriptor
 
 const file_schema_proto_rawDesc = "" +
 	"\n" +
-	"\fschema.proto\x12\trangefill\"\xe5\x02\n" +
+	"\fschema.proto\x12\trangefill\"\x96\x04\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.rangefill.ColumnKindR\x04kind\x12\x19\n" +
@@ -1012,7 +1238,14 @@ const file_schema_proto_rawDesc = "" +
 	"\x11is_auto_increment\x18\b \x01(\bR\x0fisAutoIncrement\x12\x1b\n" +
 	"\tis_hidden\x18\t \x01(\bR\bisHidden\x12\x18\n" +
 	"\acomment\x18\n" +
-	" \x01(\tR\acomment\"\x96\x01\n" +
+	" \x01(\tR\acomment\x12\x1f\n" +
+	"\vfield_index\x18\v \x01(\rR\n" +
+	"fieldIndex\x12(\n" +
+	"\rmissing_value\x18\f \x01(\fH\x00R\fmissingValue\x88\x01\x01\x123\n" +
+	"\x15generation_expression\x18\r \x01(\tR\x14generationExpression\x12\x1d\n" +
+	"\n" +
+	"is_virtual\x18\x0e \x01(\bR\tisVirtualB\x10\n" +
+	"\x0e_missing_value\"\x96\x01\n" +
 	"\aKeyPart\x12!\n" +
 	"\fcolumn_index\x18\x01 \x01(\rR\vcolumnIndex\x12#\n" +
 	"\ris_descending\x18\x02 \x01(\bR\fisDescending\x12#\n" +
@@ -1053,7 +1286,7 @@ const file_schema_proto_rawDesc = "" +
 	"\bis_write\x18\x02 \x01(\bR\aisWrite\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12,\n" +
-	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xd0\x06\n" +
+	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xb8\b\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -1079,7 +1312,25 @@ const file_schema_proto_rawDesc = "" +
 	"\x12readable_timestamp\x18\x14 \x01(\x04R\x11readableTimestamp\x120\n" +
 	"\x14index_drop_timestamp\x18) \x01(\x04R\x12indexDropTimestamp\x12I\n" +
 	"\x12unverified_indexes\x18\x1e \x03(\v2\x1a.rangefill.UnverifiedIndexR\x11unverifiedIndexes\x126\n" +
-	"\x17is_verification_tracked\x18\x1f \x01(\bR\x15isVerificationTrackedJ\x04\b\r\x10\x0e\"<\n" +
+	"\x17is_verification_tracked\x18\x1f \x01(\bR\x15isVerificationTracked\x12\x1f\n" +
+	"\vfield_count\x182 \x01(\rR\n" +
+	"fieldCount\x12)\n" +
+	"\x10switch_timestamp\x183 \x01(\x04R\x0fswitchTimestamp\x12\x1b\n" +
+	"\tis_paused\x184 \x01(\bR\bisPaused\x12\x1f\n" +
+	"\vsequence_id\x185 \x01(\x04R\n" +
+	"sequenceId\x12,\n" +
+	"\x12min_auto_increment\x186 \x01(\x04R\x10minAutoIncrement\x12.\n" +
+	"\x06change\x187 \x01(\v2\x16.rangefill.TableChangeR\x06changeJ\x04\b\r\x10\x0e\"\xcf\x01\n" +
+	"\vTableChange\x12(\n" +
+	"\x06target\x18\x01 \x01(\v2\x10.rangefill.TableR\x06target\x121\n" +
+	"\aorigins\x18\x02 \x03(\v2\x17.rangefill.ColumnOriginR\aorigins\x12+\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x15\n" +
+	"\x06job_id\x18\x04 \x01(\x04R\x05jobId\x12\x1f\n" +
+	"\vsource_hash\x18\x05 \x01(\x06R\n" +
+	"sourceHash\"a\n" +
+	"\fColumnOrigin\x12!\n" +
+	"\fcolumn_index\x18\x01 \x01(\x11R\vcolumnIndex\x12.\n" +
+	"\x13is_computed_default\x18\x02 \x01(\bR\x11isComputedDefault\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +
@@ -1121,7 +1372,7 @@ func file_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_schema_proto_goTypes = []any{
 	(ColumnKind)(0),         // 0: rangefill.ColumnKind
 	(IndexState)(0),         // 1: rangefill.IndexState
@@ -1133,7 +1384,9 @@ var file_schema_proto_goTypes = []any{
 	(*Check)(nil),           // 7: rangefill.Check
 	(*TableLock)(nil),       // 8: rangefill.TableLock
 	(*Table)(nil),           // 9: rangefill.Table
-	(*Database)(nil),        // 10: rangefill.Database
+	(*TableChange)(nil),     // 10: rangefill.TableChange
+	(*ColumnOrigin)(nil),    // 11: rangefill.ColumnOrigin
+	(*Database)(nil),        // 12: rangefill.Database
 }
 var file_schema_proto_depIdxs = []int32{
 	0,  // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
@@ -1147,11 +1400,15 @@ var file_schema_proto_depIdxs = []int32{
 	7,  // 8: rangefill.Table.checks:type_name -> rangefill.Check
 	2,  // 9: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
 	6,  // 10: rangefill.Table.unverified_indexes:type_name -> rangefill.UnverifiedIndex
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 11: rangefill.Table.change:type_name -> rangefill.TableChange
+	9,  // 12: rangefill.TableChange.target:type_name -> rangefill.Table
+	11, // 13: rangefill.TableChange.origins:type_name -> rangefill.ColumnOrigin
+	1,  // 14: rangefill.TableChange.state:type_name -> rangefill.IndexState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_schema_proto_init() }
@@ -1159,13 +1416,14 @@ func file_schema_proto_init() {
 	if File_schema_proto != nil {
 		return
 	}
+	file_schema_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schema_proto_rawDesc), len(file_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import (
 
 func (store *testStore) computeChecksum() (checksum *pb.RangeChecksum, err error) {
 	err = store.useStaleView(store.t.Context(), testHeader, func(view mvcc.View) (err error) {
-		checksum, err = store.engine.ComputeChecksum(view, testSpan, 200, func(unit func() error) error { return unit() })
+		checksum, err = store.engine.ComputeChecksum(view, testSpan, 200, true, func(unit func() error) error { return unit() })
 		return err
 	})
 	return checksum, err

@@ -192,7 +192,7 @@ func (server *bulkServer) ChecksumRanges(ctx context.Context, request *pb.Checks
 	checksums := make([]*pb.RangeChecksum, len(request.Spans))
 	server.visitViews(ctx, request.Spans, func(index int, opened openedView) bool {
 		err := server.consumeOpenedView(opened, func(view mvcc.View) (err error) {
-			checksums[index], err = server.engine.ComputeChecksum(view, request.Spans[index].Span, request.Timestamp, makeUnitRunner(ctx, server.admission.Limiter))
+			checksums[index], err = server.engine.ComputeChecksum(view, request.Spans[index].Span, request.Timestamp, request.TrimsTuples, makeUnitRunner(ctx, server.admission.Limiter))
 			return err
 		})
 		if err != nil {

@@ -251,9 +251,9 @@ func (scanner *BlockScanner) addChange(key []byte, part *pb.Segment, delta *delt
 		scanner.shadowedKeys.Append(key)
 	}
 	if row.Kind == packedrow.Whole {
-		scanner.fields, err = appendProjectedRow(&scanner.deltaRows, scanner.fields, key, row, scanner.fieldIndexes)
+		scanner.fields = appendProjectedRow(&scanner.deltaRows, scanner.fields, key, row, scanner.fieldIndexes)
 	}
-	return true, err
+	return true, nil
 }
 
 func (scanner *BlockScanner) addBase(chunk *pb.ScanChunk, reader *segment.Reader, span *pb.Span) error {
@@ -313,13 +313,10 @@ func (scanner *BlockScanner) listExcludedRows(span *pb.Span, info segment.BlockI
 }
 
 // appendProjectedRow appends key and the given fields of a whole row to rows. It reuses and returns buffer.
-func appendProjectedRow(rows *block.Rows, buffer [][]byte, key []byte, row *packedrow.Row, fieldIndexes []uint32) ([][]byte, error) {
-	fields, err := row.SelectFields(buffer[:0], fieldIndexes)
-	if err != nil {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "key=%x: %v", key, err)
-	}
+func appendProjectedRow(rows *block.Rows, buffer [][]byte, key []byte, row *packedrow.Row, fieldIndexes []uint32) [][]byte {
+	fields := row.SelectFields(buffer[:0], fieldIndexes)
 	rows.AppendRow(key, fields)
-	return fields, nil
+	return fields
 }
 
 func isBlockWithin(info segment.BlockInfo, span *pb.Span) bool {

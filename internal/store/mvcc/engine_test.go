@@ -62,7 +62,7 @@ func (store *testStore) countPebbleKeys(state *pb.RangeState) (count int) {
 }
 
 func (store *testStore) computeChecksum(state *pb.RangeState, timestamp uint64) *pb.RangeChecksum {
-	checksum, err := store.engine.ComputeChecksum(store.makeView(state), state.Range.Span, timestamp, runUnitAtOnce)
+	checksum, err := store.engine.ComputeChecksum(store.makeView(state), state.Range.Span, timestamp, true, runUnitAtOnce)
 	require.NoError(store.t, err)
 	return checksum
 }

@@ -197,10 +197,9 @@ func (sample *spanSampler) addRow(key []byte, olderFiles ...*fileCursor) (err er
 	if err := sample.base.resolveKey(row, sample.delta, rangestate.FindSegment(sample.view.State, key), key); err != nil || row.Kind != packedrow.Whole {
 		return err
 	}
-	if sample.fields, err = appendProjectedRow(&sample.Rows, sample.fields, key, row, sample.FieldIndexes); err == nil {
-		sample.OnRow()
-	}
-	return err
+	sample.fields = appendProjectedRow(&sample.Rows, sample.fields, key, row, sample.FieldIndexes)
+	sample.OnRow()
+	return nil
 }
 
 // computeRank returns a hash below rankCount that all records of a key share.

@@ -1,0 +1,100 @@
+package rowcodec
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// computedColumn is a column whose value is an expression over the others of its table.
+type computedColumn struct {
+	*compiledExpression
+	columnIndex int
+	column      *Column
+}
+
+// compileColumn converts the values of text as a strict INSERT into the column does.
+func (table *Table) compileColumn(columnIndex int, text string) (computedColumn, error) {
+	column := table.Columns[columnIndex]
+	compiled := &compiledExpression{table: table, text: text, encoding: pb.CurrentKeyEncoding, isStrict: true, assignedColumn: column}
+	first, err := compiled.acquireEvaluator()
+	if err == nil {
+		compiled.inspectNodes(first)
+	}
+	return computedColumn{compiled, columnIndex, column}, err
+}
+
+func (table *Table) compileGeneratedColumns() error {
+	for columnIndex, column := range table.Descriptor.Columns {
+		if !column.IsGenerated() {
+			continue
+		}
+		computed, err := table.compileColumn(columnIndex, column.GenerationExpression)
+		if err != nil {
+			return fmt.Errorf("generated column %s: %w", column.Name, err)
+		}
+		table.generated = append(table.generated, computed)
+	}
+	return nil
+}
+
+// setField sets the column in fields, to NULL after an error.
+func (computed computedColumn) setField(fields [][]byte) (err error) {
+	if fields[computed.columnIndex], err = computed.evaluateRow(evaluationLimits{}, fields, computed.column); err != nil {
+		return err
+	}
+	if descriptor := computed.column.Descriptor; fields[computed.columnIndex] == nil && !descriptor.IsNullable {
+		return sql.ErrInsertIntoNonNullableProvidedNull.New(descriptor.Name)
+	}
+	return nil
+}
+
+// GenerateColumns computes the generated columns of a row in fields, and in values unless that is nil.
+func (table *Table) GenerateColumns(fields [][]byte, values []any) (err error) {
+	for _, computed := range table.generated {
+		if err = computed.setField(fields); err == nil && values != nil {
+			values[computed.columnIndex], err = computed.column.DecodeField(fields[computed.columnIndex])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VirtualColumns computes the virtual columns that a reader needs.
+type VirtualColumns []computedColumn
+
+// SelectVirtualColumns returns the virtual columns among columnIndexes, and those that they read.
+func SelectVirtualColumns[Index int | uint32](table *Table, columnIndexes []Index) (selected VirtualColumns) {
+	for _, computed := range slices.Backward(table.generated) {
+		readsColumn := func(later computedColumn) bool {
+			return slices.Contains(later.columnIndexes, uint32(computed.columnIndex))
+		}
+		if computed.column.Descriptor.IsVirtual && (slices.Contains(columnIndexes, Index(computed.columnIndex)) || slices.ContainsFunc(selected, readsColumn)) {
+			selected = slices.Insert(selected, 0, computed)
+		}
+	}
+	return selected
+}
+
+func (selected VirtualColumns) setFields(fields [][]byte) error {
+	for _, computed := range selected {
+		if err := computed.setField(fields); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SplitColumns is SplitTuple with only the selected virtual columns, and fails if one of their expressions does.
+func (table *Table) SplitColumns(fields [][]byte, tuple []byte, selected VirtualColumns) ([][]byte, error) {
+	fields, err := table.splitStoredColumns(fields, tuple)
+	if err != nil {
+		return nil, err
+	}
+	return fields, selected.setFields(fields)
+}

@@ -1,0 +1,87 @@
+package rowcodec
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"rangefill/internal/encoding/keys"
+)
+
+// swapMissingValue converts a field to its stored form, and back. The missing value is stored as NULL, which is what
+// a row that is older than the column has there, and NULL is stored as the missing value.
+func (column *Column) swapMissingValue(field []byte) []byte {
+	switch missingValue := column.Descriptor.MissingValue; {
+	case field == nil:
+		return missingValue
+	case missingValue != nil && bytes.Equal(field, missingValue):
+		return nil
+	}
+	return field
+}
+
+// ListStoredFields returns the fields of a row in the order and the form of its tuple. The result may be fields.
+func (table *Table) ListStoredFields(fields [][]byte) [][]byte {
+	if table.hasPlainTuples {
+		return fields
+	}
+	stored := make([][]byte, table.Descriptor.CountFields())
+	for columnIndex, column := range table.Columns {
+		if !column.Descriptor.IsVirtual {
+			stored[table.Descriptor.GetFieldIndex(columnIndex)] = column.swapMissingValue(fields[columnIndex])
+		}
+	}
+	return stored
+}
+
+// MakeTuple returns the stored value of a row, or a *SizeError.
+func (table *Table) MakeTuple(fields [][]byte) ([]byte, error) {
+	capacity := 2 * len(fields)
+	for _, field := range fields {
+		capacity += len(field)
+	}
+	return table.AppendTuple(make([]byte, 0, capacity), fields)
+}
+
+// AppendTuple appends the result of MakeTuple.
+func (table *Table) AppendTuple(destination []byte, fields [][]byte) ([]byte, error) {
+	start := len(destination)
+	for _, field := range table.ListStoredFields(fields) {
+		destination = keys.AppendField(destination, field)
+	}
+	if sizeBytes := len(destination) - start; sizeBytes > keys.MaxValueBytes {
+		return nil, &SizeError{"row of table " + table.Descriptor.Name, sizeBytes, keys.MaxValueBytes}
+	}
+	return destination, nil
+}
+
+// SplitTuple is the inverse of MakeTuple. It overwrites fields, and the result aliases tuple. A virtual column whose
+// expression fails is NULL, so that its row can be changed. No index has an entry for such a value.
+func (table *Table) SplitTuple(fields [][]byte, tuple []byte) ([][]byte, error) {
+	fields, err := table.splitStoredColumns(fields, tuple)
+	for _, computed := range table.generated {
+		if err == nil && computed.column.Descriptor.IsVirtual {
+			_ = computed.setField(fields)
+		}
+	}
+	return fields, err
+}
+
+// splitStoredColumns is SplitTuple without the virtual columns.
+func (table *Table) splitStoredColumns(fields [][]byte, tuple []byte) (_ [][]byte, err error) {
+	if table.hasPlainTuples {
+		if fields, err = keys.SplitTuple(fields[:0], tuple); err != nil || len(fields) == len(table.Columns) {
+			return fields, err
+		}
+	}
+	var buffer [32][]byte
+	stored, err := keys.SplitTuple(buffer[:0], tuple)
+	if err == nil && len(stored) == 0 {
+		err = fmt.Errorf("corrupt row of table %s: field_count=0", table.Descriptor.Name)
+	}
+	fields = slices.Grow(fields[:0], len(table.Columns))
+	for columnIndex, column := range table.Columns {
+		fields = append(fields, column.swapMissingValue(keys.GetField(stored, table.Descriptor.GetFieldIndex(columnIndex))))
+	}
+	return fields, err
+}
