@@ -57,6 +57,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [latest-reads](latest-reads.md): writes and locking reads see the latest commits, and validation replaces gap locks.
 - [independent-test-of-new-rules](independent-test-of-new-rules.md): what reading, directed faults and histories found in these and other new rules.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
+- [commit-approval](commit-approval.md): how a gateway finds the outcome of a write whose home has failed.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
 - [sharded-keys](sharded-keys.md): when the last range limits ascending inserts, and hash-sharded keys.
 - [overload](overload.md): the congestion collapse, and admission at the gateways.

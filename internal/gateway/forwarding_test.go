@@ -10,8 +10,10 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -178,6 +180,39 @@ func TestForwardedStatementsKeepTheirSession(t *testing.T) {
 			return false
 		})
 	}
+}
+
+// The home stays paused until the origin's sessions have ended, so they cannot have waited for it.
+func TestForwardedWriteSurvivesHomeGateway(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
+	fixture := newFixture(t, cluster, "hot")
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, n0 BIGINT, n1 BIGINT)", "INSERT INTO t VALUES (1, 0, 0)")
+	var isStopped atomic.Bool
+	var clientsByGateway [2]errgroup.Group
+	var statementCounts [2]atomic.Int64
+	for client := range 16 {
+		pool := fixture.openPool(client)
+		clientsByGateway[client%2].Go(func() (err error) {
+			for ; err == nil && !isStopped.Load(); statementCounts[client%2].Add(1) {
+				_, err = pool.ExecContext(t.Context(), fmt.Sprintf("UPDATE t SET n%[1]d = n%[1]d + 1 WHERE id = 1", client%2))
+			}
+			return err
+		})
+	}
+	var originIndex int
+	waitUntil(t, func() bool {
+		originIndex = 1 - originIndex
+		return fixture.countForwards(originIndex) > 100
+	})
+	homeName := cluster.GetNodes(node.RoleGateway)[1-originIndex].Name
+	require.NoError(t, cluster.PauseNode(homeName))
+	expectedCount := statementCounts[originIndex].Load() + 100
+	assert.Eventually(t, func() bool { return statementCounts[originIndex].Load() >= expectedCount }, time.Minute, 10*time.Millisecond)
+	isStopped.Store(true)
+	require.NoError(t, clientsByGateway[originIndex].Wait())
+	require.NoError(t, cluster.ResumeNode(homeName))
+	require.NoError(t, clientsByGateway[1-originIndex].Wait())
+	require.Equal(t, fmt.Sprintf("%d,%d", statementCounts[0].Load(), statementCounts[1].Load()), fixture.query("SELECT n0, n1 FROM t"))
 }
 
 func TestForwardingRequiresAClientCertificate(t *testing.T) {

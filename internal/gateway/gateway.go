@@ -80,7 +80,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer background.Wait()
 	defer stopExecutor()
 
-	router := forwarding.NewRouter(environment)
+	router := forwarding.NewRouter(environment, cluster.Transactions)
 	executor.EnableForwarding(router)
 	cluster.Transactions.SetLockOwners(router)
 	background.Go(func() { router.Run(executorContext) })
@@ -105,7 +105,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("load the SQL accounts and the cluster version, and reserve connection ids: %w", err)
 	}
 	background.Go(func() { rpc.AcceptConnections(listener, connections.serveSocket) })
-	stopForwarding := forwarding.StartServer(environment.PeerListener, executor.ExecuteForwarded, cluster.Transactions.HasCommittedWithin)
+	stopForwarding := router.StartServer(environment.PeerListener, executor.ExecuteForwarded)
 	environment.MarkReady()
 	<-ctx.Done()
 	listener.Close()

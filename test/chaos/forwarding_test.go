@@ -138,7 +138,7 @@ func (cluster *testCluster) startForwardedLoad() *counterLoad {
 	return nil
 }
 
-// All clients use the first gateway, so every unknown outcome is that of a forwarded statement. They
+// All clients use the first gateway, so no outcome may be unknown. They
 // must make progress while the home is down, and forward again once it is back.
 func TestHomeGatewayFailsMidStatement(t *testing.T) {
 	requireFullRun(t)
@@ -170,7 +170,7 @@ func TestHomeGatewayFailsMidStatement(t *testing.T) {
 			cluster.waitUntil("statements are forwarded again", func(context.Context) error {
 				return expectTrue(cluster.sumMetric(node.RoleGateway, "rangefill_gateway_forwards_total", "succeeded") > forwardCount+counterSessionCount, "they are not")
 			})
-			require.LessOrEqual(t, load.stopAndCheck(), counterSessionCount, "a session lost more than its statement in flight")
+			require.Zero(t, load.stopAndCheck(), "statements with an unknown outcome")
 			cluster.runCommand("index", "verify", history.Table, "by_customer")
 		})
 	}

@@ -53,6 +53,8 @@ type Workload struct {
 	SpanningProbability, LongWriterProbability float64
 	// ForbidsSchemaFailures checks G8, in a run without faults.
 	ForbidsSchemaFailures bool
+	// ForwardProbability applies to each update of a hot row whose home is another gateway.
+	ForwardProbability float64
 	// ReportsLatency lets the transactions pace the builds.
 	ReportsLatency bool
 	// Each gateway has SessionCount sessions, which wait for a mean of StatementInterval between transactions.
@@ -80,6 +82,8 @@ type Faults struct {
 	LostResolveProbability float64
 	// PausedStagingProbability pauses a gateway between the prewrites of a parallel commit until its locks expire.
 	PausedStagingProbability float64
+	// AbandonmentProbability makes the sender of a statement give up on its home early.
+	AbandonmentProbability float64
 	// WrongSuspicionProbability makes a gateway suspect the owner of a lock that it meets.
 	WrongSuspicionProbability float64
 	// ExpiredStagingProbability makes a staged primary lock expire at once, or delays another staged prewrite within the gateway's timeout.
@@ -149,6 +153,7 @@ func NewConfig(seed uint64) Config {
 	}
 	config.WrongSuspicionProbability = chooseProbability(0, 0, 0.2)
 	config.LostResolveProbability = chooseProbability(0, 0.3)
+	config.ForwardProbability, config.AbandonmentProbability = chooseProbability(0, 0.8), chooseProbability(0, 0.3)
 	// Parallel commits are off by default, so most seeds run without them.
 	config.StagesCommits = seed%3 == 0
 	if config.MaxPayloadBytes > 1000 {
@@ -171,6 +176,7 @@ type Statistics struct {
 	EmptyDiskCount, RemovedStoreCount                                                 int
 	NewerVersionWriteCount, RetainedWriterCount, ReplacementCount                     int
 	ImportCount, ImportRollbackCount                                                  int
+	AbandonedForwardCount, ResolvedForwardCount                                       int
 	StepCount, SimulatedSeconds                                                       int
 }
 

@@ -115,8 +115,11 @@ func (gateway *gateway) overtakeCommit(ctx context.Context, rowID int) {
 }
 
 // runAutocommit runs body without a snapshot, and repeats it after a conflict.
-func (gateway *gateway) runAutocommit(ctx context.Context, body func(*transaction) error) (err error) {
-	var plan *txn.RetryPlan
+func (gateway *gateway) runAutocommit(ctx context.Context, body func(*transaction) error) error {
+	return gateway.runAttempts(ctx, nil, body)
+}
+
+func (gateway *gateway) runAttempts(ctx context.Context, plan *txn.RetryPlan, body func(*transaction) error) (err error) {
 	for range maxAttemptCount {
 		attempt := &transaction{gateway: gateway, record: gateway.world.history.beginTransaction(), isAutocommit: true}
 		if plan == nil {
@@ -182,10 +185,10 @@ func (attempt *transaction) recordOutcome(err error) {
 		world.statistics.UnknownOutcomeCount++
 	case err != nil:
 		world.statistics.AbortCount++
-		world.history.finishTransaction(record, outcomeAborted)
+		world.finishTransaction(record, outcomeAborted)
 	default:
 		world.statistics.CommitCount++
-		world.history.finishTransaction(record, outcomeCommitted)
+		world.finishTransaction(record, outcomeCommitted)
 	}
 }
 

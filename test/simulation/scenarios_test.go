@@ -186,6 +186,14 @@ var scenarios = map[string]scenario{
 		adjust:    func(config *Config) { config.HotRowProbability, config.RowCount = 0.5, 8 },
 		getCounts: func(total Statistics) []int { return []int{total.QueuedCommitCount, total.UnknownOutcomeCount} },
 	},
+	"forwarded_writes": {
+		stagesCommits: true,
+		faults:        Faults{AbandonmentProbability: 0.5, FaultInterval: time.Second, GatewayWeight: 2, PartitionWeight: 1, LatePrewriteProbability: 0.01, PreemptionProbability: 0.05},
+		adjust: func(config *Config) {
+			config.HotRowProbability, config.ForwardProbability, config.RowCount = 0.7, 0.9, 8
+		},
+		getCounts: func(total Statistics) []int { return []int{total.AbandonedForwardCount, total.ResolvedForwardCount} },
+	},
 	"garbage_collection": {
 		faults: Faults{ChurnInterval: 500 * time.Millisecond, WorkerWeight: 1, CommitFaultProbability: 0.03},
 		adjust: func(config *Config) {

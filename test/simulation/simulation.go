@@ -81,6 +81,7 @@ type world struct {
 	// appliedEntries holds samples of the applied entries by range id, ordered by index.
 	appliedEntries map[uint64][]*pb.AppliedRecord
 
+	forwardedStatements []*forwardedStatement
 	// cancellingRound, if set, is an import that is cancelled at the last moment.
 	cancellingRound *importRound
 
@@ -148,6 +149,7 @@ func Run(config Config) Result {
 		world.reportViolation("no progress after %d steps: %s%s", world.stepCount, world.phase, world.describeJobs())
 	}
 	// A lost write explains whatever else has failed.
+	world.finishForwardedStatements()
 	if err := world.history.checkSnapshotIsolation(); err != nil {
 		world.violation = errors.Join(fmt.Errorf("G6: %w", err), world.violation)
 	}

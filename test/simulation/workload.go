@@ -22,6 +22,7 @@ var errStatementFailed = errors.New("the statement fails after its read")
 
 func (world *world) runGateway(_ int, node *nodeProcess) {
 	gateway := world.startGateway(node)
+	gateway.tasks.Go(gateway.serveForwarding)
 	latencies := new(pacing.Reporter)
 	if world.config.ReportsLatency {
 		gateway.tasks.Go(func() { latencies.Run(node.context, node, node.meta.ReportLatencies) })
@@ -74,7 +75,11 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 	case world.drawChance(world.config.HotRowProbability):
 		burst, rowID := concurrency.NewWaitGroup(gateway), world.random.IntN(hotRowCount)
 		for range 1 + world.random.IntN(maxBurstLength) {
-			burst.Go(func() { _ = gateway.runAutocommit(ctx, makeUpdate([]int{rowID})) })
+			burst.Go(func() {
+				if !gateway.tryForwarding(ctx, rowID) {
+					_ = gateway.runAutocommit(ctx, makeUpdate([]int{rowID}))
+				}
+			})
 		}
 		_ = gateway.runQuery(ctx, rowID)
 		burst.Wait()

@@ -103,6 +103,8 @@ type committer struct {
 	decidingSendCount int
 	// priorityTimestamp is 0 if the transaction has queued for all its existing rows, so that no reservation rejects it.
 	priorityTimestamp uint64
+	// approvalWaiters is filled by requestApprovals.
+	approvalWaiters []func(context.Context) error
 	// staging is set during the prewrites of a parallel commit.
 	staging *staging
 	// stagedKeyCount is the number of keys in the primary key's range, once all locks are staged.
@@ -218,6 +220,9 @@ func (commit *committer) receiveCommitTimestamp(ctx context.Context, waitForTime
 	issued, err := commit.transaction.waitForIdentity(ctx, waitForTimestamp)
 	if err != nil {
 		return identity{}, fmt.Errorf("get a commit timestamp: %w", err)
+	}
+	if err := commit.waitForApprovals(ctx, issued); err != nil {
+		return identity{}, err
 	}
 	if checkTimestamp != nil {
 		if err := checkTimestamp(issued.timestamp); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/google/btree"
 
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -38,6 +39,7 @@ type commitGroup struct {
 	inherited Savepoint
 	locks     rowLocks
 	checks    []func(uint64) error
+	approvers []Approver
 
 	finished concurrency.Event
 	err      error
@@ -47,6 +49,9 @@ type commitGroup struct {
 func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) error) *Transaction {
 	transaction, predecessor := client.newTransaction(), group.predecessor
 	transaction.group, transaction.beginTime, transaction.locks = group, predecessor.beginTime, group.locks
+	if !faults.IsDisabled(faults.GroupApproval) {
+		transaction.approvers = group.approvers
+	}
 	if predecessor.speculation == nil {
 		transaction.setIdentity(predecessor.identity)
 	} else {
@@ -74,7 +79,7 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
 	}
-	group.predecessor, group.locks = transaction, transaction.locks
+	group.predecessor, group.locks, group.approvers = transaction, transaction.locks, transaction.approvers
 	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && client.queues.passKey(plan.RowKeys[0], group) {
 		transaction.retry.RowKeys, transaction.locks = nil, rowLocks{}
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
@@ -104,6 +109,10 @@ func (group *commitGroup) getMemberError(rowKey []byte) error {
 func (transaction *Transaction) leaveGroup() error {
 	plan := transaction.retry
 	plan.IsGroupable = transaction.hasReadNoOtherKey(plan.RowKeys[0])
+	// This member's approver would take the group's commit for its own.
+	if !faults.IsDisabled(faults.ApprovalWithdrawal) {
+		transaction.approvers = transaction.group.approvers
+	}
 	err := transaction.finishWrites(context.Background(), transaction.group.inherited, nil)
 	if err == nil && plan.IsGroupable {
 		return nil

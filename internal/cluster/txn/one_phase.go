@@ -52,6 +52,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		return 0, err
 	}
 	if locksFirst {
+		commit.requestApprovals(transaction.identity.timestamp)
 		if err := commit.prewritePage(ctx, keyCount, len(commit.keys)); err != nil {
 			return 0, convertError(err)
 		}

@@ -48,6 +48,10 @@ func (commit *committer) canStage(keyCount int) bool {
 	if !commit.transaction.client.isStagingEnabled || commit.hasStagingStalled || !commit.kv.Gate.IsEnabled(clusterversion.ParallelCommits) {
 		return false
 	}
+	// An approver rolls the primary key back without a look at the other locks.
+	if len(commit.transaction.approvers) > 0 && !faults.IsDisabled(faults.UnstagedApproval) {
+		return false
+	}
 	if len(commit.keys) > maxSmallKeyCount || commit.lastRowIndex >= keyCount || commit.kv.HasStalledWithin(stallAvoidanceDuration) {
 		return false
 	}

@@ -79,6 +79,8 @@ type Transaction struct {
 	// group is set if the transaction has inherited the writes of earlier members.
 	group       *commitGroup
 	isRetryable bool
+	// approvers include those of the earlier members of the group.
+	approvers []Approver
 	// extendedPrimaryKey is set while the transaction's locks need extension.
 	extendedPrimaryKey atomic.Pointer[[]byte]
 	// snapshotMutex guards speculation, which is nil once the transaction has a snapshot.

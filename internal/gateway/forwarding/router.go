@@ -2,7 +2,8 @@
 // instead of aborting each other. The home is the available gateway with the highest rendezvous hash.
 //
 // Invariants:
-//   - A request is sent at most once. If its response is lost, its outcome is unknown.
+//   - A request is sent at most once. The home commits it only with the approval of its sender, which can
+//     therefore find the outcome without the home (journal/commit-approval.md).
 //   - The choice of a home is a hint. Gateways that disagree only conflict, as they would without it.
 package forwarding
 
@@ -16,24 +17,20 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
-// A gateway is probed when a response takes probeDelay, and is avoided while the probe is more than
-// probeTimeout old. That bounds the statements that wait for a paused one, until the pool resets its
-// connection.
-const (
-	probeDelay   = 100 * time.Millisecond
-	probeTimeout = 150 * time.Millisecond
-)
+// A home is probed once a response takes probeDelay. While the probe is overdue, it is avoided and its statements are abandoned.
+const probeDelay = 100 * time.Millisecond
 
 // A gateway that responds may still be unable to reach a row's stores. If it has completed no statement
-// for the row in stallTimeout, the waiting ones are interrupted and it is avoided for avoidanceDuration.
+// for the row in stallTimeout, the waiting ones are abandoned and it is avoided for avoidanceDuration.
 //
 // One that commits other rows gets contentionTimeout instead. It is probably queued at the row's leader
 // behind the gateways that avoid it, and each further one that avoided it would lengthen that queue.
@@ -50,8 +47,9 @@ var forwardCount = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // Router is safe for concurrent use.
 type Router struct {
-	environment *node.Environment
-	pool        *rpc.Pool
+	environment  *node.Environment
+	transactions *txn.Client
+	pool         *rpc.Pool
 	// peers are the other live gateways.
 	peers atomic.Pointer[[]*peer]
 }
@@ -60,11 +58,7 @@ type peer struct {
 	address    string
 	hashSeed   uint64
 	connection *grpc.ClientConn
-	monitor    ownerMonitor
-	// probeTime is the start of the unanswered probe, or nil.
-	probeTime atomic.Pointer[time.Time]
-	// commitTime is when a probe last found the peer committing transactions.
-	commitTime atomic.Pointer[time.Time]
+	monitor    peerMonitor
 	// rows is indexed by the hash of a row's key.
 	rows [rowSlotCount]rowProgress
 }
@@ -84,8 +78,8 @@ func (target *peer) getProgress(rowKey []byte) *rowProgress {
 }
 
 // NewRouter returns a router that knows no other gateway until Run.
-func NewRouter(environment *node.Environment) *Router {
-	router := &Router{environment: environment, pool: rpc.NewPool(environment.Credentials)}
+func NewRouter(environment *node.Environment, transactions *txn.Client) *Router {
+	router := &Router{environment: environment, transactions: transactions, pool: rpc.NewPool(environment.Credentials)}
 	router.peers.Store(new([]*peer))
 	return router
 }
@@ -134,36 +128,21 @@ func (target *peer) checkAvailability(rowKey []byte) bool {
 		}
 		return false
 	}
-	probeTime := target.probeTime.Load()
-	return (probeTime == nil || time.Since(*probeTime) < probeTimeout) && !isWithin(&target.getProgress(rowKey).stallTime, avoidanceDuration)
+	return !target.monitor.isOverdue.Load() && !isWithin(&target.getProgress(rowKey).stallTime, avoidanceDuration)
 }
 
-func (target *peer) probeHealth() {
-	if target.probeTime.CompareAndSwap(nil, new(time.Now())) {
-		// It ends with any response, or when the connection is reset.
-		response, _ := grpc_health_v1.NewHealthClient(target.connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{Service: commitHealthService})
-		if response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
-			target.commitTime.Store(new(time.Now()))
-		}
-		target.probeTime.Store(nil)
-	}
-}
-
-// watchStatement returns once the statement has finished, or is to be interrupted.
+// watchStatement returns once the statement has finished, or is to be abandoned.
 func (target *peer) watchStatement(ctx context.Context, progress *rowProgress) {
-	go target.probeHealth()
-	for startTime := time.Now(); concurrency.Sleep(ctx, concurrency.System, stallTimeout) == nil; {
-		if isWithin(&progress.successTime, stallTimeout) {
-			continue
+	for waitDuration := probeDelay; !target.monitor.checkOverdue(target.connection); waitDuration += probeInterval {
+		timeout := stallTimeout
+		if isWithin(&target.monitor.commitTime, recentCommitDuration/2) {
+			timeout = contentionTimeout
 		}
-		go target.probeHealth()
-		if concurrency.Sleep(ctx, concurrency.System, 2*probeTimeout) != nil {
+		if waitDuration >= timeout && !isWithin(&progress.successTime, timeout) {
+			progress.stallTime.Store(new(time.Now()))
 			return
 		}
-		isContended := isWithin(&target.commitTime, recentCommitDuration) &&
-			(time.Since(startTime) < contentionTimeout || isWithin(&progress.successTime, contentionTimeout))
-		if !isContended {
-			progress.stallTime.Store(new(time.Now()))
+		if concurrency.SleepUntilTick(ctx, concurrency.System, probeInterval) != nil {
 			return
 		}
 	}
@@ -181,27 +160,29 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 	if request == nil {
 		return nil
 	}
-	streamContext, cancel := context.WithCancel(context.Background())
-	defer cancel()
+	if request.NeedsApproval = router.environment.Meta.Gate.IsEnabled(clusterversion.CommitApproval); request.NeedsApproval {
+		request.SenderHash = xxh3.HashString(router.environment.HTTPAddress)
+	}
+	streamContext, abandon := context.WithCancel(context.Background())
+	defer abandon()
 	ctx, interrupt := context.WithCancel(ctx)
 	defer interrupt()
+	if !request.NeedsApproval {
+		// Delete with clusterversion.Previous, under which only the home knows the outcome.
+		abandon = interrupt
+	}
 	progress := home.getProgress(rowKey)
 	defer time.AfterFunc(probeDelay, func() {
-		home.watchStatement(ctx, progress)
-		interrupt()
+		home.watchStatement(streamContext, progress)
+		abandon()
 	}).Stop()
 	stream, err := pb.NewForwardingClient(home.connection).Execute(streamContext)
 	if err != nil {
 		return nil
 	}
-	// Recv reports the failure of Send.
-	_ = stream.Send(request)
-	defer context.AfterFunc(ctx, func() { _ = stream.CloseSend() })()
-	response, err := stream.Recv()
-	if err != nil {
-		router.environment.Logger.Debug("lost the response to a forwarded statement", "address", home.address, "error", err)
-		response = &pb.ForwardResponse{Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_UNKNOWN}
-	}
+	call := StartCall(stream, request)
+	defer context.AfterFunc(ctx, call.Interrupt)()
+	response := call.WaitForOutcome(router.transactions)
 	if response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED {
 		progress.successTime.Store(new(time.Now()))
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -37,20 +38,12 @@ func (server healthServer) Check(ctx context.Context, request *grpc_health_v1.He
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
 }
 
-// Backend runs a statement on the home gateway of its row, and interrupts it when ctx ends.
-type Backend func(ctx context.Context, request *pb.ForwardRequest) *pb.ForwardResponse
-
-type service struct {
-	pb.UnimplementedForwardingServer
-	backend Backend
-}
-
 // StartServer serves the connections of listener, which have passed mutual TLS. stop refuses new
 // statements, and waits up to drainTimeout for the running ones.
-func StartServer(listener net.Listener, backend Backend, hasCommittedWithin func(time.Duration) bool) (stop func(drainTimeout time.Duration)) {
+func (router *Router) StartServer(listener net.Listener, backend Backend) (stop func(drainTimeout time.Duration)) {
 	server := grpc.NewServer(append(rpc.GetServerOptions(), grpc.NumStreamWorkers(workerCount))...)
-	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), hasCommittedWithin})
-	pb.RegisterForwardingServer(server, &service{backend: backend})
+	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), router.transactions.HasCommittedWithin})
+	pb.RegisterForwardingServer(server, &Home{Runtime: concurrency.System, Backend: backend, IsUnresponsive: router.isUnresponsive})
 	go func() { _ = server.Serve(listener) }()
 	return func(drainTimeout time.Duration) {
 		stopped := make(chan struct{})
@@ -65,18 +58,4 @@ func StartServer(listener net.Listener, backend Backend, hasCommittedWithin func
 			go server.Stop()
 		}
 	}
-}
-
-func (service *service) Execute(stream pb.Forwarding_ExecuteServer) error {
-	request, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	ctx, interrupt := context.WithCancel(stream.Context())
-	defer interrupt()
-	go func() {
-		_, _ = stream.Recv()
-		interrupt()
-	}()
-	return stream.Send(service.backend(ctx, request))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/gateway/forwarding"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -46,6 +47,8 @@ type forwardingState struct {
 	bindings  Bindings
 	// firstPlan is set while the session runs another gateway's statement, which is not forwarded again.
 	firstPlan *txn.RetryPlan
+	// proposeResponse is set if that gateway must approve the commit.
+	proposeResponse forwarding.Proposer
 }
 
 // forwardRetry runs the retry of the current statement on the home gateway of the row that caused
@@ -64,7 +67,7 @@ func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (typ
 		return request
 	})
 	switch {
-	case response == nil:
+	case response == nil || response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_ABANDONED:
 		return types.OkResult{}, errNotForwarded
 	case response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_FAILED:
 		return types.OkResult{}, errFailedRemotely

@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/gateway/forwarding"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -41,8 +42,12 @@ type proxySessionPool struct {
 }
 
 // ExecuteForwarded runs a statement that another gateway has forwarded.
-func (executor *Executor) ExecuteForwarded(ctx context.Context, request *pb.ForwardRequest) *pb.ForwardResponse {
-	response, err := executor.tryForwarded(ctx, request)
+func (executor *Executor) ExecuteForwarded(ctx context.Context, request *pb.ForwardRequest, proposeResponse forwarding.Proposer) *pb.ForwardResponse {
+	if !request.NeedsApproval {
+		// Delete with clusterversion.Previous.
+		proposeResponse = nil
+	}
+	response, err := executor.tryForwarded(ctx, request, proposeResponse)
 	switch {
 	case errors.Is(err, ErrOutcomeUnknown), faults.Reach(ctx, "gateway.before_forward_response") != nil:
 		return &pb.ForwardResponse{Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_UNKNOWN}
@@ -53,7 +58,7 @@ func (executor *Executor) ExecuteForwarded(ctx context.Context, request *pb.Forw
 	return response
 }
 
-func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardRequest) (*pb.ForwardResponse, error) {
+func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardRequest, proposeResponse forwarding.Proposer) (*pb.ForwardResponse, error) {
 	if len(request.RowKey) == 0 {
 		return nil, errors.New("the request has no row_key")
 	}
@@ -68,21 +73,40 @@ func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardR
 	}
 	session.setLastQueryInfo(request.LastQueryInfo)
 	session.forwarding.firstPlan = &txn.RetryPlan{RowKeys: [][]byte{request.RowKey}, IsGroupable: true}
+	session.forwarding.proposeResponse = proposeResponse
+	defer func() { session.forwarding.proposeResponse = nil }()
 	var writer okWriter
 	if err := session.Execute(ctx, statement, bindings, &writer); err != nil {
 		return nil, err
 	}
-	response := &pb.ForwardResponse{
-		Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED, AffectedRowCount: writer.result.RowsAffected, InsertId: writer.result.InsertID,
-		LastQueryInfo: session.encodeLastQueryInfo(), IsHot: executor.cluster.Transactions.GetHotRows().IsHot(request.RowKey),
+	return session.makeForwardResponse(writer.result), nil
+}
+
+// makeApprover returns nil unless another gateway must approve the commit of the attempt that has returned result.
+func (session *Session) makeApprover(result types.OkResult) txn.Approver {
+	proposeResponse := session.forwarding.proposeResponse
+	if proposeResponse == nil {
+		return nil
 	}
-	if writer.result.Info != nil {
-		response.Info = writer.result.Info.String()
+	response := session.makeForwardResponse(result)
+	return func(id *pb.CommitID) func(context.Context) error {
+		response.Commit = id
+		return proposeResponse(response)
+	}
+}
+
+func (session *Session) makeForwardResponse(result types.OkResult) *pb.ForwardResponse {
+	response := &pb.ForwardResponse{
+		Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED, AffectedRowCount: result.RowsAffected, InsertId: result.InsertID,
+		LastQueryInfo: session.encodeLastQueryInfo(), IsHot: session.executor.cluster.Transactions.GetHotRows().IsHot(session.forwarding.firstPlan.RowKeys[0]),
+	}
+	if result.Info != nil {
+		response.Info = result.Info.String()
 	}
 	for _, warning := range session.Warnings() {
 		response.Warnings = append(response.Warnings, &pb.SQLWarning{Level: warning.Level, Code: int64(warning.Code), Message: []byte(warning.Message)})
 	}
-	return response, nil
+	return response
 }
 
 func decodeBindings(request *pb.ForwardRequest) (bindings Bindings, err error) {

@@ -350,6 +350,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 	if err != nil {
 		return result, transaction.Abort(err)
 	}
+	transaction.Approver = session.makeApprover(result)
 	return result, session.commitUnderNamedLocks(ctx, transaction)
 }
 

@@ -55,6 +55,8 @@ type Transaction struct {
 	ConnectionID uint32
 	// CheckCommit, if set, runs on any goroutine once the commit timestamp is issued. Its error aborts the commit.
 	CheckCommit func() error
+	// Approver, if set, must approve the commit.
+	Approver txn.Approver
 
 	cluster      *Cluster
 	isAutocommit bool
@@ -158,6 +160,9 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 	defer transaction.Rollback()
 	if transaction.started == nil {
 		return nil
+	}
+	if transaction.Approver != nil {
+		transaction.started.RequireApproval(transaction.Approver)
 	}
 	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
 	err := transaction.started.Commit(context.WithoutCancel(ctx), transaction.checkCommitTimestamp)

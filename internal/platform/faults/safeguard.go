@@ -42,6 +42,16 @@ const (
 	SnapshotRowConflict   Safeguard = "snapshot_row_conflict"
 	GapValidation         Safeguard = "gap_validation"
 	IndexOverlay          Safeguard = "index_overlay"
+	// Without CommitApproval, a home commits a forwarded statement without waiting for its sender.
+	CommitApproval Safeguard = "commit_approval"
+	// Without ApprovedCommitRollback, a sender only reads the state of the commit that it has approved.
+	ApprovedCommitRollback Safeguard = "approved_commit_rollback"
+	// Without UnstagedApproval, a commit that needs an approval may be a parallel one.
+	UnstagedApproval Safeguard = "unstaged_approval"
+	// Without GroupApproval, a commit group needs only its last member's approval.
+	GroupApproval Safeguard = "group_approval"
+	// Without ApprovalWithdrawal, a member that leaves its group in Commit is still asked to approve the group's commit.
+	ApprovalWithdrawal Safeguard = "approval_withdrawal"
 	// ShardedGap: an insert into one shard of a gap validates all its shards.
 	ShardedGap Safeguard = "sharded_gap"
 	// These eight belong to transactions that span an index change.

@@ -28,6 +28,8 @@ const (
 	ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED ForwardOutcome = 1
 	// The statement has committed nothing, and never will.
 	ForwardOutcome_FORWARD_OUTCOME_FAILED ForwardOutcome = 2
+	// The same, but the sender has found that without the home's response.
+	ForwardOutcome_FORWARD_OUTCOME_ABANDONED ForwardOutcome = 3
 )
 
 // Enum value maps for ForwardOutcome.
@@ -36,11 +38,13 @@ var (
 		0: "FORWARD_OUTCOME_UNKNOWN",
 		1: "FORWARD_OUTCOME_SUCCEEDED",
 		2: "FORWARD_OUTCOME_FAILED",
+		3: "FORWARD_OUTCOME_ABANDONED",
 	}
 	ForwardOutcome_value = map[string]int32{
 		"FORWARD_OUTCOME_UNKNOWN":   0,
 		"FORWARD_OUTCOME_SUCCEEDED": 1,
 		"FORWARD_OUTCOME_FAILED":    2,
+		"FORWARD_OUTCOME_ABANDONED": 3,
 	}
 )
 
@@ -419,9 +423,15 @@ type ForwardRequest struct {
 	Settings      *SessionSettings       `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	LastQueryInfo *LastQueryInfo         `protobuf:"bytes,5,opt,name=last_query_info,json=lastQueryInfo,proto3" json:"last_query_info,omitempty"`
 	// The hot row, which is the only one that the statement is expected to read or write.
-	RowKey        []byte `protobuf:"bytes,6,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RowKey []byte `protobuf:"bytes,6,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	// The home must not commit the statement without the sender's approval.
+	NeedsApproval bool `protobuf:"varint,7,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
+	// The hash of the sender's HTTP address.
+	SenderHash uint64 `protobuf:"fixed64,8,opt,name=sender_hash,json=senderHash,proto3" json:"sender_hash,omitempty"`
+	// The only field of an approval: the start timestamp of the commit.
+	ApprovedTimestamp uint64 `protobuf:"fixed64,9,opt,name=approved_timestamp,json=approvedTimestamp,proto3" json:"approved_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ForwardRequest) Reset() {
@@ -496,6 +506,80 @@ func (x *ForwardRequest) GetRowKey() []byte {
 	return nil
 }
 
+func (x *ForwardRequest) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
+}
+
+func (x *ForwardRequest) GetSenderHash() uint64 {
+	if x != nil {
+		return x.SenderHash
+	}
+	return 0
+}
+
+func (x *ForwardRequest) GetApprovedTimestamp() uint64 {
+	if x != nil {
+		return x.ApprovedTimestamp
+	}
+	return 0
+}
+
+// CommitID says where the outcome of a commit is recorded.
+type CommitID struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PrimaryKey     []byte                 `protobuf:"bytes,1,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
+	StartTimestamp uint64                 `protobuf:"fixed64,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CommitID) Reset() {
+	*x = CommitID{}
+	mi := &file_forwarding_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitID) ProtoMessage() {}
+
+func (x *CommitID) ProtoReflect() protoreflect.Message {
+	mi := &file_forwarding_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitID.ProtoReflect.Descriptor instead.
+func (*CommitID) Descriptor() ([]byte, []int) {
+	return file_forwarding_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommitID) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
+	}
+	return nil
+}
+
+func (x *CommitID) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
 type SQLWarning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Level         string                 `protobuf:"bytes,1,opt,name=level,proto3" json:"level,omitempty"`
@@ -507,7 +591,7 @@ type SQLWarning struct {
 
 func (x *SQLWarning) Reset() {
 	*x = SQLWarning{}
-	mi := &file_forwarding_proto_msgTypes[5]
+	mi := &file_forwarding_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +603,7 @@ func (x *SQLWarning) String() string {
 func (*SQLWarning) ProtoMessage() {}
 
 func (x *SQLWarning) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[5]
+	mi := &file_forwarding_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +616,7 @@ func (x *SQLWarning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SQLWarning.ProtoReflect.Descriptor instead.
 func (*SQLWarning) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{5}
+	return file_forwarding_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SQLWarning) GetLevel() string {
@@ -567,14 +651,16 @@ type ForwardResponse struct {
 	Warnings      []*SQLWarning  `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	LastQueryInfo *LastQueryInfo `protobuf:"bytes,6,opt,name=last_query_info,json=lastQueryInfo,proto3" json:"last_query_info,omitempty"`
 	// Statements have recently waited for row_key.
-	IsHot         bool `protobuf:"varint,7,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	IsHot bool `protobuf:"varint,7,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	// If set, this response is not final. It holds if that commit succeeds.
+	Commit        *CommitID `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardResponse) Reset() {
 	*x = ForwardResponse{}
-	mi := &file_forwarding_proto_msgTypes[6]
+	mi := &file_forwarding_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +672,7 @@ func (x *ForwardResponse) String() string {
 func (*ForwardResponse) ProtoMessage() {}
 
 func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[6]
+	mi := &file_forwarding_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +685,7 @@ func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardResponse.ProtoReflect.Descriptor instead.
 func (*ForwardResponse) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{6}
+	return file_forwarding_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwardResponse) GetOutcome() ForwardOutcome {
@@ -651,6 +737,13 @@ func (x *ForwardResponse) GetIsHot() bool {
 	return false
 }
 
+func (x *ForwardResponse) GetCommit() *CommitID {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
 var File_forwarding_proto protoreflect.FileDescriptor
 
 const file_forwarding_proto_rawDesc = "" +
@@ -679,7 +772,7 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x0ffound_row_count\x18\x02 \x01(\x12R\rfoundRowCount\x12\x1b\n" +
 	"\tinsert_id\x18\x03 \x01(\x12R\binsertId\x12\x1f\n" +
 	"\vinsert_uuid\x18\x04 \x01(\tR\n" +
-	"insertUuid\"\x8f\x02\n" +
+	"insertUuid\"\x86\x03\n" +
 	"\x0eForwardRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1f\n" +
 	"\vis_prepared\x18\x02 \x01(\bR\n" +
@@ -689,12 +782,20 @@ const file_forwarding_proto_rawDesc = "" +
 	"parameters\x126\n" +
 	"\bsettings\x18\x04 \x01(\v2\x1a.rangefill.SessionSettingsR\bsettings\x12@\n" +
 	"\x0flast_query_info\x18\x05 \x01(\v2\x18.rangefill.LastQueryInfoR\rlastQueryInfo\x12\x17\n" +
-	"\arow_key\x18\x06 \x01(\fR\x06rowKey\"P\n" +
+	"\arow_key\x18\x06 \x01(\fR\x06rowKey\x12%\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1f\n" +
+	"\vsender_hash\x18\b \x01(\x06R\n" +
+	"senderHash\x12-\n" +
+	"\x12approved_timestamp\x18\t \x01(\x06R\x11approvedTimestamp\"T\n" +
+	"\bCommitID\x12\x1f\n" +
+	"\vprimary_key\x18\x01 \x01(\fR\n" +
+	"primaryKey\x12'\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\"P\n" +
 	"\n" +
 	"SQLWarning\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\tR\x05level\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\x12R\x04code\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessage\"\xb1\x02\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\"\xde\x02\n" +
 	"\x0fForwardResponse\x123\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x19.rangefill.ForwardOutcomeR\aoutcome\x12,\n" +
 	"\x12affected_row_count\x18\x02 \x01(\x04R\x10affectedRowCount\x12\x1b\n" +
@@ -702,11 +803,13 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x04info\x18\x04 \x01(\tR\x04info\x121\n" +
 	"\bwarnings\x18\x05 \x03(\v2\x15.rangefill.SQLWarningR\bwarnings\x12@\n" +
 	"\x0flast_query_info\x18\x06 \x01(\v2\x18.rangefill.LastQueryInfoR\rlastQueryInfo\x12\x15\n" +
-	"\x06is_hot\x18\a \x01(\bR\x05isHot*h\n" +
+	"\x06is_hot\x18\a \x01(\bR\x05isHot\x12+\n" +
+	"\x06commit\x18\b \x01(\v2\x13.rangefill.CommitIDR\x06commit*\x87\x01\n" +
 	"\x0eForwardOutcome\x12\x1b\n" +
 	"\x17FORWARD_OUTCOME_UNKNOWN\x10\x00\x12\x1d\n" +
 	"\x19FORWARD_OUTCOME_SUCCEEDED\x10\x01\x12\x1a\n" +
-	"\x16FORWARD_OUTCOME_FAILED\x10\x022R\n" +
+	"\x16FORWARD_OUTCOME_FAILED\x10\x02\x12\x1d\n" +
+	"\x19FORWARD_OUTCOME_ABANDONED\x10\x032R\n" +
 	"\n" +
 	"Forwarding\x12D\n" +
 	"\aExecute\x12\x19.rangefill.ForwardRequest\x1a\x1a.rangefill.ForwardResponse(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
@@ -724,7 +827,7 @@ func file_forwarding_proto_rawDescGZIP() []byte {
 }
 
 var file_forwarding_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_forwarding_proto_goTypes = []any{
 	(ForwardOutcome)(0),     // 0: rangefill.ForwardOutcome
 	(*SQLValue)(nil),        // 1: rangefill.SQLValue
@@ -732,25 +835,27 @@ var file_forwarding_proto_goTypes = []any{
 	(*SessionSettings)(nil), // 3: rangefill.SessionSettings
 	(*LastQueryInfo)(nil),   // 4: rangefill.LastQueryInfo
 	(*ForwardRequest)(nil),  // 5: rangefill.ForwardRequest
-	(*SQLWarning)(nil),      // 6: rangefill.SQLWarning
-	(*ForwardResponse)(nil), // 7: rangefill.ForwardResponse
+	(*CommitID)(nil),        // 6: rangefill.CommitID
+	(*SQLWarning)(nil),      // 7: rangefill.SQLWarning
+	(*ForwardResponse)(nil), // 8: rangefill.ForwardResponse
 }
 var file_forwarding_proto_depIdxs = []int32{
-	1, // 0: rangefill.NamedValue.value:type_name -> rangefill.SQLValue
-	2, // 1: rangefill.SessionSettings.variables:type_name -> rangefill.NamedValue
-	2, // 2: rangefill.ForwardRequest.parameters:type_name -> rangefill.NamedValue
-	3, // 3: rangefill.ForwardRequest.settings:type_name -> rangefill.SessionSettings
-	4, // 4: rangefill.ForwardRequest.last_query_info:type_name -> rangefill.LastQueryInfo
-	0, // 5: rangefill.ForwardResponse.outcome:type_name -> rangefill.ForwardOutcome
-	6, // 6: rangefill.ForwardResponse.warnings:type_name -> rangefill.SQLWarning
-	4, // 7: rangefill.ForwardResponse.last_query_info:type_name -> rangefill.LastQueryInfo
-	5, // 8: rangefill.Forwarding.Execute:input_type -> rangefill.ForwardRequest
-	7, // 9: rangefill.Forwarding.Execute:output_type -> rangefill.ForwardResponse
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: rangefill.NamedValue.value:type_name -> rangefill.SQLValue
+	2,  // 1: rangefill.SessionSettings.variables:type_name -> rangefill.NamedValue
+	2,  // 2: rangefill.ForwardRequest.parameters:type_name -> rangefill.NamedValue
+	3,  // 3: rangefill.ForwardRequest.settings:type_name -> rangefill.SessionSettings
+	4,  // 4: rangefill.ForwardRequest.last_query_info:type_name -> rangefill.LastQueryInfo
+	0,  // 5: rangefill.ForwardResponse.outcome:type_name -> rangefill.ForwardOutcome
+	7,  // 6: rangefill.ForwardResponse.warnings:type_name -> rangefill.SQLWarning
+	4,  // 7: rangefill.ForwardResponse.last_query_info:type_name -> rangefill.LastQueryInfo
+	6,  // 8: rangefill.ForwardResponse.commit:type_name -> rangefill.CommitID
+	5,  // 9: rangefill.Forwarding.Execute:input_type -> rangefill.ForwardRequest
+	8,  // 10: rangefill.Forwarding.Execute:output_type -> rangefill.ForwardResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_forwarding_proto_init() }
@@ -771,7 +876,7 @@ func file_forwarding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forwarding_proto_rawDesc), len(file_forwarding_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,8 +28,8 @@ const (
 //
 // Forwarding is served by gateways, on their HTTP port.
 type ForwardingClient interface {
-	// Execute runs one autocommit write. A stream carries one request and one response, and is not
-	// idempotent. The client interrupts the statement by closing its direction of the stream.
+	// Execute runs one autocommit write. A stream carries one request and one final response, and is not idempotent. Between
+	// them, the client answers each response that has a commit with an approved_timestamp. An empty message interrupts the statement.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ForwardRequest, ForwardResponse], error)
 }
 
@@ -60,8 +60,8 @@ type Forwarding_ExecuteClient = grpc.BidiStreamingClient[ForwardRequest, Forward
 //
 // Forwarding is served by gateways, on their HTTP port.
 type ForwardingServer interface {
-	// Execute runs one autocommit write. A stream carries one request and one response, and is not
-	// idempotent. The client interrupts the statement by closing its direction of the stream.
+	// Execute runs one autocommit write. A stream carries one request and one final response, and is not idempotent. Between
+	// them, the client answers each response that has a commit with an approved_timestamp. An empty message interrupts the statement.
 	Execute(grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]) error
 	mustEmbedUnimplementedForwardingServer()
 }

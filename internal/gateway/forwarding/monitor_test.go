@@ -35,7 +35,7 @@ func TestOwnerIsSuspectedOnceAndBriefly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				var monitor ownerMonitor
+				var monitor peerMonitor
 				var suspicionDuration time.Duration
 				for range 10 * time.Second / pollInterval {
 					if time.Sleep(pollInterval); monitor.checkSuspicion(test.connection) {

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	ownerProbeInterval = 50 * time.Millisecond
+	probeInterval = 50 * time.Millisecond
 	// ownerTimeoutFactor lengthens the timeout, because a wrong suspicion aborts a transaction.
 	ownerTimeoutFactor = 2
 	// A suspicion ends after maxSuspicionDuration. The locks of a failed gateway have then expired, so
@@ -23,9 +24,13 @@ const (
 	maxSuspicionDuration = 3 * time.Second
 )
 
-// ownerMonitor probes a gateway while its locks block this one.
-type ownerMonitor struct {
+// peerMonitor probes a gateway while this one waits for its locks, its response or its approval.
+type peerMonitor struct {
 	isProbing atomic.Bool
+	// isOverdue is set while a probe has been unanswered for the timeout.
+	isOverdue atomic.Bool
+	// commitTime is when a probe last found the peer committing transactions.
+	commitTime atomic.Pointer[time.Time]
 	// suspicionTime is the first failure since the last response, or nil.
 	suspicionTime atomic.Pointer[time.Time]
 	// timeout belongs to the goroutine that has set isProbing.
@@ -49,19 +54,35 @@ func (router *Router) IsOwnerSuspected(tag uint64) (isSuspected bool) {
 	return isSuspected
 }
 
-func (monitor *ownerMonitor) checkSuspicion(connection grpc.ClientConnInterface) bool {
+func (router *Router) isUnresponsive(addressHash uint64) bool {
+	return slices.ContainsFunc(*router.peers.Load(), func(sender *peer) bool {
+		return sender.hashSeed == addressHash && sender.monitor.checkOverdue(sender.connection)
+	})
+}
+
+// checkOverdue also starts a probe, unless one is running or has just ended.
+func (monitor *peerMonitor) checkOverdue(connection grpc.ClientConnInterface) bool {
 	if monitor.isProbing.CompareAndSwap(false, true) {
 		go monitor.runProbe(connection)
 	}
+	return monitor.isOverdue.Load()
+}
+
+func (monitor *peerMonitor) checkSuspicion(connection grpc.ClientConnInterface) bool {
+	monitor.checkOverdue(connection)
 	return isWithin(&monitor.suspicionTime, maxSuspicionDuration)
 }
 
-func (monitor *ownerMonitor) runProbe(connection grpc.ClientConnInterface) {
-	defer time.AfterFunc(ownerProbeInterval, func() { monitor.isProbing.Store(false) })
+func (monitor *peerMonitor) runProbe(connection grpc.ClientConnInterface) {
+	defer time.AfterFunc(probeInterval, func() { monitor.isProbing.Store(false) })
+	defer monitor.isOverdue.Store(false)
 	results := make(chan error, 1)
 	go func() {
 		// It ends with any response, or when the connection is reset.
-		_, err := grpc_health_v1.NewHealthClient(connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{})
+		response, err := grpc_health_v1.NewHealthClient(connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{Service: commitHealthService})
+		if response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+			monitor.commitTime.Store(new(time.Now()))
+		}
 		results <- err
 	}()
 	for silence := time.Duration(0); ; {
@@ -74,8 +95,10 @@ func (monitor *ownerMonitor) runProbe(connection grpc.ClientConnInterface) {
 			monitor.suspicionTime.Store(nil)
 			monitor.timeout.RecordDelay(silence, concurrency.System.GetUptime())
 			return
-		case <-time.After(ownerProbeInterval):
-			if silence += ownerProbeInterval; silence >= ownerTimeoutFactor*monitor.timeout.GetDuration(concurrency.System.GetUptime()) {
+		case <-time.After(probeInterval):
+			silence += probeInterval
+			timeout := monitor.timeout.GetDuration(concurrency.System.GetUptime())
+			if monitor.isOverdue.Store(silence >= timeout); silence >= ownerTimeoutFactor*timeout {
 				monitor.suspicionTime.CompareAndSwap(nil, new(time.Now()))
 			}
 		}
