@@ -24,7 +24,7 @@ func newBenchCommand() *cobra.Command {
 
   calm   the build alone
   live   plus open-loop reads and writes; the baseline is the same traffic with the index public
-  churn  plus splits, merges, replica moves and leader transfers
+  churn  plus splits, merges, replica moves and leader transfers, which continue during the baseline
   chaos  plus a worker killed in the scan, the owner killed, a worker paused past its lease in the
          ingest, and a store killed. A killed node is restarted after 1 s. Below 10 million rows, the
          build is slowed to one second per phase so that the faults can hit it.`,
@@ -101,9 +101,11 @@ func printBenchReport(output io.Writer, report *bench.Report) {
 	fmt.Fprintf(output, "Disk\t%.1f bytes read and %.1f written per row; %s stored before the build\n", report.ReadBytesPerRow, report.WrittenBytesPerRow, humanize.IBytes(report.StoredBytes))
 	fmt.Fprintf(output, "Memory\tlargest process %s, all processes %s\n", humanize.IBytes(report.PeakRSSBytes), humanize.IBytes(report.PeakTotalRSSBytes))
 	if build, baseline := report.BuildTraffic, report.BaselineTraffic; build != nil {
-		const format = "%s\tp50 %.2f ms, p99 %.2f ms (with the index public: p50 %.2f ms, p99 %.2f ms)\n"
-		fmt.Fprintf(output, format, "Reads", build.Reads.P50Milliseconds, build.Reads.P99Milliseconds, baseline.Reads.P50Milliseconds, baseline.Reads.P99Milliseconds)
-		fmt.Fprintf(output, format, "Writes", build.Writes.P50Milliseconds, build.Writes.P99Milliseconds, baseline.Writes.P50Milliseconds, baseline.Writes.P99Milliseconds)
+		const format = "%s\tp50 %.2f ms, p99 %.2f ms (with the index public: p50 %.2f ms, p99 %.2f ms; before CREATE INDEX: p99 %.2f ms)\n"
+		fmt.Fprintf(output, format, "Reads", build.Reads.P50Milliseconds, build.Reads.P99Milliseconds, baseline.Reads.P50Milliseconds, baseline.Reads.P99Milliseconds,
+			report.PrecedingTraffic.Reads.P99Milliseconds)
+		fmt.Fprintf(output, format, "Writes", build.Writes.P50Milliseconds, build.Writes.P99Milliseconds, baseline.Writes.P50Milliseconds, baseline.Writes.P99Milliseconds,
+			report.PrecedingTraffic.Writes.P99Milliseconds)
 		if report.IsGuardHeld {
 			fmt.Fprintln(output, "Guard\theld: each p99 is within 1.5x or 4 ms of its value with the index public")
 		} else {

@@ -53,8 +53,8 @@ func (scenario Scenario) includesScenario(other Scenario) bool {
 const (
 	// warmupDuration lets the traffic elect the leaders and fill the caches, as it has by the baseline.
 	warmupDuration = 8 * time.Second
-	// warmUpDuration separates the build and the churn from the baseline.
-	warmUpDuration = 2 * time.Second
+	// baselineDelay separates the build from the baseline.
+	baselineDelay = 2 * time.Second
 	// A Chaos build of fewer rows is slowed to one second per phase, so that the faults can hit it.
 	minUnlimitedChaosRowCount = 10_000_000
 )
@@ -231,7 +231,6 @@ func (run *run) measureScenario(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stopChurn()
 	if run.Scenario != Chaos {
 		if run.report.ServedRowCount, err = countServedRows(ctx, run.cluster); err != nil {
 			return err
@@ -241,15 +240,16 @@ func (run *run) measureScenario(ctx context.Context) error {
 	var baselineUsage usage
 	if run.Scenario.includesScenario(Live) {
 		run.logEvent("measuring the baseline latency for %s, with the index public", run.BaselineDuration)
-		baseline.start = time.Now().Add(warmUpDuration)
+		baseline.start = time.Now().Add(baselineDelay)
 		baseline.end = baseline.start.Add(run.BaselineDuration)
-		_ = concurrency.Sleep(ctx, concurrency.System, warmUpDuration)
+		_ = concurrency.Sleep(ctx, concurrency.System, baselineDelay)
 		tracker := newUsageTracker(run.cluster)
 		if err := concurrency.Sleep(ctx, concurrency.System, time.Until(baseline.end)); err != nil {
 			return err
 		}
 		baselineUsage = tracker.measureUsage()
 	}
+	stopChurn()
 	err = errors.Join(run.verifyIndexes(ctx), injector.checkComplete())
 	stopTraffic()
 	if run.Scenario.includesScenario(Live) {

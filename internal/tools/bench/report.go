@@ -57,11 +57,13 @@ type Report struct {
 	PeakRSSBytesByRole map[node.Role]uint64 `json:"peak_rss_bytes_by_role"`
 	PeakTotalRSSBytes  uint64               `json:"peak_total_rss_bytes"`
 
-	// The baseline is the same traffic after the build, without churn. These two cover reads and writes.
+	// The baseline is the same traffic and churn after the build. These two cover reads and writes.
 	BaselineP99Milliseconds float64           `json:"baseline_p99_ms"`
 	BuildP99Milliseconds    float64           `json:"build_p99_ms"`
 	BaselineTraffic         *workload.Summary `json:"baseline_traffic,omitempty"`
 	BuildTraffic            *workload.Summary `json:"build_traffic,omitempty"`
+	// PrecedingTraffic covers the second half of the warm-up, before the index exists.
+	PrecedingTraffic *workload.Summary `json:"preceding_traffic,omitempty"`
 	// IsGuardHeld means that read and write p99 each stayed within 1.5 times the baseline, or within 4 ms of it.
 	IsGuardHeld bool `json:"is_guard_held"`
 	// StatementCPUMicroseconds is the CPU time per statement during the baseline, by role.
@@ -129,6 +131,7 @@ func (report *Report) addBuild(job *queue.JobStatus, usage usage, duration time.
 
 func (report *Report) addLatencies(samples *workload.SampleLog, build, baseline interval) {
 	report.BuildTraffic, report.BaselineTraffic = new(samples.Summarize(build.start, build.end)), new(samples.Summarize(baseline.start, baseline.end))
+	report.PrecedingTraffic = new(samples.Summarize(build.start.Add(-warmupDuration/2), build.start))
 	report.BuildP99Milliseconds, report.BaselineP99Milliseconds = report.BuildTraffic.P99Milliseconds, report.BaselineTraffic.P99Milliseconds
 	report.MaxStallMilliseconds = max(report.BuildTraffic.Reads.MaxMilliseconds, report.BuildTraffic.Writes.MaxMilliseconds)
 	report.ServedShare = report.BuildTraffic.ServedShare
