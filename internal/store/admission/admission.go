@@ -152,9 +152,6 @@ func (controller *Controller) trackForeground(ctx context.Context) {
 	}
 }
 
-// HasBulkWork reports whether bulk work has run within about followDuration.
-func (controller *Controller) HasBulkWork() bool { return controller.isFollowing.Load() }
-
 // IsPacing reports whether the latency guard limits bulk work.
 func (controller *Controller) IsPacing() bool {
 	return controller.foregroundP99.Load() > 0 && controller.getBudget() < pacing.Unlimited

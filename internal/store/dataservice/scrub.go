@@ -1,7 +1,6 @@
 package dataservice
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -25,8 +24,6 @@ const (
 	scrubPauseFactor    = 10
 	minScrubPause       = 5 * time.Minute
 	scrubPollInterval   = 5 * time.Second
-	// A pass is scrubYieldFactor times as slow while bulk work needs the disk.
-	scrubYieldFactor = 8
 	// damageRetryInterval separates the attempts to repair a file that no request reads.
 	damageRetryInterval = 90 * time.Second
 )
@@ -135,7 +132,6 @@ func (service *Service) runScrub(ctx context.Context) {
 // scrubFiles uses a random order, so that a store that restarts often omits no file for ever.
 func (service *Service) scrubFiles(ctx context.Context) (pacedDuration time.Duration) {
 	startTime, nextRetryUptime := concurrency.GetMonotonicTime(service.runtime), time.Duration(0)
-	previousStartTime := *cmp.Or(service.GetScrubStartTime(), &time.Time{})
 	var pending []*pb.FileReference
 	isListed := map[string]bool{}
 	service.visitSegmentFiles(func(_ *pb.RangeState, file *pb.FileReference) {
@@ -146,10 +142,7 @@ func (service *Service) scrubFiles(ctx context.Context) (pacedDuration time.Dura
 	for _, index := range rand.New(service.runtime).Perm(len(pending)) {
 		service.scrubFile(ctx, pending[index])
 		delay := max(time.Duration(pending[index].SizeBytes)*time.Second/scrubBytesPerSecond, 5*time.Millisecond)
-		// A damaged peer waits for a requested pass.
-		if pacedDuration += delay; service.admission.HasBulkWork() && !service.IsScrubRequested(previousStartTime) {
-			delay *= scrubYieldFactor
-		}
+		pacedDuration += delay
 		if concurrency.Sleep(ctx, service.runtime, delay) != nil {
 			return pacedDuration
 		}
