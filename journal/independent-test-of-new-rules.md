@@ -21,14 +21,16 @@ cores of an Intel Xeon virtual machine, with programs that share no code with th
 
 Nearly all came from reading, followed by one directed interleaving. The random histories showed only the lost updates and the next bug.
 
-## An open bug
+## A row seen twice
 
-A transaction updates the row with id 1. Another changes that id to 2 and commits, where MySQL would make it wait. The first one's next write or locking read then finds
-both its buffered row 1 and the latest row 2. Its `COMMIT` fails with 1213, so nothing wrong is stored, but the statement's answer is not MySQL's. One snapshot per
+A transaction updates the row with id 1. Another changes that id to 2 and commits, where MySQL would make it wait. The first one's next write or locking read then found
+both its buffered row 1 and the latest row 2. Its `COMMIT` failed with 1213, so nothing wrong was stored, but the statement's answer was not MySQL's. One snapshot per
 transaction, as in 3983302 under `REPEATABLE READ`, excluded this. It needs no fault. The histories showed that symptom once; they do not record enough to prove that it had this cause.
 
-A fix must fail a latest read once a buffered row has a newer commit, as `checkUnchanged` does for unique guards. Done for every statement, that costs a request each and quadratic time
-in a long transaction. It could be limited to the buffered keys that the statement's own reads pass, whose versions those reads could report. Neither was built.
+A read must fail once a buffered row has a newer commit. Checked for all rows in every statement, that costs a request each and quadratic time in a long transaction.
+`CheckPassedRows` therefore checks only the buffered rows that the statement's own reads have used, and only if it has combined them with another row. A statement that uses none
+reads a committed state. The check asks the stores for versions and relies on no row lock, so it also covers a lock lost in a failover. A plain read had the same fault
+if its snapshot was taken after the write (`TestTransactionNeverSeesMovedRowTwice`).
 
 ## Histories under faults
 

@@ -79,7 +79,7 @@ func (transaction *Transaction) getWrittenEntries(keyspaceID uint32, index *Inde
 }
 
 // removeWrittenRows removes from page the entries of the rows that writes changes.
-func (index *Index) removeWrittenRows(page []*pb.KeyValue, writes *btree.BTreeG[write]) (_ []*pb.KeyValue, err error) {
+func (index *Index) removeWrittenRows(page []*pb.KeyValue, writes *btree.BTreeG[write], view View) (_ []*pb.KeyValue, err error) {
 	var rowKey []byte
 	kept := page[:0]
 	for _, pair := range page {
@@ -88,6 +88,8 @@ func (index *Index) removeWrittenRows(page []*pb.KeyValue, writes *btree.BTreeG[
 		}
 		if row, isPresent := writes.Get(write{key: rowKey}); !isPresent || row.operation == pb.Operation_OPERATION_LOCK {
 			kept = append(kept, pair)
+		} else {
+			view.recordPassedRow(rowKey)
 		}
 	}
 	return kept, nil

@@ -33,6 +33,7 @@ type interactiveState struct {
 	// reusedTimestamp is set by ReuseTimestamp for the current statement.
 	reusedTimestamp uint64
 	snapshotRows    snapshotRows
+	passedRows      passedRows
 }
 
 // BeginInteractive starts an interactive transaction and its first statement. checkTimestamp, whose error
@@ -50,7 +51,7 @@ func (client *Client) BeginInteractive(ctx context.Context, checkTimestamp func(
 func (transaction *Transaction) BeginStatement() {
 	if state := transaction.interactive; state != nil {
 		transaction.latestReads.finishStatement(transaction.identity.timestamp, transaction.writes)
-		state.reusedTimestamp = 0
+		state.reusedTimestamp, state.passedRows = 0, passedRows{}
 		state.isTimestampExpired, state.hasStatementRead = state.isTimestampExpired || !faults.IsDisabled(faults.StatementTimestamp), false
 	}
 }

@@ -109,10 +109,22 @@ func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err erro
 		}
 		buffered := iterator.nextWrite
 		iterator.advanceWrite()
+		if err := iterator.recordPassedWrite(buffered); err != nil {
+			return nil, nil, err
+		}
 		if buffered.operation == pb.Operation_OPERATION_PUT {
 			return buffered.key, buffered.value, nil
 		}
 	}
+}
+
+func (iterator *Iterator) recordPassedWrite(buffered write) (err error) {
+	rowKey := buffered.key
+	if iterator.writtenRows != nil {
+		rowKey, err = iterator.options.Index.AppendRowKey(nil, buffered.key)
+	}
+	iterator.view.recordPassedRow(rowKey)
+	return err
 }
 
 // IsAheadOfView reports whether the last page was read at ScanOptions.MinTimestamp, and may hold commits that the view lacks.
@@ -160,10 +172,11 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 			return err
 		}
 	}
+	transaction.recordStoredRead()
 	transaction.recordPageRead(request, unreadSpan, page)
 	isFull := len(page) >= iterator.pageRowCount
 	if iterator.writtenRows != nil {
-		if page, err = iterator.options.Index.removeWrittenRows(page, iterator.writtenRows); err != nil {
+		if page, err = iterator.options.Index.removeWrittenRows(page, iterator.writtenRows, iterator.view); err != nil {
 			return err
 		}
 	}

@@ -176,7 +176,7 @@ func (transaction *Transaction) CheckDuplicate(ctx context.Context, rowKey []byt
 	if transaction.interactive == nil {
 		return nil
 	}
-	err := transaction.checkUnchanged(ctx, transaction.sampleLockedRows(), &ConflictError{Reason: "another transaction has changed a row that this one has written or locked"})
+	err := transaction.checkUnchanged(ctx, transaction.sampleLockedRows(), errRowChanged)
 	if _, isOwnRow := transaction.findWrite(rowKey); isOwnRow || err != nil {
 		return err
 	}

@@ -36,6 +36,7 @@ func (view View) Get(ctx context.Context, key []byte) (value []byte, isFound boo
 		return nil, false, err
 	}
 	if buffered, isPresent := view.transaction.findWrite(key); isPresent {
+		view.recordPassedRow(key)
 		return buffered.value, buffered.operation == pb.Operation_OPERATION_PUT, nil
 	}
 	pairs, err := view.readKeys(ctx, [][]byte{key})
@@ -57,7 +58,7 @@ func (view View) BatchGet(ctx context.Context, requestedKeys [][]byte) ([][]byte
 	for index, key := range requestedKeys {
 		if buffered, isPresent := view.transaction.findWrite(key); !isPresent {
 			remoteIndexes, remoteKeys = append(remoteIndexes, index), append(remoteKeys, key)
-		} else if buffered.operation == pb.Operation_OPERATION_PUT {
+		} else if view.recordPassedRow(key); buffered.operation == pb.Operation_OPERATION_PUT {
 			values[index] = makeNonNil(buffered.value)
 		}
 	}
@@ -120,9 +121,11 @@ func (view View) readStoredKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb
 	transaction := view.transaction
 	if len(sortedKeys) == 1 && view == transaction.View && !transaction.hasStatementRead() {
 		if pairs, isCached := transaction.findLockedRow(sortedKeys[0]); isCached {
+			view.recordPassedRow(sortedKeys[0])
 			return pairs, nil
 		}
 	}
+	transaction.recordStoredRead()
 	timestamp, err := view.GetTimestamp(ctx)
 	if err != nil {
 		return nil, err

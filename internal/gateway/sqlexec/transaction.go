@@ -365,6 +365,9 @@ func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Tra
 	if storageError := session.statement.GetStorageError(); storageError != nil {
 		return result, storageError
 	}
+	if ctx.Err() == nil && !sqltable.IsRetryable(err) {
+		err = cmp.Or(transaction.CheckPassedRows(ctx), err)
+	}
 	if session.forwarding.firstPlan != nil && session.statement.HasGeneratedValue() {
 		return result, errors.New("a forwarded statement must generate its AUTO_INCREMENT values on its own gateway")
 	}

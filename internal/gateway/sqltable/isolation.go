@@ -52,6 +52,14 @@ func (transaction *Transaction) RepeatStatement() {
 	}
 }
 
+// CheckPassedRows is txn.Transaction.CheckPassedRows.
+func (transaction *Transaction) CheckPassedRows(ctx context.Context) error {
+	if transaction.started == nil {
+		return nil
+	}
+	return transaction.started.CheckPassedRows(ctx)
+}
+
 // checkWrittenValues precedes a read of one of the table's indexes under READ COMMITTED, which must
 // not show a unique value in both a row of the transaction and a row of a conflicting commit.
 func (statement *Statement) checkWrittenValues(ctx context.Context, schema *Schema) (err error) {

@@ -48,15 +48,13 @@ COMMIT => error 1213
 BEGIN
 UPDATE t SET v = 20 WHERE id = 1
 b> UPDATE t SET v = 30 WHERE id = 1
-SELECT id, v FROM t FORCE INDEX (by_v) WHERE v >= 20 => 1,20
-COMMIT => error 1213
+SELECT id, v FROM t FORCE INDEX (by_v) WHERE v >= 20 => error 1213
 BEGIN
 INSERT INTO t VALUES (5, 0, 5)
 b> UPDATE t SET v = 40 WHERE id = 1
 UPDATE t SET v = 20 WHERE id = 1
 b> UPDATE t SET v = 30 WHERE id = 1
-SELECT id, v FROM t FORCE INDEX (by_v) WHERE v >= 20 => 1,20
-COMMIT => error 1213
+SELECT id, v FROM t FORCE INDEX (by_v) WHERE v >= 20 => error 1213
 
 -- Updates by primary key still follow the row's earlier writers.
 SET autocommit = 0

@@ -14,9 +14,7 @@ COMMIT => error 1213
 BEGIN
 SELECT COUNT(*) FROM t WHERE id IN (1, 2) FOR UPDATE => 2
 b> UPDATE t SET v = v + 50 WHERE id IN (1, 3)
-UPDATE t SET v = v + (SELECT total FROM (SELECT SUM(v) AS total FROM t WHERE id IN (1, 2)) AS sums) WHERE id = 1
-UPDATE t SET v = v + 1 WHERE id = 3
-COMMIT => error 1213
+UPDATE t SET v = v + (SELECT total FROM (SELECT SUM(v) AS total FROM t WHERE id IN (1, 2)) AS sums) WHERE id = 1 => error 1213
 SELECT id, v FROM t FORCE INDEX (by_v) ORDER BY v, id => 2,100 | 1,200 | 3,200
 
 -- Another transaction's FOR UPDATE is a conflict, although it changes no value.

@@ -5,8 +5,7 @@ INSERT INTO t VALUES (1, 0), (2, 0)
 BEGIN
 UPDATE t SET v = 1 WHERE id = 1
 b> UPDATE t SET v = 2 WHERE id = 1
-SELECT v FROM t FORCE INDEX (by_v) WHERE v > 0 => 1
-COMMIT => error 1213
+SELECT v FROM t FORCE INDEX (by_v) WHERE v > 0 => error 1213
 SELECT v FROM t WHERE id = 1 => 2
 INSERT INTO t VALUES (3, 0)
 b> SELECT COUNT(*) FROM t => 3
