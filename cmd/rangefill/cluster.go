@@ -120,6 +120,9 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 		printRangeProblem(output, problem)
 	}
 	printUnverifiedIndexes(output, status.UnverifiedIndexes)
+	for _, snapshot := range status.ProtectedSnapshots {
+		fmt.Fprintf(output, "\nProtected snapshot: job %d keeps all row versions since %s until it ends\n", snapshot.JobID, snapshot.SnapshotTime.Format(time.RFC3339))
+	}
 	for _, limit := range status.AppendLimits {
 		printAppendLimit(output, limit)
 	}

@@ -41,7 +41,7 @@ type leader struct {
 	pacing      *pacing.Controller
 	catalog     *catalog.Catalog
 	keyspaces   *metakv.Mirror
-	safePoint   atomic.Uint64
+	safePoints  atomic.Pointer[pb.SafePoints]
 	health      atomic.Pointer[pb.RangeHealth]
 	// isDirectoryInherited is true if the period began with a recent copy of the predecessor's directory.
 	isDirectoryInherited bool
@@ -87,7 +87,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		group.Go(leader.applyQueuedReports)
 		runTask(leader.keyspaces.Run)
 		runTask(leader.followReplacedTables)
-		runTask(metakv.NewMirror(server.runtime, server.meta.KV, metakv.SafePointKey, leader.applySafePoint).Run)
+		runTask(leader.followSafePoints)
 		if err := leader.keyspaces.WaitForRevision(ctx, 1); err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		server.isHistoryConfirmed.Store(true)
 		runTask(func(ctx context.Context) {
 			txn.RunGarbageCollector(ctx, server.kv, server.meta.KV, txn.GarbageCollectorOptions{
-				Retention: server.options.GCRetention, IsKeyLost: leader.isKeyLost, LossConfirmationDelay: lossConfirmationDelay,
+				Retention: server.options.GCRetention, History: leader.catalog, IsKeyLost: leader.isKeyLost, LossConfirmationDelay: lossConfirmationDelay,
 			})
 		})
 		runTask(func(ctx context.Context) { leader.catalog.WatchShardCounts(ctx, leader.scheduler.SetShardCounts) })
@@ -159,10 +159,14 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	return leader, nil
 }
 
-func (leader *leader) applySafePoint(changes []metakv.Entry) {
-	for _, change := range changes {
-		if safePoint, err := metakv.DecodeNumber(change); err == nil && change.Key == metakv.SafePointKey {
-			leader.safePoint.Store(safePoint)
+// followSafePoints maintains leader.safePoints until ctx ends.
+func (leader *leader) followSafePoints(ctx context.Context) {
+	var mirror *metakv.Mirror
+	mirror = metakv.NewMirror(leader.runtime, leader.meta.KV, metakv.SafePointKey, func([]metakv.Entry) {
+		entries, _ := mirror.List()
+		if safePoints, err := txn.DecodeSafePoints(entries); err == nil {
+			leader.safePoints.Store(safePoints)
 		}
-	}
+	})
+	mirror.Run(ctx)
 }

@@ -97,7 +97,9 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if err != nil || response.IsRetired || response.Refusal != "" {
 		return response, err
 	}
-	response.DirectoryId, response.IsDirectoryInherited, response.SafePoint = leader.directoryID, leader.isDirectoryInherited, leader.safePoint.Load()
+	response.DirectoryId, response.IsDirectoryInherited = leader.directoryID, leader.isDirectoryInherited
+	safePoints := leader.safePoints.Load()
+	response.SafePoint, response.KeyspaceSafePoints = safePoints.GetClusterSafePoint(), safePoints.GetKeyspaces()
 	if version, _ := leader.registry.GetAddresses(request.StoreListVersion); version != request.StoreListVersion {
 		// The version differs for each leader, and after each return of a store.
 		leader.recordPendingReports()

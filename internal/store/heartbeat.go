@@ -197,7 +197,7 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 		sender.storeListVersion = response.StoreListVersion
 		store.manager.UpdateStores(response.Stores)
 	}
-	store.service.SetSafePoint(response.SafePoint)
+	store.service.SetSafePoint(response.SafePoint, response.KeyspaceSafePoints...)
 	if len(response.DroppedKeyspaceIds) > 0 {
 		sender.droppedKeyspaces.TryPut(response.DroppedKeyspaceIds)
 	}

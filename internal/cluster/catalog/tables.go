@@ -192,24 +192,33 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 	return nil
 }
 
+// addVersion completes next, and adds its publication in place of current (nil for a new table) to pending.
+func (catalog *Catalog) addVersion(ctx context.Context, pending *change, current, next *pb.Table, activationTimestamp uint64) error {
+	next.ActivationTimestamp = activationTimestamp
+	setReadTimestamps(current, next)
+	pruneUnverifiedMarks(next)
+	if err := catalog.addKeyspaceChanges(ctx, pending, current, next, activationTimestamp); err != nil {
+		return err
+	}
+	if err := catalog.addHistory(ctx, pending, current, next, activationTimestamp); err != nil {
+		return err
+	}
+	value, err := next.MarshalVT()
+	pending.operations = append(pending.operations, metakv.Put(makeIDKey(tablePrefix, next.TableId), value))
+	return err
+}
+
 // commitVersion writes next, with a new activation timestamp, in place of current (nil for a new
 // table). It fails with ErrConflict. The error also wraps txn.ErrOutcomeUnknown if next may have been written.
 func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (Table, error) {
-	var err error
-	if next.ActivationTimestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
-		return Table{}, err
+	activationTimestamp, err := catalog.cluster.GetTimestamp(ctx)
+	if err == nil {
+		err = catalog.addVersion(ctx, &pending, current, next, activationTimestamp)
 	}
-	setReadTimestamps(current, next)
-	pruneUnverifiedMarks(next)
-	if err := catalog.addKeyspaceChanges(ctx, &pending, current, next, next.ActivationTimestamp); err != nil {
-		return Table{}, err
-	}
-	value, err := next.MarshalVT()
 	if err != nil {
 		return Table{}, err
 	}
-	operations := append(pending.operations, metakv.Put(makeIDKey(tablePrefix, next.TableId), value))
-	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, operations...)
+	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, pending.operations...)
 	if err != nil && isAmbiguous {
 		err = fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
 	}

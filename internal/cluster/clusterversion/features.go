@@ -31,6 +31,12 @@ var CommitApproval = Feature{Name: "the approval of a forwarded statement's comm
 // ParallelCommits covers pb.KVRequest.IsDeferred, and forced commits.
 var ParallelCommits = Feature{Name: "parallel commits", MinVersion: 6}
 
+// RetainedSnapshots covers pb.Protection, the history of the catalog and the retention of a table.
+var RetainedSnapshots = Feature{Name: "AS OF or a table's retention", MinVersion: 6}
+
+// Backups is pb.JobKind_JOB_KIND_BACKUP and the kinds of a restore.
+var Backups = Feature{Name: "a backup or a restore", MinVersion: 6}
+
 // ImportJob is pb.JobKind_JOB_KIND_IMPORT.
 var ImportJob = Feature{Name: "an import", MinVersion: 6}
 

@@ -25,6 +25,12 @@ const (
 	ReaderHoldPrefix = "gc/holds/"
 	// SafePointKey holds the decimal timestamp below which stores may collect garbage.
 	SafePointKey = "gc/safe-point"
+	// KeyspaceSafePointsKey holds a pb.SafePoints with only the keyspaces. It changes only together with SafePointKey, its prefix.
+	KeyspaceSafePointsKey = SafePointKey + "/keyspaces"
+	// ProtectionPrefix holds one pb.Protection per job.
+	ProtectionPrefix = "gc/protections/"
+	// AccountsKey is the prefix of all users, roles and grants. Every change of them writes this key itself.
+	AccountsKey = "sql/accounts"
 	// LossTimestampKey holds a decimal timestamp that was issued just after all indexes were last marked as unverified.
 	LossTimestampKey = "gc/loss-timestamp"
 	// ForcedCommitPrefix holds pb.ForcedCommit values by start timestamp.

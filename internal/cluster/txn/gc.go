@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,7 +40,11 @@ const (
 // RetireKeyspace returns the operation that has the garbage collector drop a keyspace of a table. No
 // transaction that writes the table may have a commit timestamp above timestamp.
 func RetireKeyspace(keyspaceID uint32, timestamp uint64) metakv.Operation {
-	return metakv.Put(fmt.Sprintf("%s%010d", RetiredKeyspacePrefix, keyspaceID), metakv.EncodeNumber(timestamp))
+	return metakv.Put(makeRetirementKey(keyspaceID), metakv.EncodeNumber(timestamp))
+}
+
+func makeRetirementKey(keyspaceID uint32) string {
+	return fmt.Sprintf("%s%010d", RetiredKeyspacePrefix, keyspaceID)
 }
 
 // HasSnapshotBefore reports whether the reader hold of a client is below timestamp. Holds lag by about maintenanceInterval.
@@ -48,10 +53,20 @@ func HasSnapshotBefore(ctx context.Context, metadata metakv.Store, timestamp uin
 	return len(holds) > 0 && slices.Min(holds) < timestamp, err
 }
 
+// History is the part of the catalog that the garbage collector needs.
+type History interface {
+	// ListRetentions returns the protections that the retention of each table amounts to at currentTimestamp.
+	ListRetentions(ctx context.Context, currentTimestamp uint64) ([]*pb.Protection, error)
+	// PruneHistory deletes the definitions that only snapshots below the published safe points need.
+	PruneHistory(ctx context.Context, published *pb.SafePoints) error
+}
+
 // GarbageCollectorOptions configures RunGarbageCollector.
 type GarbageCollectorOptions struct {
 	// Retention is how long old versions are kept when no reader needs them. 0 = DefaultRetention.
 	Retention time.Duration
+	// History may be nil.
+	History History
 	// IsKeyLost, if set, reports whether an operator has given up every store that may hold key. Its answer
 	// counts if it is still true after LossConfirmationDelay.
 	IsKeyLost             func(key []byte) bool
@@ -61,7 +76,10 @@ type GarbageCollectorOptions struct {
 // RunGarbageCollector resolves old locks, advances metakv.SafePointKey and drops retired keyspaces
 // until ctx ends. Several instances may run at once.
 func RunGarbageCollector(ctx context.Context, kv *kvclient.Client, metadata metakv.Store, options GarbageCollectorOptions) {
-	collector := &garbageCollector{kv: kv, metadata: metadata, retention: options.Retention, isKeyLost: options.IsKeyLost, lossConfirmationDelay: options.LossConfirmationDelay}
+	collector := &garbageCollector{
+		kv: kv, metadata: metadata, retention: options.Retention, history: options.History,
+		isKeyLost: options.IsKeyLost, lossConfirmationDelay: options.LossConfirmationDelay,
+	}
 	if collector.retention == 0 {
 		collector.retention = DefaultRetention
 	}
@@ -79,6 +97,9 @@ type garbageCollector struct {
 	kv        *kvclient.Client
 	metadata  metakv.Store
 	retention time.Duration
+	history   History
+	// protectedRetirements holds the retired keyspaces that the last collection has kept for a protection, by their etcd keys.
+	protectedRetirements map[string]uint32
 	// isKeyLost and lossConfirmationDelay are as in GarbageCollectorOptions.
 	isKeyLost             func(key []byte) bool
 	lossConfirmationDelay time.Duration
@@ -90,11 +111,16 @@ func (collector *garbageCollector) waitForWork(ctx context.Context, interval tim
 	waitContext, cancel := runtime.WithTimeout(ctx, interval)
 	defer cancel()
 	for concurrency.Sleep(waitContext, runtime, minCollectionInterval) == nil {
-		if retired, _, err := collector.metadata.List(waitContext, RetiredKeyspacePrefix); err == nil && len(retired) > 0 {
+		if retired, _, err := collector.metadata.List(waitContext, RetiredKeyspacePrefix); err == nil && slices.ContainsFunc(retired, collector.isDeletable) {
 			break
 		}
 	}
 	return ctx.Err()
+}
+
+func (collector *garbageCollector) isDeletable(retirement metakv.Entry) bool {
+	_, isProtected := collector.protectedRetirements[retirement.Key]
+	return !isProtected
 }
 
 // listNumbers returns the decimal values of the keys with the prefix, in key order.
@@ -134,16 +160,25 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err != nil {
 		return 0, err
 	}
+	protected, err := collector.readProtections(ctx, currentTimestamp)
+	if err != nil {
+		return 0, err
+	}
 	sweep := &lockSweep{kv: collector.kv, maxTimestamp: safePoint, safePoint: safePoint, pendingKeyspaces: map[uint32]bool{}}
-	sweep.isKeyLost = collector.isKeyLost
+	sweep.isKeyLost, collector.protectedRetirements = collector.isKeyLost, map[string]uint32{}
 	for index, entry := range retired {
 		keyspaceID, err := parseKeyspaceID(entry.Key, RetiredKeyspacePrefix)
 		if err != nil {
 			return 0, err
 		}
-		sweep.retiredIDs, sweep.maxTimestamp = append(sweep.retiredIDs, keyspaceID), max(sweep.maxTimestamp, retirementTimestamps[index])
+		sweep.maxTimestamp = max(sweep.maxTimestamp, retirementTimestamps[index])
+		if protected.getOldest(keyspaceID) < retirementTimestamps[index] && !faults.IsDisabled(faults.DelayedDeletion) {
+			collector.protectedRetirements[entry.Key] = keyspaceID
+		} else {
+			sweep.retiredIDs = append(sweep.retiredIDs, keyspaceID)
+		}
 	}
-	if rangeCount, err = collector.sweepKeyspaces(ctx, sweep, len(retired) == 0); err != nil {
+	if rangeCount, err = collector.sweepKeyspaces(ctx, sweep, len(sweep.retiredIDs) == 0); err != nil {
 		return rangeCount, err
 	}
 	sweep.resolveRetiredKeyspaces(ctx)
@@ -158,19 +193,21 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err := faults.Reach(ctx, "txn.before_safe_point"); err != nil {
 		return rangeCount, err
 	}
-	if err := collector.dropKeyspaces(ctx, retired, sweep); err != nil {
+	// The outcome of a pending primary key in one retired keyspace may depend on the others. The safe point waits
+	// for their deletion, since the sweep may have left locks in them.
+	isPending := func(keyspaceID uint32) bool { return sweep.pendingKeyspaces[keyspaceID] }
+	if len(sweep.retiredIDs) > 0 && slices.ContainsFunc(slices.AppendSeq(slices.Clone(sweep.retiredIDs), maps.Values(collector.protectedRetirements)), isPending) {
+		return rangeCount, nil
+	}
+	if err := collector.dropKeyspaces(ctx, sweep.retiredIDs); err != nil {
 		return rangeCount, err
 	}
-	return rangeCount, collector.publishSafePoint(ctx, sweep.safePoint)
+	return rangeCount, collector.publishSafePoints(ctx, sweep.safePoint, protected)
 }
 
-// dropKeyspaces drops none of retired while one has a pending primary key, whose outcome may depend on the others.
-func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retired []metakv.Entry, sweep *lockSweep) error {
-	if slices.ContainsFunc(sweep.retiredIDs, func(keyspaceID uint32) bool { return sweep.pendingKeyspaces[keyspaceID] }) {
-		return nil
-	}
-	for index, keyspaceID := range sweep.retiredIDs {
-		_, err := collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)), metakv.Delete(retired[index].Key))
+func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retiredIDs []uint32) error {
+	for _, keyspaceID := range retiredIDs {
+		_, err := collector.metadata.Commit(ctx, nil, metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(metakv.MakeReadTimeKey(keyspaceID)), metakv.Delete(makeRetirementKey(keyspaceID)))
 		if err != nil {
 			return err
 		}
@@ -178,7 +215,7 @@ func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retired []
 	return nil
 }
 
-// sweepKeyspaces resolves the locks of every table and index, public or not, except the retired ones. It is not paced
+// sweepKeyspaces resolves the locks of every table and index, public or not, except those in sweep.retiredIDs. It is not paced
 // if a dropped table waits for it.
 func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lockSweep, isPaced bool) (rangeCount int, err error) {
 	records, _, err := collector.metadata.List(ctx, metakv.KeyspacePrefix)
@@ -192,6 +229,9 @@ func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lo
 			continue
 		}
 		keyspaceID, err := parseKeyspaceID(record.Key, metakv.KeyspacePrefix)
+		if _, isProtected := collector.protectedRetirements[makeRetirementKey(keyspaceID)]; isProtected && faults.IsDisabled(faults.ProtectedLockSweep) {
+			continue
+		}
 		if err == nil && !sweep.isRetired(keyspaceID) {
 			err = sweep.startKeyspace(ctx, group, keyspaceID, isPaced)
 		}
@@ -224,28 +264,12 @@ func ignoreDroppedKeyspace(err error) error {
 	return err
 }
 
-func (collector *garbageCollector) publishSafePoint(ctx context.Context, safePoint uint64) error {
-	entries, published, err := listNumbers(ctx, collector.metadata, metakv.SafePointKey)
-	if err != nil {
-		return err
-	}
-	var revision int64
-	if len(entries) > 0 {
-		if revision = entries[0].ModRevision; published[0] >= safePoint {
-			return nil
-		}
-	}
-	_, err = collector.metadata.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(metakv.SafePointKey, revision)},
-		metakv.Put(metakv.SafePointKey, metakv.EncodeNumber(safePoint)))
-	return err
-}
-
 // lockSweep resolves the locks up to maxTimestamp and records what running transactions still need.
 type lockSweep struct {
 	kv           *kvclient.Client
 	maxTimestamp uint64
 	rangeCount   int
-	// retiredIDs ascend.
+	// retiredIDs are the retired keyspaces without a protection, ascending.
 	retiredIDs []uint32
 	isKeyLost  func(key []byte) bool
 

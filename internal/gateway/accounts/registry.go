@@ -29,7 +29,7 @@ import (
 const (
 	// The keys with the prefix StorageKey hold all users, roles and grants except root, in the engine's
 	// format. Every change empties the key itself, which holds all accounts in formats 2 and 3.
-	StorageKey = "sql/accounts"
+	StorageKey = metakv.AccountsKey
 	// AnyHost is the host pattern that matches every client.
 	AnyHost = "%"
 	// accountReloadTimeout limits the reload after a watch event. ConfirmAccounts repeats one that fails.

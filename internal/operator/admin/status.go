@@ -14,6 +14,7 @@ import (
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/rpc/pb"
 )
@@ -37,8 +38,9 @@ type Status struct {
 	// ClusterVersion is 0 if the meta nodes did not answer.
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// UnverifiedIndexes serve no query.
-	UnverifiedIndexes []UnverifiedIndex `json:"unverified_indexes"`
-	AppendLimits      []AppendLimit     `json:"append_limits"`
+	UnverifiedIndexes  []UnverifiedIndex   `json:"unverified_indexes"`
+	AppendLimits       []AppendLimit       `json:"append_limits"`
+	ProtectedSnapshots []ProtectedSnapshot `json:"protected_snapshots"`
 	// MajorityProblem says why schema and account changes wait, or is empty.
 	MajorityProblem string `json:"majority_problem,omitempty"`
 	// Warning says why the fields that come from the meta nodes are missing, or is empty.
@@ -107,12 +109,13 @@ func (store *StoreStatus) GetProblem() string {
 
 // metaView is what the meta nodes know. Parts are missing if they did not answer.
 type metaView struct {
-	records   []node.Record
-	members   []metaclient.Member
-	stores    *pb.ListStoresResponse
-	ownerName string
-	tables    []catalog.Table
-	version   clusterversion.Version
+	records     []node.Record
+	members     []metaclient.Member
+	stores      *pb.ListStoresResponse
+	ownerName   string
+	tables      []catalog.Table
+	version     clusterversion.Version
+	protections []*pb.Protection
 }
 
 func (client *Client) readMetaView(ctx context.Context) (view metaView, err error) {
@@ -141,6 +144,10 @@ func (client *Client) readMetaView(ctx context.Context) (view metaView, err erro
 	})
 	group.Go(func() (err error) {
 		view.tables, err = client.Catalog.ListTables(requestContext, "")
+		return err
+	})
+	group.Go(func() (err error) {
+		view.protections, _, err = txn.ListProtections(requestContext, client.Meta.KV)
 		return err
 	})
 	group.Go(func() (err error) {
@@ -180,6 +187,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	status.RangeCount, status.MajorityProblem = view.stores.GetRangeCount(), view.stores.GetMajorityProblem()
 	status.ClusterVersion, status.UnverifiedIndexes = view.version, listUnverifiedIndexes(view.tables)
 	status.AppendLimits = listAppendLimits(view.tables, view.stores.GetStores())
+	status.ProtectedSnapshots = listProtectedSnapshots(view.protections)
 	status.addRangeHealth(view.stores.GetHealth())
 	for index := range status.Nodes {
 		member := &status.Nodes[index]

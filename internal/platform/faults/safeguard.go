@@ -63,6 +63,13 @@ const (
 	LeaseRelisting           Safeguard = "lease_relisting"
 	CurrentWriteIndexes      Safeguard = "current_write_indexes"
 	DuplicateSearchTimestamp Safeguard = "duplicate_search_timestamp"
+	// These six belong to backups and to reads of retained snapshots.
+	ProtectedSafePoint Safeguard = "protected_safe_point"
+	DelayedDeletion    Safeguard = "delayed_deletion"
+	ProtectedLockSweep Safeguard = "protected_lock_sweep"
+	InitialProtection  Safeguard = "initial_protection"
+	CatalogHistory     Safeguard = "catalog_history"
+	HistoricalIndexes  Safeguard = "historical_indexes"
 	// Without SpareRemoval, several transactions take the same spare timestamp.
 	SpareRemoval Safeguard = "spare_removal"
 	// Without RepeatedCommitConflict, the repetition of a stalled parallel commit conflicts only from its new start timestamp on.

@@ -30,6 +30,10 @@ const (
 	JobKind_JOB_KIND_INDEX_VERIFY JobKind = 2
 	JobKind_JOB_KIND_IMPORT       JobKind = 3
 	JobKind_JOB_KIND_TABLE_CHANGE JobKind = 10
+	JobKind_JOB_KIND_BACKUP       JobKind = 60
+	JobKind_JOB_KIND_RESTORE      JobKind = 61
+	// Builds the indexes of one table for a restore.
+	JobKind_JOB_KIND_RESTORE_INDEXES JobKind = 62
 )
 
 // Enum value maps for JobKind.
@@ -40,13 +44,19 @@ var (
 		2:  "JOB_KIND_INDEX_VERIFY",
 		3:  "JOB_KIND_IMPORT",
 		10: "JOB_KIND_TABLE_CHANGE",
+		60: "JOB_KIND_BACKUP",
+		61: "JOB_KIND_RESTORE",
+		62: "JOB_KIND_RESTORE_INDEXES",
 	}
 	JobKind_value = map[string]int32{
-		"JOB_KIND_INDEX_BUILD":  0,
-		"JOB_KIND_INDEX_DROP":   1,
-		"JOB_KIND_INDEX_VERIFY": 2,
-		"JOB_KIND_IMPORT":       3,
-		"JOB_KIND_TABLE_CHANGE": 10,
+		"JOB_KIND_INDEX_BUILD":     0,
+		"JOB_KIND_INDEX_DROP":      1,
+		"JOB_KIND_INDEX_VERIFY":    2,
+		"JOB_KIND_IMPORT":          3,
+		"JOB_KIND_TABLE_CHANGE":    10,
+		"JOB_KIND_BACKUP":          60,
+		"JOB_KIND_RESTORE":         61,
+		"JOB_KIND_RESTORE_INDEXES": 62,
 	}
 )
 
@@ -157,6 +167,10 @@ const (
 	JobStep_JOB_STEP_SURVEY JobStep = 20
 	// Workers count the rows between those boundaries, for generated values.
 	JobStep_JOB_STEP_COUNT JobStep = 21
+	// A restore waits for the jobs that build its indexes.
+	JobStep_JOB_STEP_RESTORE_INDEXES JobStep = 60
+	// A restore adds its tables and accounts to the catalog.
+	JobStep_JOB_STEP_PUBLISH_TABLES JobStep = 61
 )
 
 // Enum value maps for JobStep.
@@ -172,6 +186,8 @@ var (
 		7:  "JOB_STEP_DROP",
 		20: "JOB_STEP_SURVEY",
 		21: "JOB_STEP_COUNT",
+		60: "JOB_STEP_RESTORE_INDEXES",
+		61: "JOB_STEP_PUBLISH_TABLES",
 	}
 	JobStep_value = map[string]int32{
 		"JOB_STEP_PLAN":               0,
@@ -184,6 +200,8 @@ var (
 		"JOB_STEP_DROP":               7,
 		"JOB_STEP_SURVEY":             20,
 		"JOB_STEP_COUNT":              21,
+		"JOB_STEP_RESTORE_INDEXES":    60,
+		"JOB_STEP_PUBLISH_TABLES":     61,
 	}
 )
 
@@ -238,6 +256,8 @@ const (
 	FailureKind_FAILURE_KIND_OUTDATED_DEFINITION FailureKind = 12
 	// An import's file is unreadable, has changed or has a bad row.
 	FailureKind_FAILURE_KIND_INVALID_INPUT FailureKind = 20
+	// A backup cannot write its files or has lost its snapshot, or a restore cannot use its files or names.
+	FailureKind_FAILURE_KIND_BACKUP FailureKind = 60
 )
 
 // Enum value maps for FailureKind.
@@ -257,6 +277,7 @@ var (
 		11: "FAILURE_KIND_INVALID_ROW",
 		12: "FAILURE_KIND_OUTDATED_DEFINITION",
 		20: "FAILURE_KIND_INVALID_INPUT",
+		60: "FAILURE_KIND_BACKUP",
 	}
 	FailureKind_value = map[string]int32{
 		"FAILURE_KIND_INTERNAL":            0,
@@ -273,6 +294,7 @@ var (
 		"FAILURE_KIND_INVALID_ROW":         11,
 		"FAILURE_KIND_OUTDATED_DEFINITION": 12,
 		"FAILURE_KIND_INVALID_INPUT":       20,
+		"FAILURE_KIND_BACKUP":              60,
 	}
 )
 
@@ -312,6 +334,10 @@ const (
 	SubtaskKind_SUBTASK_KIND_VALIDATE SubtaskKind = 3
 	SubtaskKind_SUBTASK_KIND_SURVEY   SubtaskKind = 10
 	SubtaskKind_SUBTASK_KIND_COUNT    SubtaskKind = 11
+	// Checks that a worker sees the destination of a backup.
+	SubtaskKind_SUBTASK_KIND_PROBE SubtaskKind = 60
+	// Ingests the sorted rows of a backup.
+	SubtaskKind_SUBTASK_KIND_LOAD SubtaskKind = 61
 )
 
 // Enum value maps for SubtaskKind.
@@ -323,6 +349,8 @@ var (
 		3:  "SUBTASK_KIND_VALIDATE",
 		10: "SUBTASK_KIND_SURVEY",
 		11: "SUBTASK_KIND_COUNT",
+		60: "SUBTASK_KIND_PROBE",
+		61: "SUBTASK_KIND_LOAD",
 	}
 	SubtaskKind_value = map[string]int32{
 		"SUBTASK_KIND_SCAN":     0,
@@ -331,6 +359,8 @@ var (
 		"SUBTASK_KIND_VALIDATE": 3,
 		"SUBTASK_KIND_SURVEY":   10,
 		"SUBTASK_KIND_COUNT":    11,
+		"SUBTASK_KIND_PROBE":    60,
+		"SUBTASK_KIND_LOAD":     61,
 	}
 )
 
@@ -853,6 +883,9 @@ type Job struct {
 	//	*Job_VerificationResult
 	//	*Job_Import
 	//	*Job_TableChange
+	//	*Job_Backup
+	//	*Job_Restore
+	//	*Job_RestoreIndexes
 	Details isJob_Details `protobuf_oneof:"details"`
 	// The indexes that cease to be public in the version that makes those of a build public.
 	ReplacedIndexes []*Index `protobuf:"bytes,40,rep,name=replaced_indexes,json=replacedIndexes,proto3" json:"replaced_indexes,omitempty"`
@@ -1100,6 +1133,33 @@ func (x *Job) GetTableChange() *TableChange {
 	return nil
 }
 
+func (x *Job) GetBackup() *BackupDetails {
+	if x != nil {
+		if x, ok := x.Details.(*Job_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
+func (x *Job) GetRestore() *RestoreDetails {
+	if x != nil {
+		if x, ok := x.Details.(*Job_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Job) GetRestoreIndexes() *RestoreIndexesDetails {
+	if x != nil {
+		if x, ok := x.Details.(*Job_RestoreIndexes); ok {
+			return x.RestoreIndexes
+		}
+	}
+	return nil
+}
+
 func (x *Job) GetReplacedIndexes() []*Index {
 	if x != nil {
 		return x.ReplacedIndexes
@@ -1149,6 +1209,18 @@ type Job_TableChange struct {
 	TableChange *TableChange `protobuf:"bytes,70,opt,name=table_change,json=tableChange,proto3,oneof"`
 }
 
+type Job_Backup struct {
+	Backup *BackupDetails `protobuf:"bytes,60,opt,name=backup,proto3,oneof"`
+}
+
+type Job_Restore struct {
+	Restore *RestoreDetails `protobuf:"bytes,61,opt,name=restore,proto3,oneof"`
+}
+
+type Job_RestoreIndexes struct {
+	RestoreIndexes *RestoreIndexesDetails `protobuf:"bytes,62,opt,name=restore_indexes,json=restoreIndexes,proto3,oneof"`
+}
+
 func (*Job_VerificationPass) isJob_Details() {}
 
 func (*Job_VerificationResult) isJob_Details() {}
@@ -1156,6 +1228,12 @@ func (*Job_VerificationResult) isJob_Details() {}
 func (*Job_Import) isJob_Details() {}
 
 func (*Job_TableChange) isJob_Details() {}
+
+func (*Job_Backup) isJob_Details() {}
+
+func (*Job_Restore) isJob_Details() {}
+
+func (*Job_RestoreIndexes) isJob_Details() {}
 
 // Subtask is a span of work with its last checkpoint.
 type Subtask struct {
@@ -1613,7 +1691,7 @@ var File_job_proto protoreflect.FileDescriptor
 
 const file_job_proto_rawDesc = "" +
 	"\n" +
-	"\tjob.proto\x12\trangefill\x1a\fcommon.proto\x1a\fimport.proto\x1a\fschema.proto\x1a\fverify.proto\"q\n" +
+	"\tjob.proto\x12\trangefill\x1a\fbackup.proto\x1a\fcommon.proto\x1a\fimport.proto\x1a\fschema.proto\x1a\fverify.proto\"q\n" +
 	"\n" +
 	"JobFailure\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.rangefill.FailureKindR\x04kind\x12\x18\n" +
@@ -1653,8 +1731,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xfe\n" +
-	"\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xb6\f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1688,7 +1765,10 @@ const file_job_proto_rawDesc = "" +
 	"\x11verification_pass\x18\x17 \x01(\v2\x1b.rangefill.VerificationPassH\x00R\x10verificationPass\x12P\n" +
 	"\x13verification_result\x18\x18 \x01(\v2\x1d.rangefill.VerificationResultH\x00R\x12verificationResult\x122\n" +
 	"\x06import\x18\x1e \x01(\v2\x18.rangefill.ImportDetailsH\x00R\x06import\x12;\n" +
-	"\ftable_change\x18F \x01(\v2\x16.rangefill.TableChangeH\x00R\vtableChange\x12;\n" +
+	"\ftable_change\x18F \x01(\v2\x16.rangefill.TableChangeH\x00R\vtableChange\x122\n" +
+	"\x06backup\x18< \x01(\v2\x18.rangefill.BackupDetailsH\x00R\x06backup\x125\n" +
+	"\arestore\x18= \x01(\v2\x19.rangefill.RestoreDetailsH\x00R\arestore\x12K\n" +
+	"\x0frestore_indexes\x18> \x01(\v2 .rangefill.RestoreIndexesDetailsH\x00R\x0erestoreIndexes\x12;\n" +
 	"\x10replaced_indexes\x18( \x03(\v2\x10.rangefill.IndexR\x0freplacedIndexes\x12\x1e\n" +
 	"\vdrop_job_id\x18) \x01(\x04R\tdropJobId\x12)\n" +
 	"\x10switch_timestamp\x18G \x01(\x04R\x0fswitchTimestamp\x121\n" +
@@ -1739,21 +1819,24 @@ const file_job_proto_rawDesc = "" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
 	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
-	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\x87\x01\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\xd0\x01\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_INDEX_BUILD\x10\x00\x12\x17\n" +
 	"\x13JOB_KIND_INDEX_DROP\x10\x01\x12\x19\n" +
 	"\x15JOB_KIND_INDEX_VERIFY\x10\x02\x12\x13\n" +
 	"\x0fJOB_KIND_IMPORT\x10\x03\x12\x19\n" +
 	"\x15JOB_KIND_TABLE_CHANGE\x10\n" +
-	"*\x9d\x01\n" +
+	"\x12\x13\n" +
+	"\x0fJOB_KIND_BACKUP\x10<\x12\x14\n" +
+	"\x10JOB_KIND_RESTORE\x10=\x12\x1c\n" +
+	"\x18JOB_KIND_RESTORE_INDEXES\x10>*\x9d\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +
 	"\x10JOB_STATE_PAUSED\x10\x02\x12\x1a\n" +
 	"\x16JOB_STATE_ROLLING_BACK\x10\x03\x12\x19\n" +
 	"\x15JOB_STATE_ROLLED_BACK\x10\x04\x12\x17\n" +
-	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xf8\x01\n" +
+	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xb3\x02\n" +
 	"\aJobStep\x12\x11\n" +
 	"\rJOB_STEP_PLAN\x10\x00\x12\x1f\n" +
 	"\x1bJOB_STEP_PUBLISH_WRITE_ONLY\x10\x01\x12\x1c\n" +
@@ -1764,7 +1847,9 @@ const file_job_proto_rawDesc = "" +
 	"\x11JOB_STEP_VALIDATE\x10\x06\x12\x11\n" +
 	"\rJOB_STEP_DROP\x10\a\x12\x13\n" +
 	"\x0fJOB_STEP_SURVEY\x10\x14\x12\x12\n" +
-	"\x0eJOB_STEP_COUNT\x10\x15*\xd6\x03\n" +
+	"\x0eJOB_STEP_COUNT\x10\x15\x12\x1c\n" +
+	"\x18JOB_STEP_RESTORE_INDEXES\x10<\x12\x1b\n" +
+	"\x17JOB_STEP_PUBLISH_TABLES\x10=*\xef\x03\n" +
 	"\vFailureKind\x12\x19\n" +
 	"\x15FAILURE_KIND_INTERNAL\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_CANCELLED\x10\x01\x12\x1e\n" +
@@ -1780,7 +1865,8 @@ const file_job_proto_rawDesc = "" +
 	"\x12\x1c\n" +
 	"\x18FAILURE_KIND_INVALID_ROW\x10\v\x12$\n" +
 	" FAILURE_KIND_OUTDATED_DEFINITION\x10\f\x12\x1e\n" +
-	"\x1aFAILURE_KIND_INVALID_INPUT\x10\x14*\xa3\x01\n" +
+	"\x1aFAILURE_KIND_INVALID_INPUT\x10\x14\x12\x17\n" +
+	"\x13FAILURE_KIND_BACKUP\x10<*\xd2\x01\n" +
 	"\vSubtaskKind\x12\x15\n" +
 	"\x11SUBTASK_KIND_SCAN\x10\x00\x12\x18\n" +
 	"\x14SUBTASK_KIND_COMBINE\x10\x01\x12\x17\n" +
@@ -1788,7 +1874,9 @@ const file_job_proto_rawDesc = "" +
 	"\x15SUBTASK_KIND_VALIDATE\x10\x03\x12\x17\n" +
 	"\x13SUBTASK_KIND_SURVEY\x10\n" +
 	"\x12\x16\n" +
-	"\x12SUBTASK_KIND_COUNT\x10\vB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x12SUBTASK_KIND_COUNT\x10\v\x12\x16\n" +
+	"\x12SUBTASK_KIND_PROBE\x10<\x12\x15\n" +
+	"\x11SUBTASK_KIND_LOAD\x10=B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_job_proto_rawDescOnce sync.Once
@@ -1805,29 +1893,32 @@ func file_job_proto_rawDescGZIP() []byte {
 var file_job_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_job_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_job_proto_goTypes = []any{
-	(JobKind)(0),               // 0: rangefill.JobKind
-	(JobState)(0),              // 1: rangefill.JobState
-	(JobStep)(0),               // 2: rangefill.JobStep
-	(FailureKind)(0),           // 3: rangefill.FailureKind
-	(SubtaskKind)(0),           // 4: rangefill.SubtaskKind
-	(*JobFailure)(nil),         // 5: rangefill.JobFailure
-	(*JobEvent)(nil),           // 6: rangefill.JobEvent
-	(*JobPlan)(nil),            // 7: rangefill.JobPlan
-	(*PlanPage)(nil),           // 8: rangefill.PlanPage
-	(*JobCounters)(nil),        // 9: rangefill.JobCounters
-	(*Job)(nil),                // 10: rangefill.Job
-	(*Subtask)(nil),            // 11: rangefill.Subtask
-	(*RunPart)(nil),            // 12: rangefill.RunPart
-	(*Run)(nil),                // 13: rangefill.Run
-	(*WorkerRegistration)(nil), // 14: rangefill.WorkerRegistration
-	(*Table)(nil),              // 15: rangefill.Table
-	(*Index)(nil),              // 16: rangefill.Index
-	(*Span)(nil),               // 17: rangefill.Span
-	(*VerificationPass)(nil),   // 18: rangefill.VerificationPass
-	(*VerificationResult)(nil), // 19: rangefill.VerificationResult
-	(*ImportDetails)(nil),      // 20: rangefill.ImportDetails
-	(*TableChange)(nil),        // 21: rangefill.TableChange
-	(*ImportResult)(nil),       // 22: rangefill.ImportResult
+	(JobKind)(0),                  // 0: rangefill.JobKind
+	(JobState)(0),                 // 1: rangefill.JobState
+	(JobStep)(0),                  // 2: rangefill.JobStep
+	(FailureKind)(0),              // 3: rangefill.FailureKind
+	(SubtaskKind)(0),              // 4: rangefill.SubtaskKind
+	(*JobFailure)(nil),            // 5: rangefill.JobFailure
+	(*JobEvent)(nil),              // 6: rangefill.JobEvent
+	(*JobPlan)(nil),               // 7: rangefill.JobPlan
+	(*PlanPage)(nil),              // 8: rangefill.PlanPage
+	(*JobCounters)(nil),           // 9: rangefill.JobCounters
+	(*Job)(nil),                   // 10: rangefill.Job
+	(*Subtask)(nil),               // 11: rangefill.Subtask
+	(*RunPart)(nil),               // 12: rangefill.RunPart
+	(*Run)(nil),                   // 13: rangefill.Run
+	(*WorkerRegistration)(nil),    // 14: rangefill.WorkerRegistration
+	(*Table)(nil),                 // 15: rangefill.Table
+	(*Index)(nil),                 // 16: rangefill.Index
+	(*Span)(nil),                  // 17: rangefill.Span
+	(*VerificationPass)(nil),      // 18: rangefill.VerificationPass
+	(*VerificationResult)(nil),    // 19: rangefill.VerificationResult
+	(*ImportDetails)(nil),         // 20: rangefill.ImportDetails
+	(*TableChange)(nil),           // 21: rangefill.TableChange
+	(*BackupDetails)(nil),         // 22: rangefill.BackupDetails
+	(*RestoreDetails)(nil),        // 23: rangefill.RestoreDetails
+	(*RestoreIndexesDetails)(nil), // 24: rangefill.RestoreIndexesDetails
+	(*ImportResult)(nil),          // 25: rangefill.ImportResult
 }
 var file_job_proto_depIdxs = []int32{
 	3,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
@@ -1845,21 +1936,24 @@ var file_job_proto_depIdxs = []int32{
 	19, // 12: rangefill.Job.verification_result:type_name -> rangefill.VerificationResult
 	20, // 13: rangefill.Job.import:type_name -> rangefill.ImportDetails
 	21, // 14: rangefill.Job.table_change:type_name -> rangefill.TableChange
-	16, // 15: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
-	4,  // 16: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	17, // 17: rangefill.Subtask.span:type_name -> rangefill.Span
-	17, // 18: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	12, // 19: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	9,  // 20: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
-	6,  // 21: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	22, // 22: rangefill.Subtask.import_result:type_name -> rangefill.ImportResult
-	17, // 23: rangefill.Run.span:type_name -> rangefill.Span
-	12, // 24: rangefill.Run.parts:type_name -> rangefill.RunPart
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 15: rangefill.Job.backup:type_name -> rangefill.BackupDetails
+	23, // 16: rangefill.Job.restore:type_name -> rangefill.RestoreDetails
+	24, // 17: rangefill.Job.restore_indexes:type_name -> rangefill.RestoreIndexesDetails
+	16, // 18: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
+	4,  // 19: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
+	17, // 20: rangefill.Subtask.span:type_name -> rangefill.Span
+	17, // 21: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	12, // 22: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	9,  // 23: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	6,  // 24: rangefill.Subtask.events:type_name -> rangefill.JobEvent
+	25, // 25: rangefill.Subtask.import_result:type_name -> rangefill.ImportResult
+	17, // 26: rangefill.Run.span:type_name -> rangefill.Span
+	12, // 27: rangefill.Run.parts:type_name -> rangefill.RunPart
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_job_proto_init() }
@@ -1867,6 +1961,7 @@ func file_job_proto_init() {
 	if File_job_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_common_proto_init()
 	file_import_proto_init()
 	file_schema_proto_init()
@@ -1876,6 +1971,9 @@ func file_job_proto_init() {
 		(*Job_VerificationResult)(nil),
 		(*Job_Import)(nil),
 		(*Job_TableChange)(nil),
+		(*Job_Backup)(nil),
+		(*Job_Restore)(nil),
+		(*Job_RestoreIndexes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

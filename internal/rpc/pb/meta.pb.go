@@ -2014,8 +2014,10 @@ type HeartbeatResponse struct {
 	IsDirectoryInherited bool     `protobuf:"varint,20,opt,name=is_directory_inherited,json=isDirectoryInherited,proto3" json:"is_directory_inherited,omitempty"`
 	DroppedKeyspaceIds   []uint32 `protobuf:"varint,3,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
 	// No lock and no running reader is below this timestamp.
-	SafePoint        uint64 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	StoreListVersion uint64 `protobuf:"varint,5,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
+	SafePoint uint64 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// As in SafePoints.
+	KeyspaceSafePoints []*KeyspaceSafePoint `protobuf:"bytes,60,rep,name=keyspace_safe_points,json=keyspaceSafePoints,proto3" json:"keyspace_safe_points,omitempty"`
+	StoreListVersion   uint64               `protobuf:"varint,5,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set only if store_list_version differs from the request's.
 	Stores []*StoreAddress `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
 	// If set, the store must stop serving and register again.
@@ -2094,6 +2096,13 @@ func (x *HeartbeatResponse) GetSafePoint() uint64 {
 		return x.SafePoint
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetKeyspaceSafePoints() []*KeyspaceSafePoint {
+	if x != nil {
+		return x.KeyspaceSafePoints
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetStoreListVersion() uint64 {
@@ -3037,7 +3046,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"9\n" +
+	"meta.proto\x12\trangefill\x1a\fbackup.proto\x1a\fcommon.proto\x1a\fschema.proto\"9\n" +
 	"\x18ListMetaAddressesRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"-\n" +
@@ -3209,7 +3218,7 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\x06R\tprocessId\x12:\n" +
 	"\x19replaced_tables_timestamp\x18\v \x01(\x04R\x17replacedTablesTimestamp\x12K\n" +
 	"\x15durable_meta_position\x18\f \x01(\v2\x17.rangefill.MetaPositionR\x13durableMetaPosition\x12.\n" +
-	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\"\xba\x04\n" +
+	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\"\x8a\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -3217,7 +3226,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x16is_directory_inherited\x18\x14 \x01(\bR\x14isDirectoryInherited\x120\n" +
 	"\x14dropped_keyspace_ids\x18\x03 \x03(\rR\x12droppedKeyspaceIds\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12,\n" +
+	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12N\n" +
+	"\x14keyspace_safe_points\x18< \x03(\v2\x1c.rangefill.KeyspaceSafePointR\x12keyspaceSafePoints\x12,\n" +
 	"\x12store_list_version\x18\x05 \x01(\x04R\x10storeListVersion\x12/\n" +
 	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12\x18\n" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12<\n" +
@@ -3384,8 +3394,9 @@ var file_meta_proto_goTypes = []any{
 	(*FenceVersion)(nil),                    // 44: rangefill.FenceVersion
 	(*RangeRoute)(nil),                      // 45: rangefill.RangeRoute
 	(*Span)(nil),                            // 46: rangefill.Span
-	(*StoreAddress)(nil),                    // 47: rangefill.StoreAddress
-	(*Empty)(nil),                           // 48: rangefill.Empty
+	(*KeyspaceSafePoint)(nil),               // 47: rangefill.KeyspaceSafePoint
+	(*StoreAddress)(nil),                    // 48: rangefill.StoreAddress
+	(*Empty)(nil),                           // 49: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
@@ -3408,60 +3419,61 @@ var file_meta_proto_depIdxs = []int32{
 	21, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
 	42, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
 	42, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	47, // 20: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	42, // 21: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	15, // 22: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	47, // 23: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	22, // 24: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	28, // 25: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	27, // 26: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	29, // 27: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	46, // 28: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	32, // 29: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	21, // 30: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	21, // 31: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	47, // 32: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	9,  // 33: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	25, // 34: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	48, // 35: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	31, // 36: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	32, // 37: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	35, // 38: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	36, // 39: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	42, // 40: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	11, // 41: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	3,  // 42: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	4,  // 43: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	39, // 44: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	38, // 45: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	13, // 46: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	18, // 47: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	38, // 48: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	48, // 49: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
-	1,  // 50: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
-	20, // 51: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	26, // 52: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	30, // 53: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	34, // 54: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	33, // 55: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	48, // 56: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	37, // 57: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	42, // 58: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	12, // 59: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	48, // 60: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	4,  // 61: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	40, // 62: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	48, // 63: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	14, // 64: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	19, // 65: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	48, // 66: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	2,  // 67: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
-	2,  // 68: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
-	51, // [51:69] is the sub-list for method output_type
-	33, // [33:51] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	47, // 20: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
+	48, // 21: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	42, // 22: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	15, // 23: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	48, // 24: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	22, // 25: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	28, // 26: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	27, // 27: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	29, // 28: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	46, // 29: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	32, // 30: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	21, // 31: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	21, // 32: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	48, // 33: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	9,  // 34: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	25, // 35: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	49, // 36: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	31, // 37: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	32, // 38: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	35, // 39: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	36, // 40: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	42, // 41: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	11, // 42: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	3,  // 43: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	4,  // 44: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	39, // 45: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	38, // 46: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	13, // 47: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	18, // 48: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	38, // 49: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	49, // 50: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	1,  // 51: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
+	20, // 52: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	26, // 53: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	30, // 54: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	34, // 55: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	33, // 56: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	49, // 57: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	37, // 58: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	42, // 59: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	12, // 60: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	49, // 61: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	4,  // 62: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	40, // 63: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	49, // 64: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	14, // 65: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	19, // 66: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	49, // 67: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	2,  // 68: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
+	2,  // 69: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
+	52, // [52:70] is the sub-list for method output_type
+	34, // [34:52] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3469,6 +3481,7 @@ func file_meta_proto_init() {
 	if File_meta_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_common_proto_init()
 	file_schema_proto_init()
 	type x struct{}

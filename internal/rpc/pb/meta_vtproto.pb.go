@@ -693,6 +693,13 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 		copy(tmpContainer, rhs)
 		r.DroppedKeyspaceIds = tmpContainer
 	}
+	if rhs := m.KeyspaceSafePoints; rhs != nil {
+		tmpContainer := make([]*KeyspaceSafePoint, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.KeyspaceSafePoints = tmpContainer
+	}
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreAddress, len(rhs))
 		for k, v := range rhs {
@@ -2090,6 +2097,23 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	}
 	if this.MaxScrubAgeMilliseconds != that.MaxScrubAgeMilliseconds {
 		return false
+	}
+	if len(this.KeyspaceSafePoints) != len(that.KeyspaceSafePoints) {
+		return false
+	}
+	for i, vx := range this.KeyspaceSafePoints {
+		vy := that.KeyspaceSafePoints[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &KeyspaceSafePoint{}
+			}
+			if q == nil {
+				q = &KeyspaceSafePoint{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4486,6 +4510,20 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KeyspaceSafePoints) > 0 {
+		for iNdEx := len(m.KeyspaceSafePoints) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.KeyspaceSafePoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.MaxScrubAgeMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxScrubAgeMilliseconds))
 		i--
@@ -6232,6 +6270,12 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.MaxScrubAgeMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxScrubAgeMilliseconds))
+	}
+	if len(m.KeyspaceSafePoints) > 0 {
+		for _, e := range m.KeyspaceSafePoints {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11803,6 +11847,40 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyspaceSafePoints", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyspaceSafePoints = append(m.KeyspaceSafePoints, &KeyspaceSafePoint{})
+			if err := m.KeyspaceSafePoints[len(m.KeyspaceSafePoints)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

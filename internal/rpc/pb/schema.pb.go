@@ -816,9 +816,11 @@ type Table struct {
 	// The value of the last ALTER TABLE ... AUTO_INCREMENT.
 	MinAutoIncrement uint64 `protobuf:"varint,54,opt,name=min_auto_increment,json=minAutoIncrement,proto3" json:"min_auto_increment,omitempty"`
 	// Set while a job prepares the switch to another definition.
-	Change        *TableChange `protobuf:"bytes,55,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change *TableChange `protobuf:"bytes,55,opt,name=change,proto3" json:"change,omitempty"`
+	// How long snapshots stay readable, also after a drop. 0 = the cluster's retention, which ends with a drop.
+	RetentionSeconds uint32 `protobuf:"varint,60,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -1031,6 +1033,13 @@ func (x *Table) GetChange() *TableChange {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *Table) GetRetentionSeconds() uint32 {
+	if x != nil {
+		return x.RetentionSeconds
+	}
+	return 0
 }
 
 // TableChange describes how the rows of a table become those of another definition.
@@ -1286,7 +1295,7 @@ const file_schema_proto_rawDesc = "" +
 	"\bis_write\x18\x02 \x01(\bR\aisWrite\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12,\n" +
-	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xb8\b\n" +
+	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xe5\b\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -1320,7 +1329,8 @@ const file_schema_proto_rawDesc = "" +
 	"\vsequence_id\x185 \x01(\x04R\n" +
 	"sequenceId\x12,\n" +
 	"\x12min_auto_increment\x186 \x01(\x04R\x10minAutoIncrement\x12.\n" +
-	"\x06change\x187 \x01(\v2\x16.rangefill.TableChangeR\x06changeJ\x04\b\r\x10\x0e\"\xcf\x01\n" +
+	"\x06change\x187 \x01(\v2\x16.rangefill.TableChangeR\x06change\x12+\n" +
+	"\x11retention_seconds\x18< \x01(\rR\x10retentionSecondsJ\x04\b\r\x10\x0e\"\xcf\x01\n" +
 	"\vTableChange\x12(\n" +
 	"\x06target\x18\x01 \x01(\v2\x10.rangefill.TableR\x06target\x121\n" +
 	"\aorigins\x18\x02 \x03(\v2\x17.rangefill.ColumnOriginR\aorigins\x12+\n" +

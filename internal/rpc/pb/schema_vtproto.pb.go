@@ -196,6 +196,7 @@ func (m *Table) CloneVT() *Table {
 	r.SequenceId = m.SequenceId
 	r.MinAutoIncrement = m.MinAutoIncrement
 	r.Change = m.Change.CloneVT()
+	r.RetentionSeconds = m.RetentionSeconds
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
 		for k, v := range rhs {
@@ -717,6 +718,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if !this.Change.EqualVT(that.Change) {
+		return false
+	}
+	if this.RetentionSeconds != that.RetentionSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1369,6 +1373,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionSeconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Change != nil {
 		size, err := m.Change.MarshalToSizedBufferVT(dAtA[:i])
@@ -2072,6 +2083,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.Change != nil {
 		l = m.Change.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetentionSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4166,6 +4180,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSeconds", wireType)
+			}
+			m.RetentionSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc"
@@ -69,19 +70,21 @@ func (service *Service) syncOldRuns(context.Context) error {
 type garbageEstimate struct {
 	header      *pb.RangeHeader
 	recordCount uint64
+	safePoint   uint64
 }
 
 // collectGarbage raises the safe point of led ranges that have garbage, and collects on the
 // replicas whose safe point has risen. It touches no other range.
 func (service *Service) collectGarbage(ctx context.Context) error {
-	safePoint, replicaCount := service.safePoint.Load(), int64(0)
+	safePoints, replicaCount := service.safePoints.Load(), int64(0)
 	var estimates []garbageEstimate
 	var dueHeaders, postponedHeaders []*pb.RangeHeader
 	service.ranges.VisitStates(func(state *pb.RangeState, isLeader bool) {
+		safePoint := safePoints.FindSafePoint(keys.GetKeyspaceID(state.Range.Span.StartKey))
 		if replicaCount++; mvcc.IsCollectionDue(state) {
 			dueHeaders = append(dueHeaders, state.Range.MakeHeader())
 		} else if recordCount := mvcc.EstimateGarbage(state, safePoint); isLeader && recordCount > 0 {
-			estimates = append(estimates, garbageEstimate{state.Range.MakeHeader(), recordCount})
+			estimates = append(estimates, garbageEstimate{state.Range.MakeHeader(), recordCount, safePoint})
 		} else if state.DeltaStatistics.GetIsCompactionPostponed() && rangestate.IsCollectable(state) {
 			postponedHeaders = append(postponedHeaders, state.Range.MakeHeader())
 		}
@@ -97,7 +100,7 @@ func (service *Service) collectGarbage(ctx context.Context) error {
 	for _, estimate := range estimates[:min(len(estimates), maxSafePointAdvanceCount)] {
 		group.Go(func() {
 			// After a rejection, a later round tries again.
-			_, _ = service.proposeCommand(ctx, estimate.header, &pb.DataCommand{Command: &pb.DataCommand_AdvanceSafePoint{AdvanceSafePoint: safePoint}})
+			_, _ = service.proposeCommand(ctx, estimate.header, &pb.DataCommand{Command: &pb.DataCommand_AdvanceSafePoint{AdvanceSafePoint: estimate.safePoint}})
 		})
 	}
 	var lastError error

@@ -65,13 +65,13 @@ type Config struct {
 
 // Service is the data plane of one store.
 type Service struct {
-	config    Config
-	runtime   concurrency.Runtime
-	files     *files.Store
-	engine    *mvcc.Engine
-	admission *admission.Controller
-	ranges    replica.Ranges
-	safePoint atomic.Uint64
+	config     Config
+	runtime    concurrency.Runtime
+	files      *files.Store
+	engine     *mvcc.Engine
+	admission  *admission.Controller
+	ranges     replica.Ranges
+	safePoints atomic.Pointer[pb.SafePoints]
 	// replicaCount is from the last round of garbage collection.
 	replicaCount atomic.Int64
 	unflushed    rpc.FlushSet
@@ -188,9 +188,9 @@ func (service *Service) RecordQueueDelay(delay time.Duration) {
 	service.admission.CPUResource.Delays.RecordLatency(delay)
 }
 
-// SetSafePoint records the cluster's safe point, up to which ranges may collect garbage.
-func (service *Service) SetSafePoint(safePoint uint64) {
-	service.safePoint.Store(safePoint)
+// SetSafePoint records the cluster's safe point, up to which ranges may collect garbage, and the keyspaces with a lower one.
+func (service *Service) SetSafePoint(safePoint uint64, keyspaces ...*pb.KeyspaceSafePoint) {
+	service.safePoints.Store(&pb.SafePoints{ClusterSafePoint: safePoint, Keyspaces: keyspaces})
 }
 
 // FillStatistics sets the disk space, the build's share and the foreground load. It also sets
