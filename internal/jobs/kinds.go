@@ -1,11 +1,13 @@
 package jobs
 
 import (
+	"rangefill/internal/jobs/backup"
 	"rangefill/internal/jobs/indexbuild"
 	"rangefill/internal/jobs/indexdrop"
 	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
+	"rangefill/internal/jobs/restore"
 	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/jobs/tableimport"
 	"rangefill/internal/jobs/worker"
@@ -26,5 +28,9 @@ func MakeKinds(options sizing.Options) map[pb.JobKind]Kind {
 		pb.JobKind_JOB_KIND_INDEX_DROP:   indexdrop.Kind{},
 		pb.JobKind_JOB_KIND_IMPORT:       tableimport.NewKind(planner),
 		pb.JobKind_JOB_KIND_INDEX_VERIFY: indexverify.Kind{Sizing: options},
+
+		pb.JobKind_JOB_KIND_BACKUP:          &backup.Kind{Sizing: options},
+		pb.JobKind_JOB_KIND_RESTORE:         &restore.Kind{Sizing: options},
+		pb.JobKind_JOB_KIND_RESTORE_INDEXES: restore.IndexKind{Planner: planner},
 	}
 }

@@ -43,6 +43,17 @@ func (rows *Rows) AppendRow(key []byte, fields [][]byte) {
 	rows.Keys.Append(key)
 }
 
+// AppendRange copies the rows [from, to) of source. Unless rows is empty, both have the same number of fields.
+func (rows *Rows) AppendRange(source *Rows, from, to int) {
+	for len(rows.Fields) < len(source.Fields) {
+		rows.addField()
+	}
+	rows.Keys.AppendRange(&source.Keys, from, to)
+	for index := range source.Fields {
+		rows.Fields[index].AppendRange(&source.Fields[index], from, to)
+	}
+}
+
 // addField appends an empty vector to Fields, reusing the buffers of an earlier one.
 func (rows *Rows) addField() *Vector {
 	if len(rows.Fields) < cap(rows.Fields) {

@@ -5,6 +5,7 @@ import (
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/platform/faults"
@@ -50,12 +51,15 @@ func (output ingestOutput) getSizeBytes() uint64 {
 }
 
 func (output ingestOutput) write(ctx context.Context, span *pb.Span, entryCount uint64, work *worker.Checkpoint) error {
-	task := output.task
 	work.Update = func(subtask *pb.Subtask) { subtask.Counters.IngestedEntryCount += entryCount }
-	// A span without entries is ingested too, because a predecessor may have left some in it.
-	file := kvclient.SegmentFile{Span: span, RowCount: entryCount}
-	if entryCount > 0 {
-		file.Data = task.buffers.segment.Finish()
+	return IngestSegment(ctx, output.task.Execution, span, &output.task.buffers.segment)
+}
+
+// IngestSegment replaces the base of span with the rows of writer, also if it has none: a predecessor may have left some in span.
+func IngestSegment(ctx context.Context, task *worker.Execution, span *pb.Span, writer *segment.Writer) error {
+	file := kvclient.SegmentFile{Span: span, RowCount: uint64(writer.GetRowCount())}
+	if file.RowCount > 0 {
+		file.Data = writer.Finish()
 	} else if faults.IsDisabled(faults.SpanReplacement) {
 		return nil
 	}

@@ -81,7 +81,11 @@ func (planner *Planner) reserveSpace(driver *owner.Driver, layout *sizing.Layout
 // commitPlan must store that plan and the operations in one transaction that also detaches the keyspaces from their
 // lease, as publishing a table version with them does. Otherwise they are dropped.
 func CreateTargets(ctx context.Context, driver *owner.Driver, layout *sizing.Layout, commitPlan func(plan *queue.Plan, operations []metakv.Operation) error) error {
-	startTime := driver.Runtime.Now()
+	return RunWithKeyspaceLease(ctx, driver, func(lease metakv.LeaseID) error { return createTargets(ctx, driver, lease, layout, commitPlan) })
+}
+
+// RunWithKeyspaceLease calls run with a lease for new keyspaces, which are dropped afterwards unless run has detached them.
+func RunWithKeyspaceLease(ctx context.Context, driver *owner.Driver, run func(metakv.LeaseID) error) error {
 	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, planLeaseTTL)
 	if err != nil {
 		return err
@@ -92,9 +96,26 @@ func CreateTargets(ctx context.Context, driver *owner.Driver, layout *sizing.Lay
 		defer cancel()
 		_ = session.Close(closeContext)
 	})
+	return run(session.GetLease())
+}
+
+// DetachKeyspaces returns the transaction that ends the leases of new keyspaces. Their tombstones stay, so deleting their records drops them.
+func DetachKeyspaces(ctx context.Context, driver *owner.Driver, keyspaceIDs ...uint32) (conditions []metakv.Condition, operations []metakv.Operation, err error) {
+	for _, keyspaceID := range keyspaceIDs {
+		record, err := driver.Metadata.Get(ctx, metakv.MakeKeyspaceKey(keyspaceID))
+		if err != nil || !record.Exists() {
+			return nil, nil, cmp.Or(err, owner.ErrConflict)
+		}
+		conditions, operations = append(conditions, metakv.RequireModifiedAt(record.Key, record.ModRevision)), append(operations, metakv.Put(record.Key, nil))
+	}
+	return conditions, operations, nil
+}
+
+func createTargets(ctx context.Context, driver *owner.Driver, lease metakv.LeaseID, layout *sizing.Layout, commitPlan func(*queue.Plan, []metakv.Operation) error) error {
+	startTime := driver.Runtime.Now()
 	var plan *queue.Plan
-	err = driver.RunWithWaitReason(ctx, "creating the ranges", func() (err error) {
-		plan, err = createKeyspaces(ctx, driver.Cluster, session.GetLease(), layout)
+	err := driver.RunWithWaitReason(ctx, "creating the ranges", func() (err error) {
+		plan, err = createKeyspaces(ctx, driver.Cluster, lease, layout)
 		return err
 	})
 	if err != nil {

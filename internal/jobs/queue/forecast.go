@@ -188,3 +188,19 @@ func (job *Job) fillVerificationForecast(status *JobStatus, environment statusEn
 		status.ETASeconds = pass.getRemainingSeconds(totalCount-readCount, pass.seconds/pass.rowCount)
 	}
 }
+
+// fillCopyForecast is fillForecast for a job whose subtasks of one kind both read and write each row.
+func (job *Job) fillCopyForecast(status *JobStatus, environment statusEnvironment, kind pb.SubtaskKind) {
+	copiedCount := status.RowsScanned + status.RowsIngested
+	status.RowsScanned, status.RowsIngested, status.RowsTotal, status.Progress = copiedCount, copiedCount, copiedCount, 1
+	if job.Record.State == pb.JobState_JOB_STATE_SUCCEEDED {
+		return
+	}
+	status.RowsTotal = max(job.Record.Plan.GetEstimatedRowCount(), copiedCount)
+	status.Progress = float64(copiedCount) / float64(max(status.RowsTotal, 1))
+	pass := job.measurePhase(kind, 1, status.findResumeTime(), environment.now)
+	if job.Record.State == pb.JobState_JOB_STATE_RUNNING && pass.rowCount > 0 && pass.seconds > 0 {
+		status.RowsPerSecond = pass.rowCount / pass.seconds
+		status.ETASeconds = pass.getRemainingSeconds(float64(status.RowsTotal-copiedCount), pass.seconds/pass.rowCount)
+	}
+}

@@ -15,7 +15,7 @@ type Scheduling struct {
 // GetScheduling returns the zero value for a kind without special rules.
 func GetScheduling(kind pb.SubtaskKind) Scheduling {
 	switch kind {
-	case pb.SubtaskKind_SUBTASK_KIND_SCAN:
+	case pb.SubtaskKind_SUBTASK_KIND_SCAN, pb.SubtaskKind_SUBTASK_KIND_LOAD:
 		return Scheduling{IsRowLimited: true}
 	case pb.SubtaskKind_SUBTASK_KIND_COMBINE:
 		// A combine precedes the pending scans, so that it overlaps the running ones.

@@ -99,7 +99,9 @@ func (client *Client) GetStatus(ctx context.Context, jobID uint64) (*JobStatus, 
 }
 
 // routineKinds are frequent, and report their outcome to the command that waits for them.
-var routineKinds = []string{FormatJobKind(pb.JobKind_JOB_KIND_INDEX_DROP), FormatJobKind(pb.JobKind_JOB_KIND_INDEX_VERIFY)}
+var routineKinds = []string{
+	FormatJobKind(pb.JobKind_JOB_KIND_INDEX_DROP), FormatJobKind(pb.JobKind_JOB_KIND_INDEX_VERIFY), FormatJobKind(pb.JobKind_JOB_KIND_RESTORE_INDEXES),
+}
 
 // ListStatuses is ListAllStatuses without the finished jobs of routine kinds.
 func (client *Client) ListStatuses(ctx context.Context) ([]*JobStatus, error) {
@@ -221,6 +223,10 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 	}
 	if summary.Kind == pb.JobKind_JOB_KIND_INDEX_VERIFY && !summary.IsFinished() {
 		job.fillVerificationForecast(status, environment)
+	} else if summary.Kind == pb.JobKind_JOB_KIND_BACKUP {
+		job.fillCopyForecast(status, environment, pb.SubtaskKind_SUBTASK_KIND_SCAN)
+	} else if summary.Kind == pb.JobKind_JOB_KIND_RESTORE {
+		job.fillCopyForecast(status, environment, pb.SubtaskKind_SUBTASK_KIND_LOAD)
 	} else {
 		job.fillForecast(status, environment, int(uniqueCount))
 	}
@@ -257,7 +263,7 @@ func (job *Job) getPhase() string {
 			return "scan"
 		}
 		return "ingest"
-	case pb.JobStep_JOB_STEP_SEAL, pb.JobStep_JOB_STEP_DROP:
+	case pb.JobStep_JOB_STEP_SEAL, pb.JobStep_JOB_STEP_DROP, pb.JobStep_JOB_STEP_RESTORE_INDEXES, pb.JobStep_JOB_STEP_PUBLISH_TABLES:
 		return "finalize"
 	case pb.JobStep_JOB_STEP_CREATE_VALIDATION, pb.JobStep_JOB_STEP_VALIDATE:
 		if job.Record.State == pb.JobState_JOB_STATE_SUCCEEDED {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
@@ -140,24 +139,14 @@ func newJobInput(job *pb.Job, records []*pb.ImportFile, cluster cluster) (*jobIn
 }
 
 func (kind *Kind) getInput(ctx context.Context, job *pb.Job, cluster cluster) (*jobInput, error) {
-	kind.initialization.Do(func() {
-		kind.largeRowSlots, kind.mutex, kind.inputs = concurrency.NewSemaphore(cluster.runtime, 1), concurrency.NewMutex(cluster.runtime), map[uint64]*jobInput{}
+	kind.initialization.Do(func() { kind.largeRowSlots = concurrency.NewSemaphore(cluster.runtime, 1) })
+	return kind.inputs.GetValue(ctx, cluster.runtime, cluster.mirror, job.Id, func() (*jobInput, error) {
+		records, err := readPages(ctx, cluster.metadata, job.Id, fileList, job.GetImport().FilePageCount)
+		if err != nil {
+			return nil, err
+		}
+		return newJobInput(job, records, cluster)
 	})
-	if err := kind.mutex.LockUnlessCanceled(ctx); err != nil {
-		return nil, err
-	}
-	defer kind.mutex.Unlock()
-	if input := kind.inputs[job.Id]; input != nil {
-		return input, nil
-	}
-	cluster.mirror.ReadState(func(state *queue.State) {
-		maps.DeleteFunc(kind.inputs, func(jobID uint64, _ *jobInput) bool { return state.GetJob(jobID) == nil })
-	})
-	records, err := readPages(ctx, cluster.metadata, job.Id, fileList, job.GetImport().FilePageCount)
-	if err == nil {
-		kind.inputs[job.Id], err = newJobInput(job, records, cluster)
-	}
-	return kind.inputs[job.Id], err
 }
 
 // objectFile is a file with a URL.

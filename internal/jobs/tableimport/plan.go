@@ -75,18 +75,14 @@ func (kind *Kind) planPipeline(ctx context.Context, driver *owner.Driver, input 
 		layout.ScanKeys[index] = bytes.Clone(layout.Sample.Positions.At(position))
 	}
 	return pipeline.CreateTargets(ctx, driver, layout, func(plan *queue.Plan, operations []metakv.Operation) error {
-		var conditions []metakv.Condition
-		for _, keyspaceID := range plan.ListKeyspaceIDs() {
-			record, err := driver.Metadata.Get(ctx, metakv.MakeKeyspaceKey(keyspaceID))
-			if err != nil || !record.Exists() {
-				return cmp.Or(err, owner.ErrConflict)
-			}
-			conditions, operations = append(conditions, metakv.RequireModifiedAt(record.Key, record.ModRevision)), append(operations, metakv.Put(record.Key, nil))
+		conditions, detachments, err := pipeline.DetachKeyspaces(ctx, driver, plan.ListKeyspaceIDs()...)
+		if err != nil {
+			return err
 		}
 		next := driver.Job.CloneVT()
 		next.Step, next.Plan, next.GetImport().KeyspaceIds = pb.JobStep_JOB_STEP_CREATE_SUBTASKS, layout.Plan, plan.ListKeyspaceIDs()
 		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "planned about %d rows in %d partitions", next.Plan.EstimatedRowCount, len(plan.PartitionKeys))
-		return driver.WriteJob(ctx, next, conditions, operations...)
+		return driver.WriteJob(ctx, next, conditions, append(operations, detachments...)...)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -24,13 +25,11 @@ import (
 // Kind implements owner.Kind and worker.Kind.
 type Kind struct {
 	planner *pipeline.Planner
-	// initialization creates the fields below with the node's runtime.
+	// initialization creates largeRowSlots with the node's runtime.
 	initialization sync.Once
 	// largeRowSlots limits the tasks of the process that hold rows above csvinput.LargeRecordBytes.
 	largeRowSlots *concurrency.Semaphore
-	// mutex guards inputs, which caches the files of unfinished jobs by job id.
-	mutex  concurrency.Mutex
-	inputs map[uint64]*jobInput
+	inputs        queue.JobCache[*jobInput]
 }
 
 // NewKind returns the kind for one node.

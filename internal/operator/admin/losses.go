@@ -36,6 +36,9 @@ func (client *Client) MarkAllIndexesUnverified(ctx context.Context) error {
 	if err := cmp.Or(jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_IMPORT), bulkload.RevokeAll(ctx, client.Meta.KV)); err != nil {
 		return fmt.Errorf("cancel the running imports: %w", err)
 	}
+	if err := cmp.Or(jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_BACKUP), jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_RESTORE)); err != nil {
+		return fmt.Errorf("cancel the running backups and restores: %w", err)
+	}
 	if err := catalog.New(concurrency.System, client.Meta.KV, catalog.AcceptingCluster{Cluster: client.Meta}).MarkAllIndexesUnverified(ctx); err != nil {
 		return fmt.Errorf("mark the indexes as unverified: %w", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -61,22 +60,9 @@ func Import(ctx context.Context, meta *metaclient.Client, table catalog.Table, s
 	}
 	options.Progress.JobID.Store(submission.JobID)
 	jobs := queue.NewClient(meta.Runtime, meta.KV)
-	final, err := runJob(ctx, jobs, submission, sources, options)
-	// From here on, an interruption would hide the outcome.
-	ctx = context.WithoutCancel(ctx)
-	if err != nil {
-		// Only a job that has succeeded cannot be cancelled.
-		if cancelErr := jobs.Cancel(ctx, submission.JobID); !errors.Is(cancelErr, queue.ErrInvalidState) {
-			return 0, errors.Join(err, cancelErr)
-		}
-		if final, err = jobs.WaitForFinalRecord(ctx, submission.JobID); err != nil {
-			return 0, err
-		}
-	}
-	if final.Failure != nil {
-		return 0, final.Failure
-	}
-	return int64(final.Counters.ScannedRowCount), catalog.New(meta.Runtime, meta.KV, meta).PersistOnMajority(ctx)
+	_, err = runJob(ctx, jobs, submission, sources, options)
+	final, err := jobs.ConcludeJob(ctx, submission.JobID, err, catalog.New(meta.Runtime, meta.KV, meta).PersistOnMajority)
+	return int64(final.GetCounters().GetScannedRowCount()), err
 }
 
 // runJob returns the job's final record. A rollback of the job ends the upload.

@@ -1,4 +1,4 @@
-// Package objectstore lists and reads the files that file:// and s3:// URLs name.
+// Package objectstore lists, reads and writes the files that file:// and s3:// URLs name.
 //
 // Invariants:
 //   - A read returns bytes of the listed version of an object, or fails with ErrChanged.
@@ -33,6 +33,8 @@ type backend interface {
 	// listMatches returns the objects whose paths match the pattern in location.Path.
 	listMatches(ctx context.Context, location *url.URL) ([]Object, error)
 	openRange(ctx context.Context, location *url.URL, object Object, offset, length int64) (io.ReadCloser, error)
+	putObject(ctx context.Context, location *url.URL, data []byte) error
+	deleteObject(ctx context.Context, location *url.URL) error
 }
 
 // IsURL distinguishes a URL of any scheme from a path.

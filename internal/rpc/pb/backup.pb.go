@@ -409,9 +409,11 @@ type BackupTable struct {
 	// The etcd keys of the AUTO_INCREMENT and row id counters, without their common prefix.
 	Counters []*BackupEntry `protobuf:"bytes,2,rep,name=counters,proto3" json:"counters,omitempty"`
 	// In key order. None is empty.
-	Extents       []*BackupExtent `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Extents []*BackupExtent `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	// The preferred number of rows per extent. Set only in the plan of a running backup.
+	ExtentRowLimit uint64 `protobuf:"varint,4,opt,name=extent_row_limit,json=extentRowLimit,proto3" json:"extent_row_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupTable) Reset() {
@@ -463,6 +465,13 @@ func (x *BackupTable) GetExtents() []*BackupExtent {
 		return x.Extents
 	}
 	return nil
+}
+
+func (x *BackupTable) GetExtentRowLimit() uint64 {
+	if x != nil {
+		return x.ExtentRowLimit
+	}
+	return 0
 }
 
 // BackupExtent is a part of a data file with the rows from the end of the previous extent on.
@@ -963,13 +972,14 @@ const file_backup_proto_rawDesc = "" +
 	"\vBackupEntry\x12\x1d\n" +
 	"\n" +
 	"key_suffix\x18\x01 \x01(\tR\tkeySuffix\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa6\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd0\x01\n" +
 	"\vBackupTable\x120\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x10.rangefill.TableR\n" +
 	"definition\x122\n" +
 	"\bcounters\x18\x02 \x03(\v2\x16.rangefill.BackupEntryR\bcounters\x121\n" +
-	"\aextents\x18\x03 \x03(\v2\x17.rangefill.BackupExtentR\aextents\"\xfb\x01\n" +
+	"\aextents\x18\x03 \x03(\v2\x17.rangefill.BackupExtentR\aextents\x12(\n" +
+	"\x10extent_row_limit\x18\x04 \x01(\x04R\x0eextentRowLimit\"\xfb\x01\n" +
 	"\fBackupExtent\x12\x1d\n" +
 	"\n" +
 	"end_suffix\x18\x01 \x01(\fR\tendSuffix\x12\x1b\n" +

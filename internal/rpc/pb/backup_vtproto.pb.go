@@ -173,6 +173,7 @@ func (m *BackupTable) CloneVT() *BackupTable {
 	}
 	r := new(BackupTable)
 	r.Definition = m.Definition.CloneVT()
+	r.ExtentRowLimit = m.ExtentRowLimit
 	if rhs := m.Counters; rhs != nil {
 		tmpContainer := make([]*BackupEntry, len(rhs))
 		for k, v := range rhs {
@@ -606,6 +607,9 @@ func (this *BackupTable) EqualVT(that *BackupTable) bool {
 				return false
 			}
 		}
+	}
+	if this.ExtentRowLimit != that.ExtentRowLimit {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1201,6 +1205,11 @@ func (m *BackupTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExtentRowLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtentRowLimit))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
@@ -1810,6 +1819,9 @@ func (m *BackupTable) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExtentRowLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtentRowLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2959,6 +2971,25 @@ func (m *BackupTable) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentRowLimit", wireType)
+			}
+			m.ExtentRowLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtentRowLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

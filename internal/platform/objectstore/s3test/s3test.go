@@ -1,4 +1,4 @@
-// Package s3test starts the S3-compatible server that tests read from.
+// Package s3test starts the S3-compatible server that tests use.
 package s3test
 
 import (

@@ -1,0 +1,68 @@
+package catalog
+
+import (
+	"context"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+// A full batch leaves room for one more table of any size, and for the caller's operations.
+const (
+	fullBatchOperationCount = metakv.MaxOperationCount - 3*pb.MaxIndexCount
+	fullBatchBytes          = 1 << 20
+)
+
+// TableBatch prepares one transaction that adds several tables, whose keyspaces are filled and sealed.
+type TableBatch struct {
+	catalog                   *Catalog
+	tables                    []*pb.Table
+	pending                   change
+	operationCount, sizeBytes int
+}
+
+// NewTableBatch returns an empty batch.
+func (catalog *Catalog) NewTableBatch() *TableBatch { return &TableBatch{catalog: catalog} }
+
+// IsFull reports whether another table might not fit.
+func (batch *TableBatch) IsFull() bool {
+	return batch.operationCount >= fullBatchOperationCount || batch.sizeBytes >= fullBatchBytes
+}
+
+// AddTable takes over table, a result of CopyForRestore, and adds the operations. It fails with ErrDatabaseNotFound or ErrTableExists.
+func (batch *TableBatch) AddTable(ctx context.Context, table *pb.Table, operations ...metakv.Operation) error {
+	naming, err := batch.catalog.prepareName(ctx, table)
+	if err != nil {
+		return err
+	}
+	operations = append(naming.operations, operations...)
+	batch.pending = change{append(batch.pending.conditions, naming.conditions...), append(batch.pending.operations, operations...)}
+	batch.tables, batch.sizeBytes = append(batch.tables, table), batch.sizeBytes+table.SizeVT()
+	batch.operationCount += max(len(naming.conditions), len(operations)+1) + len(metakv.AdoptKeyspace(0))*len(listKeyspaceIDs(table))
+	return nil
+}
+
+// MakeTransaction takes the activation timestamp. The caller commits the result, and calls PersistOnMajority before it acknowledges that.
+func (batch *TableBatch) MakeTransaction(ctx context.Context) ([]metakv.Condition, []metakv.Operation, error) {
+	timestamp, err := batch.catalog.cluster.GetTimestamp(ctx)
+	for index := 0; err == nil && index < len(batch.tables); index++ {
+		err = batch.catalog.addVersion(ctx, &batch.pending, nil, batch.tables[index], timestamp)
+	}
+	return batch.pending.conditions, batch.pending.operations, err
+}
+
+// CopyForRestore returns the first version of a new table with a definition from ListTablesAt. It keeps everything
+// but the ids and the timestamps, which belong to the definition's cluster.
+func CopyForRestore(definition *pb.Table, keyspaceID uint32, indexKeyspaceIDs []uint32) *pb.Table {
+	table := definition.CloneVT()
+	table.TableId, table.KeyspaceId, table.Version = uint64(keyspaceID), keyspaceID, 1
+	table.ActivationTimestamp, table.ReadableTimestamp, table.IndexDropTimestamp, table.UnverifiedIndexes = 0, 0, 0, nil
+	for position, index := range table.Indexes {
+		isUnverified := definition.FindUnverifiedIndex(index) != nil
+		index.KeyspaceId, index.PublicTimestamp, index.VerifiedTimestamp = indexKeyspaceIDs[position], 0, 0
+		if isUnverified {
+			setUnverifiedMark(table, index, &pb.UnverifiedIndex{TableVersion: table.Version})
+		}
+	}
+	return table
+}

@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/rpc/pb"
+)
+
+// readDefinitions takes the snapshot, and returns its manifest without extents. It reads the counters afterwards, so that they
+// exceed every generated value of the snapshot.
+func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.BackupManifest, err error) {
+	manifest = new(pb.BackupManifest)
+	if manifest.Timestamp, err = driver.KV.GetTimestamp(ctx); err != nil {
+		return nil, err
+	}
+	tables, err := driver.Catalog.ListTablesAt(ctx, manifest.Timestamp)
+	if err != nil {
+		return nil, err
+	}
+	if manifest.Databases, err = driver.Catalog.ListDatabases(ctx); err != nil {
+		return nil, err
+	}
+	counters, _, err := driver.Metadata.List(ctx, metakv.SequencePrefix)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(tables, func(left, right *pb.Table) int { return cmp.Compare(left.KeyspaceId, right.KeyspaceId) })
+	for _, table := range tables {
+		if table.IndexDropTimestamp > manifest.Timestamp {
+			// The definition lacks an index of the snapshot, so the step takes another.
+			return nil, catalog.ErrConflict
+		}
+		if !slices.ContainsFunc(manifest.Databases, func(database *pb.Database) bool { return catalog.IsSameName(database.Name, table.Database) }) {
+			// The database has been dropped since the snapshot.
+			manifest.Databases = append(manifest.Databases, &pb.Database{Name: table.Database, Collation: table.Collation})
+		}
+		manifest.Tables = append(manifest.Tables, &pb.BackupTable{Definition: table, Counters: selectEntries(counters, catalog.MakeSequencePrefix(table.KeyspaceId))})
+	}
+	accounts, _, err := driver.Metadata.List(ctx, metakv.AccountsKey)
+	if err != nil {
+		return nil, err
+	}
+	version, err := clusterversion.ReadVersion(ctx, driver.Metadata)
+	manifest.Accounts, manifest.ClusterVersion = selectEntries(accounts, metakv.AccountsKey), uint32(version)
+	return manifest, err
+}
+
+// selectEntries returns those of the sorted entries that have the prefix and a value.
+func selectEntries(entries []metakv.Entry, prefix string) (selected []*pb.BackupEntry) {
+	first, _ := slices.BinarySearchFunc(entries, prefix, func(entry metakv.Entry, key string) int { return strings.Compare(entry.Key, key) })
+	for _, entry := range entries[first:] {
+		suffix, hasPrefix := strings.CutPrefix(entry.Key, prefix)
+		if !hasPrefix {
+			break
+		}
+		if len(entry.Value) > 0 {
+			selected = append(selected, &pb.BackupEntry{KeySuffix: suffix, Value: entry.Value})
+		}
+	}
+	return selected
+}

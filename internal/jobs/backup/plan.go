@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/backupformat"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// A change to adjacent rows makes an incremental backup write about 1/extentsPerShard of the table beside them.
+	extentsPerShard     = 128
+	planningParallelism = 16
+)
+
+// planSnapshot is JOB_STEP_CREATE_SUBTASKS. The plan is a manifest whose extents are those of the previous backup.
+func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error {
+	details, collection := driver.Job.GetBackup(), getCollection(driver.Job)
+	plan, err := readDefinitions(ctx, driver)
+	if err != nil {
+		return err
+	}
+	if details.IsIncremental {
+		if err := addPreviousExtents(ctx, collection, plan); err != nil {
+			return backupformat.NewFailure("read the previous backup: %v", err)
+		}
+	}
+	var subtasks []*pb.Subtask
+	jobPlan := &pb.JobPlan{CheckpointRowLimit: cmp.Or(kind.Sizing.CheckpointRowLimit, sizing.DefaultCheckpointRowLimit)}
+	err = driver.RunWithWaitReason(ctx, "sampling the tables", func() (err error) {
+		subtasks, jobPlan.EstimatedRowCount, err = kind.planSubtasks(ctx, driver, plan)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := collection.WriteManifest(ctx, makePlanPath(details.Name, plan.Timestamp), plan); err != nil {
+		return backupformat.NewFailure("%s cannot write %v", driver.Name, err)
+	}
+	return driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
+		next.Step, next.Plan, next.GetBackup().Timestamp = pb.JobStep_JOB_STEP_BACKFILL, jobPlan, plan.Timestamp
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "the scan of %d tables started with %d subtasks", len(plan.Tables), len(subtasks))
+	})
+}
+
+// addPreviousExtents pairs the tables by name, or else by id. A wrong pair costs only space, because an extent is reused only for equal rows.
+func addPreviousExtents(ctx context.Context, collection backupformat.Collection, plan *pb.BackupManifest) (err error) {
+	if plan.PreviousName, err = collection.ResolveName(ctx, ""); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	previous, err := collection.ReadManifest(ctx, backupformat.MakeManifestPath(plan.PreviousName))
+	if err != nil {
+		return err
+	}
+	missingExtents, err := findMissingExtents(ctx, collection, previous)
+	for _, extent := range missingExtents {
+		extent.Digest = nil
+	}
+	tablesByName, tablesByID := map[[2]string]*pb.BackupTable{}, map[uint64]*pb.BackupTable{}
+	for _, table := range previous.Tables {
+		tablesByName[[2]string{table.Definition.Database, table.Definition.Name}], tablesByID[table.Definition.TableId] = table, table
+	}
+	for _, table := range plan.Tables {
+		table.Extents = cmp.Or(tablesByName[[2]string{table.Definition.Database, table.Definition.Name}], tablesByID[table.Definition.TableId]).GetExtents()
+	}
+	return err
+}
+
+// planSubtasks starts with one probe per worker, since subtasks are assigned to workers by their ids. It completes the tables of plan.
+func (kind *Kind) planSubtasks(ctx context.Context, driver *owner.Driver, plan *pb.BackupManifest) (subtasks []*pb.Subtask, totalRowCount uint64, err error) {
+	workers, err := driver.WaitForWorkers(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	var slotCount uint64
+	for _, registration := range workers {
+		slotCount += uint64(registration.SlotCount)
+		subtasks = append(subtasks, &pb.Subtask{Kind: pb.SubtaskKind_SUBTASK_KIND_PROBE, Span: keys.MakeKeyspaceSpan(0)})
+	}
+	cutKeys, rowCounts := make([][][]byte, len(plan.Tables)), make([]uint64, len(plan.Tables))
+	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, planningParallelism)
+	for index, table := range plan.Tables {
+		group.Go(func() (err error) {
+			cutKeys[index], rowCounts[index], err = sizing.DivideKeyspace(ctx, driver.KV, table.Definition.KeyspaceId, slotCount, kind.Sizing)
+			return err
+		})
+	}
+	err = group.Wait()
+	for index, table := range plan.Tables {
+		table.ExtentRowLimit = rowCounts[index] / extentsPerShard / uint64(max(table.Definition.ShardCount, 1))
+		span := keys.MakeKeyspaceSpan(table.Definition.KeyspaceId)
+		subtasks = append(subtasks, owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, span, alignCutKeys(cutKeys[index], table), 1)...)
+		totalRowCount += rowCounts[index]
+	}
+	return subtasks, totalRowCount, err
+}
+
+// alignCutKeys moves each key to the end of its extent, except in the last one, to which any number of rows may have been appended.
+func alignCutKeys(cutKeys [][]byte, table *pb.BackupTable) [][]byte {
+	for position, key := range cutKeys {
+		if remaining := backupformat.SkipExtents(table.Extents, key); len(remaining) > 1 {
+			cutKeys[position] = backupformat.MakeEndKey(table.Definition.KeyspaceId, remaining[0])
+		}
+	}
+	return slices.CompactFunc(cutKeys, bytes.Equal)
+}

@@ -1,0 +1,133 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/jobs/backupformat"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// accountBatchLength keeps the keys of the accounts within one transaction.
+const accountBatchLength = 50
+
+// publishSelection is JOB_STEP_PUBLISH_TABLES.
+func publishSelection(ctx context.Context, driver *owner.Driver, selection *pb.BackupManifest) error {
+	if !driver.Job.IsIrreversible {
+		if err := preparePublication(ctx, driver, selection); err != nil {
+			return err
+		}
+	}
+	if !driver.Job.IsIrreversible || int(driver.Job.GetRestore().PublishedTableCount) < len(selection.Tables) {
+		err := publishTables(ctx, driver, selection)
+		if errors.Is(err, catalog.ErrTableExists) || errors.Is(err, catalog.ErrDatabaseNotFound) {
+			if !driver.Job.IsIrreversible {
+				return backupformat.NewFailure("%v", err)
+			}
+			return errors.Join(err, driver.SetWaitReason(ctx, "some tables are published, and the others wait: "+err.Error()))
+		}
+		return err
+	}
+	hasOtherAccounts, err := publishAccounts(ctx, driver, selection.Accounts)
+	if err != nil {
+		return err
+	}
+	final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_SUCCEEDED)
+	if err != nil {
+		return err
+	}
+	final.GetRestore().KeyspaceIds, final.GetRestore().HasOtherAccounts = nil, hasOtherAccounts
+	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "published %d tables", len(selection.Tables))
+	return driver.WriteJob(ctx, final, nil)
+}
+
+func preparePublication(ctx context.Context, driver *owner.Driver, selection *pb.BackupManifest) error {
+	if err := driver.RunWithWaitReason(ctx, "most stores are down", func() error { return driver.Catalog.PersistOnMajority(ctx) }); err != nil {
+		return err
+	}
+	if err := checkTargets(ctx, driver.Catalog, selection, false); err != nil {
+		return err
+	}
+	return faults.Reach(ctx, "owner.before_publish")
+}
+
+// publishTables adds as many tables as one transaction holds.
+func publishTables(ctx context.Context, driver *owner.Driver, selection *pb.BackupManifest) error {
+	indexKeyspaceIDs, err := listIndexKeyspaces(ctx, driver)
+	if err != nil {
+		return err
+	}
+	for _, database := range selection.Databases {
+		if err := driver.Catalog.CreateDatabase(ctx, database); err != nil && !errors.Is(err, catalog.ErrDatabaseExists) {
+			return err
+		}
+	}
+	next, batch := driver.Job.CloneVT(), driver.Catalog.NewTableBatch()
+	next.IsIrreversible, next.WaitReason = true, ""
+	for details := next.GetRestore(); int(details.PublishedTableCount) < len(selection.Tables) && !batch.IsFull(); details.PublishedTableCount++ {
+		table, keyspaceID := selection.Tables[details.PublishedTableCount], details.KeyspaceIds[details.PublishedTableCount]
+		if len(indexKeyspaceIDs[keyspaceID]) != len(table.Definition.Indexes) {
+			// The job has ended under another owner.
+			return owner.ErrConflict
+		}
+		var counters []metakv.Operation
+		for _, counter := range table.Counters {
+			counters = append(counters, metakv.Put(catalog.MakeSequencePrefix(keyspaceID)+counter.KeySuffix, counter.Value))
+		}
+		if err := batch.AddTable(ctx, catalog.CopyForRestore(table.Definition, keyspaceID, indexKeyspaceIDs[keyspaceID]), counters...); err != nil {
+			return err
+		}
+	}
+	conditions, operations, err := batch.MakeTransaction(ctx)
+	if err != nil {
+		return err
+	}
+	return driver.WriteJob(ctx, next, conditions, operations...)
+}
+
+// publishAccounts writes nothing if the cluster has an account that is not from an earlier attempt.
+func publishAccounts(ctx context.Context, driver *owner.Driver, accounts []*pb.BackupEntry) (hasOtherAccounts bool, err error) {
+	for len(accounts) > 0 {
+		stored, _, err := driver.Metadata.List(ctx, metakv.AccountsKey)
+		if err != nil {
+			return false, err
+		}
+		missing, revision := slices.Clone(accounts), int64(0)
+		for _, entry := range stored {
+			if entry.Key == metakv.AccountsKey {
+				revision = entry.ModRevision
+			}
+			index := slices.IndexFunc(missing, func(account *pb.BackupEntry) bool {
+				return account.KeySuffix == entry.Key[len(metakv.AccountsKey):] && bytes.Equal(account.Value, entry.Value)
+			})
+			if index >= 0 {
+				missing = slices.Delete(missing, index, index+1)
+			} else if len(entry.Value) > 0 {
+				return true, nil
+			}
+		}
+		if len(missing) == 0 {
+			break
+		}
+		// The first operation makes the gateways load the accounts.
+		operations := []metakv.Operation{metakv.Put(metakv.AccountsKey, nil)}
+		for _, account := range missing[max(len(missing)-accountBatchLength, 0):] {
+			if account.KeySuffix == "" {
+				operations[0].Value = account.Value
+			} else {
+				operations = append(operations, metakv.Put(metakv.AccountsKey+account.KeySuffix, account.Value))
+			}
+		}
+		if err := driver.WriteJob(ctx, driver.Job.CloneVT(), []metakv.Condition{metakv.RequireModifiedAt(metakv.AccountsKey, revision)}, operations...); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
