@@ -157,6 +157,9 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 	case ast.TableName:
 		name := cmp.Or(node.As.String(), table.Name.String())
 		if definition := preceding.commonTable.findDefinition(table); definition != nil {
+			if sqlparse.GetAsOfExpression(node) != nil {
+				checkError(sqlerror.NewNotSupported("AS OF on a common table expression"))
+			}
 			return planner.bindCommonTable(definition, name)
 		}
 		return planner.bindNamedTable(&ast.AliasedTableExpr{Expr: table, AsOf: node.AsOf, Auth: node.Auth}, name)
@@ -174,6 +177,7 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 
 // bindNamedTable binds a stored table or a system table.
 func (planner *planner) bindNamedTable(syntax *ast.AliasedTableExpr, name string) *source {
+	planner.evaluateAsOf(syntax)
 	table := requireValue(planner.BindTable(planner.ctx, syntax))
 	created := &source{database: table.Database, name: name, table: table.Stored, tableName: table.Name, privileges: []sql.PrivilegeType{sql.PrivilegeType_Select}}
 	for _, description := range table.Columns {

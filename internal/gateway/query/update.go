@@ -228,6 +228,9 @@ func (planner *planner) bindMatches(names scope, targets []*target, clauses *ast
 	}
 	var needed sql.ColSet
 	for _, changed := range targets {
+		if changed.table.IsPast() {
+			checkError(sqlerror.NotUpdatable.New("The table '%s' with AS OF is not updatable", changed.name))
+		}
 		if len(names.tables) == 1 {
 			planner.omitReadPrivilege(changed)
 		}

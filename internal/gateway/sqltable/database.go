@@ -113,6 +113,13 @@ func (database *database) GetTableInsensitiveAsOf(ctx *sql.Context, name string,
 
 // resolveTable returns the version with which the statement plans a reference to a table.
 func (statement *Statement) resolveTable(ctx *sql.Context, database, name string, options sqlparse.TableOptions) (schema *Schema, unreadable unreadableKeys, err error) {
+	if options.IsPast {
+		if options.PastTime == nil {
+			return nil, unreadable, sqlerror.NewNotSupported("AS OF in this kind of statement")
+		}
+		schema, err = statement.getPastSchema(ctx, database, name, *options.PastTime)
+		return schema, unreadable, err
+	}
 	transaction := statement.transaction
 	used := transaction.findTable(database, name)
 	if !options.IsIndexListing && (!statement.IsMetadataOnly && statement.listedTables == nil || used != nil && used.needsLeasedPlan) {

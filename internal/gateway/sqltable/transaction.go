@@ -76,6 +76,8 @@ type Transaction struct {
 	snapshotReads map[uint64]snapshotReads
 	// completeReads has the last one of each table.
 	completeReads map[*Schema]completeRead
+	// pastSnapshots is indexed by timestamp.
+	pastSnapshots map[uint64]*pastSnapshot
 	// conditionMutex serializes the commit's evaluations of a Condition, whose expressions cache their constants.
 	conditionMutex sync.Mutex
 }
@@ -192,6 +194,7 @@ func (transaction *Transaction) Rollback() {
 		transaction.started.Rollback()
 	}
 	transaction.releaseLeases()
+	transaction.releasePastSnapshots()
 }
 
 // CreateSavepoint replaces any savepoint of the same name.

@@ -27,6 +27,9 @@ func (statement *Statement) readsSnapshot(isLocking bool) bool {
 
 // getView returns what the statement reads of table.
 func (statement *Statement) getView(table *Table) txn.View {
+	if table.schema != nil && table.IsPast() {
+		return table.schema.past.view
+	}
 	transaction := statement.transaction
 	if statement.readsSnapshot(table.isLocking) {
 		return transaction.started.GetSnapshot()
@@ -101,7 +104,7 @@ func (statement *Statement) makeScanOptions(ctx context.Context, schema *Schema,
 // getReadRecord returns nil unless the commit validates what a reader with options reads of path.
 func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, options ReadOptions) *txn.ReadRecord {
 	transaction := statement.transaction
-	if transaction.Isolation != RepeatableRead || statement.readsSnapshot(table.isLocking) {
+	if transaction.Isolation != RepeatableRead || table.IsPast() || statement.readsSnapshot(table.isLocking) {
 		return nil
 	}
 	// A single statement reads at one timestamp, so only its gaps matter, and a unique key protects its own.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"strings"
+	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -31,6 +32,9 @@ type TableOptions struct {
 	IsForUpdate bool `json:",omitempty"`
 	// IsIndexListing replaces the table's rows with those of SHOW INDEX.
 	IsIndexListing bool `json:",omitempty"`
+	// IsPast is set by AS OF, whose value is PastTime once the planner has evaluated it.
+	IsPast   bool       `json:",omitempty"`
+	PastTime *time.Time `json:",omitempty"`
 }
 
 func (options TableOptions) attachTo(table *ast.AliasedTableExpr) error {
@@ -109,7 +113,7 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 				return false, sqlerror.NewNotSupported("LOAD_FILE: clients cannot read the gateway's files")
 			}
 		case *ast.AliasedTableExpr:
-			if tableCount++; tableCount > 1 {
+			if tableCount++; tableCount > 1 || node.AsOf != nil {
 				statement.IsCacheable = false
 			}
 			return true, annotateTable(node, lockingTables[node], forUpdateTables[node])
@@ -134,11 +138,11 @@ func collectTables(tables map[*ast.AliasedTableExpr]bool, expressions ...ast.Tab
 
 func annotateTable(table *ast.AliasedTableExpr, isLocking, isForUpdate bool) error {
 	switch _, isNamed := table.Expr.(ast.TableName); {
-	case table.AsOf != nil:
+	case table.AsOf != nil && !isNamed:
 		return sqlerror.NewNotSupported("AS OF")
 	case len(table.Partitions) > 0:
 		return sqlerror.NewNotSupported("PARTITION")
-	case !isNamed, table.Hints == nil && !isLocking:
+	case !isNamed, table.Hints == nil && !isLocking && table.AsOf == nil:
 		return nil
 	}
 	options := TableOptions{IsLocking: isLocking, IsForUpdate: isForUpdate}
@@ -147,6 +151,9 @@ func annotateTable(table *ast.AliasedTableExpr, isLocking, isForUpdate bool) err
 		for _, name := range table.Hints.Indexes {
 			options.HintIndexNames = append(options.HintIndexNames, name.String())
 		}
+	}
+	if table.AsOf != nil {
+		return annotatePastTable(table, options)
 	}
 	return options.attachTo(table)
 }
