@@ -247,9 +247,9 @@ func checkBackupFixtures(t *testing.T, fixture backupFixture) {
 // requireEqualCopy restores the newest backup of shop.orders under another name.
 func (fixture backupFixture) requireEqualCopy(url string, expectedDigest []string) {
 	fixture.run("backup", "verify", "--from", url)
-	fixture.run("backup", "restore", "--from", url, "--table", "shop.orders", "--as", "shop.copy")
-	require.Equal(fixture.t, expectedDigest, fixture.queryLines(ordersDigest+"shop.copy"))
-	fixture.execute("DROP TABLE shop.copy")
+	fixture.run("backup", "restore", "--from", url, "--table", "shop.orders", "--as", "shop.restored")
+	require.Equal(fixture.t, expectedDigest, fixture.queryLines(ordersDigest+"shop.restored"))
+	fixture.execute("DROP TABLE shop.restored")
 }
 
 func checkIncrementalBackup(t *testing.T, fixture backupFixture) {
@@ -300,7 +300,7 @@ func checkDamagedFiles(t *testing.T, fixture backupFixture) {
 				expectedName = expectedName[len(expectedName)-len(".manifest"):]
 			}
 			require.Contains(t, fixture.runFailing("backup", "verify", "--from", url), expectedName)
-			require.Contains(t, fixture.runFailing("backup", "restore", "--from", url, "--table", "shop.orders", "--as", "shop.copy"), expectedName)
+			require.Contains(t, fixture.runFailing("backup", "restore", "--from", url, "--table", "shop.orders", "--as", "shop.restored"), expectedName)
 		}
 		require.NoError(t, os.WriteFile(path, intact, 0o600))
 	}
@@ -318,12 +318,12 @@ func checkBackupCancellation(t *testing.T, fixture backupFixture) {
 	fixture.setRowLimit("0")
 
 	fixture.run("backup", "create", "--to", url)
-	wait = fixture.startSlowJob("backup", "restore", "--from", url, "--table", "shop.orders", "--as", "shop.copy")
-	fixture.execute("CREATE TABLE shop.copy (own INT)", "INSERT INTO shop.copy VALUES (7)")
+	wait = fixture.startSlowJob("backup", "restore", "--from", url, "--table", "shop.orders", "--as", "shop.restored")
+	fixture.execute("CREATE TABLE shop.restored (own INT)", "INSERT INTO shop.restored VALUES (7)")
 	fixture.setRowLimit("0")
-	require.Contains(t, wait(exitFailure), "table shop.copy exists")
-	require.Equal(t, []string{"7"}, fixture.queryLines("SELECT * FROM shop.copy"))
-	fixture.execute("DROP TABLE shop.copy")
+	require.Contains(t, wait(exitFailure), "table shop.restored exists")
+	require.Equal(t, []string{"7"}, fixture.queryLines("SELECT * FROM shop.restored"))
+	fixture.execute("DROP TABLE shop.restored")
 	fixture.requireNoResidue()
 }
 

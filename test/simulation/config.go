@@ -49,6 +49,8 @@ type Workload struct {
 	CyclesIndexes bool
 	// RunsImports fills and drops a second table continuously. It requires that no store loses files.
 	RunsImports bool
+	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.
+	RunsBackups bool
 	// The share of those transactions, and of their writers that then stay open for over a lease.
 	SpanningProbability, LongWriterProbability float64
 	// ForbidsSchemaFailures checks G8, in a run without faults.
@@ -177,6 +179,7 @@ type Statistics struct {
 	NewerVersionWriteCount, RetainedWriterCount, ReplacementCount                     int
 	ImportCount, ImportRollbackCount                                                  int
 	AbandonedForwardCount, ResolvedForwardCount                                       int
+	BackupCount, DroppedTableBackupCount, RestoreCount                                int
 	StepCount, SimulatedSeconds                                                       int
 }
 

@@ -83,6 +83,19 @@ var scenarios = map[string]scenario{
 		adjust:    func(config *Config) { config.RunsImports, config.BuildCount, config.SessionCount = true, 0, 1 },
 		getCounts: func(total Statistics) []int { return []int{total.ImportCount, total.ImportRollbackCount} },
 	},
+	"backups": {
+		faults: Faults{
+			ChurnInterval: 500 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1,
+			CommitFaultProbability: 0.03, LostResolveProbability: 0.7, HasExpiredHolds: true,
+		},
+		adjust: func(config *Config) {
+			config.RunsBackups, config.SessionCount, config.StatementInterval, config.FaultDuration = true, 1, time.Second, 14*time.Second
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int {
+			return []int{total.BackupCount, total.DroppedTableBackupCount, total.RestoreCount}
+		},
+	},
 	"worker_faults": {
 		faults:    Faults{WorkerWeight: 1, CommitFaultProbability: 0.08},
 		getCounts: func(total Statistics) []int { return []int{total.OwnerReturnCount, total.RestartCount} },

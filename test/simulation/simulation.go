@@ -225,6 +225,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.RunsImports {
 		world.startClient(checker.runImports)
 	}
+	if world.config.RunsBackups {
+		world.startClient(checker.runBackups)
+	}
 	if world.config.CyclesIndexes {
 		world.startClient(world.cycleIndexes)
 	}

@@ -57,7 +57,11 @@ func superviseScans(ctx context.Context, driver *owner.Driver) error {
 	if err != nil {
 		return err
 	}
-	if err := extendProtection(ctx, driver, current.Subtasks); err != nil {
+	var records []*pb.Subtask
+	for _, subtask := range current.Subtasks {
+		records = append(records, subtask.Record)
+	}
+	if err := extendProtection(ctx, driver, records); err != nil {
 		return err
 	}
 	if isDone {

@@ -47,10 +47,14 @@ func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error 
 	if err := collection.WriteManifest(ctx, makePlanPath(details.Name, plan.Timestamp), plan); err != nil {
 		return backupformat.NewFailure("%s cannot write %v", driver.Name, err)
 	}
-	return driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
+	err = driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
 		next.Step, next.Plan, next.GetBackup().Timestamp = pb.JobStep_JOB_STEP_BACKFILL, jobPlan, plan.Timestamp
 		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "the scan of %d tables started with %d subtasks", len(plan.Tables), len(subtasks))
 	})
+	if err != nil {
+		return err
+	}
+	return extendProtection(ctx, driver, subtasks)
 }
 
 // addPreviousExtents pairs the tables by name, or else by id. A wrong pair costs only space, because an extent is reused only for equal rows.

@@ -59,14 +59,14 @@ func updateProtection(ctx context.Context, driver *owner.Driver, update func(*pb
 }
 
 // extendProtection also limits it to the keyspaces that are being scanned, now that the snapshot is final.
-func extendProtection(ctx context.Context, driver *owner.Driver, subtasks []queue.Subtask) error {
+func extendProtection(ctx context.Context, driver *owner.Driver, subtasks []*pb.Subtask) error {
 	return updateProtection(ctx, driver, func(protection *pb.Protection) {
 		protection.Timestamp, protection.CoversAllKeyspaces, protection.KeyspaceIds = driver.Job.GetBackup().Timestamp, false, nil
 		for _, subtask := range subtasks {
-			if subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_SCAN && !subtask.Record.IsDone() {
-				protection.KeyspaceIds = append(protection.KeyspaceIds, keys.GetKeyspaceID(subtask.Record.Span.StartKey))
+			if subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_SCAN && !subtask.IsDone() {
+				protection.KeyspaceIds = append(protection.KeyspaceIds, keys.GetKeyspaceID(subtask.Span.StartKey))
 			}
-			expiry := keys.MakeTimestamp(time.UnixMicro(subtask.Record.LastCheckpointUnixMicroseconds).Add(protectionTTL))
+			expiry := keys.MakeTimestamp(time.UnixMicro(subtask.LastCheckpointUnixMicroseconds).Add(protectionTTL))
 			if expiry > keys.AddDuration(protection.ExpiryTimestamp, protectionExtensionInterval) {
 				protection.ExpiryTimestamp = expiry
 			}
