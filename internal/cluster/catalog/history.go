@@ -35,6 +35,7 @@ func needsHistory(current, next *pb.Table) bool {
 	expected.Indexes, expected.IndexDropTimestamp = next.Indexes, next.IndexDropTimestamp
 	expected.UnverifiedIndexes, expected.IsVerificationTracked = next.UnverifiedIndexes, next.IsVerificationTracked
 	expected.Locks, expected.IsOffline, expected.RetentionSeconds = next.Locks, next.IsOffline, next.RetentionSeconds
+	expected.Change, expected.IsPaused = next.Change, next.IsPaused
 	return !expected.EqualVT(next)
 }
 

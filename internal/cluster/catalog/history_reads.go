@@ -41,6 +41,11 @@ func selectVersions(currentByID map[uint64]*pb.Table, history []formerTable, tim
 	return selected
 }
 
+// clearPendingOperations removes what concerns only the writers of a version.
+func clearPendingOperations(table *pb.Table) {
+	table.IsOffline, table.IsPaused, table.Locks, table.Change = false, false, nil, nil
+}
+
 // ListTablesAt returns the tables that existed at timestamp, which must have been issued and be protected in all keyspaces.
 // Their indexes were public at timestamp. Some of those may be missing if IndexDropTimestamp is above it.
 func (catalog *Catalog) ListTablesAt(ctx context.Context, timestamp uint64) (tables []*pb.Table, err error) {
@@ -50,7 +55,7 @@ func (catalog *Catalog) ListTablesAt(ctx context.Context, timestamp uint64) (tab
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(index *pb.Index) bool {
 			return index.State != pb.IndexState_INDEX_STATE_PUBLIC || index.PublicTimestamp > timestamp
 		})
-		table.IsOffline, table.Locks = false, nil
+		clearPendingOperations(table)
 		tables = append(tables, table)
 	}
 	return tables, err
@@ -118,7 +123,8 @@ func (catalog *Catalog) checkRetained(ctx context.Context, version *pb.FormerTab
 // The history does not show when any other ceased to be maintained, or whether it has lost entries since.
 func copyWithReadableIndexes(version, current *pb.Table, timestamp uint64) *pb.Table {
 	table := version.CloneVT()
-	table.IsOffline, table.Locks, table.UnverifiedIndexes = false, nil, nil
+	clearPendingOperations(table)
+	table.UnverifiedIndexes = nil
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *pb.Index) bool {
 		if index.State != pb.IndexState_INDEX_STATE_PUBLIC || !hasPublicIndex(current, index.KeyspaceId) {
 			return true

@@ -57,6 +57,7 @@ func CopyForRestore(definition *pb.Table, keyspaceID uint32, indexKeyspaceIDs []
 	table := definition.CloneVT()
 	table.TableId, table.KeyspaceId, table.Version = uint64(keyspaceID), keyspaceID, 1
 	table.ActivationTimestamp, table.ReadableTimestamp, table.IndexDropTimestamp, table.UnverifiedIndexes = 0, 0, 0, nil
+	table.SwitchTimestamp, table.SequenceId = 0, 0
 	for position, index := range table.Indexes {
 		isUnverified := definition.FindUnverifiedIndex(index) != nil
 		index.KeyspaceId, index.PublicTimestamp, index.VerifiedTimestamp = indexKeyspaceIDs[position], 0, 0

@@ -91,7 +91,7 @@ func (copied *spanCopy) getPreviousExtent() *pb.BackupExtent {
 func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 	task := copied.task
 	options := kvclient.ScanOptions{Timestamp: task.Job.GetBackup().Timestamp, JobID: task.Job.Id}
-	for fieldIndex := range len(copied.table.Definition.Columns) {
+	for fieldIndex := range copied.table.Definition.CountFields() {
 		options.FieldIndexes = append(options.FieldIndexes, uint32(fieldIndex))
 	}
 	for remainingRowCount := task.Job.Plan.CheckpointRowLimit; remainingRowCount > 0 && len(copied.file) < fullFileBytes; {
