@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
