@@ -60,7 +60,7 @@ func copySpan(ctx context.Context, task *worker.Execution, plan *pb.BackupManife
 		return task.RejectSubtask()
 	}
 	copied := &spanCopy{slotBuffers: worker.GetSlotBuffers[slotBuffers](task), task: task, table: plan.Tables[tableIndex], scannedKey: startKey}
-	copied.setPrevious(backupformat.SkipExtents(copied.table.Extents, startKey))
+	copied.startExtent(startKey)
 	for copied.writer.Reset(); bytes.Compare(copied.scannedKey, task.Subtask.Span.EndKey) < 0; {
 		copied.checkpoint, copied.file = &pb.BackupCheckpoint{StartKey: task.Subtask.NextKey, EndKey: task.Subtask.NextKey}, copied.file[:0]
 		if err := copied.scanUntilCheckpoint(ctx); err != nil {
@@ -75,8 +75,8 @@ func copySpan(ctx context.Context, task *worker.Execution, plan *pb.BackupManife
 	return worker.ErrInputChanged
 }
 
-func (copied *spanCopy) setPrevious(extents []*pb.BackupExtent) {
-	copied.previous = extents
+func (copied *spanCopy) startExtent(startKey []byte) {
+	copied.previous = backupformat.SkipExtents(copied.table.Extents, startKey)
 	copied.boundary = backupformat.MakeEndKey(copied.table.Definition.KeyspaceId, copied.getPreviousExtent())
 }
 
@@ -94,7 +94,7 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 	for fieldIndex := range copied.table.Definition.CountFields() {
 		options.FieldIndexes = append(options.FieldIndexes, uint32(fieldIndex))
 	}
-	for remainingRowCount := task.Job.Plan.CheckpointRowLimit; remainingRowCount > 0 && len(copied.file) < fullFileBytes; {
+	for remainingRowCount := task.Job.Plan.CheckpointRowLimit - copied.writer.GetRowCount(); remainingRowCount > 0 && len(copied.file) < fullFileBytes; {
 		grant, err := task.AcquireRows(ctx, remainingRowCount)
 		if grant == 0 || err != nil {
 			return err
@@ -113,7 +113,7 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if bytes.Equal(copied.scannedKey, options.Span.EndKey) {
+		if bytes.Equal(copied.scannedKey, options.Span.EndKey) || copied.writer.GetRowCount() == task.Job.Plan.CheckpointRowLimit {
 			copied.finishExtent(copied.scannedKey)
 			return nil
 		}
@@ -131,7 +131,6 @@ func (copied *spanCopy) addRows(rows *block.Rows, firstRow, endRow int) {
 			copied.finishExtent(bytes.Clone(rows.Keys.At(firstRow)))
 		} else if firstRow < endRow {
 			copied.finishExtent(copied.boundary)
-			copied.setPrevious(copied.previous[1:])
 		}
 	}
 }
@@ -142,12 +141,12 @@ func (copied *spanCopy) isExtentFull(extent *pb.BackupExtent) bool {
 	if len(copied.previous) > 0 {
 		rowLimit, minBytes = max(2*rowLimit, copied.previous[0].RowCount), 2*minBytes
 	}
-	return extent.RowCount >= rowLimit && extent.CanonicalBytes >= minBytes ||
-		extent.CanonicalBytes >= maxExtentBytes || extent.RowCount >= copied.task.Job.Plan.CheckpointRowLimit
+	return extent.RowCount >= rowLimit && extent.CanonicalBytes >= minBytes || extent.CanonicalBytes >= maxExtentBytes
 }
 
 // finishExtent refers to the previous backup's bytes if they hold the same rows. It omits an extent without rows.
 func (copied *spanCopy) finishExtent(endKey []byte) {
+	defer copied.startExtent(endKey)
 	if copied.checkpoint.EndKey = endKey; copied.writer.GetRowCount() == 0 {
 		return
 	}
