@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -24,9 +25,10 @@ import (
 )
 
 const (
-	// The primary key of each transaction is in the retained table, and its other key in the dropped one.
-	retainedTableName, droppedTableName, restoredTableName = "retained", "dropped", "restored"
-	counterRowCount                                        = 6
+	// The first table holds the primary key of each transaction. The retained one is finally renamed.
+	firstTableName, retainedTableName, droppedTableName = "first", "retained", "dropped"
+	renamedTableName, restoredTableName                 = "renamed", "restored"
+	counterRowCount                                     = 6
 )
 
 // counterRows holds the value of each row of a table, or 0 if the row is absent.
@@ -38,7 +40,7 @@ type backupState struct {
 	minTimestamp, maxTimestamp uint64
 }
 
-// backupRound changes two tables, one step at a time, while a backup runs. It then reads the past and restores one.
+// backupRound changes three tables, one step at a time, while a backup runs. It then reads the past and restores one.
 type backupRound struct {
 	*gateway
 	states     []backupState
@@ -58,27 +60,41 @@ func (gateway *gateway) runBackups(ctx context.Context) {
 }
 
 func (round *backupRound) runRound(ctx context.Context) error {
-	tables := round.world.tables
 	for _, step := range []func() error{
+		func() error { return round.createTable(ctx, firstTableName, 0) },
 		func() error { return round.createTable(ctx, retainedTableName, 3600) },
 		func() error { return round.createTable(ctx, droppedTableName, 0) },
 		func() error { return round.backUpDuring(ctx, round.buildIndex) },
 		func() error { return round.backUpDuring(ctx, round.dropTable) },
 		func() error { return round.checkPastStates(ctx) },
 		func() error { return round.restoreTable(ctx) },
-		func() error {
-			return round.world.retryUntilSuccess(ctx, "end the retentions", func(ctx context.Context) error {
-				return cmp.Or(tables.SetRetention(ctx, databaseName, retainedTableName, 0), tables.SetRetention(ctx, databaseName, restoredTableName, 0))
-			})
-		},
-		func() error { return tables.DropTable(ctx, databaseName, retainedTableName) },
-		func() error { return tables.DropTable(ctx, databaseName, restoredTableName) },
+		func() error { return round.removeTables(ctx, firstTableName, renamedTableName, restoredTableName) },
 	} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (round *backupRound) removeTables(ctx context.Context, names ...string) (err error) {
+	for _, name := range names {
+		err = cmp.Or(err, round.world.tables.SetRetention(ctx, databaseName, name, 0), round.world.tables.DropTable(ctx, databaseName, name))
+	}
+	return err
+}
+
+// runJob repeats a job that a full disk has made fail.
+func (round *backupRound) runJob(ctx context.Context, submit func() (jobID uint64, err error)) error {
+	for {
+		jobID, err := submit()
+		if err == nil {
+			err = round.world.jobs.Wait(ctx, jobID)
+		}
+		if failure, _ := errors.AsType[*pb.JobFailure](err); failure.GetKind() != pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE || round.sleep(ctx, time.Second) != nil {
+			return err
+		}
+	}
 }
 
 // changeState runs change, which edits a copy of the last state.
@@ -128,7 +144,7 @@ func (round *backupRound) putRow(ctx context.Context, tableNames []string, field
 		return err
 	}
 	defer transaction.Rollback()
-	for _, name := range slices.Backward(tableNames) {
+	for _, name := range tableNames {
 		table, err := round.world.tables.GetTable(ctx, databaseName, name)
 		if err != nil {
 			return err
@@ -146,11 +162,9 @@ func (round *backupRound) buildIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	jobID, err := round.world.jobs.Submit(ctx, table.Table, []*pb.Index{{Name: "by_id", Parts: []*pb.KeyPart{{IsDescending: true}}}})
-	if err != nil {
-		return err
-	}
-	return round.world.jobs.Wait(ctx, jobID)
+	return round.runJob(ctx, func() (uint64, error) {
+		return round.world.jobs.Submit(ctx, table.Table, []*pb.Index{{Name: "by_id", Parts: []*pb.KeyPart{{IsDescending: true}}}})
+	})
 }
 
 func (round *backupRound) dropTable(ctx context.Context) error {
@@ -219,7 +233,11 @@ func (round *backupRound) readBackup(ctx context.Context) (timestamp uint64, tab
 	return manifest.GetTimestamp(), tables, err
 }
 
-func (round *backupRound) checkPastStates(ctx context.Context) (err error) {
+func (round *backupRound) checkPastStates(ctx context.Context) error {
+	table, err := round.world.tables.GetTable(ctx, databaseName, retainedTableName)
+	if err == nil {
+		_, err = round.world.tables.RenameTable(ctx, table, databaseName, renamedTableName)
+	}
 	for range 4 {
 		state := drawElement(round.world.scheduler, round.states[1:])
 		err = cmp.Or(err, round.checkTableAt(ctx, retainedTableName, state.maxTimestamp, state.tables[retainedTableName]))
@@ -234,6 +252,9 @@ func (round *backupRound) checkTableAt(ctx context.Context, name string, timesta
 	return round.world.retryUntilSuccess(ctx, "read a past snapshot", func(ctx context.Context) error {
 		table, err := round.world.tables.GetTableAt(ctx, databaseName, name, timestamp)
 		if err != nil {
+			if ctx.Err() == nil {
+				round.world.reportViolation("a retained snapshot is unreadable: %v", err)
+			}
 			return err
 		}
 		codec := mustSucceed(rowcodec.NewTable(table))
@@ -261,13 +282,10 @@ func (round *backupRound) checkTableAt(ctx context.Context, name string, timesta
 }
 
 func (round *backupRound) restoreTable(ctx context.Context) error {
-	jobID, err := round.world.jobs.SubmitJob(ctx, nil, restore.MakeJob(&pb.RestoreDetails{
+	details := &pb.RestoreDetails{
 		Url: round.collection.URL, SourceTable: &pb.TableName{Database: databaseName, Name: retainedTableName}, TargetTable: &pb.TableName{Database: databaseName, Name: restoredTableName},
-	}))
-	if err == nil {
-		err = round.world.jobs.Wait(ctx, jobID)
 	}
-	if err != nil {
+	if err := round.runJob(ctx, func() (uint64, error) { return round.world.jobs.SubmitJob(ctx, nil, restore.MakeJob(details)) }); err != nil {
 		return err
 	}
 	round.world.statistics.RestoreCount++
