@@ -239,7 +239,7 @@ func (round *backupRound) checkPastStates(ctx context.Context) error {
 		_, err = round.world.tables.RenameTable(ctx, table, databaseName, renamedTableName)
 	}
 	for range 4 {
-		state := drawElement(round.world.scheduler, round.states[1:])
+		state := drawElement(round.world.scheduler, round.states[2:])
 		err = cmp.Or(err, round.checkTableAt(ctx, retainedTableName, state.maxTimestamp, state.tables[retainedTableName]))
 	}
 	return err
