@@ -21,8 +21,8 @@ import (
 const (
 	// The limits on the canonical bytes of an extent. The lower one keeps the manifest small.
 	minExtentBytes, maxExtentBytes = 32 << 10, 32 << 20
-	// A checkpoint ends once its data file has fullFileBytes.
-	fullFileBytes = 16 << 20
+	// To save memory, an extent also ends at preferredExtentBytes, unless it then has less than 1/maxExtentDivisor of its rows.
+	preferredExtentBytes, maxExtentDivisor = 4 << 20, 512
 )
 
 // slotBuffers is the memory of one slot.
@@ -89,7 +89,7 @@ func (copied *spanCopy) getPreviousExtent() *pb.BackupExtent {
 }
 
 func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
-	task := copied.task
+	task, fullFileBytes := copied.task, backupformat.GetFileBytes(copied.task.SlotBytes)
 	options := kvclient.ScanOptions{Timestamp: task.Job.GetBackup().Timestamp, JobID: task.Job.Id}
 	for fieldIndex := range copied.table.Definition.CountFields() {
 		options.FieldIndexes = append(options.FieldIndexes, uint32(fieldIndex))
@@ -137,11 +137,17 @@ func (copied *spanCopy) addRows(rows *block.Rows, firstRow, endRow int) {
 
 // isExtentFull lets an extent of the previous backup double, so that a few inserted rows do not split off a tiny one.
 func (copied *spanCopy) isExtentFull(extent *pb.BackupExtent) bool {
-	rowLimit, minBytes := copied.table.ExtentRowLimit, uint64(minExtentBytes)
-	if len(copied.previous) > 0 {
-		rowLimit, minBytes = max(2*rowLimit, copied.previous[0].RowCount), 2*minBytes
+	rowCount, sizeBytes, rowLimit := extent.RowCount, extent.CanonicalBytes, copied.table.ExtentRowLimit
+	if sizeBytes >= maxExtentBytes {
+		return true
 	}
-	return extent.RowCount >= rowLimit && extent.CanonicalBytes >= minBytes || extent.CanonicalBytes >= maxExtentBytes
+	if len(copied.previous) > 0 {
+		if rowCount < copied.previous[0].RowCount {
+			return false
+		}
+		rowCount, sizeBytes = rowCount/2, sizeBytes/2
+	}
+	return sizeBytes >= minExtentBytes && rowCount >= rowLimit || sizeBytes >= preferredExtentBytes && rowCount >= rowLimit/maxExtentDivisor
 }
 
 // finishExtent refers to the previous backup's bytes if they hold the same rows. It omits an extent without rows.

@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"slices"
 
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/jobs/backupformat"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
@@ -36,7 +38,7 @@ func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error 
 		}
 	}
 	var subtasks []*pb.Subtask
-	jobPlan := &pb.JobPlan{CheckpointRowLimit: cmp.Or(kind.Sizing.CheckpointRowLimit, sizing.DefaultCheckpointRowLimit)}
+	jobPlan := &pb.JobPlan{ScanSlotBytes: backupformat.SlotBytes, CheckpointRowLimit: cmp.Or(kind.Sizing.CheckpointRowLimit, sizing.DefaultCheckpointRowLimit)}
 	err = driver.RunWithWaitReason(ctx, "sampling the tables", func() (err error) {
 		subtasks, jobPlan.EstimatedRowCount, err = kind.planSubtasks(ctx, driver, plan)
 		return err
@@ -97,7 +99,7 @@ func (kind *Kind) planSubtasks(ctx context.Context, driver *owner.Driver, plan *
 	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, planningParallelism)
 	for index, table := range plan.Tables {
 		group.Go(func() (err error) {
-			cutKeys[index], rowCounts[index], err = sizing.DivideKeyspace(ctx, driver.KV, table.Definition.KeyspaceId, slotCount, kind.Sizing)
+			cutKeys[index], rowCounts[index], err = divideTable(ctx, driver.KV, table.Definition.KeyspaceId, slotCount, kind.Sizing)
 			return err
 		})
 	}
@@ -109,6 +111,19 @@ func (kind *Kind) planSubtasks(ctx context.Context, driver *owner.Driver, plan *
 		totalRowCount += rowCounts[index]
 	}
 	return subtasks, totalRowCount, err
+}
+
+// divideTable is sizing.DivideKeyspace, which assumes that a subtask reads little of each row, for whole rows.
+func divideTable(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, slotCount uint64, options sizing.Options) (cutKeys [][]byte, rowCount uint64, err error) {
+	const sampledRangeCount, minSubtaskBytes, subtasksPerSlot = 16, 16 << 20, 2
+	size, err := kv.EstimateSize(ctx, keys.MakeKeyspaceSpan(keyspaceID), sampledRangeCount)
+	if err != nil {
+		return nil, 0, err
+	}
+	if options.SubtaskRowCount == 0 && segment.IsWide(size.RowCount, size.SizeBytes) {
+		options.SubtaskRowCount = size.RowCount/max(min(size.SizeBytes/minSubtaskBytes, subtasksPerSlot*slotCount), 1) + 1
+	}
+	return sizing.DivideKeyspace(ctx, kv, keyspaceID, slotCount, options)
 }
 
 // alignCutKeys moves each key to the end of its extent, except in the last one, to which any number of rows may have been appended.

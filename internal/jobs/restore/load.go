@@ -16,9 +16,6 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// A checkpoint ends once its segment has fullSegmentBytes.
-const fullSegmentBytes = 16 << 20
-
 // rowCursor reads the rows of a backup's table as those of a new keyspace.
 type rowCursor struct {
 	collection backupformat.Collection
@@ -95,7 +92,7 @@ func fillSegment(ctx context.Context, task *worker.Execution, cursor *rowCursor,
 		if err != nil || firstRow == endRow {
 			return remaining.EndKey, err
 		}
-		if writer.GetSizeBytes() >= fullSegmentBytes || uint64(writer.GetRowCount()) == rowLimit {
+		if writer.GetSizeBytes() >= backupformat.GetFileBytes(task.SlotBytes) || uint64(writer.GetRowCount()) == rowLimit {
 			return remaining.StartKey, nil
 		}
 		grant, err := task.AcquireRows(ctx, min(uint64(endRow-firstRow), rowLimit-uint64(writer.GetRowCount())))

@@ -100,7 +100,7 @@ func (kind *Kind) prepareLoad(ctx context.Context, driver *owner.Driver, selecti
 	for _, registration := range workers {
 		slotCount += uint64(registration.SlotCount)
 	}
-	plan := &pb.JobPlan{CheckpointRowLimit: cmp.Or(kind.Sizing.CheckpointRowLimit, sizing.DefaultCheckpointRowLimit)}
+	plan := &pb.JobPlan{MergeSlotBytes: backupformat.SlotBytes, CheckpointRowLimit: cmp.Or(kind.Sizing.CheckpointRowLimit, sizing.DefaultCheckpointRowLimit)}
 	for _, table := range selection.Tables {
 		for _, extent := range table.Extents {
 			canonicalBytes += extent.CanonicalBytes

@@ -2,6 +2,12 @@ package backupformat
 
 import "rangefill/internal/rpc/pb"
 
+// SlotBytes is the memory that a subtask of a backup or a restore asks for.
+const SlotBytes = 96 << 20
+
+// GetFileBytes returns the size at which such a subtask finishes a data file or a segment, of which it holds several copies.
+func GetFileBytes(slotBytes uint64) int { return int(min(slotBytes, SlotBytes) / 8) }
+
 // NewFailure returns the cause of the rollback of a backup or a restore.
 func NewFailure(format string, arguments ...any) error {
 	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_BACKUP, format, arguments...)
