@@ -175,7 +175,10 @@ func TestBackupEdgeCases(t *testing.T) {
 	cluster.runCommand("job", "cancel", fmt.Sprint(jobs[len(jobs)-1].ID))
 	cluster.setTriggers(node.RoleWorker)
 	require.ErrorContains(t, wait(), "build the indexes of shop.t")
-	cluster.checkNoResidue()
+	cluster.waitUntil("all keyspaces are deleted", func(ctx context.Context) error {
+		records, _, err := cluster.client.Meta.KV.List(ctx, metakv.KeyspacePrefix)
+		return expectTrue(err == nil && len(records) == 0, "%d remain", len(records))
+	})
 
 	t.Log(cluster.runCommand("backup", "restore", "--from", url))
 	lines, err := session.QueryLines(cluster.makeStepContext(), `SELECT COUNT(*), (SELECT COUNT(*) FROM mysql.user), (SELECT id FROM shop.t149 FORCE INDEX (a) WHERE a = 149)

@@ -121,7 +121,7 @@ func (schema *Schema) visitUniquePrefixes(ctx context.Context, rowKey []byte, fi
 // One row cannot show a duplicate, so a statement's first row is checked only together with its second.
 func (statement *Statement) checkReadRow(ctx context.Context, schema *Schema, stored StoredRow) error {
 	transaction := statement.transaction
-	if len(transaction.rowKeysByUniqueHash) == 0 || len(stored.tuple) == 0 || schema.past != nil {
+	if len(transaction.rowKeysByUniqueHash) == 0 || len(stored.tuple) == 0 || schema.pastTimestamp != 0 {
 		return nil
 	}
 	if statement.checkedRowCount++; statement.checkedRowCount == 1 {

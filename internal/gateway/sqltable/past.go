@@ -28,15 +28,12 @@ type pastSnapshot struct {
 }
 
 // IsPast reports whether the reference has AS OF.
-func (table *Table) IsPast() bool { return table.schema.past != nil }
+func (table *Table) IsPast() bool { return table.schema.pastTimestamp != 0 }
 
-// getPastSchema returns a table as it was at the start of a millisecond.
+// getPastSchema returns a table as it was at the start of a millisecond. It acquires nothing, because a statement that is only described never ends its transaction.
 func (statement *Statement) getPastSchema(ctx context.Context, database, name string, instant time.Time) (*Schema, error) {
 	transaction, timestamp := statement.transaction, keys.MakeTimestamp(time.UnixMilli(max(instant.UnixMilli(), 1)))-1
 	if err := transaction.cluster.waitForInstant(ctx, instant); err != nil {
-		return nil, err
-	}
-	if _, err := transaction.Start(ctx); err != nil {
 		return nil, err
 	}
 	descriptor, err := transaction.cluster.Catalog.GetTableAt(ctx, database, name, timestamp)
@@ -48,7 +45,7 @@ func (statement *Statement) getPastSchema(ctx context.Context, database, name st
 	}
 	schema, err := NewSchema(descriptor)
 	if err == nil {
-		schema.past = transaction.openPastSnapshot(timestamp)
+		schema.pastTimestamp = timestamp
 	}
 	return schema, err
 }

@@ -53,8 +53,8 @@ type Schema struct {
 	hasRowID        bool
 	// allowsEqualIDs is set if that column has no unique key of its own.
 	allowsEqualIDs bool
-	// past is set if the schema serves one reference with AS OF.
-	past *pastSnapshot
+	// pastTimestamp is set if the schema serves one reference with AS OF.
+	pastTimestamp uint64
 }
 
 // NewSchema prepares a table version.

@@ -111,8 +111,9 @@ func (statement *Statement) recordError(err error) error {
 // requireLease fails unless the transaction holds, or can take, a lease on the version in schema.
 // It then checks the table's locks.
 func (statement *Statement) requireLease(ctx context.Context, schema *Schema, isWrite bool) error {
-	if schema.past != nil {
-		return nil
+	if schema.pastTimestamp != 0 {
+		_, err := statement.transaction.Start(ctx)
+		return statement.recordError(err)
 	}
 	planned := schema.Descriptor
 	statement.transaction.hasUsedTable = true
