@@ -20,6 +20,15 @@ func (rows *Rows) GetSizeBytes() int {
 	return sizeBytes
 }
 
+// MeasureRange is GetSizeBytes for the rows [from, to).
+func (rows *Rows) MeasureRange(from, to int) int {
+	sizeBytes := len(rows.Keys.getBytes(from, to))
+	for index := range rows.Fields {
+		sizeBytes += len(rows.Fields[index].getBytes(from, to))
+	}
+	return sizeBytes
+}
+
 // Reset removes all rows and fields, and keeps the buffers.
 func (rows *Rows) Reset() {
 	rows.Keys.Reset()

@@ -25,9 +25,9 @@ type columnEncoder struct {
 
 var columnEncoders = sync.Pool{New: func() any { return new(columnEncoder) }}
 
-// AppendEntries is AppendKey for a block of rows, with one vector in partFields for each of AppendKey's fields.
-// It appends nothing and reports false if a field is not valid for its part, or an entry exceeds keys.MaxKeyBytes.
-func (keyspace *Keyspace) AppendEntries(entries *block.Vector, partFields []*block.Vector, rowKeys *block.Vector) bool {
+// AppendKeys is AppendKey for a block of rows, with one vector in partFields for each of AppendKey's fields.
+// It appends nothing and reports false if a field is not valid for its part, or a key exceeds keys.MaxKeyBytes.
+func (keyspace *Keyspace) AppendKeys(destination *block.Vector, partFields []*block.Vector, rowKeys *block.Vector) bool {
 	columns := columnEncoders.Get().(*columnEncoder)
 	defer columnEncoders.Put(columns)
 	joined := &columns.joined
@@ -39,16 +39,18 @@ func (keyspace *Keyspace) AppendEntries(entries *block.Vector, partFields []*blo
 			return false
 		}
 	}
-	joined.AddVector(rowKeys, keyspace.Table.prefixLength)
-	for partIndex, part := range keyspace.storedParts {
-		if part.weights != nil {
-			columns.addOriginals(part, partFields[partIndex])
+	if keyspace.Table != nil {
+		joined.AddVector(rowKeys, keyspace.Table.prefixLength)
+		for partIndex, part := range keyspace.storedParts {
+			if part.weights != nil {
+				columns.addOriginals(part, partFields[partIndex])
+			}
 		}
 	}
-	firstIndex := entries.Len()
-	isAppended := joined.AppendValues(entries, rowKeys.Len(), keys.MaxKeyBytes)
-	for index := firstIndex; keyspace.ShardCount > 0 && index < entries.Len(); index++ {
-		keyspace.assignShard(entries.At(index))
+	firstIndex := destination.Len()
+	isAppended := joined.AppendValues(destination, partFields[0].Len(), keys.MaxKeyBytes)
+	for index := firstIndex; keyspace.ShardCount > 0 && index < destination.Len(); index++ {
+		keyspace.assignShard(destination.At(index))
 	}
 	return isAppended
 }

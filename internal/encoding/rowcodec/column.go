@@ -105,6 +105,9 @@ func NewColumn(descriptor *pb.Column) (*Column, error) {
 	return column, nil
 }
 
+// GetWidth returns the length of every field, or 0 if it varies.
+func (column *Column) GetWidth() int { return column.width }
+
 // AppendField converts a non-NULL value to the column's type and appends its field. The value may
 // be of any Go type that the SQL engine converts, such as a string read from a file. The result is
 // never nil.

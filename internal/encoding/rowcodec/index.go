@@ -140,7 +140,7 @@ func (encoder *IndexEncoder) appendColumnEntries(entries *block.Vector, rows pro
 			return false
 		}
 	}
-	return encoder.Keyspace.AppendEntries(entries, partFields, &rows.Keys)
+	return encoder.AppendKeys(entries, partFields, &rows.Keys)
 }
 
 // IsCovered reports whether entries hold the complete value of a column.

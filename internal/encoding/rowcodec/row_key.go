@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
@@ -43,6 +44,16 @@ func (table *Table) AppendRowKey(destination []byte, fields [][]byte) ([]byte, e
 		return nil, &SizeError{"primary key of table " + table.Descriptor.Name, size, keys.MaxKeyBytes}
 	}
 	return destination, nil
+}
+
+// AppendRowKeys is AppendRowKey for a block of rows. It appends nothing and reports false if that fails for some row.
+func (table *Table) AppendRowKeys(destination *block.Vector, fields []block.Vector) bool {
+	var buffer [stackPartCount]*block.Vector
+	partFields := buffer[:0]
+	for _, part := range table.PrimaryKey {
+		partFields = append(partFields, &fields[part.Descriptor.ColumnIndex])
+	}
+	return table.Keyspace.AppendKeys(destination, partFields, nil)
 }
 
 // FormatPrimaryKey returns a row's primary key as MySQL prints it in error 1062.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 
 	"rangefill/internal/encoding/block"
 )
@@ -76,8 +77,14 @@ func (writer *Writer) Add(key []byte, fields [][]byte) error {
 	return nil
 }
 
-// AddKeys copies rows without fields. It cannot be mixed with rows that have fields.
+// AddKeys is AddRows for rows without fields.
 func (writer *Writer) AddKeys(keys *block.Vector) error {
+	return writer.AddRows(&block.Rows{Keys: *keys})
+}
+
+// AddRows copies rows. All rows of the file must have equally many fields.
+func (writer *Writer) AddRows(rows *block.Rows) error {
+	keys := &rows.Keys
 	if keys.Len() == 0 {
 		return nil
 	}
@@ -87,13 +94,17 @@ func (writer *Writer) AddKeys(keys *block.Vector) error {
 	if err := writer.recordBatch(keys.At(0), keys.At(keys.Len()-1), keys.Len()); err != nil {
 		return err
 	}
-	table, rowsPerBlock := &writer.table, min(keys.EstimateCount(maxBlockBytes), maxBlockRowCount)
-	for from := 0; from < keys.Len(); {
-		to := min(from+max(rowsPerBlock-table.pending.Len(), 1), keys.Len())
-		table.pending.Keys.AppendRange(keys, from, to)
-		table.pendingBytes = table.pending.Keys.GetSizeBytes()
+	writer.fieldBytes += rows.GetSizeBytes() - keys.GetSizeBytes()
+	for from, table := 0, &writer.table; from < keys.Len(); {
+		count := min(maxBlockRowCount-table.pending.Len(), keys.Len()-from)
+		isFull := func(last int) bool { return table.pendingBytes+rows.MeasureRange(from, from+last+1) >= maxBlockBytes }
+		if isFull(count - 1) {
+			count = sort.Search(count, isFull) + 1
+		}
+		table.pending.AppendRange(rows, from, from+count)
+		table.pendingBytes = table.pending.GetSizeBytes()
 		table.endBlockIfFull(maxBlockBytes)
-		from = to
+		from += count
 	}
 	return nil
 }

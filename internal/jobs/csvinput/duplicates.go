@@ -3,7 +3,6 @@ package csvinput
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 
 	"rangefill/internal/encoding/block"
@@ -60,7 +59,7 @@ func (checker *DuplicateChecker) describeDuplicate(index *rowcodec.IndexEncoder,
 		return ErrRepeatedEntry
 	}
 	leftKey, rightKey := getStoredKey(index, left), getStoredKey(index, right)
-	leftLocation, rightLocation := binary.BigEndian.Uint64(left[len(leftKey):]), binary.BigEndian.Uint64(right[len(rightKey):])
+	leftLocation, rightLocation := getLocation(index, left), getLocation(index, right)
 	var description string
 	switch {
 	case index == nil:

@@ -2,7 +2,6 @@ package csvinput
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -22,7 +21,7 @@ const maxErrorRunes = 2000
 type Output interface {
 	// GetRecords returns the vector for the rows if targetIndex is 0, and otherwise for the entries of index targetIndex-1.
 	GetRecords(targetIndex int) *block.Vector
-	// FinishRow follows the record of each row, which has sizeBytes. Its entries may come a few hundred rows later.
+	// FinishRow follows each row, whose fields have sizeBytes. Its records may come a few hundred rows later.
 	FinishRow(sizeBytes int) (isFull bool)
 }
 
@@ -33,7 +32,6 @@ type Encoder struct {
 	converter *rowConverter
 	// findings lacks the evidence of converter.
 	findings *pb.ImportFindings
-	row      []byte
 	batch    rowBatch
 }
 
@@ -61,7 +59,7 @@ func (encoder *Encoder) EncodeRows(ctx context.Context, start, end Position, out
 		isFull = err == nil && output.FinishRow(sizeBytes) || encoder.findings.Error != ""
 		return err
 	})
-	encoder.flushEntries(output)
+	encoder.flushRecords(output)
 	if inputErr, isInputError := errors.AsType[*InputError](err); isInputError {
 		encoder.recordError(makeLocation(reached.FileIndex, inputErr.Line), inputErr)
 	}
@@ -75,8 +73,8 @@ func (encoder *Encoder) recordError(location uint64, inputErr *InputError) {
 	encoder.findings = MergeFindings(encoder.findings, &pb.ImportFindings{Error: fmt.Sprintf("%.*s", maxErrorRunes, inputErr), ErrorLocation: location})
 }
 
-func (encoder *Encoder) flushEntries(output Output) {
-	if location, err := encoder.batch.flushEntries(encoder.schema, output); err != nil {
+func (encoder *Encoder) flushRecords(output Output) {
+	if location, err := encoder.batch.flushRecords(encoder.schema, output); err != nil {
 		path, line := encoder.input.splitLocation(location)
 		encoder.recordError(location, &InputError{Path: path, Line: line, Err: err})
 	}
@@ -106,42 +104,25 @@ func (encoder *Encoder) encodeRecord(record []string, isQuoted []bool, line int,
 			return 0, err
 		}
 	}
-	return encoder.appendRecords(converter.fields, converter.location, output)
-}
-
-func (encoder *Encoder) appendRecords(fields [][]byte, location uint64, output Output) (sizeBytes int, err error) {
-	row, err := encoder.schema.codec.AppendRowKey(encoder.row[:0], fields)
-	if err != nil {
-		return 0, err
+	sizeBytes, err = encoder.batch.addRow(encoder.schema, converter)
+	if encoder.findings.MaxRowBytes = max(encoder.findings.MaxRowBytes, uint64(sizeBytes)); encoder.batch.isFull() {
+		encoder.flushRecords(output)
 	}
-	keyLength := len(row)
-	if row, err = encoder.schema.codec.AppendTuple(binary.BigEndian.AppendUint64(row, location), fields); err != nil {
-		return 0, err
-	}
-	tupleBytes := len(row) - keyLength - locationBytes
-	if row = binary.BigEndian.AppendUint16(row, uint16(keyLength)); cap(row) > cap(encoder.row) {
-		encoder.row = row
-	}
-	output.GetRecords(0).Append(row)
-	encoder.findings.MaxRowBytes = max(encoder.findings.MaxRowBytes, uint64(tupleBytes))
-	encoder.batch.addRow(encoder.schema, row[:keyLength], fields, location)
-	if encoder.batch.sizeBytes += len(row); encoder.batch.sizeBytes >= maxBatchBytes {
-		encoder.flushEntries(output)
-	}
-	return len(row), nil
+	return sizeBytes, err
 }
 
 // generateValues sets the generated columns of the current row from its position.
-func (encoder *Encoder) generateValues() (err error) {
-	fields := encoder.converter.fields
+func (encoder *Encoder) generateValues() error {
 	for _, index := range encoder.layout.generatedColumns {
 		column, value := encoder.schema.codec.Columns[index], uint64(encoder.position.GeneratedRowCount+1)
 		if column.Descriptor.IsAutoIncrement {
 			value += min(max(encoder.input.details.FirstAutoIncrement, 1)-1, math.MaxUint64-value)
 		}
-		if fields[index], err = column.AppendField(context.Background(), fields[index][:0], value); err != nil {
+		field, err := column.AppendField(context.Background(), encoder.converter.fields[index][:0], value)
+		if err != nil {
 			return fmt.Errorf("generate column %s: %w", column.Descriptor.Name, err)
 		}
+		encoder.converter.setField(index, field)
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/encoding/block"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/sortrun"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -105,13 +104,19 @@ func importDivided(t testing.TB, input *Input, schema *Schema, parts division) (
 	output.VisitSorted(func(sorted *block.Vector) {
 		checker.AddRecords(sorted)
 		for index := 0; index < sorted.Len() && schema.IsRow(sorted.At(index)); index++ {
-			_, tuple := SplitRow(sorted.At(index))
-			fields, err := keys.SplitTuple(nil, tuple)
-			require.NoError(t, err)
+			var record block.Vector
+			var row block.Rows
+			record.Append(sorted.At(index))
+			require.NoError(t, schema.DecodeRows(&row, &record))
+			var fields [][]byte
 			var values []string
-			for column, field := range fields {
-				values = append(values, input.codec.Columns[column].FormatField(field))
+			for column := range row.Fields {
+				fields = append(fields, row.Fields[column].At(0))
+				values = append(values, input.codec.Columns[column].FormatField(fields[column]))
 			}
+			expectedKey, err := input.codec.AppendRowKey(nil, fields)
+			require.NoError(t, err)
+			require.Equal(t, expectedKey, row.Keys.At(0))
 			rows = append(rows, strings.Join(values, "|"))
 		}
 	})

@@ -43,7 +43,7 @@ func TestFastPathEqualsGeneralConversion(t *testing.T) {
 			for location := range uint64(3000) {
 				text := drawSpelling(random)
 				fast.location, general.location = location+1, location+1
-				if _, isPlain := fast.plainParsers[1](nil, text); isPlain {
+				if fast.convertPlainField(1, text) {
 					plainCount++
 				}
 				isValid := general.convertField(1, 1, text, false) == nil

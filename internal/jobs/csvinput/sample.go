@@ -19,13 +19,18 @@ type RowSample struct {
 	OmittedBytes uint64
 	// StoredBytes is about what the rows take in their files.
 	StoredBytes float64
+}
 
+// sampleOutput collects a RowSample.
+type sampleOutput struct {
+	*RowSample
+	suffixBytes int
 	// row holds the whole record of the current row.
 	row block.Vector
 }
 
 // GetRecords implements Output.
-func (sample *RowSample) GetRecords(targetIndex int) *block.Vector {
+func (sample *sampleOutput) GetRecords(targetIndex int) *block.Vector {
 	if targetIndex == 0 {
 		return &sample.row
 	}
@@ -33,10 +38,10 @@ func (sample *RowSample) GetRecords(targetIndex int) *block.Vector {
 }
 
 // FinishRow implements Output.
-func (sample *RowSample) FinishRow(int) (isFull bool) {
+func (sample *sampleOutput) FinishRow(int) (isFull bool) {
 	record := sample.row.At(0)
-	_, tuple := SplitRow(record)
-	tupleEnd, omittedBytes := len(record)-keyLengthBytes, max(len(tuple)-maxSampledTupleBytes, 0)
+	tupleEnd := len(record) - sample.suffixBytes
+	omittedBytes := max(tupleEnd-len(getRowKey(record))-maxSampledTupleBytes, 0)
 	sample.Records[0].Append(append(record[:tupleEnd-omittedBytes], record[tupleEnd:]...))
 	sample.OmittedBytes += uint64(omittedBytes)
 	sample.row.Reset()
@@ -46,7 +51,7 @@ func (sample *RowSample) FinishRow(int) (isFull bool) {
 // SampleRows converts the rows from start until they take storedBytes of the files or their records exceed maxBytes.
 // It stops at end and at a bad record. In an unseekable file it starts with the first row instead.
 func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, storedBytes float64, maxBytes int) (*RowSample, error) {
-	sample := &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1)}
+	sample := &sampleOutput{RowSample: &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1)}, suffixBytes: encoder.schema.getSuffixBytes()}
 	encoder.chunkBytes = sampleChunkBytes
 	layout, err := encoder.input.getLayout(ctx, start.FileIndex)
 	if err == nil {
@@ -62,7 +67,7 @@ func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, sto
 				return errStop
 			}
 			sizeBytes, err := encoder.encodeRecord(record, isQuoted, line, sample)
-			if err == nil {
+			if encoder.flushRecords(sample); sample.row.Len() > 0 {
 				sample.FinishRow(sizeBytes)
 			}
 			for _, field := range record {
@@ -71,9 +76,8 @@ func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, sto
 			return err
 		})
 	}
-	encoder.flushEntries(sample)
-	if sample.row = (block.Vector{}); isInputError(err) {
-		return sample, nil
+	if isInputError(err) {
+		return sample.RowSample, nil
 	}
-	return sample, err
+	return sample.RowSample, err
 }

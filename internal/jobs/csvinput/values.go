@@ -95,22 +95,38 @@ type rowConverter struct {
 	plainParsers []plainParser
 	// nullText is the spelling of NULL without its quotes.
 	nullText string
-	// fields has one element per column, valid until the next record.
-	fields [][]byte
-	buffer []byte
+	// fields has one element per column, valid until the next record. Those of the word columns always divide words.
+	fields        [][]byte
+	words, buffer []byte
 	// location is that of the current record. The evidence ignores location 0.
 	location uint64
 	evidence formatEvidence
 }
 
 func newRowConverter(codec *rowcodec.Table, layout *layout) *rowConverter {
-	converter := &rowConverter{codec: codec, layout: layout, fields: slices.Clone(layout.defaultFields), buffer: []byte{}}
-	for _, column := range codec.Columns {
+	converter := &rowConverter{codec: codec, layout: layout, fields: make([][]byte, len(codec.Columns)), buffer: []byte{}}
+	converter.words = make([]byte, 0, wordBytes*len(codec.Columns))
+	for index, column := range codec.Columns {
+		if start := len(converter.words); isWordColumn(column) {
+			converter.words = converter.words[:start+wordBytes]
+			converter.fields[index] = slices.Clip(converter.words[start:])
+		}
 		converter.parsers = append(converter.parsers, newFieldParser(column, layout.Format))
-		converter.plainParsers = append(converter.plainParsers, converter.newPlainParser(column))
+		converter.plainParsers = append(converter.plainParsers, newPlainParser(column))
+	}
+	for index, field := range layout.defaultFields {
+		converter.setField(index, field)
 	}
 	converter.nullText = strings.Trim(*cmp.Or(layout.NullText, new(defaultNullText)), `"`)
 	return converter
+}
+
+func (converter *rowConverter) setField(columnIndex int, field []byte) {
+	if converter.plainParsers[columnIndex].isWordColumn {
+		copy(converter.fields[columnIndex], field)
+	} else {
+		converter.fields[columnIndex] = field
+	}
 }
 
 // convertRecord sets every field except the generated one. Its error has no path and line.
@@ -127,8 +143,7 @@ func (converter *rowConverter) convertRecord(record []string, isQuoted []bool) *
 			columnIndex = layout.columnIndexes[position]
 		}
 		if columnIndex >= 0 {
-			if buffer, isPlain := converter.plainParsers[columnIndex](converter.buffer, text); isPlain && !converter.mayBeNull(text) {
-				converter.buffer, converter.fields[columnIndex] = buffer, buffer[len(converter.buffer):]
+			if !converter.mayBeNull(text) && converter.convertPlainField(columnIndex, text) {
 				continue
 			}
 			if err := converter.convertField(position+1, columnIndex, text, isQuoted != nil && isQuoted[position]); err != nil {
@@ -159,9 +174,10 @@ func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text s
 		text = trimmedText
 	}
 	if isNull {
-		if converter.fields[columnIndex] = nil; !column.Descriptor.IsNullable {
+		if !column.Descriptor.IsNullable {
 			return errors.New("the column is NOT NULL")
 		}
+		converter.fields[columnIndex] = nil
 		return nil
 	}
 	format := &converter.layout.Format
@@ -175,8 +191,8 @@ func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text s
 	if err != nil {
 		return err
 	}
-	converter.buffer, converter.fields[columnIndex] = buffer, buffer[offset:]
-	location.text = text
+	converter.setField(columnIndex, buffer[offset:])
+	converter.buffer, location.text = buffer, text
 	if isNumber(column) && format.DecimalSeparator == "" {
 		converter.evidence.recordNumber(location, column, format)
 	} else if format.Backslash == "" {

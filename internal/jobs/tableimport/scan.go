@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"rangefill/internal/encoding/block"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/jobs/csvinput"
 	"rangefill/internal/jobs/owner"
@@ -147,25 +146,19 @@ func (source *fileSource) flushBatches(minBytes int) {
 type tableTarget struct {
 	*csvinput.Schema
 	input   *jobInput
-	fields  [][]byte
+	rows    block.Rows
 	entries block.Vector
 }
 
 // WriteRecords implements pipeline.Target.
-func (target *tableTarget) WriteRecords(writer *segment.Writer, sorted *block.Vector) (err error) {
+func (target *tableTarget) WriteRecords(writer *segment.Writer, sorted *block.Vector) error {
 	if sorted.Len() > 0 && !target.IsRow(sorted.At(0)) {
 		return writer.AddKeys(target.RemoveLocations(sorted, &target.entries))
 	}
-	for index := range sorted.Len() {
-		key, tuple := csvinput.SplitRow(sorted.At(index))
-		if target.fields, err = keys.SplitTuple(target.fields[:0], tuple); err != nil {
-			return err
-		}
-		if err := writer.Add(key, target.fields); err != nil {
-			return err
-		}
+	if err := target.DecodeRows(&target.rows, sorted); err != nil {
+		return err
 	}
-	return nil
+	return writer.AddRows(&target.rows)
 }
 
 // NewChecker implements pipeline.Target.
