@@ -59,7 +59,7 @@ func findCountedBoundaries(t testing.TB, input *Input, parts division) []Boundar
 	reader.chunkBytes = parts.chunkBytes
 	var surveys []*pb.PieceSurvey
 	for _, piece := range input.ListPieces(parts.pieceBytes) {
-		survey, err := reader.SurveyPiece(t.Context(), piece)
+		survey, err := reader.SurveyPiece(t.Context(), piece, piece)
 		require.NoError(t, err)
 		if surveys = append(surveys, survey); len(surveys)%3 == 0 {
 			reader.Close()

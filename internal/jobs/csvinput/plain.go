@@ -1,6 +1,7 @@
 package csvinput
 
 import (
+	"encoding/binary"
 	"math"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// An int64 holds any maxPlainDigitCount digits, and a float64 holds maxExactDigitCount exactly.
 	maxPlainDigitCount = 18
 	maxExactDigitCount = 15
+	// lowBits has a 1 in each byte.
+	lowBits = 0x0101010101010101
 )
 
 type plainKind uint8
@@ -103,16 +106,33 @@ func (converter *rowConverter) convertPlainField(columnIndex int, text string) (
 	return isPlain
 }
 
+// loadWord returns the first 8 bytes of text in little-endian order.
+func loadWord(text string) uint64 { return binary.LittleEndian.Uint64([]byte(text[:8])) }
+
+// areAllDigits reports whether no byte of word exceeds 9.
+func areAllDigits(word uint64) bool { return (word|(word+0x76*lowBits))&(0x80*lowBits) == 0 }
+
+// joinDigitPairs replaces each digit with the number that it forms with the next one.
+func joinDigitPairs(word uint64) uint64 { return 10*word + word>>8 }
+
 // parseDigits accepts 1 to maxPlainDigitCount digits.
 func parseDigits(text string) (value int64, isValid bool) {
-	for offset := range len(text) {
-		digit := text[offset] - '0'
-		if digit > 9 {
-			return 0, false
-		}
-		value = 10*value + int64(digit)
+	var word uint64
+	switch length := len(text); {
+	case length == 0 || length > maxPlainDigitCount:
+		return 0, false
+	case length > 8:
+		high, isHighValid := parseDigits(text[:length-8])
+		low, isLowValid := parseDigits(text[length-8:])
+		return 1e8*high + low, isHighValid && isLowValid
+	case length >= 4:
+		word = uint64(binary.LittleEndian.Uint32([]byte(text[:4]))) | uint64(binary.LittleEndian.Uint32([]byte(text[length-4:])))<<(8*(length-4)&63)
+	default:
+		word = uint64(text[0]) | uint64(text[length/2])<<8 | uint64(text[length-1])<<16
 	}
-	return value, text != "" && len(text) <= maxPlainDigitCount
+	word = (word ^ '0'*lowBits) << (8 * (8 - len(text)) & 63)
+	quadruples := joinDigitPairs(word) & 0x00ff00ff00ff00ff * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
+	return int64(quadruples * (10000<<32 + 1) >> 32), areAllDigits(word)
 }
 
 // parsePlainNumber returns the digits of a number such as -12.50 as one integer.
@@ -148,13 +168,14 @@ var monthStarts = func() (starts [12*(lastPlainYear+1-firstPlainYear) + 1]int64)
 // parsePlainTime accepts 2027-01-31, and 2027-01-31 14:05:00 with up to nine decimals, of which those after scale are 0.
 func parsePlainTime(text string, scale int) (unixMicroseconds int64, isPlain bool) {
 	const maxFractionLength = 9
-	var hour, minute, second int
-	var nanosecond int64
-	if len(text) >= len(time.DateTime) && text[10] == ' ' && text[13] == ':' && text[16] == ':' {
-		hour, minute, second = parseTwoDigits(text[11:]), parseTwoDigits(text[14:]), parseTwoDigits(text[17:])
+	// Each word becomes digits, with 0 at its separators.
+	var clock uint64
+	if len(text) >= len(time.DateTime) && text[10] == ' ' {
+		clock = loadWord(text[11:]) ^ loadWord("00:00:00")
 	} else if len(text) != len(time.DateOnly) {
 		return 0, false
 	}
+	var nanosecond int64
 	if len(text) > len(time.DateTime) {
 		digits := text[20:]
 		fraction, isValid := parseDigits(digits)
@@ -163,21 +184,23 @@ func parsePlainTime(text string, scale int) (unixMicroseconds int64, isPlain boo
 		}
 		nanosecond = fraction * int64(math.Pow10(maxFractionLength-len(digits)))
 	}
-	century, year, month, day := parseTwoDigits(text), parseTwoDigits(text[2:]), parseTwoDigits(text[5:]), parseTwoDigits(text[8:])
+	head, date := loadWord(text)^loadWord("0000-00-"), loadWord(text[2:])^loadWord("00-00-00")
+	if !areAllDigits(head) || !areAllDigits(date) || !areAllDigits(clock) || (date|clock)&0x0000ff0000ff0000 != 0 {
+		return 0, false
+	}
+	century, _, _ := splitTriple(head)
+	year, month, day := splitTriple(date)
+	hour, minute, second := splitTriple(clock)
 	monthIndex := 12*(100*century+year-firstPlainYear) + month - 1
-	if text[4] != '-' || text[7] != '-' || year|(month-1)|(day-1)|hour|minute|second|monthIndex < 0 ||
-		monthIndex+1 >= len(monthStarts) || month > 12 || hour > 23 || minute > 59 || second > 59 {
+	if monthIndex < 0 || monthIndex+1 >= len(monthStarts) || month < 1 || month > 12 || day < 1 || hour > 23 || minute > 59 || second > 59 {
 		return 0, false
 	}
 	unixSeconds := monthStarts[monthIndex] + int64(((24*(day-1)+hour)*60+minute)*60+second)
 	return 1e6*unixSeconds + nanosecond/1e3, unixSeconds < monthStarts[monthIndex+1]
 }
 
-// parseTwoDigits returns -1 unless text starts with two digits.
-func parseTwoDigits(text string) int {
-	tens, ones := text[0]-'0', text[1]-'0'
-	if tens > 9 || ones > 9 {
-		return -1
-	}
-	return int(10*tens + ones)
+// splitTriple returns the numbers among digits such as those of 14:05:00.
+func splitTriple(digits uint64) (first, second, third int) {
+	pairs := joinDigitPairs(digits)
+	return int(byte(pairs)), int(byte(pairs >> 24)), int(byte(pairs >> 48))
 }

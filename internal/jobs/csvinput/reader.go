@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
 
 	"rangefill/internal/encoding/keys"
 )
@@ -238,6 +239,9 @@ func (reader *Reader) visitChunk(chunk []byte, visit recordVisitor) error {
 }
 
 func (layout *layout) isRow(record []string, isQuoted []bool) (bool, error) {
+	if first := record[0]; first != "" && ' ' < first[0] && first[0] <= unicode.MaxASCII && !layout.isHeaderValidRow && (layout.header == nil || first != layout.header[0]) {
+		return true, nil
+	}
 	// Each part of a concatenation of files may start with a byte order mark.
 	hasByteOrderMark := false
 	if !isQuoted[0] {

@@ -2,16 +2,12 @@ package csvinput
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
-	"math/bits"
 	"slices"
 	"strings"
 	"unicode"
-	"unsafe"
 )
 
 // recordReader returns records with their first line, which starts at 1, until io.EOF. isQuoted has one
@@ -22,9 +18,14 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 	if layout.Backslash == backslashEscape {
 		return layout.newEscapedRecordReader(data)
 	}
-	if layout.HasNoQuotes || !layout.hasPadding && bytes.IndexByte(data, '"') < 0 {
-		return newUnquotedRecordReader(data, layout.Delimiter[0])
+	if layout.HasNoQuotes || !layout.hasPadding {
+		return layout.newLineSplitter(data).readRecord
 	}
+	return layout.newGeneralRecordReader(data)
+}
+
+// newGeneralRecordReader reads any text without escape sequences.
+func (layout *layout) newGeneralRecordReader(data []byte) recordReader {
 	reader := csv.NewReader(bytes.NewReader(data))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = rune(layout.Delimiter[0]), -1, true, layout.hasPadding
 	var isQuoted []bool
@@ -56,55 +57,6 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 			record[last] = strings.TrimRight(record[last], "\r")
 		}
 		return record, isQuoted, line, nil
-	}
-}
-
-// findSeparators returns the set of the first 64 offsets in data that hold the delimiter or a line break. The end of data counts as one.
-func findSeparators(data []byte, delimiter byte) (offsetSet uint64) {
-	const lowBits, otherBits, gatheringFactor = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f, 0x0002040810204081
-	if len(data) < 64 {
-		var padded [64]byte
-		padded[copy(padded[:], data)] = '\n'
-		return findSeparators(padded[:], delimiter)
-	}
-	window, delimiters := (*[64]byte)(data), lowBits*uint64(delimiter)
-	for offset := 0; offset < len(window); offset += 8 {
-		word := binary.LittleEndian.Uint64(window[offset:])
-		left, right := word^delimiters, word^lowBits*'\n'
-		// The high bit of a byte remains if the byte is 0 in left or in right.
-		matches := ^((left&otherBits+otherBits|left)&(right&otherBits+otherBits|right) | otherBits)
-		offsetSet = offsetSet>>8 | matches*gatheringFactor>>56<<56
-	}
-	return offsetSet
-}
-
-func newUnquotedRecordReader(data []byte, delimiter byte) recordReader {
-	// A copy of the text would be most of the garbage of an import.
-	text := unsafe.String(unsafe.SliceData(data), len(data))
-	var record []string
-	var isQuoted []bool
-	// separators is the set of the unread separators among the 64 bytes from windowStart.
-	offset, line, windowStart, separators := 0, 0, 0, findSeparators(data, delimiter)
-	return func() ([]string, []bool, int, error) {
-		if offset >= len(text) {
-			return nil, nil, line, io.EOF
-		}
-		fields := record[:0]
-		for isLineEnded := false; !isLineEnded; separators &= separators - 1 {
-			for separators == 0 {
-				windowStart += 64
-				separators = findSeparators(data[windowStart:], delimiter)
-			}
-			end := windowStart + bits.TrailingZeros64(separators)
-			fields, offset, isLineEnded = append(fields, text[offset:end]), end+1, end == len(text) || text[end] == '\n'
-		}
-		for last := &fields[len(fields)-1]; strings.HasSuffix(*last, "\r"); {
-			*last = (*last)[:len(*last)-1]
-		}
-		if line++; len(isQuoted) < len(fields) {
-			record, isQuoted = fields, make([]bool, len(fields))
-		}
-		return fields, isQuoted[:len(fields)], line, nil
 	}
 }
 
@@ -162,9 +114,7 @@ func (layout *layout) splitLine(line []byte, delimiter string) []string {
 	return record
 }
 
-func isBlank(text string) bool {
-	return text == "" || (text[0] <= ' ' || text[0] > unicode.MaxASCII) && strings.TrimSpace(text) == ""
-}
+func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
 func isBlankRecord(record []string) bool {
 	return !slices.ContainsFunc(record, func(text string) bool { return !isBlank(text) })

@@ -36,7 +36,8 @@ func (input *Input) ListPieces(pieceBytes int64) (pieces []Piece) {
 }
 
 // SurveyPiece counts the quotes and lines of a piece. A file without a valid layout, which the conversion reports, has none.
-func (reader *Reader) SurveyPiece(ctx context.Context, piece Piece) (*pb.PieceSurvey, error) {
+// No request reaches beyond lastPiece.
+func (reader *Reader) SurveyPiece(ctx context.Context, piece, lastPiece Piece) (*pb.PieceSurvey, error) {
 	survey := &pb.PieceSurvey{}
 	layout, err := reader.input.getLayout(ctx, piece.FileIndex)
 	switch {
@@ -52,6 +53,9 @@ func (reader *Reader) SurveyPiece(ctx context.Context, piece Piece) (*pb.PieceSu
 	// A title may have an unbalanced quote.
 	if err := reader.seekPosition(ctx, Position{FileIndex: piece.FileIndex, Offset: max(piece.StartOffset, layout.firstRow.Offset)}); err != nil {
 		return nil, err
+	}
+	if piece.FileIndex == lastPiece.FileIndex {
+		reader.text.source.expectedEnd = lastPiece.EndOffset + layout.markBytes
 	}
 	for reader.position.Offset < piece.EndOffset && !reader.isTextEnded {
 		if err := reader.fillBuffer(ctx, piece.EndOffset); err != nil {

@@ -122,7 +122,7 @@ func runSurvey(ctx context.Context, task *worker.Execution, input *jobInput, per
 	reader.OnLargeRecord = permit.acquireSlot
 	if task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_SURVEY {
 		return appendResults(ctx, task, func(result *pb.ImportResult, index int) error {
-			survey, err := reader.SurveyPiece(ctx, input.pieces[index])
+			survey, err := reader.SurveyPiece(ctx, input.pieces[index], input.pieces[decodeIndex(task.Subtask.Span.EndKey)-1])
 			result.Pieces = append(result.Pieces, survey)
 			return err
 		})

@@ -86,3 +86,6 @@ func parseUUIDsAVX2(output, texts []byte, digitValues *[128]byte, marker byte) (
 
 //go:noescape
 func prefetchLines(data []byte)
+
+//go:noescape
+func findBytesAVX2(window *[vectorBytes]byte, first, second, third byte) (offsetSet uint64)

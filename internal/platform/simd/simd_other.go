@@ -32,5 +32,6 @@ var (
 	extractBitsAVX2            func(group *KeyGroup, depth int, bitLimit uint) (bitCount uint, nextDepth int, isDone bool)
 	translateASCIIAVX2         func(output, text []byte, table *[128]byte) (isValid bool)
 	parseUUIDsAVX2             func(output, texts []byte, digitValues *[128]byte, marker byte) (isValid bool)
+	findBytesAVX2              func(window *[vectorBytes]byte, first, second, third byte) (offsetSet uint64)
 	prefetchLines              func(data []byte)
 )

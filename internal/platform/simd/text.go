@@ -20,3 +20,16 @@ func TryParseUUIDs(output, texts []byte, digitValues *[128]byte, marker byte) bo
 	count := len(texts) / UUIDLength
 	return hasAVX2 && count > 0 && parseUUIDsAVX2(output[:count*(16+1)], texts[:count*UUIDLength], digitValues, marker)
 }
+
+// FindBytes returns a set with bit i if window[i] is one of three bytes.
+func FindBytes(window *[vectorBytes]byte, first, second, third byte) (offsetSet uint64) {
+	if hasAVX2 {
+		return findBytesAVX2(window, first, second, third)
+	}
+	for offset, value := range window {
+		if value == first || value == second || value == third {
+			offsetSet |= 1 << offset
+		}
+	}
+	return offsetSet
+}

@@ -110,3 +110,31 @@ nextText:
 	MOVB         AX, isValid+64(FP)
 	VZEROUPPER
 	RET
+
+// FIND_BYTES sets result to the set of the 32 bytes at offset from SI that equal those of Y1, Y2 or Y3.
+#define FIND_BYTES(offset, result) \
+	VPCMPEQB  offset(SI), Y1, Y0; \
+	VPCMPEQB  offset(SI), Y2, Y4; \
+	VPCMPEQB  offset(SI), Y3, Y5; \
+	VPOR      Y4, Y0, Y0; \
+	VPOR      Y5, Y0, Y0; \
+	VPMOVMSKB Y0, result
+
+TEXT ·findBytesAVX2(SB), NOSPLIT, $0-24
+	MOVQ         window+0(FP), SI
+	MOVBLZX      first+8(FP), AX
+	MOVBLZX      second+9(FP), BX
+	MOVBLZX      third+10(FP), CX
+	VMOVD        AX, X1
+	VMOVD        BX, X2
+	VMOVD        CX, X3
+	VPBROADCASTB X1, Y1
+	VPBROADCASTB X2, Y2
+	VPBROADCASTB X3, Y3
+	FIND_BYTES(0, AX)
+	FIND_BYTES(32, BX)
+	SHLQ         $32, BX
+	ORQ          BX, AX
+	MOVQ         AX, offsetSet+16(FP)
+	VZEROUPPER
+	RET
