@@ -167,6 +167,23 @@ func TestWideFileBoundsTheReadsOfScansAndRows(t *testing.T) {
 	}
 }
 
+func TestAddRowsWritesTheFileOfAdd(t *testing.T) {
+	for _, maxFieldBytes := range []int{1, 40, 3000} {
+		var byRow, byBatch Writer
+		var batch block.Rows
+		for index := range 2000 {
+			fields := [][]byte{makeKey(index), bytes.Repeat([]byte{byte(index)}, index*7919%maxFieldBytes), nil}
+			require.NoError(t, byRow.Add(makeKey(index), fields))
+			if batch.AppendRow(makeKey(index), fields); index%700 == 0 {
+				require.NoError(t, byBatch.AddRows(&batch))
+				batch.Reset()
+			}
+		}
+		require.NoError(t, byBatch.AddRows(&batch))
+		require.True(t, bytes.Equal(byRow.Finish(), byBatch.Finish()), "max_field_bytes=%d", maxFieldBytes)
+	}
+}
+
 func TestWriterRejectsUnorderedKeys(t *testing.T) {
 	var writer Writer
 	var batch block.Vector
