@@ -72,6 +72,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ForcedEntryRedo:          "forced_commits",
 		faults.ForcedCommitSweep:        "forced_commits",
 		faults.MinReadTimestamp:         "forced_commits",
+		faults.KnownCommitTimestamp:     "slow_and_large_transactions",
 		faults.SpareRemoval:             "slow_and_large_transactions",
 
 		faults.RepeatedCommitConflict: "paused_parallel_commits",

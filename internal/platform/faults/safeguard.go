@@ -70,6 +70,8 @@ const (
 	InitialProtection  Safeguard = "initial_protection"
 	CatalogHistory     Safeguard = "catalog_history"
 	HistoricalIndexes  Safeguard = "historical_indexes"
+	// Without KnownCommitTimestamp, a read treats a committed lock as a version at its start timestamp.
+	KnownCommitTimestamp Safeguard = "known_commit_timestamp"
 	// Without SpareRemoval, several transactions take the same spare timestamp.
 	SpareRemoval Safeguard = "spare_removal"
 	// Without RepeatedCommitConflict, the repetition of a stalled parallel commit conflicts only from its new start timestamp on.

@@ -49,7 +49,7 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	operation.header = request.Header
 	switch body := request.Request.(type) {
 	case *pb.KVRequest_Get:
-		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.getKeys(view, body.Get) }
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, body.Get) }
 		operation.waitTimestamp, operation.isInline = body.Get.Timestamp, len(body.Get.Keys) <= maxInlineKeyCount
 		if body.Get.IsUnconfirmed {
 			operation.mode = replica.ReadFromPresumedLeader
@@ -59,7 +59,7 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	case *pb.KVRequest_GetCurrent:
 		// The view is confirmed. The flag makes the engine report the version's timestamp and every lock.
 		get := &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{body.GetCurrent}, IsUnconfirmed: true}
-		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.getKeys(view, get) }
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, get) }
 		operation.scope, operation.isInline = timestampcache.Scope{Keys: get.Keys}, true
 	case *pb.KVRequest_ReserveRows:
 		// applyReservations sets evaluate.
@@ -103,11 +103,6 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 // hasRows relies on the rule that all rows of a parallel commit belong to the table of its primary key.
 func hasRows(request *pb.PrewriteRequest) bool {
 	return len(request.Mutations) > 0 && keys.GetKeyspaceID(request.Mutations[0].Key) == keys.GetKeyspaceID(request.PrimaryKey)
-}
-
-func (service *Service) getKeys(view mvcc.View, request *pb.GetRequest) (*pb.KVResponse, error) {
-	view.FindCommit = service.lockWaits.findCommit
-	return service.engine.Get(view, request)
 }
 
 // startAttempt is runAttempt without blocking. The attempt starts at the caller's next ProcessEvents.
@@ -187,7 +182,9 @@ func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) 
 
 // finishRead closes view, unless isCacheOnly makes it return segment.ErrNotCached.
 func (service *Service) finishRead(operation *kvOperation, startUptime time.Duration, view *replica.View, isCacheOnly bool) (*pb.KVResponse, error) {
-	response, err := operation.evaluate(mvcc.View{State: view.State, Reader: view.Reader, AdmitLargeResponse: operation.admitLargeResponse, IsCacheOnly: isCacheOnly})
+	response, err := operation.evaluate(mvcc.View{
+		State: view.State, Reader: view.Reader, FindCommit: service.lockWaits.findCommit, AdmitLargeResponse: operation.admitLargeResponse, IsCacheOnly: isCacheOnly,
+	})
 	if errors.Is(err, segment.ErrNotCached) {
 		return nil, err
 	}

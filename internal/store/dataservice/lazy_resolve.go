@@ -120,7 +120,7 @@ func (service *Service) deferResolve(header *pb.RangeHeader, request *pb.Resolve
 	if service.resolves.addResolve(header, request) {
 		service.startResolves(header, service.resolves.takeResolves(header))
 	}
-	// A waiting write then carries the resolve, and a waiting scan proposes it.
+	// A waiting write then carries the resolve, and a waiting read passes the lock.
 	service.lockWaits.recordCommit(request)
 	return true
 }

@@ -47,7 +47,7 @@ func (table *lockWaitTable) notifyResolved(startTimestamp uint64, keys ...[]byte
 	}
 }
 
-// recordCommit lets point reads pass the locks of a commit that has yet to be replicated.
+// recordCommit lets reads pass the locks of a commit that has yet to be replicated.
 func (table *lockWaitTable) recordCommit(request *pb.ResolveRequest) {
 	for _, key := range request.Keys {
 		slot := table.findSlot(key)

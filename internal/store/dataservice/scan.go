@@ -133,6 +133,7 @@ func (scan *blockScan) scanSpan(view mvcc.View, index int) error {
 	if err := validateFieldIndexes(request.FieldIndexes); err != nil {
 		return err
 	}
+	view.FindCommit = scan.service.lockWaits.findCommit
 	if err := scanner.Start(scan.service.engine, view, request.Spans[index].Span, request.Timestamp, request.FieldIndexes); err != nil {
 		return err
 	}

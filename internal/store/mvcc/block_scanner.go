@@ -56,7 +56,7 @@ func (scanner *BlockScanner) Start(engine *Engine, view View, span *pb.Span, tim
 	scanner.segments, scanner.prefetchedCount = listVisibleSegments(view.State, span, timestamp), 0
 	fields := projection{isPartial: true, fieldIndexes: fieldIndexes}
 	scanner.base, scanner.row = engine.makeSegmentCursors(fields), fields.makeRow()
-	scanner.delta, err = openDeltaCursor(view.Reader, span, timestamp, false)
+	scanner.delta, err = openDeltaCursor(view, span, timestamp, false)
 	return err
 }
 

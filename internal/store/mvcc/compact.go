@@ -186,7 +186,7 @@ type spanChanges struct {
 }
 
 func (pass *collection) measureChanges(span *pb.Span) (changes spanChanges, err error) {
-	delta, err := openDeltaCursor(pass.view.Reader, span, pass.getCompactionTimestamp(), false)
+	delta, err := openDeltaCursor(pass.view, span, pass.getCompactionTimestamp(), false)
 	if err != nil {
 		return changes, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -147,6 +148,7 @@ type deltaCursor struct {
 	isReverse     bool
 	// laterTransactions holds the start timestamps of the locks that are skipped.
 	laterTransactions []uint64
+	findCommit        CommitFinder
 	// prefix is the Pebble key of the current key without a timestamp.
 	prefix  []byte
 	seekKey []byte
@@ -161,12 +163,15 @@ type deltaCursor struct {
 }
 
 // openDeltaCursor returns a cursor at the first key in scan order.
-func openDeltaCursor(reader pebble.Reader, span *pb.Span, timestamp uint64, isReverse bool, laterTransactions ...uint64) (*deltaCursor, error) {
-	iterator, err := openIterator(reader, versionPrefix, span)
+func openDeltaCursor(view View, span *pb.Span, timestamp uint64, isReverse bool, laterTransactions ...uint64) (*deltaCursor, error) {
+	iterator, err := openIterator(view.Reader, versionPrefix, span)
 	if err != nil {
 		return nil, err
 	}
-	cursor := &deltaCursor{iterator: iterator, merger: recordMerger{reader: reader}, readTimestamp: timestamp, isReverse: isReverse, laterTransactions: laterTransactions}
+	cursor := &deltaCursor{
+		iterator: iterator, merger: recordMerger{reader: view.Reader}, readTimestamp: timestamp, isReverse: isReverse,
+		laterTransactions: laterTransactions, findCommit: view.FindCommit,
+	}
 	if isReverse {
 		cursor.findBackward(iterator.Last())
 	} else {
@@ -255,8 +260,12 @@ func (cursor *deltaCursor) findVisibleRecord() bool {
 			if cursor.err = cursor.record.readValue(iterator); cursor.err != nil {
 				return false
 			}
-			if cursor.record.changesValue() && !cursor.record.isLockOf(cursor.laterTransactions) {
-				cursor.isValid, cursor.isPastKey, cursor.key = true, false, appendLogicalKey(cursor.key[:0], iterator.Key())
+			cursor.key = appendLogicalKey(cursor.key[:0], iterator.Key())
+			if commitTimestamp := cursor.record.findCommit(cursor.key, cursor.findCommit); commitTimestamp != 0 {
+				cursor.record.isLock, cursor.timestamp = false, commitTimestamp
+			}
+			if cursor.timestamp <= cursor.readTimestamp && cursor.record.changesValue() && !cursor.record.isLockOf(cursor.laterTransactions) {
+				cursor.isValid, cursor.isPastKey = true, false
 				return true
 			}
 		}
@@ -291,4 +300,15 @@ func (cursor *deltaCursor) collectLocks(visitLimit int) (locks []*pb.Lock) {
 
 func (entry *record) isLockOf(startTimestamps []uint64) bool {
 	return entry.isLock && slices.Contains(startTimestamps, entry.startTimestamp)
+}
+
+// findCommit returns 0 unless the record is a lock whose commit timestamp find, which may be nil, knows.
+func (entry *record) findCommit(key []byte, find CommitFinder) (commitTimestamp uint64) {
+	if entry.isLock && find != nil {
+		commitTimestamp = find(key, entry.startTimestamp)
+	}
+	if commitTimestamp != 0 && faults.IsDisabled(faults.KnownCommitTimestamp) {
+		return entry.startTimestamp
+	}
+	return commitTimestamp
 }

@@ -34,13 +34,15 @@ const (
 	maxCachedSizeCount = 32 << 10
 )
 
+// CommitFinder returns the commit timestamp of the transaction that has locked key, or 0 if it knows none.
+type CommitFinder func(key []byte, startTimestamp uint64) uint64
+
 // View is a consistent state and delta of one range.
 type View struct {
 	State  *pb.RangeState
 	Reader pebble.Reader
-	// FindCommit, if set, returns the commit timestamp of a lock's transaction, or 0 if none is known. Get then
-	// reads the lock as the version that it will become.
-	FindCommit func(key []byte, startTimestamp uint64) uint64
+	// FindCommit, if set, lets a read treat a committed lock as the version that it will become.
+	FindCommit CommitFinder
 	// AdmitLargeResponse, if set, is called before each row that takes the response of Get above 1 MiB. Its error ends the Get.
 	AdmitLargeResponse func() error
 	// IsCacheOnly makes Get fail with segment.ErrNotCached instead of waiting for a block of base.

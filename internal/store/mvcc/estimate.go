@@ -110,7 +110,7 @@ func (engine *Engine) CountSpan(database *pebble.DB, view View, span *pb.Span) (
 	if err != nil || statistics.GetVersionCount() == 0 || span.ContainsSpan(view.State.Range.Span) {
 		return size, err
 	}
-	cursor, err := openDeltaCursor(view.Reader, span, math.MaxUint64, false)
+	cursor, err := openDeltaCursor(view, span, math.MaxUint64, false)
 	if err != nil {
 		return size, err
 	}

@@ -134,7 +134,7 @@ func TestResolveReportsACommitAboveTheSafePoint(t *testing.T) {
 	require.Equal(t, pb.MakeFinalStatus(20), response.TransactionStatus)
 }
 
-func TestGetReadsALockWhoseCommitIsKnown(t *testing.T) {
+func TestReadsPassALockWhoseCommitIsKnown(t *testing.T) {
 	store, state, key := openMemoryStore(t), makeState(), makeRowKey(1)
 	store.commit(&state, 5, &pb.Mutation{Key: key, Value: makeTuple(1, 1)})
 	store.apply(&state, makePrewrite(&pb.PrewriteRequest{StartTimestamp: 10, PrimaryKey: key, Mutations: []*pb.Mutation{makePatch(key, makeTuple(1, 2), 1)}}))
@@ -144,6 +144,12 @@ func TestGetReadsALockWhoseCommitIsKnown(t *testing.T) {
 		response, err := store.engine.Get(view, &pb.GetRequest{Timestamp: timestamp, Keys: [][]byte{key}})
 		require.NoError(t, err)
 		require.Equal(t, expected, response.Pairs[0].Value)
+		for _, isReverse := range []bool{false, true} {
+			response, err = store.engine.Scan(view, &pb.ScanRequest{Timestamp: timestamp, Span: state.Range.Span, IsReverse: isReverse})
+			require.NoError(t, err)
+			require.Len(t, response.Pairs, 1)
+			require.Equal(t, expected, response.Pairs[0].Value)
+		}
 	}
 	response, err := store.engine.Get(view, &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{key}, IsUnconfirmed: true})
 	require.NoError(t, err)

@@ -43,8 +43,8 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 			return nil, rejection
 		}
 		isValid := cursor.seek(key, request.Timestamp)
-		if isValid && cursor.record.isLock && view.FindCommit != nil {
-			if commitTimestamp := view.FindCommit(key, cursor.record.startTimestamp); commitTimestamp != 0 {
+		if isValid {
+			if commitTimestamp := cursor.record.findCommit(key, view.FindCommit); commitTimestamp != 0 {
 				cursor.record.isLock, cursor.timestamp = false, commitTimestamp
 			}
 		}

@@ -194,7 +194,7 @@ func (pass *collection) addExportedRows(writer *segment.Writer, startKey []byte,
 	delta, baseTimestamp := &deltaCursor{}, response.SafePoint-1
 	if !response.IsBaseOnly && response.SafePoint != safePoint {
 		span := &pb.Span{StartKey: startKey, EndKey: response.EndKey}
-		if delta, err = openDeltaCursor(pass.view.Reader, span, pass.getCompactionTimestamp(), false); err != nil {
+		if delta, err = openDeltaCursor(pass.view, span, pass.getCompactionTimestamp(), false); err != nil {
 			return err
 		}
 		defer delta.close()

@@ -87,7 +87,7 @@ type rowCursor struct {
 }
 
 func (engine *Engine) openRowCursor(view View, options rowCursorOptions) (*rowCursor, error) {
-	delta, err := openDeltaCursor(view.Reader, options.span, options.timestamp, options.pattern == segment.ReverseScan, options.laterTransactions...)
+	delta, err := openDeltaCursor(view, options.span, options.timestamp, options.pattern == segment.ReverseScan, options.laterTransactions...)
 	if err != nil {
 		return nil, err
 	}
