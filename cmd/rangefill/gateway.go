@@ -30,6 +30,5 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.RequiresTLS, "require-tls", false, "refuse SQL connections without TLS")
 	addByteSizeFlag(command, &options.MaxHeapBytes, "max-heap-bytes", "live memory above which large statements fail; the process may take twice as much (default: half of the available memory, at most 4GiB)")
 	command.Flags().IntVar(&options.MaxConnectionCount, "max-connections", 0, "SQL connections above which new ones are refused (default: one per 384KiB of --max-heap-bytes, at most 10000)")
-	command.Flags().BoolVar(&options.UsesParallelCommits, "parallel-commits", false, "replicate a row and its index entries at once, which saves an indexed write one Raft round")
 	return command
 }

@@ -52,9 +52,6 @@ type Options struct {
 	MaxHeapBytes uint64
 	// MaxConnectionCount includes the connections that have not authenticated. 0 = derived from MaxHeapBytes.
 	MaxConnectionCount int
-	// UsesParallelCommits lowers the p50 of indexed writes by about a quarter (journal/indexed-writes.md). It is off
-	// by default because index builds then miss the latency guard; turn it on where the median matters more than that tail.
-	UsesParallelCommits bool
 }
 
 // Run serves SQL on the node's listen address until ctx ends.
@@ -62,9 +59,6 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	redirectLibraryLogs()
 	cluster := sqltable.NewCluster(environment.Meta, environment.Config.LeaseTTL)
 	cluster.Leases.GatewayName = fmt.Sprintf("%s (%s)", environment.Config.Name, environment.Config.AdvertiseAddress)
-	if options.UsesParallelCommits {
-		cluster.Transactions.EnableStaging()
-	}
 	executor, err := sqlexec.NewExecutor(cluster, environment.RootPassword)
 	if err == nil {
 		err = applyLimits(&options, executor)

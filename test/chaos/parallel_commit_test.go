@@ -160,7 +160,7 @@ func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
 func TestRowOutlivesItsGatewayAndIndex(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
-	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1, environment: []string{"RANGEFILL_PARALLEL_COMMITS=true"}})
+	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
 	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
 	cluster.separatePairsIndex(t)

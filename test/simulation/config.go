@@ -43,7 +43,7 @@ type Workload struct {
 	ShardCount uint32
 	// IsBulkLoaded puts the first rows in base instead of delta.
 	IsBulkLoaded bool
-	// StagesCommits enables parallel commits.
+	// Unless StagesCommits is set, every response reports a busy store, for which gateways use no parallel commit.
 	StagesCommits bool
 	// CyclesIndexes changes an index continuously, beside transactions that span those changes. It requires BuildCount = 0.
 	CyclesIndexes bool
@@ -156,8 +156,7 @@ func NewConfig(seed uint64) Config {
 	config.WrongSuspicionProbability = chooseProbability(0, 0, 0.2)
 	config.LostResolveProbability = chooseProbability(0, 0.3)
 	config.ForwardProbability, config.AbandonmentProbability = chooseProbability(0, 0.8), chooseProbability(0, 0.3)
-	// Parallel commits are off by default, so most seeds run without them.
-	config.StagesCommits = seed%3 == 0
+	config.StagesCommits = seed%3 != 0
 	if config.MaxPayloadBytes > 1000 {
 		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
 	}

@@ -139,7 +139,9 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 	if err != nil {
 		return nil, err
 	}
-	return decodeMessage(encoded, &pb.KVResponse{}), nil
+	response := decodeMessage(encoded, &pb.KVResponse{})
+	response.IsStoreBusy = response.IsStoreBusy || !world.config.StagesCommits
+	return response, nil
 }
 
 // isOrphanedRequest makes some parallel commits orphans until they are forced. The gateway of such a transaction cannot resolve it, some of its

@@ -50,9 +50,6 @@ func (world *world) startGateway(node *nodeProcess) *gateway {
 		nodeProcess: node, leases: catalog.NewLeaseManager(catalog.New(node, node.metadata, node.meta), leaseTTL),
 		transactions: txn.NewClient(node.kv, node.metadata), tasks: concurrency.NewWaitGroup(node),
 	}
-	if world.config.StagesCommits {
-		started.transactions.EnableStaging()
-	}
 	started.transactions.SetLockOwners(started)
 	started.tasks.Go(func() { started.leases.Run(node.context) })
 	started.tasks.Go(func() { started.transactions.Run(node.context) })

@@ -19,7 +19,7 @@ type scenario struct {
 }
 
 func (scenario scenario) runSeed(config Config) Result {
-	config.Faults, config.FaultDuration, config.StagesCommits = scenario.faults, 4*time.Second, scenario.stagesCommits
+	config.Faults, config.FaultDuration, config.StagesCommits = scenario.faults, 4*time.Second, config.StagesCommits || scenario.stagesCommits
 	config.RowCount, config.MaxPayloadBytes, config.DuplicateCodeProbability = 60, min(config.MaxPayloadBytes, 300), 0
 	config.WorkerCount, config.BuildCount, config.Sizing.CheckpointRowLimit = 2, 1, 10
 	if scenario.adjust != nil {

@@ -26,7 +26,6 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/platform/faults"
 )
 
 const (
@@ -41,12 +40,11 @@ const (
 
 // Client starts transactions. It is safe for concurrent use; a process needs one.
 type Client struct {
-	kv               *kvclient.Client
-	metadata         metakv.Store
-	runtime          concurrency.Runtime
-	queues           *keyQueues
-	spares           spareTimestamps
-	isStagingEnabled bool
+	kv       *kvclient.Client
+	metadata metakv.Store
+	runtime  concurrency.Runtime
+	queues   *keyQueues
+	spares   spareTimestamps
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
@@ -68,7 +66,6 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 	return &Client{
 		kv: kv, metadata: metadata, runtime: runtime, active: map[*Transaction]uint64{},
 		queues: newKeyQueues(runtime), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
-		isStagingEnabled: faults.IsDisabled(faults.CommitRecord),
 	}
 }
 

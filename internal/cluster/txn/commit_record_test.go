@@ -11,7 +11,7 @@ import (
 )
 
 // TestOutcomeDoesNotDependOnIndex requires that a row is readable while the prewrite of its entry
-// is pending, and that the row alone records an acknowledged commit.
+// is pending, and that the row alone records an acknowledged commit that was not staged.
 func TestOutcomeDoesNotDependOnIndex(t *testing.T) {
 	meta := startCluster(t)
 	for name, isSerializable := range map[string]bool{"snapshot": false, "serializable": true} {

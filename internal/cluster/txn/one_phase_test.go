@@ -21,11 +21,17 @@ type interceptedTransport struct {
 	kvclient.Transport
 	intercept             atomic.Pointer[interceptor]
 	timestampRequestCount atomic.Int64
+	// Unless allowsStaging is set, every response reports a busy store.
+	allowsStaging atomic.Bool
 }
 
 func (transport *interceptedTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	send := func() (*pb.KVResponse, error) {
-		return transport.Transport.SendKV(context.WithoutCancel(ctx), storeID, request.CloneVT())
+		response, err := transport.Transport.SendKV(context.WithoutCancel(ctx), storeID, request.CloneVT())
+		if err == nil {
+			response.IsStoreBusy = !transport.allowsStaging.Load()
+		}
+		return response, err
 	}
 	if intercept := transport.intercept.Load(); intercept != nil {
 		return (*intercept)(request, send)
@@ -37,6 +43,8 @@ func (transport *interceptedTransport) GetTimestamp(ctx context.Context) (uint64
 	transport.timestampRequestCount.Add(1)
 	return transport.Transport.GetTimestamp(ctx)
 }
+
+func (transport *interceptedTransport) allowStaging() { transport.allowsStaging.Store(true) }
 
 // interceptOnce applies intercept to the next request that matches.
 func (transport *interceptedTransport) interceptOnce(isMatch func(*pb.KVRequest) bool, intercept interceptor) {
@@ -64,11 +72,11 @@ type onePhaseFixture struct {
 	writer    *fixture
 }
 
-func newOnePhaseFixture(base *fixture, adjustments ...func(*txn.Client)) *onePhaseFixture {
+func newOnePhaseFixture(base *fixture, adjustments ...func(*interceptedTransport)) *onePhaseFixture {
 	transport, writer := &interceptedTransport{Transport: kvclient.NewNetworkTransport(base.meta)}, *base
 	writer.client = txn.NewClient(kvclient.NewWithMeta(concurrency.System, transport, base.meta), base.meta.KV)
-	for _, adjustClient := range adjustments {
-		adjustClient(writer.client)
+	for _, adjustTransport := range adjustments {
+		adjustTransport(transport)
 	}
 	require.Eventually(base.t, func() (isCommitted bool) {
 		transport.interceptOnce(isOnePhase, func(_ *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
@@ -239,7 +247,7 @@ func testTimestampCount(t *testing.T, fixture *onePhaseFixture) {
 	} {
 		entryKeys := test.entryKeys
 		if test.isStaged {
-			fixture.writer.client.EnableStaging()
+			fixture.transport.allowStaging()
 		}
 		// A spare timestamp may have become too old.
 		require.Eventually(t, func() bool {

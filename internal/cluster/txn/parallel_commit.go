@@ -39,13 +39,9 @@ type staging struct {
 	hasOrdinaryLock, hasWaiter    atomic.Bool
 }
 
-// EnableStaging turns parallel commits on, before the first transaction. They save an indexed write about a quarter of its
-// latency, but its row then waits for a forced commit if both its gateway and its index fail (journal/indexed-writes.md).
-func (client *Client) EnableStaging() { client.isStagingEnabled = true }
-
 // canStage reports whether the transaction is small, and has all its rows among the keyCount keys of its first range.
 func (commit *committer) canStage(keyCount int) bool {
-	if !commit.transaction.client.isStagingEnabled || commit.hasStagingStalled || !commit.kv.Gate.IsEnabled(clusterversion.ParallelCommits) {
+	if commit.hasStagingStalled || !commit.kv.Gate.IsEnabled(clusterversion.ParallelCommits) {
 		return false
 	}
 	// An approver rolls the primary key back without a look at the other locks.

@@ -32,7 +32,7 @@ func TestParallelCommit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			run(t, newOnePhaseFixture(newFixture(t, meta), (*txn.Client).EnableStaging))
+			run(t, newOnePhaseFixture(newFixture(t, meta), (*interceptedTransport).allowStaging))
 		})
 	}
 }

@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-// A statement sets several timeouts of seconds, and ends within milliseconds. Their timers and their
+// A statement sets several long timeouts, and ends within milliseconds. Their timers and their
 // registration with the parent were 7% of a gateway's CPU time, so they start only when Done is called.
 
 const (
-	minLazyTimeout = time.Second
+	minLazyTimeout = 250 * time.Millisecond
 	// coarseTickInterval bounds the delay with which Receive notices the end of a context.
 	coarseTickInterval = 50 * time.Millisecond
 )
