@@ -105,3 +105,13 @@ After these fixes, the tester's histories on real processes had 14 forced commit
 
 If a gateway dies during a commit and a range of the index is unavailable, that commit's rows wait for about 16 s: the lock's expiry, 5 s of attempts, and the list's 8 s. Older snapshots then get
 1213 from the ranges of those keys. Each process that scans reads the list from etcd every 2 s.
+
+## Scans pass committed locks
+
+With B, a row keeps its lock for up to 100 ms after its commit. A scan that met it waited for a Raft round, and a build's scan recovered the transaction.
+Scans at the leader now use the table of announced commits, as point reads did.
+
+The table holds only outcomes that a gateway has already decided, and an outcome never changes. It is keyed by the start timestamp, which names one transaction. A scan therefore
+returns what it would after the resolve: the lock's value if the commit timestamp is at or below the read's (`known_commit_timestamp`), and otherwise the next older record. An evicted or
+lost entry leaves the lock blocking, and a duplicate announcement repeats the same outcome. A forced commit is never announced, so its `min_read_timestamp` cannot be bypassed. The garbage collector's sweep, compactions and
+checksums do not use the table, so the safe point still waits for the durable resolve.
