@@ -126,7 +126,7 @@ The disks allow at most 4x and 10x. These runs end before any range splits or co
 
 **A bad run.** With 1,000 connections for 80 s, the sharded rate swung between 500 and 2,550/s (mean 1,660), and writes waited up to 31 s, although none
 failed. Stores logged 49 stalled syncs, 32 of them on three stores. The probable cause is that a closed loop gathers its connections at the slowest range, whose
-backlog then exceeds the 2 s after which a store counts its disk as stalled. With 400 connections there were 7. Nothing bounds a backlog by the disk's speed.
+backlog then exceeds the 2 s after which a store counts its disk as stalled. With 400 connections there were 7. A [window of bytes](slow-disks.md#all-disks-are-slow) now bounds that backlog.
 
 ## Not built
 

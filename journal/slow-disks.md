@@ -41,3 +41,30 @@ noise, no loss is visible after the first 4 s. The table fitted in memory, so co
 |---|---|---|---|
 | cbbd12a with 212263d | 755 | 733 | 789 |
 | eaca21c | 756 | 876 | 874 |
+
+## All disks are slow
+
+With every disk limited to 2 MB/s and 1,000 closed-loop connections, goodput halved and writes waited over 25 s. Connections gather at one range, whose backlog then outlasts the
+1 s timeout of an attempt. Clients send the queued commands again, so the stores made 3.4 proposals per commit. Syncs of several MB then made them fall silent.
+
+```sh
+STORES=6 SHARDS=6 DISK_KB_PER_SECOND=2000 DURATION_SECONDS=70 test/scale/append.sh BINARY STATEMENTS '-connections 1000 -payload-bytes 3300 -window 10s'
+```
+
+Measured on a shared 32-core virtual machine, with the data in memory behind the injected limit. Fair service would give every write 1.9 s. Each figure is one run.
+
+| Variant | Lowest goodput of an interval, per second | Slowest write (s) | Proposals per commit |
+|---|---|---|---|
+| No change; the first two runs have intervals of 5 s | 180; 52; 490 | 25; 28; 4.7 | |
+| A: a sync of the database may take 15 s while those of the log finish | 167 | 29 | 3.4 |
+| A, and no hand-over from slow stores | 134 | 23 | 3.4 |
+| The same, and refuse prewrites while a follower lags by 100 entries | 182 | 23 | 1.5 |
+| B: refuse prewrites while the oldest proposal is over 300 ms old | 442 | 19 | |
+| A and B; the same without hand-over | 242; 418 | 47; 61 | 1.3 in the second |
+| **A window of bytes per range, and the oldest transaction first** | 499; 455 | 8.5; 13 | 1.1 |
+| The window and A | 494; 503 | 9.3; 7.4 | 1.1; 1.0 |
+
+The stalled syncs and the hand-overs were first taken for the cause, but were effects. B restores goodput and starves some writes, because admission after a random backoff is a lottery.
+The window grows while proposals commit within 300 ms, and shrinks otherwise. A prewrite waits up to 400 ms for it, ordered by start timestamp, so one that is refused regains its position.
+
+**Limits.** Each range has at least 64 KiB, so only the gateways' admission bounds a store with hundreds of busy ranges. With round trips above 300 ms, a range commits only that much per round trip, or one larger command.

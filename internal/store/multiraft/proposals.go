@@ -29,7 +29,7 @@ func (queue *requestQueue) isOverloaded(command *pb.DataCommand) bool {
 	backlogCount := max(uint64(len(queue.proposals)), queue.replica.log.Record.LastIndex-queue.replica.applied.Index)
 	switch command.GetCommand().(type) {
 	case *pb.DataCommand_Prewrite, *pb.DataCommand_ExtendLock:
-		return backlogCount >= MaxBacklogCount
+		return backlogCount+uint64(len(queue.window.throttled)) >= MaxBacklogCount
 	case *pb.DataCommand_Resolve, *pb.DataCommand_CheckTransaction:
 		return backlogCount >= 2*MaxBacklogCount
 	default:
@@ -61,6 +61,7 @@ func (queue *requestQueue) makeEntry(pending *Request) *raftpb.Entry {
 	pending.proposalID, pending.term = replica.core.allocateID(), replica.log.Record.Term
 	raftcommand.SetProposalID(pending.data, pending.proposalID)
 	queue.proposals = append(queue.proposals, pending)
+	queue.window.recordProposal(pending, replica.core.tick)
 	if pending.GetClass() == raftcommand.ClassAdmin {
 		replica.replication.sendCommitsEagerly()
 	}
@@ -107,6 +108,7 @@ func (queue *requestQueue) takeProposal(term, proposalID uint64) *Request {
 		queue.proposals[0] = nil
 		queue.proposals = queue.proposals[1:]
 		if first.proposalID == proposalID {
+			queue.window.recordCommit(first, queue.replica.core.tick)
 			return first
 		}
 		first.rejectRequest(queue.replica.makeNotLeaderError())

@@ -51,6 +51,9 @@ type Request struct {
 	// proposalID and term identify a proposal's log entry.
 	proposalID uint64
 	term       uint64
+	// These belong to the range's proposalWindow.
+	hasPassedWindow            bool
+	windowOffset, proposalTick uint64
 }
 
 // Result is the outcome of a Request.
@@ -110,13 +113,14 @@ type requestQueue struct {
 	parkedRequests []*Request
 	// proposals are in log order.
 	proposals      []*Request
+	window         proposalWindow
 	readRounds     []*readRound
 	watchers       []watcher
 	timestampCache *leaderCache
 }
 
 func (queue *requestQueue) hasRequests() bool {
-	return len(queue.parkedRequests)+len(queue.proposals)+len(queue.readRounds)+len(queue.watchers) > 0
+	return len(queue.parkedRequests)+len(queue.window.throttled)+len(queue.proposals)+len(queue.readRounds)+len(queue.watchers) > 0
 }
 
 // SubmitRequest starts a request, which ends within RequestTimeoutTicks of being passed to Raft.
@@ -152,10 +156,14 @@ func (replica *Replica) Watch(condition Condition, isCancelled func() bool, fini
 func (queue *requestQueue) advanceRequests() {
 	var entries []*raftpb.Entry
 	var reads []*Request
-	isBatchIncomplete := queue.isBatchIncomplete()
+	isBatchIncomplete := len(queue.window.throttled) == 0 && queue.isBatchIncomplete()
+	queue.releaseThrottled()
 	queue.parkedRequests = slices.DeleteFunc(queue.parkedRequests, func(pending *Request) bool {
 		if isBatchIncomplete && pending.Command != nil {
 			return false
+		}
+		if queue.throttleRequest(pending) {
+			return true
 		}
 		isReady, rejection := queue.admitRequest(pending)
 		switch {
@@ -250,6 +258,7 @@ func (queue *requestQueue) admitRequest(pending *Request) (isReady bool, rejecti
 func (queue *requestQueue) expireRequests() {
 	replica := queue.replica
 	tick := replica.core.tick
+	queue.window.expireThrottled(replica.RangeID, tick)
 	queue.readRounds = slices.DeleteFunc(queue.readRounds, func(round *readRound) bool {
 		if tick <= round.sentTick+RequestTimeoutTicks {
 			return false
@@ -295,6 +304,7 @@ func (queue *requestQueue) failRequests(rejection *pb.Error) {
 	for _, round := range queue.readRounds {
 		queue.parkedRequests = append(queue.parkedRequests, round.reads...)
 	}
+	queue.parkedRequests, queue.window.throttled = append(queue.parkedRequests, queue.window.throttled...), nil
 	for _, pending := range queue.parkedRequests {
 		pending.rejectRequest(rejection.CloneVT())
 	}

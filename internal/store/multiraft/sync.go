@@ -4,6 +4,7 @@ package multiraft
 // write-ahead log. Each has its own syncer, so that an append never waits for a sync of applied data.
 
 import (
+	"log/slog"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -100,7 +101,8 @@ func (core *Core) detectDiskStall() (isStalled bool) {
 	core.walSyncer.countWaitTick()
 	core.databaseSyncer.countWaitTick()
 	if isStalled = core.isSyncOverdue(); isStalled && !core.Status.IsDiskStalled.Swap(true) {
-		core.config.Logger.Warn("disk sync is stalled; the store stops serving until it completes")
+		core.config.Logger.Warn("disk sync is stalled; the store stops serving until it completes",
+			slog.Int("wal_sync_ticks", core.walSyncer.waitTickCount), slog.Int("database_sync_ticks", core.databaseSyncer.waitTickCount))
 		for _, replica := range core.tickingReplicas {
 			replica.requests.failRequests(core.MakeStallError())
 		}
