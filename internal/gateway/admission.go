@@ -4,8 +4,10 @@ package gateway
 // falls as concurrency rises. Excess statements wait here instead, where they cost nothing. See journal/overload.md.
 
 import (
+	"cmp"
 	"container/list"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -31,12 +33,14 @@ const (
 	creditsPerStatement = 4
 	creditsPerTick      = 2
 	// Once clients have kept leaving for minAbandonmentSpan, unlike those of a process that exits,
-	// waits are limited to a third of their mean timeout, and the
-	// target latency to an eighth. That ends sheddingDuration after the last departure.
-	minAbandonmentSpan  = 250 * time.Millisecond
+	// waits are limited to their mean timeout divided by waitLimitDivisor, and the
+	// target latency to half of that. That ends sheddingDuration after the last departure.
+	minAbandonmentSpan  = 150 * time.Millisecond
 	minAbandonmentCount = 8
+	waitLimitDivisor    = 12
 	minWaitLimit        = 25 * time.Millisecond
 	sheddingDuration    = 10 * time.Second
+	saturationDuration  = 500 * time.Millisecond
 )
 
 var (
@@ -60,7 +64,11 @@ type admissionQueue struct {
 	abandonmentCount                          int
 	meanClientTimeout                         time.Duration
 	firstAbandonmentUptime, sheddingEndUptime time.Duration
-	isShedding                                bool
+	// maxDelay is Options.MaxQueueDelay. While it causes rejections, it also limits the target latency.
+	maxDelay time.Duration
+	// saturationEndUptime is saturationDuration after the last rejection.
+	saturationEndUptime time.Duration
+	isShedding          bool
 }
 
 // ticket is a statement in an admissionQueue, whose mutex guards it.
@@ -75,8 +83,8 @@ type ticket struct {
 	result chan error
 }
 
-func newAdmissionQueue() *admissionQueue {
-	return &admissionQueue{slotCount: initialSlotCount, targetLatency: minTargetLatency}
+func newAdmissionQueue(maxDelay time.Duration) *admissionQueue {
+	return &admissionQueue{slotCount: initialSlotCount, targetLatency: minTargetLatency, maxDelay: maxDelay}
 }
 
 func (entry *ticket) moveTo(owner *list.List, now time.Duration) {
@@ -91,11 +99,15 @@ func (entry *ticket) moveTo(owner *list.List, now time.Duration) {
 	}
 }
 
-// addTicket must be followed by releaseSlot.
+// addTicket must be followed by releaseSlot. It returns nil if the queue is full.
 func (queue *admissionQueue) addTicket(now time.Duration) *ticket {
 	entry := &ticket{queue: queue}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	if queue.isFull(now) {
+		queue.recordRejection(now)
+		return nil
+	}
 	if queue.waiting.Len() == 0 && queue.findFreeSlot() {
 		entry.moveTo(&queue.running, now)
 	} else {
@@ -176,13 +188,31 @@ func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
 	}
 }
 
+func (queue *admissionQueue) getWaitLimit() time.Duration {
+	limit := cmp.Or(queue.maxDelay, math.MaxInt64)
+	if queue.isShedding {
+		return min(limit, max(queue.meanClientTimeout/waitLimitDivisor, minWaitLimit))
+	}
+	return limit
+}
+
+// isFull reports whether a further statement would probably be rejected after its wait, which costs more than a rejection now.
+func (queue *admissionQueue) isFull(now time.Duration) bool {
+	return now < queue.saturationEndUptime && queue.waiting.Len() >= int(queue.slotCount) && now-queue.waiting.Front().Value.(*ticket).startUptime > minWaitLimit
+}
+
+func (queue *admissionQueue) recordRejection(now time.Duration) {
+	queue.saturationEndUptime = now + saturationDuration
+	shedCount.Inc()
+}
+
 func (queue *admissionQueue) admitWaiters(now time.Duration) {
 	for queue.waiting.Len() > 0 {
 		switch oldest := queue.waiting.Front().Value.(*ticket); {
-		case queue.isShedding && now-oldest.startUptime > max(queue.meanClientTimeout/3, minWaitLimit):
+		case now-oldest.startUptime > queue.getWaitLimit():
 			oldest.moveTo(nil, now)
 			oldest.result <- errOverloaded
-			shedCount.Inc()
+			queue.recordRejection(now)
 		case queue.findFreeSlot():
 			oldest.moveTo(&queue.running, now)
 			oldest.result <- nil
@@ -214,10 +244,10 @@ func (queue *admissionQueue) isOverloaded() bool {
 	return queue.abandonmentCount >= minAbandonmentCount
 }
 
-func (queue *admissionQueue) hasWaiters() bool {
+func (queue *admissionQueue) isSaturated(now time.Duration) bool {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	return queue.waiting.Len() > 0
+	return queue.waiting.Len() > 0 || now < queue.saturationEndUptime
 }
 
 // handleTick expires slots and waits.
@@ -227,8 +257,9 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	queue.targetLatency = max(minTargetLatency, targetRoundTripCount*roundTrip)
 	if now > queue.sheddingEndUptime {
 		queue.abandonmentCount, queue.isShedding = 0, false
-	} else if queue.isShedding {
-		queue.targetLatency = min(queue.targetLatency, max(queue.meanClientTimeout/8, targetRoundTripCount*roundTrip, minWaitLimit))
+	}
+	if queue.isShedding || now < queue.saturationEndUptime {
+		queue.targetLatency = min(queue.targetLatency, max(queue.getWaitLimit()/2, targetRoundTripCount*roundTrip, minWaitLimit))
 	}
 	for queue.running.Len() > 0 {
 		oldest := queue.running.Front().Value.(*ticket)
@@ -246,6 +277,9 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 func (connection *connection) admitStatement(queue *admissionQueue, statement *sqlparse.Statement) error {
 	arrivalUptime := time.Duration(getUptime())
 	entry := queue.addTicket(arrivalUptime)
+	if entry == nil {
+		return connection.session.WaitForAdmission(connection.ctx, statement, func(context.Context) error { return errOverloaded })
+	}
 	connection.ticket.Store(entry)
 	if entry.result == nil {
 		return nil
@@ -261,7 +295,9 @@ func (connection *connection) admitStatement(queue *admissionQueue, statement *s
 }
 
 func (connection *connection) finishAdmission() {
-	connection.ticket.Swap(nil).releaseSlot(time.Duration(getUptime()))
+	if entry := connection.ticket.Swap(nil); entry != nil {
+		entry.releaseSlot(time.Duration(getUptime()))
+	}
 }
 
 // handleStall keeps the statements for an unavailable range from taking the slots of all others.

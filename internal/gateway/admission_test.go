@@ -8,7 +8,7 @@ import (
 )
 
 func fillQueue(waitingCount int) (queue *admissionQueue, running, waiting []*ticket) {
-	queue = newAdmissionQueue()
+	queue = newAdmissionQueue(0)
 	for range initialSlotCount + waitingCount {
 		running = append(running, queue.addTicket(0))
 	}
@@ -65,7 +65,7 @@ func TestWaitsAreLimitedOnlyWhileClientsTimeOut(t *testing.T) {
 	}
 	require.False(t, queue.isShedding, "simultaneous departures are no timeouts")
 	queue.recordAbandonment(minAbandonmentSpan, clientTimeout)
-	queue.handleTick(clientTimeout/4, 0)
+	queue.handleTick(clientTimeout/waitLimitDivisor, 0)
 	require.Empty(t, waiting[0].result)
 	queue.handleTick(clientTimeout*3/4, 0)
 	require.ErrorIs(t, waiting[0].waitForSlot(t.Context()), errOverloaded)

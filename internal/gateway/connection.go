@@ -79,9 +79,6 @@ func (connection *connection) serveClient() {
 		connection.closeSession()
 		connection.parsedMemory.ReleaseAll()
 	}()
-	if connection.admitLogin() != nil {
-		return
-	}
 	connection.logIn(func() (wire.Login, error) {
 		return connection.protocol.ReadLogin(connection.ctx, serverVersion, connection.id, connection.server.tlsConfig)
 	})

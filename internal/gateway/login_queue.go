@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
-	"slices"
+	"errors"
+	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -10,9 +13,10 @@ import (
 // Clients that have timed out all reconnect, and a login costs as much as several statements. Under
 // overload, logins therefore start at intervals. See journal/overload.md.
 const (
-	// While statements wait for admission, a further connection adds no goodput.
+	// While statements wait for admission or are rejected, a further connection adds no goodput.
 	saturatedLoginInterval = 50 * time.Millisecond
-	minLoginInterval       = 2 * time.Millisecond
+	// Otherwise logins of about 2 ms of CPU time take a tenth of each thread.
+	loginIntervalPerThread = 20 * time.Millisecond
 )
 
 // loginQueue serves the newest waiter first, whose client is the least likely to give up.
@@ -22,13 +26,15 @@ type loginQueue struct {
 	mutex sync.Mutex
 	// isPausing is set during an interval.
 	isPausing bool
-	waiters   []chan struct{}
+	// waiters holds a chan struct{} for each.
+	waiters list.List
 }
 
 func (queue *loginQueue) waitForTurn(ctx context.Context) error {
 	granted := make(chan struct{})
 	queue.mutex.Lock()
-	if queue.waiters = append(queue.waiters, granted); !queue.isPausing {
+	element := queue.waiters.PushBack(granted)
+	if !queue.isPausing {
 		queue.grantTurn()
 	}
 	queue.mutex.Unlock()
@@ -39,18 +45,16 @@ func (queue *loginQueue) waitForTurn(ctx context.Context) error {
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter chan struct{}) bool { return waiter == granted })
+	queue.waiters.Remove(element)
 	return ctx.Err()
 }
 
 // grantTurn requires mutex.
 func (queue *loginQueue) grantTurn() {
-	lastIndex := len(queue.waiters) - 1
-	if queue.isPausing = lastIndex >= 0; !queue.isPausing {
+	if queue.isPausing = queue.waiters.Len() > 0; !queue.isPausing {
 		return
 	}
-	close(queue.waiters[lastIndex])
-	queue.waiters = queue.waiters[:lastIndex]
+	close(queue.waiters.Remove(queue.waiters.Back()).(chan struct{}))
 	time.AfterFunc(queue.getInterval(), func() {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
@@ -59,20 +63,25 @@ func (queue *loginQueue) grantTurn() {
 }
 
 func (server *server) getLoginInterval() time.Duration {
-	if server.readQueue.hasWaiters() || server.writeQueue.hasWaiters() {
+	if now := time.Duration(getUptime()); server.readQueue.isSaturated(now) || server.writeQueue.isSaturated(now) {
 		return saturatedLoginInterval
 	}
-	return minLoginInterval
+	return loginIntervalPerThread / time.Duration(runtime.GOMAXPROCS(0))
 }
 
 // admitLogin precedes the greeting, so a client that leaves meanwhile has cost almost nothing.
-func (connection *connection) admitLogin() error {
-	server := connection.server
+func (server *server) admitLogin(socket net.Conn) error {
 	if !server.readQueue.isOverloaded() && !server.writeQueue.isOverloaded() {
 		return nil
 	}
-	// The watchdog cancels the wait if the client leaves.
-	connection.computingSince.Store(getUptime())
-	defer connection.computingSince.Store(0)
-	return server.logins.waitForTurn(connection.ctx)
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		// A client sends nothing before the greeting, so this waits until it leaves.
+		_, _ = socket.Read(make([]byte, 1))
+	}()
+	err := server.logins.waitForTurn(ctx)
+	_ = socket.SetReadDeadline(time.Now())
+	<-ctx.Done()
+	return errors.Join(err, socket.SetReadDeadline(time.Time{}))
 }

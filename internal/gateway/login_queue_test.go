@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,5 +28,20 @@ func TestLoginsStartAtIntervalsNewestFirst(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, [4]time.Duration{0, 2 * time.Second, time.Second, -1}, delays)
 		require.False(t, queue.isPausing)
+	})
+}
+
+func TestWaitingLoginEndsWithItsClientAndLeavesSocketUsable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overloaded := newServer(nil, Options{}, nil)
+		overloaded.writeQueue.abandonmentCount = minAbandonmentCount
+		socket, client := net.Pipe()
+		require.NoError(t, overloaded.admitLogin(socket))
+		go func() { _, _ = client.Write([]byte{1}) }()
+		_, err := socket.Read(make([]byte, 1))
+		require.NoError(t, err)
+		require.NoError(t, client.Close())
+		require.ErrorIs(t, overloaded.admitLogin(socket), context.Canceled)
+		require.Zero(t, overloaded.logins.waiters.Len())
 	})
 }

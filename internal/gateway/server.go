@@ -41,7 +41,7 @@ type server struct {
 func newServer(executor *sqlexec.Executor, options Options, certificates []tls.Certificate) *server {
 	created := &server{
 		executor: executor, options: options, cursorFiles: sqlmemory.Budget{LimitBytes: maxCursorFileBytes},
-		readQueue: newAdmissionQueue(), writeQueue: newAdmissionQueue(),
+		readQueue: newAdmissionQueue(options.MaxQueueDelay), writeQueue: newAdmissionQueue(options.MaxQueueDelay),
 		tlsConfig: &tls.Config{MinVersion: tls.VersionTLS12, Certificates: certificates},
 	}
 	created.logins.getInterval = created.getLoginInterval
@@ -58,6 +58,9 @@ func (server *server) serveSocket(socket net.Conn) {
 	}
 	connectionGauge.Inc()
 	defer connectionGauge.Dec()
+	if server.admitLogin(socket) != nil {
+		return
+	}
 	accepted := newConnection(server, socket)
 	defer accepted.cancel()
 	for isTaken := true; isTaken; {

@@ -18,3 +18,20 @@ func TestRejectionsDoNotProlongShedding(t *testing.T) {
 	require.False(t, queue.isShedding)
 	require.Equal(t, minTargetLatency, queue.targetLatency)
 }
+
+func TestMaxQueueDelayRejectsOnArrivalWhileSaturated(t *testing.T) {
+	const maxDelay = 200 * time.Millisecond
+	queue, _, waiting := fillQueue(1)
+	queue.maxDelay = maxDelay
+	for range initialSlotCount {
+		require.NotNil(t, queue.addTicket(maxDelay/2))
+	}
+	queue.handleTick(maxDelay, 0)
+	require.Empty(t, waiting[0].result)
+	now := maxDelay + time.Millisecond
+	queue.handleTick(now, 0)
+	require.ErrorIs(t, waiting[0].waitForSlot(t.Context()), errOverloaded)
+	require.Nil(t, queue.addTicket(now))
+	queue.running.Front().Value.(*ticket).releaseSlot(now)
+	require.NotNil(t, queue.addTicket(now), "the queue has room again")
+}

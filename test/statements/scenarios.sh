@@ -61,6 +61,16 @@ run_timeouts() {
   send_load -rates 15000,15000,15000,15000,1000,1000 -connections 4000 -timeout 1s -phase 3s -window 3s
 }
 
+# The nodes get NODE_CORES, and the client the cores of this script.
+run_overload() {
+  GOMAXPROCS=2 start_cluster 3 4 1000000 100
+  create_index
+  pin_nodes '' "${NODE_CORES:-0-3}"
+  local capacity=$(send_load -connections 500 -phase 8s -window 4s | tee /dev/stderr | sed -nE '$s/.*goodput=([0-9]+).*/\1/p')
+  local low=$((capacity / 2)) high=$((3 * capacity))
+  send_load -rates $low,$high,$high,$high,$low -connections "${CONNECTIONS:-16000}" -timeout 1s -phase 5s -window 1s
+}
+
 run_burst() {
   GOMAXPROCS=2 start_cluster 3 16 1000000 100
   create_index
