@@ -70,6 +70,26 @@ Reading the start sequence for what happens otherwise gave five histories in whi
 
 A lease from meta would have been one rule instead of five, but it needs a bound on pauses, and it stops every store during an outage of meta.
 
+## An operator's confirmation
+
+No rule at a restart can tell a disk after a power loss from a recent copy. If a site lost power and one machine stayed down, the only remedy was to give that machine's disk up,
+which takes the same risk and also discards a good copy. `cluster confirm-disk` states instead that a disk has not been restored since the cluster was last healthy.
+
+**Argument.** Raft needs a replica to remember what it has synced. That fails only through a restore, which the operator excludes, or through damage, which the node looks for. A confirmed node then restarts as in plain Raft.
+
+| Hazard | Rule |
+|---|---|
+| A later copy of the disk contains the confirmation. | It is in shared memory, and the next start consumes it. |
+| The operator cannot know of a damaged log, or is wrong. | A start that finds damage, missing syncs or another last process ignores it (`sign_of_loss`). So does a meta node whose files are a copy, or are behind its shared memory. |
+| The store has usually restarted already, which marked its replicas and erased that evidence. | A replica's mark says whether every restart since it was set was without such a sign, and only then is cleared (`earlier_sign_of_loss`). That is store id 0 in its list of fences, which has exactly this lifetime. |
+| A store that may have forgotten a whole replica makes a new one wait too. | The identity says whether any start ever found a sign. If none did, a confirmation completes the history. |
+
+The first version lacked the last rule, and builds stalled in the scenario `power_loss_beside_dead_store`. In `confirmation_after_disk_loss`, the operator confirms damaged disks; it fails without either safeguard.
+The simulation has no etcd, so only `TestConfirmedDisksServeAfterPowerFailureOfSite` covers meta.
+
+**Remaining risk.** Damage to the last synced frame together with a power loss passes for a torn write. A write is then lost if only that disk and the absent one had it.
+A disk that once showed a loss, or that restarted without a proof under 3983302, gets no complete history, so ranges that it creates late still wait.
+
 ## What is still assumed
 
 - Shared memory is trusted without the check on meta. That is wrong only if the disk served on another machine, a

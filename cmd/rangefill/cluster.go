@@ -24,7 +24,7 @@ func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterEventsCommand(), newClusterStopCommand(), newAddNodeCommand(),
 		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newWaitUntilStoppableCommand(),
-		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newDeleteOrphanedDataCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
+		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newDeleteOrphanedDataCommand(), newConfirmDiskCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
 }
 
 // addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.

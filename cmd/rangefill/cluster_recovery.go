@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/meta"
 	"rangefill/internal/operator/admin"
@@ -127,6 +128,32 @@ The stores keep such data after 'rangefill cluster accept-old-meta'. With --acce
 		return err
 	})
 	command.Flags().BoolVar(&isLossAccepted, "accept-data-loss", false, "delete the keyspaces for good")
+	return command
+}
+
+func newConfirmDiskCommand() *cobra.Command {
+	var dataDirectory string
+	command := &cobra.Command{
+		Use:   "confirm-disk --data-dir DIR",
+		Short: "State that a stopped node's disk is no copy, so that it need not wait for an absent peer",
+		Long: `After a power failure, a store or a meta node cannot tell its disk from a recent copy, and waits for all its peers.
+If one stays absent, stop each waiting node, run this on its machine as its user, and start it again.
+A majority then serves, and the absent node can still return.
+
+The confirmation covers one start before the next reboot. A node that finds its disk to be old or damaged ignores it.
+Do not use this if the disk may have been restored since the cluster was last healthy: acknowledged writes could be lost.`,
+		Example: "  rangefill cluster confirm-disk --data-dir /tmp/shop/data/store-1",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := node.ConfirmDisk(dataDirectory); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), "The disk is confirmed. Start its node now.")
+			return err
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "data directory of the store or meta node")
+	requireFlags(command, "data-dir")
 	return command
 }
 

@@ -106,6 +106,8 @@ func (host processHost) MapSyncRecord(clusterID string, storeID uint64) *identit
 	return record
 }
 
+func (host processHost) TakeDiskConfirmation() bool { return host.Config.TakeDiskConfirmation() }
+
 func (host processHost) NewTransport() Transport {
 	return polledTransport{rafttransport.New(host.Meta, host.Credentials), host.Logger}
 }

@@ -22,6 +22,7 @@ const (
 func (store *storeNode) registerDisk(ctx context.Context) (err error) {
 	store.identity, err = identity.Open(ctx, identity.Config{
 		Runtime: store.runtime, ProcessID: store.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.Host.MapSyncRecord,
+		IsDiskConfirmed: store.Host.TakeDiskConfirmation(), Gate: store.Meta.Gate,
 		WAL: raftlog.WALConfig{
 			SyncDB: store.Host.SyncDatabase,
 			FS:     store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime, MaxFileBytes: store.WALFileBytes,

@@ -86,6 +86,8 @@ type Host interface {
 	SyncDatabase(db *pebble.DB) error
 	// MapSyncRecord is identity.Config.MapSyncRecord.
 	MapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord
+	// TakeDiskConfirmation is as in node.Config.
+	TakeDiskConfirmation() bool
 	NewTransport() Transport
 	// Serve accepts requests until ctx ends, and returns once their handlers have.
 	Serve(ctx context.Context, services Services) error

@@ -102,6 +102,39 @@ func TestStoreServesAfterRestartBesideDeadZone(t *testing.T) {
 	})
 }
 
+// The machine of store-3 and meta-3 does not boot after the power failure, and returns later.
+func TestConfirmedDisksServeAfterPowerFailureOfSite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 2})
+	cluster.executeIdempotent("UPDATE shop.orders SET amount_cents = -7")
+	var restarts []func()
+	for _, name := range []string{"store-3", "meta-3", "store-1", "store-2", "meta-1", "meta-2"} {
+		restarts = append(restarts, cluster.controllers[name].kill(true))
+	}
+	confirmDisk := func(name string) string {
+		output, _ := exec.Command(getBinaryPath(t), "cluster", "confirm-disk", "--data-dir", cluster.controllers[name].DataDirectory).CombinedOutput()
+		return string(output)
+	}
+	for _, name := range []string{"meta-1", "meta-2", "store-1"} {
+		require.Contains(t, confirmDisk(name), "is confirmed")
+	}
+	combineFunctions(restarts[2:])()
+	cluster.waitUntil("the status names the command", func(ctx context.Context) error {
+		output, _ := cluster.makeCommand(ctx, "cluster", "status").CombinedOutput()
+		return expectTrue(bytes.Contains(output, []byte("store-2 has restarted")) && bytes.Contains(output, []byte("confirm-disk")), "%s", output)
+	})
+	require.Contains(t, confirmDisk("store-2"), "stop its node first")
+	restart := cluster.controllers["store-2"].stopCleanly()
+	require.Contains(t, confirmDisk("store-2"), "is confirmed")
+	restart()
+	cluster.executeIdempotent("UPDATE shop.orders SET amount_cents = -8 WHERE amount_cents = -7")
+	combineFunctions(restarts[:2])()
+	lines, err := cluster.openSession(0, false).QueryLines(cluster.ctx, "SELECT COUNT(*) FROM shop.orders WHERE amount_cents = -8")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1000"}, lines)
+	cluster.waitUntil("all replicas are equal", func(ctx context.Context) error { return cluster.makeCommand(ctx, "range", "check").Run() })
+}
+
 func runRestartBesideDeadNodes(t *testing.T, options clusterOptions, deadNames []string, injectFailures func(store *nodeController, killNodes func()) (restart func())) {
 	options.workerFlags = []string{"--checkpoint-rows=2000"}
 	cluster := startCluster(t, options)

@@ -99,6 +99,8 @@ type Faults struct {
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so
 	// every restart has a proof, and every range must stay available without an operator.
 	HasDeadStore bool
+	// ConfirmsDisks makes the operator confirm disks, at the latest after the faults. HasDeadStore then allows power losses.
+	ConfirmsDisks bool
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.

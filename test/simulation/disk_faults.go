@@ -20,7 +20,7 @@ const (
 )
 
 func (world *world) restoreDiskCopy(target *storeMachine) {
-	target.disk = target.diskCopy
+	target.disk, target.wasRestored = target.diskCopy, true
 	world.statistics.OldDiskCount++
 	world.logger.Debug("fault", "kind", "old disk", "target", target.name)
 }
@@ -41,9 +41,11 @@ func (world *world) damageDisk(target *storeMachine) {
 		if kind = "old " + directory; old != nil && parent != nil {
 			parent.children[path.Base(directory)] = old
 			parent.syncChanges()
+			target.wasRestored = true
 			world.statistics.OldDiskCount++
 		}
 	default:
+		target.wasDamaged = true
 		if directory := target.disk.findInode(walDirectory); directory != nil {
 			for _, name := range slices.Sorted(maps.Keys(directory.children)) {
 				// The last frames matter most, since no other file holds their entries yet.

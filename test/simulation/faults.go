@@ -24,7 +24,15 @@ func (world *world) drawScaledDuration(limit time.Duration) time.Duration {
 
 func (world *world) startFaults() {
 	world.areFaultsActive, world.preemptionProbability = true, world.config.PreemptionProbability
-	world.mayLoseRuns = world.config.LossProbability+world.config.LongDelayProbability > 0
+	world.mayLoseRuns = world.config.LossProbability+world.config.LongDelayProbability > 0 || world.config.ConfirmsDisks
+	if world.config.ConfirmsDisks {
+		world.healAfter(time.Hour, "unconfirmed disks", "stores", func() {
+			for _, target := range world.stores {
+				target.crashProcess(false)
+				target.startIfAllowed()
+			}
+		})
+	}
 	if world.config.HasDeadStore {
 		world.injectAfter(world.drawDuration(0, world.config.FaultDuration), func() {
 			dead := world.stores[len(world.stores)-1]

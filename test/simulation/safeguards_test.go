@@ -61,6 +61,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.UnstagedApproval:         "forwarded_writes",
 		faults.GroupApproval:            "forwarded_writes",
 		faults.ApprovalWithdrawal:       "forwarded_writes",
+		faults.SignOfLoss:               "confirmation_after_disk_loss",
+		faults.EarlierSignOfLoss:        "confirmation_after_disk_loss",
 		faults.OldDiskCheck:             "disk_loss",
 		faults.LogDamageCheck:           "disk_loss",
 		faults.HeartbeatLogCheck:        "divergent_log",

@@ -263,6 +263,17 @@ var scenarios = map[string]scenario{
 		faults:    Faults{HasDeadStore: true, FaultInterval: 500 * time.Millisecond, StoreWeight: 1, ChurnInterval: 200 * time.Millisecond},
 		getCounts: func(total Statistics) []int { return []int{total.RestartCount} },
 	},
+	"power_loss_beside_dead_store": {
+		faults:    Faults{HasDeadStore: true, ConfirmsDisks: true, FaultInterval: 400 * time.Millisecond, StoreWeight: 1, ChurnInterval: 200 * time.Millisecond},
+		getCounts: func(total Statistics) []int { return []int{total.TornWriteCount} },
+	},
+	"confirmation_after_disk_loss": {
+		faults: Faults{ConfirmsDisks: true, FaultInterval: 200 * time.Millisecond, DiskLossWeight: 1},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration, config.SessionCount, config.StatementInterval = 3, 7*time.Second, 16, 700*time.Millisecond
+		},
+		getCounts: func(total Statistics) []int { return []int{total.FlippedBitCount} },
+	},
 	"disk_loss_beside_lost_store": {
 		faults: Faults{FaultInterval: 150 * time.Millisecond, DiskLossWeight: 10, StoreWeight: 1},
 		adjust: func(config *Config) {

@@ -32,6 +32,8 @@ type storeMachine struct {
 	syncRecords map[uint64]*identity.SyncRecord
 	// diskCopy is nil, or an earlier state of the disk.
 	diskCopy *fileSystem
+	// These say what has happened to the disk in the whole run.
+	wasRestored, wasDamaged, hasLostPower bool
 	// The counts of active faults.
 	stallCount, fullCount int
 }
@@ -39,8 +41,9 @@ type storeMachine struct {
 // storeProcess implements store.Host.
 type storeProcess struct {
 	*nodeProcess
-	syncRecords map[uint64]*identity.SyncRecord
-	waitForSync func()
+	syncRecords     map[uint64]*identity.SyncRecord
+	waitForSync     func()
+	isDiskConfirmed bool
 	// db and services are valid while the process's listener is open.
 	db       *pebble.DB
 	services store.Services
@@ -62,7 +65,7 @@ func (world *world) runStore(index int, process *nodeProcess) {
 		Options: store.Options{CacheBytes: 8 << 20}, Thresholds: world.config.Thresholds,
 		Node:   node.Config{Name: process.name, AdvertiseAddress: process.name, DataDirectory: dataDirectory},
 		Logger: process.logger, Meta: process.meta, KV: process.kv, FS: machine.disk,
-		Host: &storeProcess{nodeProcess: process, syncRecords: machine.syncRecords, waitForSync: machine.disk.waitForSync},
+		Host: &storeProcess{nodeProcess: process, syncRecords: machine.syncRecords, waitForSync: machine.disk.waitForSync, isDiskConfirmed: machine.drawConfirmation()},
 	})
 	if err != nil && !process.isCrashed {
 		world.reportViolation("%s has exited: %v", process.name, err)
@@ -100,6 +103,15 @@ func (process *storeProcess) MapSyncRecord(_ string, storeID uint64) *identity.S
 	}
 	return process.syncRecords[storeID]
 }
+
+// drawConfirmation models an operator who knows of restores but not of damage. It leaves out damage
+// together with a power loss, which can pass for a torn write.
+func (machine *storeMachine) drawConfirmation() bool {
+	world := machine.world
+	return world.config.ConfirmsDisks && !machine.wasRestored && (!machine.wasDamaged || !machine.hasLostPower) && !world.drawFault(0.4)
+}
+
+func (process *storeProcess) TakeDiskConfirmation() bool { return process.isDiskConfirmed }
 
 func (process *storeProcess) NewTransport() store.Transport {
 	return &raftTransport{nodeProcess: process.nodeProcess}
@@ -169,6 +181,7 @@ func (machine *storeMachine) crashProcess(isPowerLoss bool) {
 	}
 	machine.disk, machine.syncRecords = machine.disk.copyFiles(), syncRecords
 	if isPowerLoss {
+		machine.hasLostPower = true
 		clear(syncRecords)
 		world.statistics.TornWriteCount += machine.disk.loseUnsyncedWrites(world.random)
 	}

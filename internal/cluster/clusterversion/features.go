@@ -25,6 +25,9 @@ var ShardedKeys = Feature{Name: "a sharded key", MinVersion: 6}
 // EarlyLockExpiry is pb.CheckTransactionRequest.IsOwnerSuspected.
 var EarlyLockExpiry = Feature{Name: "the early expiry of a failed gateway's locks", MinVersion: 6}
 
+// DiskConfirmation is pb.StoreIdentity.HasNoSignOfLoss.
+var DiskConfirmation = Feature{Name: "a confirmation that covers a disk's earlier restarts", MinVersion: 6}
+
 // CommitApproval is pb.ForwardRequest.NeedsApproval.
 var CommitApproval = Feature{Name: "the approval of a forwarded statement's commit", MinVersion: 6}
 

@@ -127,6 +127,7 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 	case !isUnavailable:
 	case len(downStores) == 1 && slices.Contains(awaitedStoreIDs, downStores[0].StoreId):
 		if store := downStores[0]; store.Refusal.Cause == "" {
+			result.addFinding("", "if it stays down, see `rangefill cluster confirm-disk --help`")
 			result.addFinding("", fmt.Sprintf("if it is gone for good, `rangefill cluster remove-node %s` accepts the loss of any write that only it held", store.FormatName()))
 		}
 	case !slices.ContainsFunc(downStores, func(store *storeView) bool { return store.Refusal == registry.OldMetaRefusal }):

@@ -87,7 +87,7 @@ func decideAdmission(local localState, peers []peerStatus, peerCount int) (actio
 		return actionWait, "a majority of the members must answer"
 	case !haveAllAnswered:
 		return actionWait, fmt.Sprintf("after a reboot or a restore, every other member must confirm that this disk (term=%d, last_log_index=%d) is current; "+
-			"start them, on an empty data directory if one has lost its own", local.LogEnd.Term, local.LogEnd.Index)
+			"start them, on an empty data directory if one has lost its own, or see `rangefill cluster confirm-disk --help`", local.LogEnd.Term, local.LogEnd.Index)
 	case !isNextToStart(local, peers):
 		return actionWait, "the members with the most recent logs elect a leader first"
 	default:

@@ -67,6 +67,8 @@ type Config struct {
 	IsHistoryAdmitted func() bool
 	// IsRejoinRequested lets a removed member join as a new one.
 	IsRejoinRequested bool
+	// IsDiskConfirmed means that an operator has stated that the disk is no copy.
+	IsDiskConfirmed bool
 	// ReportProblem receives the reason why the member cannot take part, and "" once it can.
 	ReportProblem func(problem string)
 }

@@ -59,9 +59,12 @@ func (member *Member) mapProgressRecord() (record progressRecord, unmap func()) 
 // isReachedBy reports whether the disk has everything that the recorded process may have acknowledged.
 func (record progressRecord) isReachedBy(current identity, log logPosition, vote uint64) bool {
 	runID := current.findRunID(current.Sequence)
-	return runID != 0 && (runID == record.counters[runIDCounter].Load() || runID == record.counters[nextRunIDCounter].Load()) &&
-		current.Sequence >= record.counters[sequenceCounter].Load() && vote >= record.terms[voteCounter].Load() &&
-		cmp.Or(cmp.Compare(log.Term, record.terms[logTermCounter].Load()), cmp.Compare(log.Index, record.counters[logIndexCounter].Load())) >= 0
+	return runID != 0 && (runID == record.counters[runIDCounter].Load() || runID == record.counters[nextRunIDCounter].Load()) && !record.isAheadOf(current, log, vote)
+}
+
+func (record progressRecord) isAheadOf(current identity, log logPosition, vote uint64) bool {
+	return current.Sequence < record.counters[sequenceCounter].Load() || vote < record.terms[voteCounter].Load() ||
+		cmp.Or(cmp.Compare(log.Term, record.terms[logTermCounter].Load()), cmp.Compare(log.Index, record.counters[logIndexCounter].Load())) < 0
 }
 
 // encodeVote returns a number that rises with each term, and with the vote in it. It is 0 for an empty state.

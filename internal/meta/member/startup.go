@@ -41,7 +41,12 @@ func (member *Member) loadLocalState(progress progressRecord) (local localState,
 		local.lastLogIndex = math.MaxUint64
 	} else {
 		local.LogEnd, local.lastLogIndex = logEnd, logEnd.Index
-		local.IsProvedCurrent = !member.identity.isCopy() && progress.isReachedBy(member.identity.getIdentity(), logEnd, vote)
+		current := member.identity.getIdentity()
+		local.IsProvedCurrent = !member.identity.isCopy() &&
+			(progress.isReachedBy(current, logEnd, vote) || member.config.IsDiskConfirmed && !progress.isAheadOf(current, logEnd, vote))
+		if member.config.IsDiskConfirmed && !local.IsProvedCurrent {
+			member.config.Logger.Warn("the data directory is a copy, so its confirmation is ignored")
+		}
 		if local.IsProvedCurrent {
 			// The previous process may have died between a write and its record.
 			progress.recordLog(logEnd, vote)

@@ -52,6 +52,9 @@ const (
 	GroupApproval Safeguard = "group_approval"
 	// Without ApprovalWithdrawal, a member that leaves its group in Commit is still asked to approve the group's commit.
 	ApprovalWithdrawal Safeguard = "approval_withdrawal"
+	// Without these, an operator's confirmation overrides the damage that this start, or an earlier one, has found.
+	SignOfLoss        Safeguard = "sign_of_loss"
+	EarlierSignOfLoss Safeguard = "earlier_sign_of_loss"
 	// ShardedGap: an insert into one shard of a gap validates all its shards.
 	ShardedGap Safeguard = "sharded_gap"
 	// These eight belong to transactions that span an index change.

@@ -1868,8 +1868,10 @@ type StoreIdentity struct {
 	IsHistoryComplete bool `protobuf:"varint,7,opt,name=is_history_complete,json=isHistoryComplete,proto3" json:"is_history_complete,omitempty"`
 	// The process sends these peers nothing until meta has persisted a later disk_sequence.
 	FencedStoreIds []uint64 `protobuf:"varint,8,rep,packed,name=fenced_store_ids,json=fencedStoreIds,proto3" json:"fenced_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No start of the store has found the disk to be old or damaged.
+	HasNoSignOfLoss bool `protobuf:"varint,9,opt,name=has_no_sign_of_loss,json=hasNoSignOfLoss,proto3" json:"has_no_sign_of_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreIdentity) Reset() {
@@ -1956,6 +1958,13 @@ func (x *StoreIdentity) GetFencedStoreIds() []uint64 {
 		return x.FencedStoreIds
 	}
 	return nil
+}
+
+func (x *StoreIdentity) GetHasNoSignOfLoss() bool {
+	if x != nil {
+		return x.HasNoSignOfLoss
+	}
+	return false
 }
 
 type SnapshotHeader struct {
@@ -2344,7 +2353,7 @@ const file_replication_proto_rawDesc = "" +
 	"\rrecent_splits\x18\x04 \x03(\v2\x18.rangefill.EntryPositionR\frecentSplits\"`\n" +
 	"\fRetainedSpan\x12+\n" +
 	"\x05state\x18\x01 \x01(\v2\x15.rangefill.RangeStateR\x05state\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"\xc9\x02\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"\xf7\x02\n" +
 	"\rStoreIdentity\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -2355,7 +2364,8 @@ const file_replication_proto_rawDesc = "" +
 	"process_id\x18\x05 \x01(\x06R\tprocessId\x12\"\n" +
 	"\ris_clean_stop\x18\x06 \x01(\bR\visCleanStop\x12.\n" +
 	"\x13is_history_complete\x18\a \x01(\bR\x11isHistoryComplete\x12(\n" +
-	"\x10fenced_store_ids\x18\b \x03(\x04R\x0efencedStoreIds\"\xe1\x01\n" +
+	"\x10fenced_store_ids\x18\b \x03(\x04R\x0efencedStoreIds\x12,\n" +
+	"\x13has_no_sign_of_loss\x18\t \x01(\bR\x0fhasNoSignOfLoss\"\xe1\x01\n" +
 	"\x0eSnapshotHeader\x12\x1e\n" +
 	"\vto_store_id\x18\x01 \x01(\x04R\ttoStoreId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x14\n" +

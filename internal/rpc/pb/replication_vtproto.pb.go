@@ -628,6 +628,7 @@ func (m *StoreIdentity) CloneVT() *StoreIdentity {
 	r.ProcessId = m.ProcessId
 	r.IsCleanStop = m.IsCleanStop
 	r.IsHistoryComplete = m.IsHistoryComplete
+	r.HasNoSignOfLoss = m.HasNoSignOfLoss
 	if rhs := m.FencedStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1823,6 +1824,9 @@ func (this *StoreIdentity) EqualVT(that *StoreIdentity) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasNoSignOfLoss != that.HasNoSignOfLoss {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3520,6 +3524,16 @@ func (m *StoreIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasNoSignOfLoss {
+		i--
+		if m.HasNoSignOfLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.FencedStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.FencedStoreIds {
@@ -4530,6 +4544,9 @@ func (m *StoreIdentity) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasNoSignOfLoss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8657,6 +8674,26 @@ func (m *StoreIdentity) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencedStoreIds", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoSignOfLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoSignOfLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
@@ -35,8 +36,11 @@ var ErrSuperseded = errors.New("another process has registered a copy of the dis
 // Config holds the dependencies of an Identity.
 type Config struct {
 	Runtime concurrency.Runtime
+	Gate    *clusterversion.Gate
 	// ProcessID must differ from that of every earlier Open of the disk.
 	ProcessID uint64
+	// IsDiskConfirmed means that an operator has stated that the disk is no copy.
+	IsDiskConfirmed bool
 	// WAL configures the write-ahead log that Open opens. Its DB holds the identity.
 	WAL raftlog.WALConfig
 	// Register completes a request with the node's name and address, and repeats it while meta refuses it.
@@ -61,6 +65,8 @@ type Identity struct {
 	takeovers  *pb.Takeovers
 	// keyspaceIDs and droppedKeyspaceIDs describe the disk at the start.
 	keyspaceIDs, droppedKeyspaceIDs []uint32
+	// isLossFieldEnabled means that an earlier process has found clusterversion.DiskConfirmation enabled.
+	isLossFieldEnabled bool
 	// ownsSyncRecord is false while syncRecord describes an earlier process.
 	ownsSyncRecord  atomic.Bool
 	durableSequence atomic.Uint64
@@ -99,6 +105,11 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	identity.StoreID, identity.clusterID = response.StoreId, response.ClusterId
 	identity.syncRecord = config.MapSyncRecord(response.ClusterId, response.StoreId)
 	identity.Proof = findProof(stored, response.DiskRecency, identity.WAL, identity.syncRecord)
+	// The gate may not have learned the cluster version yet.
+	identity.isLossFieldEnabled = stored.HasNoSignOfLoss
+	if config.IsDiskConfirmed {
+		identity.Proof.applyConfirmation()
+	}
 	identity.Fences = newFences(config.Runtime, stored.FencedStoreIds, len(identity.Proof.FencedStoreIDs) > 0)
 	identity.durableSequence.Store(max(stored.DiskSequence, response.MinDiskSequence))
 	identity.metaPosition.Store(response.MetaPosition)
@@ -203,7 +214,8 @@ func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop b
 	if err := writeMessage(identity.config.WAL.DB, raftlog.MakeIdentityKey(), &pb.StoreIdentity{
 		StoreId: identity.StoreID, ClusterId: identity.clusterID, DiskSequence: sequence, MetaPosition: metaPosition,
 		ProcessId: identity.config.ProcessID, IsCleanStop: isCleanStop, IsHistoryComplete: identity.Proof.IsHistoryComplete,
-		FencedStoreIds: fencedStoreIDs,
+		FencedStoreIds:  fencedStoreIDs,
+		HasNoSignOfLoss: identity.Proof.HasNeverShownLoss && (identity.isLossFieldEnabled || identity.config.Gate.IsEnabled(clusterversion.DiskConfirmation)),
 	}); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
@@ -38,6 +39,7 @@ func startProcess(t *testing.T, disk *vfs.MemFS, record *SyncRecord, recency pb.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	identity, err := Open(t.Context(), Config{
+		Gate:    clusterversion.NewGate(clusterversion.Current),
 		Runtime: concurrency.System, ProcessID: concurrency.System.Uint64(),
 		WAL: raftlog.WALConfig{FS: disk, Directory: "wal", DB: db, Random: concurrency.System},
 		Register: func(context.Context, *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {

@@ -20,18 +20,18 @@ func findProof(stored *pb.StoreIdentity, recency pb.DiskRecency, wal *raftlog.WA
 	if faults.IsDisabled(faults.LogDamageCheck) {
 		recordCounts.FrameCount = 0
 	}
-	proof := Proof{RestartProof: multiraft.RestartProof{FencedStoreIDs: stored.FencedStoreIds}}
+	proof := Proof{RestartProof: multiraft.RestartProof{FencedStoreIDs: stored.FencedStoreIds, HasNoSignOfLoss: true}}
 	switch {
 	case stored.StoreId == 0:
-		return Proof{RestartProof: multiraft.RestartProof{IsStateComplete: true, IsHistoryComplete: true}, Reason: "the disk is new"}
+		return Proof{RestartProof: multiraft.RestartProof{IsStateComplete: true, IsHistoryComplete: true, HasNoSignOfLoss: true, HasNeverShownLoss: true}, Reason: "the disk is new"}
 	case wal.GetDamage() != nil:
 		return Proof{Reason: "the write-ahead log is damaged"}
 	case recency == pb.DiskRecency_DISK_RECENCY_UNKNOWN || hasRecord && !record.matchesProcess(stored.ProcessId):
 		return Proof{Reason: "the disk does not name the store's last process"}
 	case recency == pb.DiskRecency_DISK_RECENCY_LAST_RECORDED && !hasRecord:
-		return Proof{Reason: "meta has restarted since the store last ran, so both may be copies"}
+		proof.FencedStoreIDs, proof.Reason = nil, "meta has restarted since the store last ran, so both may be copies"
 	case hasRecord && (counts.FrameCount < recordCounts.FrameCount || counts.DatabaseSyncCount < recordCounts.DatabaseSyncCount):
-		proof.Reason = "the disk lacks writes that the last process has synced"
+		proof.HasNoSignOfLoss, proof.Reason = false, "the disk lacks writes that the last process has synced"
 	case hasRecord:
 		proof.IsStateComplete, proof.Reason = true, "the disk holds every sync that shared memory has counted"
 	case stored.IsCleanStop:
@@ -40,5 +40,16 @@ func findProof(stored *pb.StoreIdentity, recency pb.DiskRecency, wal *raftlog.WA
 		proof.Reason = "the last process has not stopped cleanly, and shared memory holds no record of it"
 	}
 	proof.IsHistoryComplete = proof.IsStateComplete && stored.IsHistoryComplete
+	proof.HasNeverShownLoss = proof.HasNoSignOfLoss && (stored.IsHistoryComplete || stored.HasNoSignOfLoss)
 	return proof
+}
+
+// applyConfirmation trusts the operator unless the disk contradicts the confirmation.
+func (proof *Proof) applyConfirmation() {
+	if proof.HasNoSignOfLoss || faults.IsDisabled(faults.SignOfLoss) {
+		proof.IsConfirmed, proof.IsStateComplete, proof.Reason = true, true, "an operator has confirmed the disk"
+		proof.IsHistoryComplete = proof.HasNeverShownLoss
+	} else {
+		proof.Reason += ", so its confirmation is ignored"
+	}
 }

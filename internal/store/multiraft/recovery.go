@@ -15,7 +15,11 @@ import (
 	"rangefill/internal/store/membership"
 )
 
-const recoveryWarningTicks = 100
+const (
+	recoveryWarningTicks = 100
+	// noSignOfLossID is no store's id. It is listed like a fenced store, for as long as no restart has found a sign of a lost write.
+	noSignOfLossID = 0
+)
 
 // RestartProof states what a store's disk has provably not forgotten. The zero value proves nothing.
 type RestartProof struct {
@@ -23,6 +27,11 @@ type RestartProof struct {
 	IsHistoryComplete bool
 	// IsStateComplete means that the disk holds every vote and acknowledged entry of the previous process.
 	IsStateComplete bool
+	// HasNoSignOfLoss means that the disk is neither damaged nor known to be old. IsConfirmed means that
+	// an operator has also stated that it is no copy. That covers the earlier restarts without a sign of loss too.
+	HasNoSignOfLoss, IsConfirmed bool
+	// HasNeverShownLoss is HasNoSignOfLoss for every start of the disk.
+	HasNeverShownLoss bool
 	// FencedStoreIDs lists the peers to which the previous process has sent nothing that the disk lacks.
 	FencedStoreIDs []uint64
 	// MinFenceVersions holds, per peer, the version since which it had kept all its fences when this process registered.
@@ -73,8 +82,14 @@ func (core *Core) mayHaveForgotten() bool {
 // that it left unfinished keeps at most the fences that it had.
 func (recovery *recovery) recoverAfterRestart(isLogIntact bool) {
 	record, proof := recovery.replica.log.Record, recovery.replica.core.config.Proof
+	if proof.HasNoSignOfLoss {
+		proof.FencedStoreIDs = append(slices.Clip(proof.FencedStoreIDs), noSignOfLossID)
+	}
 	switch {
 	case !isLogIntact && !faults.IsDisabled(faults.LogDamageCheck):
+	case record.IsRecoveryUnfinished && proof.IsConfirmed && (slices.Contains(record.FencedStoreIds, noSignOfLossID) || faults.IsDisabled(faults.EarlierSignOfLoss)):
+		recovery.saveRecoveryState()
+		return
 	case record.IsRecoveryUnfinished:
 		recovery.fencedStoreIDs = slices.DeleteFunc(slices.Clone(record.FencedStoreIds), func(storeID uint64) bool {
 			return !proof.IsStateComplete && !slices.Contains(proof.FencedStoreIDs, storeID)
@@ -84,13 +99,23 @@ func (recovery *recovery) recoverAfterRestart(isLogIntact bool) {
 	default:
 		recovery.fencedStoreIDs = proof.FencedStoreIDs
 	}
+	if core := recovery.replica.core; proof.IsConfirmed || record.IsRecoveryUnfinished || core.mayHaveForgotten() {
+		// Only this replica's log may show the loss.
+		core.config.Proof.IsHistoryComplete = false
+		core.config.Proof.HasNeverShownLoss = proof.HasNeverShownLoss && slices.Contains(recovery.fencedStoreIDs, noSignOfLossID)
+	}
 	recovery.startRecovery()
 }
 
 func (recovery *recovery) startRecovery() {
-	if recovery.replica.core.mayHaveForgotten() {
-		recovery.collectStatusesUnder(recovery.replica.getDescriptor())
+	core := recovery.replica.core
+	if !core.mayHaveForgotten() {
+		return
 	}
+	if core.config.Proof.HasNeverShownLoss && !slices.Contains(recovery.fencedStoreIDs, noSignOfLossID) {
+		recovery.fencedStoreIDs = append(slices.Clip(recovery.fencedStoreIDs), noSignOfLossID)
+	}
+	recovery.collectStatusesUnder(recovery.replica.getDescriptor())
 }
 
 // collectStatusesUnder starts to collect the statuses of descriptor's voters.
