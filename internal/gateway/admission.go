@@ -4,10 +4,8 @@ package gateway
 // falls as concurrency rises. Excess statements wait here instead, where they cost nothing. See journal/overload.md.
 
 import (
-	"cmp"
 	"container/list"
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -64,8 +62,6 @@ type admissionQueue struct {
 	abandonmentCount                          int
 	meanClientTimeout                         time.Duration
 	firstAbandonmentUptime, sheddingEndUptime time.Duration
-	// maxDelay is Options.MaxQueueDelay. While it causes rejections, it also limits the target latency.
-	maxDelay time.Duration
 	// saturationEndUptime is saturationDuration after the last rejection.
 	saturationEndUptime time.Duration
 	isShedding          bool
@@ -83,8 +79,8 @@ type ticket struct {
 	result chan error
 }
 
-func newAdmissionQueue(maxDelay time.Duration) *admissionQueue {
-	return &admissionQueue{slotCount: initialSlotCount, targetLatency: minTargetLatency, maxDelay: maxDelay}
+func newAdmissionQueue() *admissionQueue {
+	return &admissionQueue{slotCount: initialSlotCount, targetLatency: minTargetLatency}
 }
 
 func (entry *ticket) moveTo(owner *list.List, now time.Duration) {
@@ -189,11 +185,7 @@ func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
 }
 
 func (queue *admissionQueue) getWaitLimit() time.Duration {
-	limit := cmp.Or(queue.maxDelay, math.MaxInt64)
-	if queue.isShedding {
-		return min(limit, max(queue.meanClientTimeout/waitLimitDivisor, minWaitLimit))
-	}
-	return limit
+	return max(queue.meanClientTimeout/waitLimitDivisor, minWaitLimit)
 }
 
 // isFull reports whether a further statement would probably be rejected after its wait, which costs more than a rejection now.
@@ -209,7 +201,7 @@ func (queue *admissionQueue) recordRejection(now time.Duration) {
 func (queue *admissionQueue) admitWaiters(now time.Duration) {
 	for queue.waiting.Len() > 0 {
 		switch oldest := queue.waiting.Front().Value.(*ticket); {
-		case now-oldest.startUptime > queue.getWaitLimit():
+		case queue.isShedding && now-oldest.startUptime > queue.getWaitLimit():
 			oldest.moveTo(nil, now)
 			oldest.result <- errOverloaded
 			queue.recordRejection(now)
@@ -257,8 +249,7 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	queue.targetLatency = max(minTargetLatency, targetRoundTripCount*roundTrip)
 	if now > queue.sheddingEndUptime {
 		queue.abandonmentCount, queue.isShedding = 0, false
-	}
-	if queue.isShedding || now < queue.saturationEndUptime {
+	} else if queue.isShedding {
 		queue.targetLatency = min(queue.targetLatency, max(queue.getWaitLimit()/2, targetRoundTripCount*roundTrip, minWaitLimit))
 	}
 	for queue.running.Len() > 0 {

@@ -8,7 +8,7 @@ import (
 )
 
 func fillQueue(waitingCount int) (queue *admissionQueue, running, waiting []*ticket) {
-	queue = newAdmissionQueue(0)
+	queue = newAdmissionQueue()
 	for range initialSlotCount + waitingCount {
 		running = append(running, queue.addTicket(0))
 	}

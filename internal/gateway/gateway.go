@@ -52,9 +52,6 @@ type Options struct {
 	MaxHeapBytes uint64
 	// MaxConnectionCount includes the connections that have not authenticated. 0 = derived from MaxHeapBytes.
 	MaxConnectionCount int
-	// MaxQueueDelay is the wait for admission after which a statement is rejected. It keeps an overload from costing any connection (journal/overload.md).
-	// The default, 0, rejects only after clients have timed out, since a client without a timeout prefers to wait. Set it where all clients have one.
-	MaxQueueDelay time.Duration
 }
 
 // Run serves SQL on the node's listen address until ctx ends.
@@ -118,9 +115,6 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 func applyLimits(options *Options, executor *sqlexec.Executor) error {
 	if options.MaxConnectionCount < 0 {
 		return fmt.Errorf("max-connections=%d, expected a positive number", options.MaxConnectionCount)
-	}
-	if options.MaxQueueDelay < 0 {
-		return fmt.Errorf("max-queue-delay=%s, expected a positive duration", options.MaxQueueDelay)
 	}
 	options.MaxHeapBytes = cmp.Or(options.MaxHeapBytes, uint64(min(node.GetAvailableMemoryBytes()/2, maxDefaultHeapBytes)))
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, int(min(options.MaxHeapBytes/heapBytesPerConnection+1, maxDefaultConnectionCount)))

@@ -41,7 +41,7 @@ type server struct {
 func newServer(executor *sqlexec.Executor, options Options, certificates []tls.Certificate) *server {
 	created := &server{
 		executor: executor, options: options, cursorFiles: sqlmemory.Budget{LimitBytes: maxCursorFileBytes},
-		readQueue: newAdmissionQueue(options.MaxQueueDelay), writeQueue: newAdmissionQueue(options.MaxQueueDelay),
+		readQueue: newAdmissionQueue(), writeQueue: newAdmissionQueue(),
 		tlsConfig: &tls.Config{MinVersion: tls.VersionTLS12, Certificates: certificates},
 	}
 	created.logins.getInterval = created.getLoginInterval

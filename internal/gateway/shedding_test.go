@@ -19,10 +19,10 @@ func TestRejectionsDoNotProlongShedding(t *testing.T) {
 	require.Equal(t, minTargetLatency, queue.targetLatency)
 }
 
-func TestMaxQueueDelayRejectsOnArrivalWhileSaturated(t *testing.T) {
+func TestFullQueueRejectsOnArrivalWhileSaturated(t *testing.T) {
 	const maxDelay = 200 * time.Millisecond
 	queue, _, waiting := fillQueue(1)
-	queue.maxDelay = maxDelay
+	queue.isShedding, queue.meanClientTimeout, queue.sheddingEndUptime = true, waitLimitDivisor*maxDelay, sheddingDuration
 	for range initialSlotCount {
 		require.NotNil(t, queue.addTicket(maxDelay/2))
 	}
@@ -32,6 +32,6 @@ func TestMaxQueueDelayRejectsOnArrivalWhileSaturated(t *testing.T) {
 	queue.handleTick(now, 0)
 	require.ErrorIs(t, waiting[0].waitForSlot(t.Context()), errOverloaded)
 	require.Nil(t, queue.addTicket(now))
-	queue.running.Front().Value.(*ticket).releaseSlot(now)
+	queue.running.Front().Value.(*ticket).yieldSlot(now)
 	require.NotNil(t, queue.addTicket(now), "the queue has room again")
 }
