@@ -3,17 +3,17 @@ package kvclient
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/google/btree"
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
-	// maxCachedRouteCount bounds the routes that dropped keyspaces leave behind.
-	maxCachedRouteCount = 1 << 20
+	// cacheCapacityBytes holds about 3.5 million routes with integer keys.
+	cacheCapacityBytes     = 512 << 20
+	decodedDescriptorCount = 8192
 )
 
 // route is the newest known descriptor for the keys [startKey, endKey). These are only a part of
@@ -58,102 +58,101 @@ func (target routingKey) makeLookupRequest(limit uint32) *pb.LookupRangesRequest
 	return &pb.LookupRangesRequest{Span: span, Limit: limit, IsReverse: target.isEndKey}
 }
 
-// cacheItem is small because the tree copies two items for each comparison.
-type cacheItem struct {
-	startKey []byte
-	route    *route
-}
-
 // rangeCache holds disjoint routes. For each key, the descriptor with the highest epoch wins.
 type rangeCache struct {
-	mutex  sync.RWMutex
-	routes *btree.BTreeG[cacheItem]
+	capacityBytes int
+	mutex         sync.RWMutex
+	routes        routeTable
+	// decodedDescriptors is a direct-mapped cache by range id.
+	decodedDescriptors [decodedDescriptorCount]atomic.Pointer[pb.RangeDescriptor]
 }
 
 func newRangeCache() *rangeCache {
-	return &rangeCache{routes: btree.NewG(16, func(left, right cacheItem) bool {
-		return bytes.Compare(left.startKey, right.startKey) < 0
-	})}
+	return &rangeCache{capacityBytes: cacheCapacityBytes}
 }
 
-func (cache *rangeCache) findRoute(target routingKey) (result route, isFound bool) {
+func (cache *rangeCache) findRoute(target routingKey) (route, bool) {
 	cache.mutex.RLock()
 	defer cache.mutex.RUnlock()
-	cache.routes.DescendLessOrEqual(cacheItem{startKey: target.key}, func(candidate cacheItem) bool {
-		if target.isEndKey && bytes.Equal(candidate.startKey, target.key) {
-			return true
-		}
-		order := bytes.Compare(target.key, candidate.route.endKey)
-		result, isFound = *candidate.route, order < 0 || (target.isEndKey && order == 0)
-		return false
-	})
-	return result, isFound
+	packed, isFound := cache.routes.findRoute(target)
+	if !isFound {
+		return route{}, false
+	}
+	decoded := &cache.decodedDescriptors[packed.rangeID%decodedDescriptorCount]
+	descriptor := decoded.Load()
+	if descriptor == nil || !packed.hasDescriptor(descriptor) {
+		descriptor = &pb.RangeDescriptor{}
+		_ = descriptor.UnmarshalVT(packed.encodedDescriptor) // insertRoute has encoded it.
+		decoded.Store(descriptor)
+	}
+	return route{
+		startKey: packed.startKey, endKey: packed.endKey, descriptor: descriptor,
+		leaderStoreID: packed.leaderStoreID, rowCount: packed.rowCount, refreshTime: time.Unix(0, packed.refreshUnixNanoseconds),
+	}, true
+}
+
+func (state *routeState) hasDescriptor(descriptor *pb.RangeDescriptor) bool {
+	return state.rangeID == descriptor.RangeId && state.epoch == descriptor.Epoch
 }
 
 // insertRoute records hint for the keys that have no newer descriptor. Zero values of rowCount and
 // refreshTime keep the previous ones of the same descriptor.
 func (cache *rangeCache) insertRoute(hint *pb.RangeRoute, rowCount uint64, refreshTime time.Time) {
 	span := hint.GetRange().GetSpan()
-	if span.IsEmpty() || len(hint.Range.Replicas) == 0 {
+	encodedDescriptor, err := hint.GetRange().MarshalVT()
+	if err != nil || span.IsEmpty() || len(hint.Range.Replicas) == 0 {
 		return
+	}
+	inserted := packedRoute{
+		routeState:        &routeState{rangeID: hint.Range.RangeId, epoch: hint.Range.Epoch, leaderStoreID: hint.LeaderStoreId, rowCount: rowCount},
+		encodedDescriptor: encodedDescriptor,
+	}
+	if !refreshTime.IsZero() {
+		inserted.refreshUnixNanoseconds = refreshTime.UnixNano()
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.routes.Len() > maxCachedRouteCount {
-		cache.routes.Clear(false)
-	}
-	inserted := route{descriptor: hint.Range, leaderStoreID: hint.LeaderStoreId, rowCount: rowCount, refreshTime: refreshTime}
-	var additions []route
-	addRoute := func(addition route, startKey, endKey []byte) {
+	cache.routes.evictPages(cache.capacityBytes)
+	var additions []packedRoute
+	addRoute := func(source packedRoute, startKey, endKey []byte) {
 		if bytes.Compare(startKey, endKey) < 0 {
-			addition.startKey, addition.endKey = startKey, endKey
-			additions = append(additions, addition)
+			additions = append(additions, packedRoute{new(*source.routeState), startKey, endKey, source.encodedDescriptor})
 		}
 	}
+	var obsoleteKeys [][]byte
 	nextKey := span.StartKey
-	for _, existing := range cache.listOverlappingRoutes(span) {
-		if existing.descriptor.Epoch > hint.Range.Epoch {
+	for existing := range cache.routes.iterateRoutes(span.StartKey, span.EndKey) {
+		if existing.epoch > inserted.epoch {
 			addRoute(inserted, nextKey, existing.startKey)
 			nextKey = existing.endKey
 			continue
 		}
-		if existing.descriptor.RangeId == hint.Range.RangeId && rowCount == 0 {
+		if existing.rangeID == inserted.rangeID && rowCount == 0 {
 			inserted.rowCount = existing.rowCount
 		}
-		if existing.descriptor.Epoch == hint.Range.Epoch && refreshTime.IsZero() {
-			inserted.refreshTime = existing.refreshTime
+		if existing.epoch == inserted.epoch && refreshTime.IsZero() {
+			inserted.refreshUnixNanoseconds = existing.refreshUnixNanoseconds
 		}
-		cache.routes.Delete(cacheItem{startKey: existing.startKey})
+		obsoleteKeys = append(obsoleteKeys, existing.startKey)
 		addRoute(existing, existing.startKey, span.StartKey)
 		addRoute(existing, span.EndKey, existing.endKey)
 	}
 	addRoute(inserted, nextKey, span.EndKey)
-	for _, addition := range additions {
-		cache.routes.ReplaceOrInsert(cacheItem{startKey: addition.startKey, route: &addition})
+	for _, startKey := range obsoleteKeys {
+		cache.routes.deleteRoute(startKey)
 	}
-}
-
-func (cache *rangeCache) listOverlappingRoutes(span *pb.Span) []route {
-	var overlapping []route
-	cache.routes.DescendLessOrEqual(cacheItem{startKey: span.StartKey}, func(candidate cacheItem) bool {
-		if bytes.Compare(candidate.startKey, span.StartKey) < 0 && bytes.Compare(span.StartKey, candidate.route.endKey) < 0 {
-			overlapping = append(overlapping, *candidate.route)
-		}
-		return false
-	})
-	cache.routes.AscendRange(cacheItem{startKey: span.StartKey}, cacheItem{startKey: span.EndKey}, func(candidate cacheItem) bool {
-		overlapping = append(overlapping, *candidate.route)
-		return true
-	})
-	return overlapping
+	for _, addition := range additions {
+		cache.routes.insertRoute(addition)
+	}
+	cache.decodedDescriptors[inserted.rangeID%decodedDescriptorCount].Store(hint.Range)
 }
 
 // updateRoute applies update to the cached copy of previous, if it still has the same descriptor.
-func (cache *rangeCache) updateRoute(previous route, update func(*route)) {
+func (cache *rangeCache) updateRoute(previous route, update func(*routeState)) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if current, isFound := cache.routes.Get(cacheItem{startKey: previous.startKey}); isFound && isSameDescriptor(*current.route, previous) {
-		update(current.route)
+	if current, isFound := cache.routes.findRoute(routingKey{key: previous.startKey}); isFound && current.hasDescriptor(previous.descriptor) {
+		update(current.routeState)
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	suspectInterval = 5 * time.Second
 	// probeInterval limits the requests that may wait on a suspect store.
 	probeInterval = 200 * time.Millisecond
+	// maxFailedRangeCount bounds the failures that dropped keyspaces leave behind.
+	maxFailedRangeCount = 1 << 20
 )
 
 type suspectStore struct {

@@ -172,6 +172,6 @@ func (client *Client) refreshRoute(ctx context.Context, target routingKey) error
 	if !isFound || isRecent(now, current.refreshTime, refreshInterval) {
 		return nil
 	}
-	client.cache.updateRoute(current, func(cached *route) { cached.refreshTime = now })
+	client.cache.updateRoute(current, func(cached *routeState) { cached.refreshUnixNanoseconds = now.UnixNano() })
 	return client.lookupRoutes(ctx, target, pointLookupLimit)
 }

@@ -68,7 +68,7 @@ func (health *storeHealth) recordRangeResult(rangeID uint64, err error) {
 	switch _, isFailing := health.rangeFailureUptimes[rangeID]; {
 	case !isFailure:
 		delete(health.rangeFailureUptimes, rangeID)
-	case len(health.rangeFailureUptimes) > maxCachedRouteCount:
+	case len(health.rangeFailureUptimes) > maxFailedRangeCount:
 		// Merged and dropped ranges leave entries behind.
 		clear(health.rangeFailureUptimes)
 	case !isFailing:

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -102,11 +103,16 @@ func (client *Client) RunOnRanges(ctx context.Context, operation RangeOperation)
 
 // CutSpan returns pieces that tile span according to the range cache, which may be stale.
 func (client *Client) CutSpan(ctx context.Context, span *pb.Span) ([]*Piece, error) {
-	return client.appendPieces(ctx, nil, &Piece{Span: span})
+	return client.CutSpanPrefix(ctx, span, math.MaxInt)
 }
 
-func (client *Client) appendPieces(ctx context.Context, pieces []*Piece, source *Piece) ([]*Piece, error) {
-	for span := source.Span; !span.IsEmpty(); {
+// CutSpanPrefix returns the first maxPieceCount pieces of CutSpan.
+func (client *Client) CutSpanPrefix(ctx context.Context, span *pb.Span, maxPieceCount int) ([]*Piece, error) {
+	return client.appendPieces(ctx, nil, &Piece{Span: span}, maxPieceCount)
+}
+
+func (client *Client) appendPieces(ctx context.Context, pieces []*Piece, source *Piece, maxPieceCount int) ([]*Piece, error) {
+	for span := source.Span; !span.IsEmpty() && len(pieces) < maxPieceCount; {
 		current, err := client.locateRange(ctx, routingKey{key: span.StartKey}, spanLookupLimit)
 		if err != nil {
 			return nil, err
@@ -130,7 +136,7 @@ type rangeRun struct {
 func (run *rangeRun) dispatchPieces(ctx context.Context, sources []*Piece) (err error) {
 	var pieces []*Piece
 	for _, source := range sources {
-		if pieces, err = run.client.appendPieces(ctx, pieces, source); err != nil {
+		if pieces, err = run.client.appendPieces(ctx, pieces, source, math.MaxInt); err != nil {
 			return err
 		}
 	}

@@ -132,7 +132,7 @@ func (client *Client) HasStalledWithin(duration time.Duration) bool {
 
 func (client *Client) recordLeader(used route, storeID uint64) {
 	if used.leaderStoreID != storeID {
-		client.cache.updateRoute(used, func(cached *route) { cached.leaderStoreID = storeID })
+		client.cache.updateRoute(used, func(cached *routeState) { cached.leaderStoreID = storeID })
 	}
 }
 

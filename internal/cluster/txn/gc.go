@@ -283,14 +283,15 @@ type lockSweep struct {
 
 // startKeyspace has group resolve the locks of one keyspace.
 func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Group, keyspaceID uint32, isPaced bool) error {
-	// The directory may never list a lost range again. The next sweep skips it if its table has been dropped.
-	lookupContext, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
-	pieces, err := sweep.kv.CutSpan(lookupContext, keys.MakeKeyspaceSpan(keyspaceID))
-	cancel()
-	if err != nil {
-		return ignoreDroppedKeyspace(err)
-	}
-	for page := range slices.Chunk(pieces, probedRangeCount) {
+	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty(); {
+		// The directory may never list a lost range again. The next sweep skips it if its table has been dropped.
+		lookupContext, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
+		page, err := sweep.kv.CutSpanPrefix(lookupContext, span, probedRangeCount)
+		cancel()
+		if err != nil {
+			return ignoreDroppedKeyspace(err)
+		}
+		span = &pb.Span{StartKey: page[len(page)-1].Span.EndKey, EndKey: span.EndKey}
 		if sweep.rangeCount += len(page); isPaced && len(page) == probedRangeCount {
 			// If ctx has ended, resolveSpan reports it.
 			_ = concurrency.Sleep(ctx, sweep.kv.GetRuntime(), probedRangeCount*intervalPerRange)
