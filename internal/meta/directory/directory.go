@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,12 +64,6 @@ func (entry *Entry) GetRange() *pb.RangeDescriptor { return entry.Report.Route.R
 // GetKeyspaceID returns the keyspace that holds the range.
 func (entry *Entry) GetKeyspaceID() uint32 { return keys.GetKeyspaceID(entry.GetRange().Span.StartKey) }
 
-// StoreLoad counts the ranges on a store.
-type StoreLoad struct {
-	ReplicaCount int
-	LeaderCount  int
-}
-
 // Directory is safe for concurrent use.
 type Directory struct {
 	published atomic.Pointer[Snapshot]
@@ -79,7 +72,7 @@ type Directory struct {
 	mutex         sync.Mutex
 	entries       *btree.BTreeG[item]
 	entriesByID   map[uint64]*Entry
-	loads         map[uint64]StoreLoad
+	loads         KeyspaceLoads
 	version       uint64
 	layoutVersion uint64
 	changes       []change
@@ -92,7 +85,7 @@ func New() *Directory {
 	directory := &Directory{
 		entries:     btree.NewG(16, isItemLess),
 		entriesByID: map[uint64]*Entry{},
-		loads:       map[uint64]StoreLoad{},
+		loads:       KeyspaceLoads{},
 	}
 	directory.publishSnapshot()
 	return directory
@@ -185,14 +178,7 @@ func (directory *Directory) forgetEntry(entry *Entry) {
 
 func (directory *Directory) adjustLoads(entry *Entry, delta int) {
 	directory.version++
-	for _, replica := range entry.GetRange().Replicas {
-		load := directory.loads[replica.StoreId]
-		load.ReplicaCount += delta
-		if replica.StoreId == entry.Report.Route.LeaderStoreId {
-			load.LeaderCount += delta
-		}
-		directory.loads[replica.StoreId] = load
-	}
+	directory.loads.AddEntry(entry, delta)
 }
 
 // RemoveKeyspace forgets the ranges of a keyspace.
@@ -269,13 +255,6 @@ func (directory *Directory) GetRangeCount() int {
 	return directory.TakeSnapshot().entries.Len()
 }
 
-// GetLoads returns the load of each store.
-func (directory *Directory) GetLoads() map[uint64]StoreLoad {
-	directory.mutex.Lock()
-	defer directory.mutex.Unlock()
-	return maps.Clone(directory.loads)
-}
-
 // Snapshot is an immutable copy of a directory.
 type Snapshot struct {
 	entries *btree.BTreeG[item]
@@ -290,9 +269,22 @@ func (directory *Directory) TakeSnapshot() Snapshot {
 
 // IterateEntries yields all entries in key order.
 func (snapshot Snapshot) IterateEntries() iter.Seq[*Entry] {
+	return snapshot.IterateFromKey(nil)
+}
+
+// IterateFromKey yields the entries that start at or after startKey, in key order.
+func (snapshot Snapshot) IterateFromKey(startKey []byte) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		snapshot.entries.Ascend(func(next item) bool { return yield(next.entry) })
+		snapshot.entries.AscendGreaterOrEqual(makeItem(startKey, nil), func(next item) bool { return yield(next.entry) })
 	}
+}
+
+// FindLastEntry returns the last entry that overlaps span, or nil.
+func (snapshot Snapshot) FindLastEntry(span *pb.Span) *Entry {
+	for entry := range iterateBackward(snapshot.entries, span) {
+		return entry
+	}
+	return nil
 }
 
 // IterateKeyspace yields the entries of a keyspace in key order.

@@ -87,7 +87,7 @@ func (planner *planner) planMoveFromSource(descriptor *pb.RangeDescriptor, sizeB
 		return nil
 	}
 	keptVoters := slices.DeleteFunc(rangeadmin.ListVoters(descriptor), func(storeID uint64) bool { return storeID == source.StoreId })
-	target := planner.chooseTarget(descriptor, keptVoters, func(store *plannedStore) bool {
+	target := planner.chooseTarget(descriptor, keptVoters, compareReplicaCounts, func(store *plannedStore) bool {
 		if !store.hasAmpleSpace(sizeBytes) {
 			return false
 		}

@@ -34,7 +34,7 @@ func (planner *planner) planDiskMove(entry *directory.Entry) *operation {
 			continue
 		}
 		keptVoters := slices.DeleteFunc(rangeadmin.ListVoters(descriptor), func(storeID uint64) bool { return storeID == source.StoreId })
-		target := planner.chooseTarget(descriptor, keptVoters, func(store *plannedStore) bool {
+		target := planner.chooseTarget(descriptor, keptVoters, compareReplicaCounts, func(store *plannedStore) bool {
 			return store.hasAmpleSpace(entry.Report.SizeBytes) && planner.countInZone(store, keptVoters) <= planner.countInZone(source, keptVoters)
 		})
 		if target != nil {

@@ -26,15 +26,3 @@ func (operation *operation) computePause(duration time.Duration, budget pacing.B
 	}
 	return min(time.Duration(float64(duration)/budget.GetShare())-duration, maxPause)
 }
-
-// hasUrgentOperation reports whether a pause of the store's slot could delay a repair or a split.
-func (scheduler *Scheduler) hasUrgentOperation(storeID uint64) bool {
-	scheduler.mutex.Lock()
-	defer scheduler.mutex.Unlock()
-	for _, operation := range scheduler.pending {
-		if operation.storeID == storeID && operation.reason != reasonBalanceReplica && operation.reason != reasonBalanceLeader {
-			return true
-		}
-	}
-	return false
-}

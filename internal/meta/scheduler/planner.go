@@ -18,7 +18,8 @@ const (
 	abandonedMoveAge = 15 * time.Second
 	// balanceCooldown keeps balancing away from a range that has just changed.
 	balanceCooldown = 5 * time.Second
-	// maxPendingPerStore bounds the planned operations that one store executes or receives.
+	// maxPendingPerStore bounds the planned operations that one store executes or receives. Each level
+	// of urgency above urgencyRoutine adds as many, so that no repair is kept out by less urgent work.
 	maxPendingPerStore = 64
 	maxSplitPartCount  = 64
 )
@@ -54,6 +55,14 @@ type operation struct {
 	sourceStoreID uint64
 	// senderStoreID, unless 0, receives the leadership before a move, so that no damaged store sends the snapshot.
 	senderStoreID uint64
+	repairUrgency urgency
+}
+
+func (operation *operation) getUrgency() urgency {
+	if operation.reason == reasonBalanceReplica || operation.reason == reasonBalanceLeader {
+		return urgencyBalancing
+	}
+	return max(operation.repairUrgency, urgencyRoutine)
 }
 
 func (operation *operation) isLeaderTransfer() bool {
@@ -83,7 +92,7 @@ type plannedStore struct {
 	inKeyspace storeLoad
 }
 
-// planner makes one pass over the directory. It performs no I/O and reads no clock.
+// planner makes one pass over the ranges that its selector chooses. It performs no I/O and reads no clock.
 //
 // A balancing step either lowers the variance within a keyspace, or leaves it and lowers the
 // variance of the totals. So balancing ends, and never undoes itself.
@@ -95,12 +104,16 @@ type planner struct {
 	shouldBalance bool
 	// rangeLoads holds the busy ranges by id.
 	rangeLoads map[uint64]*pb.RangeLoad
+	// selector outlives the pass.
+	selector *rangeSelector
 	// busyTimes outlives the pass. It holds, by range id, when a range was last busy.
 	busyTimes     map[uint64]time.Time
 	getMergeLimit func(keyspaceID uint32) uint64
 	// shardCounts holds the sharded keyspaces by id.
 	shardCounts map[uint32]uint32
 
+	// unselectedLoads are those of the ranges that this pass does not examine.
+	unselectedLoads directory.KeyspaceLoads
 	// stores is indexed by store id. Ids are dense and start at 1.
 	stores          []*plannedStore
 	availableStores []*plannedStore
@@ -114,7 +127,7 @@ type planner struct {
 	minReplicaCount, minKeyspaceReplicaCount int
 }
 
-func (planner *planner) planOperations(snapshot directory.Snapshot, stores []registry.Store) {
+func (planner *planner) planOperations(ranges *directory.Directory, stores []registry.Store) {
 	planner.rangeLoads = collectRangeLoads(stores)
 	planner.updateBusyTimes()
 	planner.stores = make([]*plannedStore, len(stores)+1)
@@ -132,8 +145,14 @@ func (planner *planner) planOperations(snapshot directory.Snapshot, stores []reg
 	for _, operation := range planner.pending {
 		planner.stores[operation.storeID].pendingCount++
 	}
+	var selected []*directory.Entry
+	selected, planner.unselectedLoads = planner.selector.selectRanges(ranges, planner)
+	totals := planner.unselectedLoads.SumByStore()
+	for _, store := range planner.stores[1:] {
+		store.total.StoreLoad = totals[store.StoreId]
+	}
 	var keyspaces [][]*directory.Entry
-	for entry := range snapshot.IterateEntries() {
+	for _, entry := range selected {
 		if slices.ContainsFunc(entry.GetRange().Replicas, func(replica *pb.Replica) bool { return planner.findStore(replica.StoreId) == nil }) {
 			continue // The store registered after the list was taken.
 		}
@@ -143,10 +162,7 @@ func (planner *planner) planOperations(snapshot directory.Snapshot, stores []reg
 		keyspaces[len(keyspaces)-1] = append(keyspaces[len(keyspaces)-1], entry)
 		planner.addLoad(entry, 1, func(store *plannedStore) *storeLoad { return &store.total })
 	}
-	// Repairs are planned for all keyspaces before balancing may use a store's budget.
-	for _, entries := range keyspaces {
-		planner.planKeyspace(entries, planner.planRequiredChange)
-	}
+	planner.planRequiredChanges(keyspaces)
 	if !planner.shouldBalance {
 		planner.hasDeferredWork = true
 		return
@@ -191,8 +207,12 @@ func (planner *planner) addLoad(entry *directory.Entry, sign int, selectLoad fun
 func (planner *planner) planKeyspace(entries []*directory.Entry, planRange func(*directory.Entry) *operation) {
 	selectTotal := func(store *plannedStore) *storeLoad { return &store.total }
 	selectKeyspace := func(store *plannedStore) *storeLoad { return &store.inKeyspace }
+	var unselectedLoads map[uint64]directory.StoreLoad
+	if len(entries) > 0 && !planner.isPlanningLastRanges {
+		unselectedLoads = planner.unselectedLoads[entries[0].GetKeyspaceID()]
+	}
 	for _, store := range planner.stores[1:] {
-		store.inKeyspace = storeLoad{}
+		store.inKeyspace = storeLoad{StoreLoad: unselectedLoads[store.StoreId]}
 	}
 	for _, entry := range entries {
 		planner.addLoad(entry, 1, selectKeyspace)
@@ -207,7 +227,7 @@ func (planner *planner) planKeyspace(entries []*directory.Entry, planRange func(
 			continue
 		}
 		store := planner.stores[operation.storeID]
-		if store.pendingCount >= maxPendingPerStore {
+		if store.pendingCount >= maxPendingPerStore*int(max(operation.getUrgency(), urgencyRoutine)) {
 			continue
 		}
 		store.pendingCount++
@@ -267,38 +287,6 @@ func (planner *planner) planRequiredChange(entry *directory.Entry) *operation {
 	return nil
 }
 
-// planRepair replaces, adds or removes one voter. A leaving voter stays until it has a replacement.
-func (planner *planner) planRepair(descriptor *pb.RangeDescriptor) *operation {
-	voters := rangeadmin.ListVoters(descriptor)
-	// The voter to give up first is last: a lost one, then a draining one, a dead one, the fullest one.
-	rankVoter := func(storeID uint64) []int {
-		store := planner.stores[storeID]
-		return []int{countTrue(store.IsLost), countTrue(store.IsDraining), countTrue(!store.IsAlive), store.total.ReplicaCount}
-	}
-	slices.SortFunc(voters, func(left, right uint64) int { return slices.Compare(rankVoter(left), rankVoter(right)) })
-	lastIndex := len(voters) - 1
-	if len(voters) > planner.options.ReplicaCount {
-		return &operation{reason: reasonRepair, voters: voters[:lastIndex], storeID: voters[0]}
-	}
-	isUnderReplicated := planner.stores[voters[lastIndex]].IsLost
-	if planner.isLeaving(voters[lastIndex]) {
-		voters = voters[:lastIndex]
-	}
-	target := planner.chooseTarget(descriptor, voters, func(*plannedStore) bool { return true })
-	if target == nil {
-		return nil
-	}
-	// An empty store would receive every replica of a lost one, one after another. Redundancy returns
-	// sooner if all stores share that work, and balancing fills the empty one later.
-	if isUnderReplicated && target.pendingCount >= maxPendingPerStore/2 {
-		zoneCount := planner.countInZone(target, voters)
-		target = cmp.Or(planner.chooseTarget(descriptor, voters, func(store *plannedStore) bool {
-			return store.pendingCount < maxPendingPerStore/2 && planner.countInZone(store, voters) == zoneCount
-		}), target)
-	}
-	return &operation{reason: reasonRepair, voters: append(voters, target.StoreId), storeID: target.StoreId}
-}
-
 func countTrue(value bool) int {
 	if value {
 		return 1
@@ -314,15 +302,19 @@ func (planner *planner) countInZone(store *plannedStore, storeIDs []uint64) (cou
 	return count
 }
 
-// chooseTarget returns the best acceptable store to join keptVoters, or nil.
-func (planner *planner) chooseTarget(descriptor *pb.RangeDescriptor, keptVoters []uint64, isAcceptable func(*plannedStore) bool) (best *plannedStore) {
+func compareReplicaCounts(left, right *plannedStore) int {
+	return cmp.Or(left.inKeyspace.ReplicaCount-right.inKeyspace.ReplicaCount, left.total.ReplicaCount-right.total.ReplicaCount)
+}
+
+// chooseTarget returns the acceptable store that shares a zone with the fewest of keptVoters, and is the least of those by compareStores, or nil.
+func (planner *planner) chooseTarget(descriptor *pb.RangeDescriptor, keptVoters []uint64, compareStores func(left, right *plannedStore) int, isAcceptable func(*plannedStore) bool) (best *plannedStore) {
 	var bestZoneCount int
 	for _, store := range planner.availableStores {
 		if descriptor.FindReplica(store.StoreId) != nil || !isAcceptable(store) {
 			continue
 		}
 		zoneCount := planner.countInZone(store, keptVoters)
-		if best == nil || cmp.Or(zoneCount-bestZoneCount, store.inKeyspace.ReplicaCount-best.inKeyspace.ReplicaCount, store.total.ReplicaCount-best.total.ReplicaCount) < 0 {
+		if best == nil || cmp.Or(zoneCount-bestZoneCount, compareStores(store, best)) < 0 {
 			best, bestZoneCount = store, zoneCount
 		}
 	}

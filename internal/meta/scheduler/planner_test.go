@@ -29,10 +29,11 @@ type model struct {
 	mergeLimit  uint64
 	shardCounts map[uint32]uint32
 	busyTimes   map[uint64]time.Time
+	selector    rangeSelector
 }
 
 func newModel(storeCount, zoneCount int) *model {
-	model := &model{directory: directory.New(), busyTimes: map[uint64]time.Time{}}
+	model := &model{directory: directory.New(), busyTimes: map[uint64]time.Time{}, selector: rangeSelector{windowLength: defaultWindowLength}}
 	for index := range storeCount {
 		model.stores = append(model.stores, registry.Store{
 			StoreAddress: &pb.StoreAddress{StoreId: uint64(index + 1), Zone: strconv.Itoa(index % zoneCount), IsAlive: true},
@@ -63,19 +64,23 @@ func (model *model) addRange(keyspaceID uint32, storeIDs ...uint64) *pb.RangeRep
 func (model *model) planOperations() []*operation {
 	pass := planner{
 		options: Options{ReplicaCount: 3, RangeMaxBytes: testRangeMaxBytes, MergeDelay: time.Minute}, now: model.now, pending: map[uint64]*operation{},
-		shouldBalance: true, shardCounts: model.shardCounts, busyTimes: model.busyTimes, getMergeLimit: func(uint32) uint64 { return model.mergeLimit },
+		selector: &model.selector, shouldBalance: true, shardCounts: model.shardCounts, busyTimes: model.busyTimes, getMergeLimit: func(uint32) uint64 { return model.mergeLimit },
 	}
-	pass.planOperations(model.directory.TakeSnapshot(), model.stores)
+	pass.planOperations(model.directory, model.stores)
 	return pass.operations
 }
 
 // applyUntilConverged applies operations until there are none, and returns the number of moves.
 func (model *model) applyUntilConverged(t require.TestingT) (moveCount int) {
-	for range 1000 {
+	hasCycleChangedRanges := false
+	for range 10_000 {
 		model.now = model.now.Add(time.Minute)
 		operations := model.planOperations()
-		if len(operations) == 0 {
-			return moveCount
+		if hasCycleChangedRanges = hasCycleChangedRanges || len(operations) > 0; model.selector.isAtStartOfCycle() {
+			if !hasCycleChangedRanges {
+				return moveCount
+			}
+			hasCycleChangedRanges = false
 		}
 		for _, operation := range operations {
 			route := operation.route.CloneVT()
@@ -121,6 +126,7 @@ func TestAnyLayoutConvergesToRepairedAndZoneDiverse(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		zoneCount := rapid.IntRange(1, 4).Draw(t, "zone_count")
 		model := newModel(rapid.IntRange(zoneCount+4, 12).Draw(t, "store_count"), zoneCount)
+		model.selector.windowLength = rapid.IntRange(2, 100).Draw(t, "window_length")
 		var storeIDs []uint64
 		for _, store := range model.stores {
 			storeIDs = append(storeIDs, store.StoreId)

@@ -2,7 +2,7 @@
 // decides when a store is lost.
 //
 // Invariants:
-//   - It runs at most one operation per range, and a bounded number per store. Moves yield to
+//   - It runs at most one operation per range, and a bounded number per store, the most urgent first. Moves yield to
 //     statements, but a store with a queued repair starts no pause.
 //   - Its only durable state is the merge limits. Each operation is checked by the range's own Raft group, so an
 //     outdated directory or a second scheduler costs only work.
@@ -34,6 +34,8 @@ const (
 	minPassInterval = 500 * time.Millisecond
 	// passDutyDivisor limits planning to a twentieth of one core.
 	passDutyDivisor = 20
+	// maxPassInterval keeps a refill of the repair queue, or a pause, from delaying the next pass by 20 times as much.
+	maxPassInterval = 3 * time.Second
 	// idlePassInterval catches the changes that have no version, such as free disk space.
 	idlePassInterval = 30 * time.Second
 	// warmUpDuration lets the stores refill the directory before its counts are used for balancing.
@@ -50,7 +52,7 @@ var (
 		Name: "rangefill_meta_scheduler_operations_total", Help: "Finished scheduler operations.",
 	}, []string{"reason", "result"})
 	passSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "rangefill_meta_scheduler_pass_seconds", Help: "Time to plan over the whole directory.",
+		Name: "rangefill_meta_scheduler_pass_seconds", Help: "Time to plan one pass.",
 		Buckets: prometheus.ExponentialBuckets(100e-6, 4, 9),
 	})
 )
@@ -119,7 +121,7 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 	executions.Go(func() { scheduler.mergeLimits.Run(ctx) })
 	executions.Go(func() { scheduler.recordMergeLimits(ctx) })
 	executions.Go(func() { scheduler.runRequestedSplits(ctx) })
-	slots, busyTimes := map[uint64]*concurrency.Semaphore{}, map[uint64]time.Time{}
+	queues, selector, busyTimes := scheduler.makeStoreQueues(ctx, executions), &rangeSelector{windowLength: defaultWindowLength}, map[uint64]time.Time{}
 	startTime := concurrency.GetMonotonicTime(scheduler.config.Runtime)
 	var lastPassTime time.Time
 	var directoryVersion, storeVersion uint64
@@ -134,36 +136,45 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		stores := scheduler.config.Registry.ListStores()
 		// Loads have no version.
 		hasWork = hasWork || len(collectRangeLoads(stores)) > 0 && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) > loadCooldown/4
-		if !hasWork && snapshot.Version == directoryVersion && currentStoreVersion == storeVersion && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) < idlePassInterval {
-			continue
+		if selector.isAtStartOfCycle() {
+			if !hasWork && snapshot.Version == directoryVersion && currentStoreVersion == storeVersion && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) < idlePassInterval {
+				continue
+			}
+			directoryVersion, storeVersion, hasWork = snapshot.Version, currentStoreVersion, false
 		}
-		directoryVersion, storeVersion, lastPassTime = snapshot.Version, currentStoreVersion, concurrency.GetMonotonicTime(scheduler.config.Runtime)
+		lastPassTime = concurrency.GetMonotonicTime(scheduler.config.Runtime)
 		pass := planner{
-			options: scheduler.config.Options, now: lastPassTime, pending: pending, busyTimes: busyTimes, getMergeLimit: scheduler.getMergeLimit,
+			options: scheduler.config.Options, now: lastPassTime, pending: pending, selector: selector, busyTimes: busyTimes, getMergeLimit: scheduler.getMergeLimit,
 		}
 		if shardCounts := scheduler.shardCounts.Load(); shardCounts != nil {
 			pass.shardCounts, pass.shouldBalance = *shardCounts, concurrency.GetElapsedTime(scheduler.config.Runtime, startTime) > warmUpDuration
 		}
-		pass.planOperations(snapshot, stores)
+		pass.planOperations(scheduler.config.Directory, stores)
 		passSeconds.Observe(concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime).Seconds())
-		interval = max(minPassInterval, passDutyDivisor*concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime))
-		hasWork = pass.hasDeferredWork || len(pass.pending) > 0
+		interval = min(max(minPassInterval, passDutyDivisor*concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime)), maxPassInterval)
+		hasWork = hasWork || pass.hasDeferredWork || len(pass.pending) > 0
 
 		for _, operation := range pass.operations {
 			if scheduler.tryAddPending(operation) {
-				storeSlots := scheduler.getStoreSlots(slots, operation.storeID)
-				executions.Go(func() { scheduler.runOperation(ctx, operation, storeSlots) })
+				queues.addOperation(operation)
 			}
 		}
 	}
 }
 
-func (scheduler *Scheduler) getStoreSlots(slots map[uint64]*concurrency.Semaphore, storeID uint64) *concurrency.Semaphore {
-	if slots[storeID] == nil {
-		slots[storeID] = concurrency.NewSemaphore(scheduler.config.Runtime, maxRunningPerStore)
-	}
-	slots[storeID].SetSlotCount(getSlotCount(scheduler.config.GetBudget()))
-	return slots[storeID]
+func (scheduler *Scheduler) makeStoreQueues(ctx context.Context, tasks *concurrency.WaitGroup) (queues *storeQueues) {
+	runtime, getBudget := scheduler.config.Runtime, scheduler.config.GetBudget
+	return newStoreQueues(tasks, func() int { return getSlotCount(getBudget()) }, func(operation *operation) {
+		if ctx.Err() != nil {
+			return
+		}
+		startUptime := runtime.GetUptime()
+		err := scheduler.executeOperation(ctx, operation)
+		if pause := operation.computePause(runtime.GetUptime()-startUptime, getBudget()); pause > 0 && !queues.hasUrgentOperation(operation.storeID) {
+			_ = concurrency.Sleep(ctx, runtime, pause)
+		}
+		tasks.Go(func() { scheduler.finishOperation(ctx, operation, err) })
+	})
 }
 
 // tryAddPending reports false if one of the operation's ranges has another operation.
@@ -179,18 +190,8 @@ func (scheduler *Scheduler) tryAddPending(operation *operation) bool {
 	return true
 }
 
-func (scheduler *Scheduler) runOperation(ctx context.Context, operation *operation, slots *concurrency.Semaphore) {
-	if slots.Acquire(ctx) != nil {
-		return
-	}
-	runtime := scheduler.config.Runtime
-	startUptime := runtime.GetUptime()
-	err := scheduler.executeOperation(ctx, operation)
-	if pause := operation.computePause(runtime.GetUptime()-startUptime, scheduler.config.GetBudget()); pause > 0 && !scheduler.hasUrgentOperation(operation.storeID) {
-		_ = concurrency.Sleep(ctx, runtime, pause)
-	}
-	slots.SetSlotCount(getSlotCount(scheduler.config.GetBudget()))
-	slots.Release()
+// finishOperation leaves the operation pending until the directory shows its result, or it may be retried.
+func (scheduler *Scheduler) finishOperation(ctx context.Context, operation *operation, err error) {
 	rangeID, delay, result := operation.route.Range.RangeId, reportDelay, "success"
 	if err != nil {
 		delay, result = retryDelay, "failure"

@@ -8,7 +8,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// Beyond maxRequestedSplitCount started splits and as many queued ones, a range waits for its next report or the next pass.
+// Beyond maxRequestedSplitCount unread requests, a range waits for its next report or for the window.
 const maxRequestedSplitCount = 256
 
 // planSizeSplit returns nil unless a range exceeds RangeMaxBytes.
@@ -21,8 +21,8 @@ func (options Options) planSizeSplit(report *pb.RangeReport) *operation {
 	return &operation{reason: reasonSplit, route: report.Route, partCount: max(partCount, 2), storeID: report.Route.LeaderStoreId}
 }
 
-// RequestSplits treats each report of an oversized range as a request to split it now. The passes of a large cluster are
-// ten seconds apart, in which appends can fill a range several times. The directory must have the reports. It does not block.
+// RequestSplits treats each report of an oversized range as a request to split it now. In a large cluster a cycle
+// of the window takes a minute, in which appends can fill a range several times. The directory must have the reports. It does not block.
 func (scheduler *Scheduler) RequestSplits(reports []*pb.RangeReport) {
 	for _, report := range reports {
 		if split := scheduler.config.planSizeSplit(report); split != nil && split.storeID != 0 && !rangeadmin.IsMoving(report.Route.Range) {
@@ -33,17 +33,12 @@ func (scheduler *Scheduler) RequestSplits(reports []*pb.RangeReport) {
 
 // runRequestedSplits has slots of its own, so that no split waits for a move.
 func (scheduler *Scheduler) runRequestedSplits(ctx context.Context) {
-	executions, ctx := concurrency.NewGroup(ctx, scheduler.config.Runtime, maxRequestedSplitCount)
-	slots := map[uint64]*concurrency.Semaphore{}
+	tasks := concurrency.NewWaitGroup(scheduler.config.Runtime)
+	defer tasks.Wait()
+	queues := scheduler.makeStoreQueues(ctx, tasks)
 	scheduler.requestedSplits.ConsumeItems(ctx, func(split *operation) {
-		if !scheduler.tryAddPending(split) {
-			return
+		if scheduler.tryAddPending(split) {
+			queues.addOperation(split)
 		}
-		storeSlots := scheduler.getStoreSlots(slots, split.storeID)
-		executions.Go(func() error {
-			scheduler.runOperation(ctx, split, storeSlots)
-			return nil
-		})
 	})
-	_ = executions.Wait()
 }
