@@ -201,7 +201,9 @@ func (core *Core) handleTick() {
 	if !core.Status.IsDiskExhausted.Load() {
 		core.reserveBacklogBytes = 0
 	}
-	core.limitUnsavedEntries(core.replicasInWAL)
+	if core.getSpareBytes() < ampleSpareBytes || core.tick%ampleSpaceCheckTicks == 0 {
+		core.limitUnsavedEntries(core.replicasInWAL)
+	}
 	core.expireEarlyMessages()
 	core.unquiesceDeferredReplicas()
 	core.startDeferredApplies()

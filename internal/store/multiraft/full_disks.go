@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// limitUnsavedEntries holds the event loop for a millisecond per 40,000 replicas, so with ampleSpareBytes it runs only every ampleSpaceCheckTicks.
+	ampleSpareBytes      = 4 << 30
+	ampleSpaceCheckTicks = 32
 	// MinAvailableBytes is the free space that log entries leave to votes, deletions and flushes.
 	MinAvailableBytes = 8 << 20
 	// An entry takes up to backlogAmplification times its size: in the WAL, and in Pebble's log and tables.
