@@ -23,9 +23,12 @@ import (
 
 const (
 	// maxKeyspaceRangeCount limits the ranges of a new keyspace.
-	maxKeyspaceRangeCount = 2_000_000
+	maxKeyspaceRangeCount = 4_000_000
 	createBatchLength     = 1024
 	createBatchTimeout    = 30 * time.Second
+	// maxCreateBatchCount full batches, or as many ranges in smaller ones, are in flight.
+	// A full one per store can starve etcd until it loses the leadership.
+	maxCreateBatchCount = 32
 	// stragglerTimeout is the wait for the remaining stores once every range has a quorum.
 	stragglerTimeout = 2 * time.Second
 	// storeWaitTimeout is the wait for enough stores, which may still be starting.
@@ -188,10 +191,13 @@ func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) e
 		err     error
 	}
 	results := concurrency.NewQueue[storeResult](leader.runtime, len(routesByStore))
+	batchSlots := concurrency.NewSemaphore(leader.runtime, maxCreateBatchCount*createBatchLength/min(len(reports)*replicaCount/len(routesByStore), createBatchLength))
 	// The list is taken before the first request, as CreateRangesRequest.process_id requires.
 	for _, store := range leader.registry.ListStores() {
 		if routes := routesByStore[store.StoreId]; routes != nil {
-			leader.runtime.Go(func() { results.TryPut(storeResult{store.StoreId, leader.sendRanges(store, routes, isSealed)}) })
+			leader.runtime.Go(func() {
+				results.TryPut(storeResult{store.StoreId, leader.sendRanges(store, routes, isSealed, batchSlots)})
+			})
 		}
 	}
 	firstRangeID, quorum := reports[0].Route.Range.RangeId, len(reports[0].Route.Range.Replicas)/2+1
@@ -225,7 +231,7 @@ func (leader *leader) createReplicas(reports []*pb.RangeReport, isSealed bool) e
 	return nil
 }
 
-func (leader *leader) sendRanges(store registry.Store, routes []*pb.RangeRoute, isSealed bool) error {
+func (leader *leader) sendRanges(store registry.Store, routes []*pb.RangeRoute, isSealed bool, batchSlots *concurrency.Semaphore) error {
 	if err := leader.registry.WaitForAdmission(leader.ctx, store.StoreId); err != nil {
 		return err
 	}
@@ -234,9 +240,13 @@ func (leader *leader) sendRanges(store registry.Store, routes []*pb.RangeRoute, 
 		return err
 	}
 	for batch := range slices.Chunk(routes, createBatchLength) {
+		if err := batchSlots.Acquire(leader.ctx); err != nil {
+			return err
+		}
 		ctx, cancel := leader.runtime.WithTimeout(leader.ctx, createBatchTimeout)
 		response, err := client.CreateRanges(ctx, &pb.CreateRangesRequest{StoreId: store.StoreId, ProcessId: store.ProcessID, Routes: batch, IsSealed: isSealed})
 		cancel()
+		batchSlots.Release()
 		if err := errors.Join(err, response.GetError().AsError()); err != nil {
 			return err
 		}

@@ -6,8 +6,9 @@
 package placement
 
 import (
+	"cmp"
+	"container/heap"
 	"math/rand/v2"
-	"slices"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -53,9 +54,44 @@ type candidateState struct {
 	tieBreaker           int
 }
 
+// getScore is lower for a better candidate.
+func (candidate *candidateState) getScore(sameZoneCount int) int64 {
+	const unavailablePenalty, sameZonePenalty, degradedPenalty = 1 << 60, 1 << 40, 1 << 30
+	score := int64(candidate.assignedReplicaCount) + int64(sameZoneCount)*sameZonePenalty
+	switch {
+	case candidate.IsAvailable:
+		return score
+	case candidate.IsDegraded:
+		return score + degradedPenalty
+	default:
+		return score + unavailablePenalty
+	}
+}
+
+// candidateHeap implements heap.Interface for the candidates of one zone.
+type candidateHeap []*candidateState
+
+func (zone *candidateHeap) Len() int { return len(*zone) }
+
+func (zone *candidateHeap) Less(leftIndex, rightIndex int) bool {
+	left, right := (*zone)[leftIndex], (*zone)[rightIndex]
+	return cmp.Or(cmp.Compare(left.getScore(0), right.getScore(0)), cmp.Compare(left.tieBreaker, right.tieBreaker)) < 0
+}
+
+func (zone *candidateHeap) Swap(left, right int) {
+	(*zone)[left], (*zone)[right] = (*zone)[right], (*zone)[left]
+}
+
+func (zone *candidateHeap) Push(candidate any) { *zone = append(*zone, candidate.(*candidateState)) }
+
+func (zone *candidateHeap) Pop() (last any) {
+	*zone, last = (*zone)[:len(*zone)-1], (*zone)[len(*zone)-1]
+	return last
+}
+
 // Assigner spreads the ranges of one keyspace evenly. It is not safe for concurrent use.
 type Assigner struct {
-	candidates   []*candidateState
+	zones        []candidateHeap
 	replicaCount int
 	random       *rand.Rand
 }
@@ -63,15 +99,15 @@ type Assigner struct {
 // NewAssigner returns an Assigner that gives each range min(replicaCount, len(candidates)) replicas.
 func NewAssigner(candidates []Candidate, replicaCount int, source rand.Source) *Assigner {
 	assigner := &Assigner{replicaCount: min(replicaCount, len(candidates)), random: rand.New(source)}
-	for _, candidate := range candidates {
-		assigner.candidates = append(assigner.candidates, &candidateState{
-			Candidate: candidate, tieBreaker: candidate.ReplicaCount,
-			zoneIndex: slices.IndexFunc(candidates, func(other Candidate) bool { return other.Zone == candidate.Zone }),
-		})
+	zoneIndexes := map[string]int{}
+	for _, index := range assigner.random.Perm(len(candidates)) {
+		candidate := candidates[index]
+		if _, isKnown := zoneIndexes[candidate.Zone]; !isKnown {
+			zoneIndexes[candidate.Zone], assigner.zones = len(assigner.zones), append(assigner.zones, nil)
+		}
+		zoneIndex := zoneIndexes[candidate.Zone]
+		heap.Push(&assigner.zones[zoneIndex], &candidateState{Candidate: candidate, tieBreaker: candidate.ReplicaCount, zoneIndex: zoneIndex})
 	}
-	assigner.random.Shuffle(len(candidates), func(left, right int) {
-		assigner.candidates[left], assigner.candidates[right] = assigner.candidates[right], assigner.candidates[left]
-	})
 	return assigner
 }
 
@@ -80,7 +116,7 @@ func (assigner *Assigner) AssignRange() (storeIDs []uint64, leaderStoreID uint64
 	chosen := make([]*candidateState, 0, assigner.replicaCount)
 	var leader *candidateState
 	for range assigner.replicaCount {
-		best := assigner.chooseCandidate(chosen)
+		best := assigner.takeCandidate(chosen)
 		best.assignedReplicaCount++
 		// The first round fills the emptiest stores. Later rounds are in random order, so that a
 		// store shares its ranges with many others, which then all help to repair it.
@@ -89,6 +125,9 @@ func (assigner *Assigner) AssignRange() (storeIDs []uint64, leaderStoreID uint64
 		if leader == nil || best.IsAvailable && best.isBetterLeaderThan(leader) {
 			leader = best
 		}
+	}
+	for _, candidate := range chosen {
+		heap.Push(&assigner.zones[candidate.zoneIndex], candidate)
 	}
 	leader.assignedLeaderCount++
 	return storeIDs, leader.StoreID
@@ -101,31 +140,23 @@ func (candidate *candidateState) isBetterLeaderThan(other *candidateState) bool 
 	return candidate.LeaderCount < other.LeaderCount
 }
 
-// chooseCandidate orders by the penalties, then by assigned replicas, then by tieBreaker.
-func (assigner *Assigner) chooseCandidate(chosen []*candidateState) (best *candidateState) {
-	const unavailablePenalty, sameZonePenalty, degradedPenalty = 1 << 60, 1 << 40, 1 << 30
+// takeCandidate removes the best candidate from its heap. It orders by score, and then by tieBreaker.
+func (assigner *Assigner) takeCandidate(chosen []*candidateState) (best *candidateState) {
 	var bestScore int64
-nextCandidate:
-	for _, candidate := range assigner.candidates {
-		score := int64(candidate.assignedReplicaCount)
-		switch {
-		case candidate.IsAvailable:
-		case candidate.IsDegraded:
-			score += degradedPenalty
-		default:
-			score += unavailablePenalty
+	for zoneIndex, zone := range assigner.zones {
+		if len(zone) == 0 {
+			continue
 		}
+		sameZoneCount := 0
 		for _, other := range chosen {
-			if other == candidate {
-				continue nextCandidate
-			}
-			if other.zoneIndex == candidate.zoneIndex {
-				score += sameZonePenalty
+			if other.zoneIndex == zoneIndex {
+				sameZoneCount++
 			}
 		}
-		if best == nil || score < bestScore || score == bestScore && candidate.tieBreaker < best.tieBreaker {
-			best, bestScore = candidate, score
+		if score := zone[0].getScore(sameZoneCount); best == nil || score < bestScore || score == bestScore && zone[0].tieBreaker < best.tieBreaker {
+			best, bestScore = zone[0], score
 		}
 	}
+	heap.Pop(&assigner.zones[best.zoneIndex])
 	return best
 }
