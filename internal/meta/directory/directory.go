@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,15 +25,6 @@ import (
 
 // MaxPageLength limits the ranges that one Lookup returns.
 const MaxPageLength = 4096
-
-// Entry is one range.
-type Entry struct {
-	Report *pb.RangeReport
-	// ChangeTime is when the directory learned the current epoch and leader.
-	ChangeTime time.Time
-	// isRemoved is guarded by the directory's mutex.
-	isRemoved bool
-}
 
 // item orders the tree. Most comparisons need only keyPrefix, which is in the tree's own memory.
 type item struct {
@@ -57,12 +49,6 @@ func isItemLess(left, right item) bool {
 		return bytes.Compare(left.startKey, right.startKey) < 0
 	}
 }
-
-// GetRange returns the entry's descriptor.
-func (entry *Entry) GetRange() *pb.RangeDescriptor { return entry.Report.Route.Range }
-
-// GetKeyspaceID returns the keyspace that holds the range.
-func (entry *Entry) GetKeyspaceID() uint32 { return keys.GetKeyspaceID(entry.GetRange().Span.StartKey) }
 
 // Directory is safe for concurrent use.
 type Directory struct {
@@ -106,15 +92,15 @@ func IsValid(report *pb.RangeReport) bool {
 
 // Update adds the reports that are not outdated, and keeps them. They must satisfy IsValid.
 func (directory *Directory) Update(reports []*pb.RangeReport, now time.Time) {
-	if len(reports) == 0 {
-		return
+	// The reports of a large, new keyspace must not keep heartbeats waiting.
+	for page := range slices.Chunk(reports, MaxPageLength) {
+		directory.mutex.Lock()
+		for _, report := range page {
+			directory.applyReport(report, now)
+		}
+		directory.publishSnapshot()
+		directory.mutex.Unlock()
 	}
-	directory.mutex.Lock()
-	defer directory.mutex.Unlock()
-	for _, report := range reports {
-		directory.applyReport(report, now)
-	}
-	directory.publishSnapshot()
 }
 
 // isNewer reports whether report adds to previous, which is of the same range and epoch.
@@ -138,7 +124,7 @@ func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 		}
 		// The descriptor is the same, so the new entry takes the old one's position.
 		directory.forgetEntry(previous)
-		directory.insertEntry(&Entry{Report: report, ChangeTime: now})
+		directory.insertEntry(newEntry(report, now))
 		return
 	}
 	var overlaps []*Entry
@@ -152,7 +138,7 @@ func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 		directory.removeEntry(previous)
 	}
 	directory.layoutVersion++
-	directory.insertEntry(&Entry{Report: report, ChangeTime: now})
+	directory.insertEntry(newEntry(report, now))
 }
 
 func (directory *Directory) insertEntry(entry *Entry) {

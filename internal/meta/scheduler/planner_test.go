@@ -58,7 +58,7 @@ func (model *model) addRange(keyspaceID uint32, storeIDs ...uint64) *pb.RangeRep
 		RangeId: model.rangeCount, Span: &pb.Span{StartKey: startKey, EndKey: binary.BigEndian.AppendUint64(keys.AppendPrefix(nil, keyspaceID), model.rangeCount+1)}, Replicas: makeReplicas(storeIDs),
 	}}}
 	model.directory.Update([]*pb.RangeReport{report}, model.now)
-	return report
+	return model.directory.Lookup(report.Route.Range.Span, 1, false)[0]
 }
 
 func (model *model) planOperations() []*operation {
