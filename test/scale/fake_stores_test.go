@@ -15,6 +15,7 @@ import (
 
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/meta/placement"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -46,8 +47,9 @@ type fakeStore struct {
 type fakeStores struct {
 	pb.UnimplementedRangeAdminServer
 	pb.UnimplementedBulkServer
-	meta    *metaclient.Client
-	address string
+	meta       *metaclient.Client
+	address    string
+	candidates []placement.Candidate
 
 	mutex      sync.Mutex
 	stores     map[uint64]*fakeStore
@@ -73,37 +75,45 @@ func (fakes *fakeStores) addStore(b *testing.B) (storeID uint64) {
 	fakes.mutex.Lock()
 	defer fakes.mutex.Unlock()
 	fakes.stores[response.StoreId] = &fakeStore{}
+	fakes.candidates = append(fakes.candidates, placement.Candidate{StoreID: response.StoreId, Zone: strconv.Itoa(index % zoneCount), IsAvailable: true})
 	go fakes.sendHeartbeats(b.Context(), response.StoreId, fakes.stores[response.StoreId])
 	return response.StoreId
 }
 
-func (fakes *fakeStores) createKeyspace(b *testing.B, rangeCount int) {
-	fakes.ranges = make([]fakeRange, rangeCount)
+func (fakes *fakeStores) createKeyspace(ctx context.Context, rangeCount int) (keyspaceID uint32, err error) {
 	var suffixes [][]byte
 	for index := 1; index < rangeCount; index++ {
 		suffixes = append(suffixes, binary.BigEndian.AppendUint64(nil, uint64(index)))
 	}
-	_, err := fakes.meta.CreateKeyspace(b.Context(), 0, suffixes, false)
-	require.NoError(b, err)
+	return fakes.meta.CreateKeyspace(ctx, 0, suffixes, false)
 }
 
-func (fakes *fakeStores) CreateRanges(_ context.Context, request *pb.CreateRangesRequest) (*pb.AdminResponse, error) {
+func (*fakeStores) CreateRanges(context.Context, *pb.CreateRangesRequest) (*pb.AdminResponse, error) {
+	return &pb.AdminResponse{}, nil
+}
+
+// addRanges has the stores report a keyspace whose ranges meta does not know, as after a restart of all meta nodes.
+func (fakes *fakeStores) addRanges(b *testing.B, rangeCount int) {
+	keyspaceID, err := fakes.createKeyspace(b.Context(), 1)
+	require.NoError(b, err)
+	firstRangeID, err := fakes.meta.AllocateRangeIDs(b.Context(), rangeCount)
+	require.NoError(b, err)
+	ranges, assigner := make([]fakeRange, rangeCount), placement.NewAssigner(fakes.candidates, placement.ReplicaCount, concurrency.System)
+	for index := range ranges {
+		storeIDs, leaderStoreID := assigner.AssignRange()
+		ranges[index] = fakeRange{rangeID: firstRangeID + uint64(index), epoch: 2, storeIDs: [3]uint64(storeIDs)}
+		ranges[index].setLeader(leaderStoreID)
+	}
 	fakes.mutex.Lock()
 	defer fakes.mutex.Unlock()
-	store := fakes.stores[request.StoreId]
-	for _, route := range request.Routes {
-		startKey, index := route.Range.Span.StartKey, 0
-		if fakes.keyspaceID = keys.GetKeyspaceID(startKey); len(startKey) > keys.PrefixLength {
-			index = int(binary.BigEndian.Uint64(startKey[keys.PrefixLength:]))
+	fakes.keyspaceID, fakes.ranges = keyspaceID, ranges
+	for index := range ranges {
+		for _, storeID := range ranges[index].storeIDs {
+			store := fakes.stores[storeID]
+			store.heldIndexes = append(store.heldIndexes, index)
+			store.unreportedIndexes = slices.Clip(store.heldIndexes)
 		}
-		created := fakeRange{rangeID: route.Range.RangeId, epoch: route.Range.Epoch}
-		for position, replica := range route.Range.Replicas {
-			created.storeIDs[position] = replica.StoreId
-		}
-		created.setLeader(route.LeaderStoreId)
-		fakes.ranges[index], store.heldIndexes = created, append(store.heldIndexes, index)
 	}
-	return &pb.AdminResponse{}, nil
 }
 
 func (state *fakeRange) setLeader(storeID uint64) {
@@ -143,7 +153,9 @@ func (fakes *fakeStores) electAllLeaders() {
 	defer fakes.mutex.Unlock()
 	for index := range fakes.ranges {
 		fakes.ranges[index].term++
-		fakes.queueReports(index)
+	}
+	for _, store := range fakes.stores {
+		store.unreportedIndexes = slices.Clip(store.heldIndexes)
 	}
 }
 

@@ -2,6 +2,7 @@
 package scale
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"slices"
@@ -62,7 +63,12 @@ func (cluster metaCluster) getStore(storeID uint64) *pb.StoreAddress {
 	return response.Stores[storeID-1].Store
 }
 
-func (cluster metaCluster) getLeaderUsage() procfs.ProcStat {
+type processUsage struct {
+	procfs.ProcStat
+	procfs.ProcIO
+}
+
+func (cluster metaCluster) getLeaderUsage() processUsage {
 	members, err := cluster.client.ListMembers(cluster.b.Context())
 	require.NoError(cluster.b, err)
 	index := slices.IndexFunc(members, func(member metaclient.Member) bool { return member.IsLeader })
@@ -70,7 +76,9 @@ func (cluster metaCluster) getLeaderUsage() procfs.ProcStat {
 	require.NoError(cluster.b, err)
 	usage, err := process.Stat()
 	require.NoError(cluster.b, err)
-	return usage
+	transfers, err := process.IO()
+	require.NoError(cluster.b, err)
+	return processUsage{usage, transfers}
 }
 
 // measurePhase prints the duration of run, the leader's usage, and the latency of 500 open-loop timestamp requests per second.
@@ -100,8 +108,9 @@ func (cluster metaCluster) measurePhase(name string, run func()) {
 	}()
 	duration, latencies, usage := time.Since(startTime), slices.Sorted(slices.Values(<-result)), cluster.getLeaderUsage()
 	getMilliseconds := func(percent int) float64 { return latencies[(len(latencies)-1)*percent/100].Seconds() * 1000 }
-	fmt.Printf("%-12s %6.1f s; timestamp p50 %5.1f, p99 %6.1f, max %6.1f ms; meta leader %.2f cores, %d MiB\n", name, duration.Seconds(),
-		getMilliseconds(50), getMilliseconds(99), getMilliseconds(100), (usage.CPUTime()-startUsage.CPUTime())/duration.Seconds(), usage.ResidentMemory()>>20)
+	fmt.Printf("%-12s %6.1f s; timestamp p50 %5.1f, p99 %6.1f, max %6.1f ms; meta leader %.2f cores, %d MiB, writes %.1f MB/s\n", name, duration.Seconds(),
+		getMilliseconds(50), getMilliseconds(99), getMilliseconds(100), (usage.CPUTime()-startUsage.CPUTime())/duration.Seconds(),
+		usage.ResidentMemory()>>20, float64(usage.WChar-startUsage.WChar)/1e6/duration.Seconds())
 }
 
 func waitUntil(isSatisfied func() bool) {
@@ -111,6 +120,16 @@ func waitUntil(isSatisfied func() bool) {
 			return
 		}
 	}
+}
+
+func (cluster metaCluster) measureFill(fakes *fakeStores) {
+	fakes.addRanges(cluster.b, *rangeCount)
+	cluster.measurePhase("fill", func() {
+		waitUntil(func() bool {
+			response, _ := cluster.client.ListStores(cluster.b.Context())
+			return response.GetRangeCount() == uint64(*rangeCount) && fakes.hasReportedAll()
+		})
+	})
 }
 
 func (cluster metaCluster) measureRepair(fakes *fakeStores, storeID uint64) {
@@ -130,9 +149,8 @@ func BenchmarkDirectory(b *testing.B) {
 	for b.Loop() {
 		cluster := startMetaCluster(b)
 		fakes, storeIDs := cluster.addFakeStores()
-		cluster.measurePhase("create", func() { fakes.createKeyspace(b, *rangeCount) })
-		// The first sweep for locks begins within 30 s.
-		cluster.measurePhase("steady", func() { time.Sleep(35 * time.Second) })
+		cluster.measureFill(fakes)
+		cluster.measurePhase("steady", func() { time.Sleep(25 * time.Second) })
 		fakes.electAllLeaders()
 		cluster.measurePhase("full reports", func() { waitUntil(fakes.hasReportedAll) })
 		cluster.measureRepair(fakes, storeIDs[0])
@@ -143,7 +161,21 @@ func BenchmarkRepair(b *testing.B) {
 	for b.Loop() {
 		cluster := startMetaCluster(b)
 		fakes, storeIDs := cluster.addFakeStores()
-		fakes.createKeyspace(b, *rangeCount)
+		cluster.measureFill(fakes)
 		cluster.measureRepair(fakes, storeIDs[0])
+	}
+}
+
+func BenchmarkCreateKeyspace(b *testing.B) {
+	for b.Loop() {
+		cluster := startMetaCluster(b)
+		fakes, _ := cluster.addFakeStores()
+		cluster.measurePhase("create", func() {
+			ctx, cancel := context.WithTimeout(b.Context(), *phaseTimeout)
+			defer cancel()
+			if _, err := fakes.createKeyspace(ctx, *rangeCount); err != nil {
+				b.Error(err)
+			}
+		})
 	}
 }
