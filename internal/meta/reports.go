@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/directory"
+	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -16,11 +17,11 @@ import (
 const (
 	// Up to maxInlineReportCount reports are route changes, which do not queue behind full reports.
 	maxInlineReportCount = 100
-	// reportQueueLength is in pages; 300 stores send about 1,200 to a new leader.
-	reportQueueLength = 1024
+	// reportQueueLength is in pages, of which each store usually has at most one in flight.
+	reportQueueLength = 4096
 	// reportQueueTimeout is how long a queued page delays its heartbeat's response. It slows the
 	// sender down without making the heartbeat time out, which would have the page sent again.
-	reportQueueTimeout = 500 * time.Millisecond
+	reportQueueTimeout = registry.LivenessTimeout / 3
 	// A store sends all its ranges within fullReportDuration of its first response from a leader, or within
 	// shardedReportDuration if the directory is inherited.
 	fullReportDuration    = 10 * time.Second

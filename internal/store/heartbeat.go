@@ -22,11 +22,9 @@ import (
 const (
 	heartbeatInterval = 500 * time.Millisecond
 	heartbeatTimeout  = 5 * time.Second
-	// A changed route is reported after minHeartbeatInterval. A full report is sent in pages of
-	// reportPageSize every pageInterval, which bounds the load of 300 stores on a new meta leader.
+	// A changed route is reported after minHeartbeatInterval, and a longer page is followed by intervalPerReport for each report.
 	minHeartbeatInterval = 10 * time.Millisecond
-	pageInterval         = 100 * time.Millisecond
-	reportPageSize       = 1000
+	intervalPerReport    = 100 * time.Microsecond
 	// A leader that has inherited its directory gets the full report in shards, one per heartbeatInterval.
 	reportShardCount = 127
 )
@@ -36,6 +34,7 @@ type heartbeatSender struct {
 	store            *storeNode
 	directoryID      uint64
 	storeListVersion uint64
+	storeCount       atomic.Int64
 	// isAcknowledged is set by the first response.
 	isAcknowledged concurrency.Event
 	// droppedKeyspaces is lossy: meta repeats a keyspace while the store reports it.
@@ -83,17 +82,13 @@ func (sender *heartbeatSender) collectReports(ctx context.Context) error {
 	manager := sender.store.manager
 	for sender.waitUntilTick(ctx, func(ctx context.Context) error { manager.WaitForReports(ctx); return nil }) {
 		var page reportPage
-		if page.reports, page.requeue = manager.CollectReports(reportPageSize); len(page.reports) == 0 {
+		if page.reports, page.requeue = manager.CollectReports(metaclient.GetReportPageLength(int(sender.storeCount.Load()))); len(page.reports) == 0 {
 			continue
 		}
 		sender.nextPage.Store(&page)
 		sender.isDue.Notify()
 		_ = sender.isPageTaken.Wait(ctx)
-		pause := minHeartbeatInterval
-		if len(page.reports) > reportPageSize/2 {
-			pause = pageInterval
-		}
-		_ = concurrency.Sleep(ctx, sender.store.runtime, pause)
+		_ = concurrency.Sleep(ctx, sender.store.runtime, max(time.Duration(len(page.reports))*intervalPerReport, minHeartbeatInterval))
 	}
 	return nil
 }
@@ -195,6 +190,7 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 	store := sender.store
 	if len(response.Stores) > 0 {
 		sender.storeListVersion = response.StoreListVersion
+		sender.storeCount.Store(int64(len(response.Stores)))
 		store.manager.UpdateStores(response.Stores)
 	}
 	store.service.SetSafePoint(response.SafePoint, response.KeyspaceSafePoints...)

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -171,7 +172,8 @@ func (fakes *fakeStores) hasReportedAll() bool {
 }
 
 func (fakes *fakeStores) sendHeartbeats(ctx context.Context, storeID uint64, store *fakeStore) {
-	const pageLength, heartbeatInterval, pageInterval = 1000, 500 * time.Millisecond, 100 * time.Millisecond
+	const heartbeatInterval, intervalPerReport = 500 * time.Millisecond, 100 * time.Microsecond
+	pageLength := cmp.Or(*reportPageLength, metaclient.GetReportPageLength(*storeCount))
 	request := &pb.HeartbeatRequest{StoreId: storeID, Statistics: &pb.StoreStatistics{}}
 	for interval := rand.N(heartbeatInterval); concurrency.Sleep(ctx, concurrency.System, interval) == nil; {
 		fakes.mutex.Lock()
@@ -197,7 +199,7 @@ func (fakes *fakeStores) sendHeartbeats(ctx context.Context, storeID uint64, sto
 		request.StoreListVersion, request.DurableMetaPosition = response.StoreListVersion, response.MetaPosition
 		fakes.mutex.Lock()
 		if store.unreportedIndexes = store.unreportedIndexes[len(request.Reports):]; len(store.unreportedIndexes) > 0 {
-			interval = pageInterval
+			interval = time.Duration(pageLength) * intervalPerReport
 		}
 		fakes.mutex.Unlock()
 	}

@@ -21,9 +21,10 @@ import (
 )
 
 var (
-	storeCount   = flag.Int("stores", 1000, "number of fake stores")
-	rangeCount   = flag.Int("ranges", 2_000_000, "number of ranges")
-	phaseTimeout = flag.Duration("phase-timeout", 5*time.Minute, "time after which a phase is reported as unfinished")
+	storeCount       = flag.Int("stores", 1000, "number of fake stores")
+	rangeCount       = flag.Int("ranges", 2_000_000, "number of ranges")
+	reportPageLength = flag.Int("report-page-length", 0, "reports per heartbeat; 0 = as many as a real store sends")
+	phaseTimeout     = flag.Duration("phase-timeout", 5*time.Minute, "time after which a phase is reported as unfinished")
 )
 
 // metaCluster is a local cluster of which only the meta nodes run.
@@ -68,11 +69,15 @@ type processUsage struct {
 	procfs.ProcIO
 }
 
-func (cluster metaCluster) getLeaderUsage() processUsage {
+func (cluster metaCluster) getLeaderName() string {
 	members, err := cluster.client.ListMembers(cluster.b.Context())
 	require.NoError(cluster.b, err)
 	index := slices.IndexFunc(members, func(member metaclient.Member) bool { return member.IsLeader })
-	process, err := procfs.NewProc(cluster.GetPID(members[max(index, 0)].Name))
+	return members[max(index, 0)].Name
+}
+
+func (cluster metaCluster) getUsage(name string) processUsage {
+	process, err := procfs.NewProc(cluster.GetPID(name))
 	require.NoError(cluster.b, err)
 	usage, err := process.Stat()
 	require.NoError(cluster.b, err)
@@ -84,7 +89,8 @@ func (cluster metaCluster) getLeaderUsage() processUsage {
 // measurePhase prints the duration of run, the leader's usage, and the latency of 500 open-loop timestamp requests per second.
 func (cluster metaCluster) measurePhase(name string, run func()) {
 	isDone, result := make(chan struct{}), make(chan []time.Duration, 1)
-	startUsage, startTime := cluster.getLeaderUsage(), time.Now()
+	leaderName := cluster.getLeaderName()
+	startUsage, startTime := cluster.getUsage(leaderName), time.Now()
 	go func() {
 		const interval = 2 * time.Millisecond
 		var latencies []time.Duration
@@ -106,7 +112,10 @@ func (cluster metaCluster) measurePhase(name string, run func()) {
 		defer close(isDone)
 		run()
 	}()
-	duration, latencies, usage := time.Since(startTime), slices.Sorted(slices.Values(<-result)), cluster.getLeaderUsage()
+	duration, latencies, usage := time.Since(startTime), slices.Sorted(slices.Values(<-result)), cluster.getUsage(leaderName)
+	if cluster.getLeaderName() != leaderName {
+		name += " (leadership lost)"
+	}
 	getMilliseconds := func(percent int) float64 { return latencies[(len(latencies)-1)*percent/100].Seconds() * 1000 }
 	fmt.Printf("%-12s %6.1f s; timestamp p50 %5.1f, p99 %6.1f, max %6.1f ms; meta leader %.2f cores, %d MiB, writes %.1f MB/s\n", name, duration.Seconds(),
 		getMilliseconds(50), getMilliseconds(99), getMilliseconds(100), (usage.CPUTime()-startUsage.CPUTime())/duration.Seconds(),
@@ -127,7 +136,7 @@ func (cluster metaCluster) measureFill(fakes *fakeStores) {
 	cluster.measurePhase("fill", func() {
 		waitUntil(func() bool {
 			response, _ := cluster.client.ListStores(cluster.b.Context())
-			return response.GetRangeCount() == uint64(*rangeCount) && fakes.hasReportedAll()
+			return response.GetRangeCount() >= uint64(*rangeCount) && fakes.hasReportedAll()
 		})
 	})
 }

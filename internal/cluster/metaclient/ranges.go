@@ -197,3 +197,10 @@ func (client *Client) dropKeyspace(keyspaceID uint32, token []byte) {
 		}
 	}
 }
+
+// GetReportPageLength returns how many range reports a heartbeat may carry. The leader answers a page once it has applied it,
+// so this bounds the reports that all stores together have in flight, whose decoding competes with timestamps.
+func GetReportPageLength(storeCount int) int {
+	const clusterReportCount, minLength, maxLength = 128_000, 128, 1000
+	return min(max(clusterReportCount/max(storeCount, 1), minLength), maxLength)
+}
