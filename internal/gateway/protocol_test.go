@@ -61,6 +61,8 @@ func testLogins(fixture *fixture) {
 	} {
 		require.EqualValues(fixture, 1045, sqlclient.GetErrorNumber(fixture.openPool(0, adjust).PingContext(fixture.Context())), name)
 	}
+	withUnknownDatabase := fixture.openPool(0, func(config *mysql.Config) { config.DBName = "absent" })
+	require.ErrorContains(fixture, withUnknownDatabase.PingContext(fixture.Context()), "1049 (42000): Unknown database 'absent'")
 	withGBK := fixture.openPool(0, func(config *mysql.Config) { config.Collation = "gbk_chinese_ci" })
 	require.EqualValues(fixture, 1235, sqlclient.GetErrorNumber(withGBK.PingContext(fixture.Context())))
 	withoutTLS := fixture.openPool(0, func(config *mysql.Config) { config.TLS, config.TLSConfig = nil, "false" })

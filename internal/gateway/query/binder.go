@@ -306,6 +306,9 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 		// A constant conjunct is evaluated before any table is read.
 		conjuncts = planner.appendConjuncts(conjuncts, names, ast.BoolVal(false))
 	}
+	if disjunction, isDisjunction := written.(*ast.OrExpr); isDisjunction && names != nil && planner.spansTables(created.slots) {
+		conjuncts = planner.appendImpliedConjuncts(conjuncts, names, disjunction)
+	}
 	if planner.joinsOnQuotient(names, created) {
 		return planner.appendQuotientJoin(conjuncts, names, created)
 	}

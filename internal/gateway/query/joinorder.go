@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,8 +15,12 @@ const (
 	assumedRowCount = 10
 	// assumedSelectivity is that of predicates that no key estimates.
 	assumedSelectivity = 0.25
+	// joinedRowCost is that of a probe of a hash table, and of each row that it returns.
+	joinedRowCost = 0.4
 	// maxFirstSourceCount limits the sources that are tried as the first of a join.
 	maxFirstSourceCount = 8
+	// maxBeamWidth limits the partial orders of one length that are continued.
+	maxBeamWidth = 8
 )
 
 // estimate is the cost of reading rows once, in the unit of package accesspath, and their number.
@@ -100,9 +105,11 @@ type joinSearch struct {
 	*planner
 	group     *joinGroup
 	estimates map[*source]estimate
+	// constantSlots are the columns that equal a value that is constant while the group runs.
+	constantSlots sql.ColSet
 }
 
-// orderSources tries several sources as the first, and continues each order greedily.
+// orderSources tries several sources as the first, and continues each order greedily, or by a beam search if the join is expensive.
 func (planner *planner) orderSources(group *joinGroup, rowLimit int64, owner *block) []*source {
 	slots := group.getSlots()
 	candidates, _ := partitionSlice(group.sources, func(member *source) bool { return member.kind == innerJoin })
@@ -110,24 +117,35 @@ func (planner *planner) orderSources(group *joinGroup, rowLimit int64, owner *bl
 	if group.keepsOrder || len(candidates) < 2 {
 		return group.sources
 	}
-	search := joinSearch{planner, group, map[*source]estimate{}}
+	search := joinSearch{planner: planner, group: group, estimates: map[*source]estimate{}}
+	for _, conjunct := range group.conjuncts {
+		if own, _ := conjunct.splitEquality(slots); own != nil {
+			search.constantSlots.Add(getFieldSlot(own))
+		}
+	}
 	for _, member := range candidates {
 		search.estimates[member] = planner.estimateSource(member, group.conjuncts)
 	}
 	candidates = slices.DeleteFunc(candidates, func(member *source) bool { return member.dependencies.Intersects(slots) })
 	slices.SortStableFunc(candidates, func(left, right *source) int { return int(search.estimates[left].cost - search.estimates[right].cost) })
-	best, bestCost := group.sources, math.Inf(1)
-	for _, first := range candidates[:min(len(candidates), maxFirstSourceCount)] {
-		order, total := search.completeOrder(first, 1)
-		// A plan that needs no sort stops at the limit.
-		if share := float64(rowLimit) / total.rowCount; rowLimit > 0 && share < 1 && search.yieldsOrder(first, owner, rowLimit) {
-			order, total = search.completeOrder(first, share)
+	best := partialJoin{order: group.sources, estimate: estimate{cost: math.Inf(1)}}
+	for _, beamWidth := range []int{1, maxBeamWidth} {
+		for _, first := range candidates[:min(len(candidates), maxFirstSourceCount)] {
+			joined := search.completeOrder(first, 1, beamWidth)
+			// A plan that needs no sort stops at the limit.
+			if share := float64(rowLimit) / joined.rowCount; rowLimit > 0 && share < 1 && search.yieldsOrder(first, owner, rowLimit) {
+				joined = search.completeOrder(first, share, beamWidth)
+			}
+			if joined.cost < best.cost {
+				best = joined
+			}
 		}
-		if total.cost < bestCost {
-			best, bestCost = order, total.cost
+		// The wider search costs about this much.
+		if sourceCount := float64(len(search.estimates)); best.cost < maxFirstSourceCount*maxBeamWidth*math.Pow(sourceCount, 3) {
+			break
 		}
 	}
-	return best
+	return best.order
 }
 
 func (search joinSearch) yieldsOrder(first *source, owner *block, rowLimit int64) bool {
@@ -140,63 +158,84 @@ func (search joinSearch) yieldsOrder(first *source, owner *block, rowLimit int64
 	return query.Order != nil && estimateChoice(search.ctx, first.table, query).IsOrdered
 }
 
-// completeOrder assumes that the join stops after a share of the rows of first.
-func (search joinSearch) completeOrder(first *source, share float64) (order []*source, total estimate) {
-	unwritten := search.group.getSlots()
-	total = search.estimateStep(first, unwritten, 1)
-	total.cost, total.rowCount = total.cost*share, total.rowCount*share
-	for order = []*source{first}; len(order) < len(search.group.sources); {
-		unwritten = unwritten.Difference(order[len(order)-1].slots)
-		var next *source
-		step := estimate{rowCount: total.rowCount}
-		for _, member := range search.group.sources {
-			switch {
-			case slices.Contains(order, member) || member.dependencies.Intersects(unwritten):
-			case member.kind != innerJoin:
-				// Such a join is made when no inner join is possible.
-				if next == nil {
-					next, step.cost = member, total.rowCount*accesspath.RowLookupCost
-				}
-			default:
-				current := search.estimateStep(member, unwritten, total.rowCount)
-				if next == nil || next.kind != innerJoin || current.cost+current.rowCount*accesspath.RowLookupCost < step.cost+step.rowCount*accesspath.RowLookupCost {
-					next, step = member, current
-				}
-			}
-		}
-		order, total.cost, total.rowCount = append(order, next), total.cost+step.cost, step.rowCount
-	}
-	return order, total
+// partialJoin is an order of some of the sources of a join. unwritten are the slots of the others.
+type partialJoin struct {
+	order     []*source
+	unwritten sql.ColSet
+	estimate
 }
 
-// estimateStep estimates a join of outerRowCount rows with member. It assumes that an equality links
-// each row of the larger table to one row of the smaller.
+// getRank adds an allowance for the later steps to the cost.
+func (joined partialJoin) getRank() float64 {
+	return joined.cost + joined.rowCount*accesspath.RowLookupCost
+}
+
+// completeOrder assumes that the join stops after a share of the rows of first.
+func (search joinSearch) completeOrder(first *source, share float64, beamWidth int) partialJoin {
+	slots := search.group.getSlots()
+	start := search.estimateStep(first, slots, 1)
+	beam := []partialJoin{{[]*source{first}, slots.Difference(first.slots), estimate{cost: start.cost * share, rowCount: start.rowCount * share}}}
+	for range len(search.group.sources) - 1 {
+		var extended []partialJoin
+		for _, joined := range beam {
+			extended = search.appendExtensions(extended, joined)
+		}
+		slices.SortStableFunc(extended, func(left, right partialJoin) int { return cmp.Compare(left.getRank(), right.getRank()) })
+		beam = nil
+		for _, joined := range extended {
+			if len(beam) < beamWidth && !slices.ContainsFunc(beam, func(kept partialJoin) bool { return kept.unwritten.Equals(joined.unwritten) }) {
+				beam = append(beam, joined)
+			}
+		}
+	}
+	return beam[0]
+}
+
+// appendExtensions appends joined with each possible inner join, or else with the first possible join of another kind.
+func (search joinSearch) appendExtensions(extended []partialJoin, joined partialJoin) []partialJoin {
+	ready, _ := partitionSlice(search.group.sources, func(member *source) bool {
+		return !slices.Contains(joined.order, member) && !member.dependencies.Intersects(joined.unwritten)
+	})
+	members, _ := partitionSlice(ready, func(member *source) bool { return member.kind == innerJoin })
+	if len(members) == 0 {
+		members = ready[:1]
+	}
+	for _, member := range members {
+		step := estimate{cost: joined.rowCount * accesspath.RowLookupCost, rowCount: joined.rowCount}
+		if member.kind == innerJoin {
+			step = search.estimateStep(member, joined.unwritten, joined.rowCount)
+		}
+		step.cost += joined.cost
+		extended = append(extended, partialJoin{append(slices.Clip(joined.order), member), joined.unwritten.Difference(member.slots), step})
+	}
+	return extended
+}
+
+// estimateStep estimates a join of outerRowCount rows with member.
 func (search joinSearch) estimateStep(member *source, unwritten sql.ColSet, outerRowCount float64) estimate {
-	alone, selectivity, hasEquality := search.estimates[member], 1.0, false
-	var constantOperands, joinedOperands []sql.Expression
+	alone, selectivity := search.estimates[member], 1.0
+	var constantOperands, joinedOperands, outerOperands []sql.Expression
 	for _, conjunct := range search.group.conjuncts {
 		otherSlots := conjunct.slots.Difference(member.slots)
 		if conjunct.hasConstantColumns || otherSlots.Intersects(unwritten) || !conjunct.slots.Intersects(member.slots) {
 			continue
 		}
-		switch own, _ := conjunct.splitEquality(member.slots); {
+		switch own, other := conjunct.splitEquality(member.slots); {
 		case own != nil && otherSlots.Empty():
 			constantOperands = append(constantOperands, own)
 		case own != nil:
-			valueCount := alone.tableRowCount
-			for other, otherEstimate := range search.estimates {
-				if other.slots.Intersects(otherSlots) && other.table != nil && !member.isUniqueOn(own) {
-					valueCount = min(valueCount, otherEstimate.tableRowCount)
-				}
-			}
-			joinedOperands, hasEquality, selectivity = append(joinedOperands, own), true, min(selectivity, 1/max(valueCount, 1))
+			joinedOperands, outerOperands = append(joinedOperands, own), append(outerOperands, other)
 		case !otherSlots.Empty():
-			selectivity = min(selectivity, assumedSelectivity)
+			selectivity = assumedSelectivity
 		}
 	}
-	step := estimate{cost: alone.cost + outerRowCount*alone.rowCount*memoryRowCost, rowCount: max(outerRowCount*alone.rowCount*selectivity, 1)}
+	hasEquality := len(joinedOperands) > 0
 	if hasEquality {
-		step.cost = alone.cost + alone.rowCount*hashedRowCost + (outerRowCount+step.rowCount)*memoryRowCost
+		selectivity = min(selectivity, 1/search.estimateValueCount(member, joinedOperands, outerOperands))
+	}
+	step := estimate{cost: alone.cost + outerRowCount*(1+alone.rowCount)*joinedRowCost, rowCount: max(outerRowCount*alone.rowCount*selectivity, 1)}
+	if hasEquality {
+		step.cost = alone.cost + alone.rowCount*hashedRowCost + (outerRowCount+step.rowCount)*joinedRowCost
 	}
 	if table := member.findLookupTable(); table != nil && table.table.FindKeyOn(search.ctx, constantOperands, joinedOperands) != nil {
 		step.cost = min(step.cost, outerRowCount*accesspath.RowLookupCost*(1+alone.tableRowCount*selectivity))
@@ -204,10 +243,46 @@ func (search joinSearch) estimateStep(member *source, unwritten sql.ColSet, oute
 	return step
 }
 
-func (table *source) isUniqueOn(operand sql.Expression) bool {
-	return table.table != nil && slices.ContainsFunc(table.table.GetUniqueColumnIndexes(), func(indexes []int) bool {
-		return len(indexes) == 1 && table.columns[indexes[0]].slot == getFieldSlot(operand)
-	})
+// estimateValueCount returns the number of distinct values of the operands of a join's equalities. A unique key among
+// them has one value for each row. Any other operand of a stored table has as many as the square root of the smaller
+// table's rows, so that a many-to-many join is made late.
+func (search joinSearch) estimateValueCount(member *source, ownOperands, outerOperands []sql.Expression) float64 {
+	ownRowCount := search.estimates[member].tableRowCount
+	if search.coversUniqueKey(member, ownOperands) {
+		return max(ownRowCount, 1)
+	}
+	valueCount := 1.0
+	for _, operand := range outerOperands {
+		rowCount, isKey, slots := ownRowCount, true, findSlots(operand)
+		for _, other := range search.group.sources {
+			if other.kind == innerJoin && other.slots.Intersects(slots) {
+				rowCount, isKey = min(rowCount, search.estimates[other].tableRowCount), isKey && search.coversUniqueKey(other, outerOperands)
+			}
+		}
+		if !isKey {
+			rowCount = min(valueCount*math.Sqrt(rowCount), rowCount)
+		}
+		valueCount = max(valueCount, rowCount)
+	}
+	return valueCount
+}
+
+// coversUniqueKey reports whether each column of a unique key of member, or of its GROUP BY, is one of operands or equals a constant.
+func (search joinSearch) coversUniqueKey(member *source, operands []sql.Expression) bool {
+	known := search.constantSlots.Copy()
+	for _, operand := range operands {
+		known.Add(getFieldSlot(operand))
+	}
+	if stored := member.findLookupTable(); stored != nil {
+		return slices.ContainsFunc(stored.table.GetUniqueColumnIndexes(), func(indexes []int) bool {
+			return !slices.ContainsFunc(indexes, func(index int) bool { return !known.Contains(stored.columns[index].slot) })
+		})
+	}
+	if member.derived == nil {
+		return false
+	}
+	body, isBlock := member.derived.body.(*block)
+	return isBlock && body.isGrouped() && body.keySlots.SubsetOf(known)
 }
 
 // findLookupTable returns the stored table into which the conditions of a join with table are pushed, or nil.

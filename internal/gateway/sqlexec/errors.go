@@ -106,6 +106,10 @@ func convertError(ctx context.Context, err error) error {
 			return known.code.New("%v", err)
 		}
 	}
+	if sql.ErrDatabaseNotFound.Is(err) {
+		// Clients such as go-tpc match MySQL's wording, and then create the database.
+		return sqlerror.Code(mysql.ERBadDb).New("Unknown database '%s'", strings.TrimPrefix(err.Error(), sql.ErrDatabaseNotFound.New("").Error()))
+	}
 	if sql.ErrAsOfNotSupported.Is(err) {
 		// sqlparse.TableOptions reach the engine as an AS OF value.
 		return sqlerror.NewNotSupported("FOR UPDATE, FOR SHARE, index hints and SHOW INDEX on a system table")
