@@ -30,7 +30,7 @@ transaction, as in 3983302 under `REPEATABLE READ`, excluded this. It needs no f
 A read must fail once a buffered row has a newer commit. Checked for all rows in every statement, that costs a request each and quadratic time in a long transaction.
 `CheckPassedRows` therefore checks only the buffered rows that the statement's own reads have used, and only if it has combined them with another row. A statement that uses none
 reads a committed state. The check asks the stores for versions and relies on no row lock, so it also covers a lock lost in a failover. A plain read had the same fault
-if its snapshot was taken after the write (`TestTransactionNeverSeesMovedRowTwice`).
+if its snapshot was taken after the write (the script `moved_row`).
 
 ## Histories under faults
 

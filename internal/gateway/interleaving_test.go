@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/internal/operator/sqlclient"
+	"rangefill/internal/platform/faults"
 )
 
 const (
@@ -28,12 +30,21 @@ var (
 	interleavingIDs       = []int{1, 2, 3, 4}
 )
 
-// TestInterleavedTransactions runs the statements of concurrent transactions one at a time, in a random order, so a
-// statement that waits for a row lock waits until it expires. Every result and commit must agree with the model.
+// TestInterleavedTransactions runs the statements of concurrent transactions one at a time, on stores that lose every row
+// lock at once. In a random order, every result and commit must agree with the model. The scripts have fixed orders.
 func TestInterleavedTransactions(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
+	cluster := clustertest.Start(t, localcluster.Config{
+		MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2,
+		BinaryPath: clustertest.BuildBinary(t, "faultinject"), Environment: []string{faults.DisabledSafeguardsVariable + "=" + string(faults.RowLocks)},
+	})
+	paths, err := filepath.Glob("testdata/lost_locks/*.sql")
+	require.NoError(t, err)
 	// The seeds mostly wait, so all run at once, whatever -parallel is.
 	var group sync.WaitGroup
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".sql")
+		group.Go(func() { t.Run(name, func(t *testing.T) { newFixture(t, cluster, name).runScript(path) }) })
+	}
 	for seed := *firstInterleavingSeed; seed < *firstInterleavingSeed+interleavingSeedCount; seed++ {
 		name := fmt.Sprint("seed_", seed)
 		group.Go(func() { t.Run(name, func(t *testing.T) { runInterleaving(newFixture(t, cluster, name), seed) }) })

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
@@ -131,6 +132,22 @@ func queryText(ctx context.Context, session querier, statement string, arguments
 	return strings.Join(lines, " | "), errors.Join(err, rows.Err())
 }
 
+func (fixture *fixture) startBlockedStatement(session *sql.Conn, statement string) (waitForResult func() (string, error)) {
+	var result string
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = queryText(fixture.Context(), session, statement)
+		finished <- err
+	}()
+	time.Sleep(200 * time.Millisecond)
+	require.Empty(fixture, finished, "%s did not wait", statement)
+	return func() (string, error) {
+		err := <-finished
+		return result, err
+	}
+}
+
 var stepPattern = regexp.MustCompile(`^(?:(\w+)> )?(.*?)(?: +(=>|~>|!~>) ?(.*))?$`)
 
 // runScript runs a file with one step per line:
@@ -139,9 +156,11 @@ var stepPattern = regexp.MustCompile(`^(?:(\w+)> )?(.*?)(?: +(=>|~>|!~>) ?(.*))?
 //	[SESSION>] STATEMENT => 1,a | 2,b     must return these rows
 //	[SESSION>] STATEMENT => error 1062    must fail with this number
 //	[SESSION>] STATEMENT ~> PATTERN       the rows, or "error NUMBER MESSAGE", must match; !~> must not
+//	[SESSION>] STATEMENT &                must not finish at once; that session's next WAIT stands for its result
 func (fixture *fixture) runScript(path string) {
 	script, err := os.ReadFile(path)
 	require.NoError(fixture, err)
+	waitForResults := map[string]func() (string, error){}
 	for lineIndex, line := range strings.Split(string(script), "\n") {
 		if line == "" || strings.HasPrefix(line, "--") {
 			continue
@@ -151,7 +170,16 @@ func (fixture *fixture) runScript(path string) {
 		if sessionName == "" {
 			sessionName = "a"
 		}
-		actual, err := queryText(fixture.Context(), fixture.getSession(sessionName), statement)
+		if blocked, isBlocked := strings.CutSuffix(statement, " &"); isBlocked {
+			waitForResults[sessionName] = fixture.startBlockedStatement(fixture.getSession(sessionName), blocked)
+			continue
+		}
+		var actual string
+		if statement == "WAIT" {
+			actual, err = waitForResults[sessionName]()
+		} else {
+			actual, err = queryText(fixture.Context(), fixture.getSession(sessionName), statement)
+		}
 		if err != nil {
 			actual = fmt.Sprint("error ", sqlclient.GetErrorNumber(err))
 		}

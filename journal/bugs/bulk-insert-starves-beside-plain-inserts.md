@@ -15,7 +15,7 @@ and inserts of its keys waited for up to 14 s. The independent model tester of t
 
 Sending the age of explicit transactions that only insert also raised their errors 1213, from 15 to 73 in 6 s.
 
-**Tests.** The bug is open: `bulk_insert_starves_beside_plain_inserts` is expected to fail. `mixed_transaction_fails_on_reserved_insert` covers the first regression.
+**Tests.** [The lock table](../lock-table.md) later fixed `bulk_insert_starves_beside_plain_inserts`. `mixed_transaction_fails_on_reserved_insert` covers the first regression.
 
 ## Failed fixes of `growing_copy_starves_beside_upserts`
 
@@ -29,4 +29,4 @@ one run each with 200,000 rows on a busy host, and the longest update of an unre
 | The keys above its last one | Upserts | 53 s | 0.6 s | 11.1 s |
 | The keys above its last one | Inserts | 1213 after 133 s | 0.6 s | 16.5 s |
 
-Both let the copy succeed beside upserts, but stall unrelated writers for whole attempts, also where it still fails. A retry cannot tell which kind of writer it lost to. Neither was kept, and the bug is open.
+Both let the copy succeed beside upserts, but stall unrelated writers for whole attempts, also where it still fails. A retry cannot tell which kind of writer it lost to. Neither was kept. The lock table, whose spans also stop inserts, uses the second.

@@ -23,12 +23,15 @@ const (
 	// MySQL is assumed to wait for a lock if it has not answered within lockWaitTimeout.
 	lockWaitTimeout   = 50 * time.Millisecond
 	conflictAnswer    = "error 1213"
+	timeoutAnswer     = "error 1205"
 	interruptedAnswer = "error 1317"
 )
 
 var interleavingCount = flag.Uint64("interleavings", 16, "number of seeds of interleaved transactions")
 
-type interleavingCounts struct{ equal, blocked, conflicting atomic.Int64 }
+var comparesWaits = flag.Bool("compare-waits", false, "count the statements that block on both servers, which takes a second each")
+
+type interleavingCounts struct{ equal, blocked, conflicting, extraWaits, comparedWaits, equalWaits atomic.Int64 }
 
 // sessionPair is one client's connections to both servers.
 type sessionPair struct {
@@ -46,7 +49,7 @@ type interleaving struct {
 }
 
 // checkInterleavedTransactions sends the statements of two or three transactions to both servers, one at a time. Each
-// answer must be MySQL's or error 1213. A transaction is rolled back on both if it gets that error, or if MySQL blocks it.
+// answer must be MySQL's or error 1213 or 1205. A transaction is rolled back on both if it gets such an error, or if MySQL blocks it.
 func checkInterleavedTransactions(t *testing.T, reference, gateway *sql.DB) {
 	var counts interleavingCounts
 	var group sync.WaitGroup
@@ -62,7 +65,8 @@ func checkInterleavedTransactions(t *testing.T, reference, gateway *sql.DB) {
 	}
 	group.Wait()
 	t.Logf("interleaved statements: equal_count=%d blocked_count=%d conflict_count=%d", counts.equal.Load(), counts.blocked.Load(), counts.conflicting.Load())
-	require.LessOrEqual(t, 50*counts.conflicting.Load(), counts.equal.Load(), "too many statements fail with error 1213")
+	t.Logf("waits: extra_count=%d compared_count=%d equal_count=%d", counts.extraWaits.Load(), counts.comparedWaits.Load(), counts.equalWaits.Load())
+	require.LessOrEqual(t, 50*(counts.conflicting.Load()+counts.extraWaits.Load()), counts.equal.Load(), "too many statements fail with error 1213 or 1205")
 }
 
 func (run *interleaving) runSeed(gateway *sql.DB, seed uint64) {
@@ -70,7 +74,7 @@ func (run *interleaving) runSeed(gateway *sql.DB, seed uint64) {
 	for index := range sessions {
 		session := &sessionPair{reference: run.openConnection(run.reference), gateway: run.openConnection(gateway)}
 		session.referenceID, sessions[index] = run.getAnswer(session.reference, "SELECT CONNECTION_ID()"), session
-		run.executeOnBoth(session, "CREATE DATABASE IF NOT EXISTS "+database, "USE "+database)
+		run.executeOnBoth(session, "CREATE DATABASE IF NOT EXISTS "+database, "USE "+database, "SET innodb_lock_wait_timeout = 1")
 	}
 	for _, table := range []string{"a", "b"} {
 		if seed%*shardedSeedStep == 0 {
@@ -193,13 +197,22 @@ func (run *interleaving) compareStatement(session *sessionPair, text string) {
 	expected := run.getAnswer(session.reference, text)
 	if !timer.Stop() {
 		require.NoError(run, <-killed)
-		run.counts.blocked.Add(1)
+		if run.counts.blocked.Add(1); *comparesWaits && session.isOpen && expected == interruptedAnswer {
+			if run.counts.comparedWaits.Add(1); run.getAnswer(session.gateway, text) == timeoutAnswer {
+				run.counts.equalWaits.Add(1)
+			}
+		}
 		run.rollBackTransaction(session)
 		return
 	}
 	actual := run.getAnswer(session.gateway, text)
 	if run.trace = append(run.trace, fmt.Sprintf("%s> %s => %s", session.referenceID, text, actual)); actual == conflictAnswer {
 		run.counts.conflicting.Add(1)
+		run.rollBackTransaction(session)
+		return
+	}
+	if actual == timeoutAnswer {
+		run.counts.extraWaits.Add(1)
 		run.rollBackTransaction(session)
 		return
 	}
@@ -230,6 +243,7 @@ var interleavedStatements = []string{
 	"SELECT * FROM $t WHERE id = $n",
 	"SELECT $t.id, $o.id FROM $t JOIN $o ON $o.k = $t.v ORDER BY 1, 2",
 	"SELECT * FROM $t WHERE $c ORDER BY id FOR UPDATE",
+	"SELECT * FROM $t WHERE $c ORDER BY id FOR SHARE",
 	"SELECT id, (SELECT MAX(v) FROM $o) FROM $t WHERE $c ORDER BY id LIMIT 1 FOR UPDATE",
 	"UPDATE $t SET v = (v + 1) % 10 WHERE $c",
 	"UPDATE $t SET k = $n WHERE $c",

@@ -12,6 +12,8 @@ var fixedReproductions = map[string]reproduction{
 	"absent_stores_undo_account_change":          {},
 	"accepted_loss_admits_duplicate":             {},
 	"added_stores_outvote_absent_stores":         {},
+	"bulk_insert_starves_beside_plain_inserts":   {},
+	"growing_copy_starves_beside_upserts":        {},
 	"bulk_update_starves":                        {},
 	"commits_exceed_gateway_memory":              {},
 	"computed_integer_types_differ":              {},

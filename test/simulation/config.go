@@ -64,7 +64,7 @@ type Workload struct {
 	StatementInterval time.Duration
 	// The probabilities per transaction. A stalled one stays open, or holds its locks, for up to two leases.
 	HotRowProbability, LargeTransactionProbability, StallProbability, InteractiveProbability float64
-	DuplicateCodeProbability                                                                 float64
+	LockingProbability, DuplicateCodeProbability                                             float64
 }
 
 // Faults is a mix of faults. The zero value has none.
@@ -172,6 +172,7 @@ type Statistics struct {
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
+	LockingCommitCount, DeadlockCount                                                 int
 	InteractiveCommitCount, GapCheckCount, RedoCount                                  int
 	ConfirmedReadCount, StagedCheckCount, ExpiredStagedCheckCount                     int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int

@@ -67,7 +67,11 @@ func (attempt *transaction) runStatements(ctx context.Context) (err error) {
 		return nil
 	}
 	attempt.beginStatement(ctx)
-	return attempt.compareOwnIndexes(ctx, []txn.View{attempt.View, attempt.GetSnapshot()}[world.random.IntN(2)])
+	view := []txn.View{attempt.View, attempt.GetSnapshot()}[world.random.IntN(2)]
+	if err := attempt.compareOwnIndexes(ctx, view); err != nil || view != attempt.View {
+		return err
+	}
+	return attempt.checkOwnRows(ctx)
 }
 
 func (attempt *transaction) readRow(ctx context.Context, view txn.View, reader *transactionRecord, rowID int) (row, error) {
@@ -103,7 +107,7 @@ func (attempt *transaction) readSnapshotRow(ctx context.Context, snapshot *trans
 func (attempt *transaction) updateLatestRow(ctx context.Context, statement *transactionRecord, rowID int) error {
 	world, reads := attempt.gateway.world, new(txn.ReadRecord)
 	if world.drawChance(0.5) {
-		if err := attempt.LockRows(ctx, [][]byte{world.makeRowKey(rowID)}, attempt.checkLease); err != nil {
+		if err := attempt.LockRows(ctx, [][]byte{world.makeRowKey(rowID)}, txn.LockOptions{}, attempt.checkLease); err != nil {
 			return err
 		}
 	}

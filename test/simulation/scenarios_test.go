@@ -187,6 +187,19 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.InteractiveCommitCount, total.GapCheckCount} },
 	},
+	"lock_waits": {
+		adjust: func(config *Config) {
+			config.LockingProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 0.6, 6, 4, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.LockingCommitCount, total.DeadlockCount} },
+	},
+	"lost_row_locks": {
+		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, StoreWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: 500 * time.Millisecond, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.LockingProbability, config.InteractiveProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 0.5, 0.3, 8, 4, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.LockingCommitCount, total.DeadlockCount} },
+	},
 	"sharded_keys": {
 		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, WorkerWeight: 1, StoreWeight: 1, ChurnInterval: 500 * time.Millisecond},
 		adjust: func(config *Config) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -89,6 +90,8 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		}
 	case world.config.CyclesIndexes && world.drawFault(world.config.SpanningProbability):
 		gateway.runSpanningTransaction(ctx)
+	case world.config.LockingProbability > 0 && world.drawChance(world.config.LockingProbability):
+		gateway.runLockingTransaction(ctx)
 	case world.drawChance(world.config.InteractiveProbability):
 		gateway.runInteractive(ctx)
 	case choice < 7:
@@ -122,7 +125,7 @@ func (attempt *transaction) readRowsForUpdate(ctx context.Context, rowIDs []int)
 	world := attempt.gateway.world
 	for statementRowIDs := range slices.Chunk(rowIDs, max(1+world.random.IntN(2), len(rowIDs)/3)) {
 		if world.drawChance(0.8) {
-			if err := attempt.LockRows(ctx, world.makeRowKeys(statementRowIDs), attempt.checkLease); err != nil {
+			if err := attempt.LockRows(ctx, world.makeRowKeys(statementRowIDs), txn.LockOptions{}, attempt.checkLease); err != nil {
 				return nil, err
 			}
 		}

@@ -51,3 +51,6 @@ var TableChanges = Feature{Name: "a change of columns, constraints or table opti
 
 // GeneratedColumns is pb.Column.GenerationExpression.
 var GeneratedColumns = Feature{Name: "a generated column", MinVersion: 6}
+
+// LockTable covers pb.RowLockOptions, the renewal of row locks and the search for deadlocks.
+var LockTable = Feature{Name: "NOWAIT or SKIP LOCKED", MinVersion: 6}

@@ -80,7 +80,8 @@ func (client *Client) startAttempt(ctx context.Context, call *rangeCall, isSentN
 	if call.route, err = client.locateRange(ctx, call.target, pointLookupLimit); err != nil {
 		return err
 	}
-	call.storeID, call.request = client.health.selectLeader(call.route, &call.state), call.buildRequest(call.route)
+	call.storeID = client.health.selectLeader(call.route, &call.state)
+	call.request = call.buildRequest(call.route)
 	call.request.Header = call.route.descriptor.MakeHeader()
 	client.reportOutage(ctx, call)
 	if call.ctx, call.cancel = client.runtime.WithTimeout(ctx, call.state.getTimeout(kvAttemptTimeout)); isSentNow {

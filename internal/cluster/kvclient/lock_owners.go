@@ -20,10 +20,10 @@ type LockOwners interface {
 // SetLockOwners must precede the first transaction. Without it, locks only expire.
 func (client *Client) SetLockOwners(owners LockOwners) { client.lockOwners.Store(&owners) }
 
-// TagExpiry returns expiryTimestamp with this process's tag if isReleasable, and otherwise with no tag.
-func (client *Client) TagExpiry(expiryTimestamp uint64, isReleasable bool) uint64 {
+// TagExpiry returns expiryTimestamp with this process's tag.
+func (client *Client) TagExpiry(expiryTimestamp uint64) uint64 {
 	expiryTimestamp &^= keys.MaxCounter
-	if owners := client.lockOwners.Load(); owners != nil && isReleasable {
+	if owners := client.lockOwners.Load(); owners != nil {
 		expiryTimestamp |= (*owners).GetLocalTag()
 	}
 	return expiryTimestamp

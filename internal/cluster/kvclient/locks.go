@@ -208,7 +208,7 @@ func (client *Client) ResolveKeys(ctx context.Context, request *pb.ResolveReques
 }
 
 // ResolveKeysLazily is ResolveKeys without waiting and without retries. A lock that it misses costs the
-// next reader a request to the primary key. A following ReleaseRows sends it at once.
+// next reader a request to the primary key. A following ReleaseRowLocks sends it at once.
 func (client *Client) ResolveKeysLazily(ctx context.Context, request *pb.ResolveRequest) {
 	client.sendLazily(ctx, request.Keys, func(sentKeys [][]byte) *pb.KVRequest { return makeResolveRequest(request, sentKeys) })
 }

@@ -22,7 +22,7 @@ func WithOutageHandler(ctx context.Context, handleOutage func()) context.Context
 	return context.WithValue(ctx, outageHandlerKey{}, handleOutage)
 }
 
-// reportOutage lets a statement give up its admission slot, its reservation and its locks before an attempt that is expected to fail.
+// reportOutage lets a statement give up its admission slot and its locks before an attempt that is expected to fail.
 func (client *Client) reportOutage(ctx context.Context, call *rangeCall) {
 	if client.health.isInOutage(call) {
 		concurrency.BeginWait(ctx)()

@@ -8,7 +8,8 @@
 //     that timestamp.
 //   - A row or guard conflicts with every version since the timestamp at which it was read (interactive.go).
 //   - A start timestamp names at most one commit, and no outcome is recorded without one (type identity).
-//   - A prewrite waits only for older transactions, and a reader holds no locks, so no wait cycle exists.
+//   - A prewrite waits only for older transactions, and a reader holds no locks, so they form no wait cycle.
+//   - A transaction that has sent a prewrite waits for no row lock. A cycle of waits for row locks is detected.
 //   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.
 package txn
 
@@ -76,19 +77,16 @@ func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
 
 func (client *Client) beginAfterLocks(ctx context.Context, plan RetryPlan) (*Transaction, error) {
 	transaction := client.newTransaction()
-	transaction.retry.priorityTimestamp = plan.priorityTimestamp
-	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	if plan.reservation != nil {
-		if err := transaction.reserveRows(ctx, plan.reservation); err != nil {
+	transaction.retry = plan
+	if plan.locks.lossCount > 0 {
+		if err := transaction.acquireRetryLocks(ctx); err != nil {
 			transaction.Rollback()
 			return nil, err
 		}
 	}
-	if _, err := transaction.lockSortedRows(ctx, plan.RowKeys); err != nil {
-		transaction.Rollback()
-		return nil, convertError(err)
-	}
+	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	transaction.beginTime = client.runtime.Now()
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		transaction.Rollback()
 		return nil, err
@@ -105,16 +103,18 @@ func (client *Client) newTransaction() *Transaction {
 	return transaction
 }
 
-// Run extends the locks of slow commits and publishes the client's reader hold until ctx ends. It
+// Run renews row locks, extends the locks of slow commits and publishes the client's reader hold until ctx ends. It
 // then waits briefly for asynchronous commits.
 func (client *Client) Run(ctx context.Context) {
 	group, _ := concurrency.NewGroup(ctx, client.runtime, 0)
-	group.Go(func() error {
-		for concurrency.Sleep(ctx, client.runtime, maintenanceInterval) == nil {
-			client.extendLocks(ctx)
-		}
-		return nil
-	})
+	for _, maintainLocks := range []func(context.Context){client.extendLocks, client.renewRowLocks} {
+		group.Go(func() error {
+			for concurrency.Sleep(ctx, client.runtime, maintenanceInterval) == nil {
+				maintainLocks(ctx)
+			}
+			return nil
+		})
+	}
 	var lease metakv.LeaseID
 	for {
 		if err := client.publishHold(ctx, &lease); err != nil && ctx.Err() == nil {

@@ -67,6 +67,9 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if err := transaction.checkCommonTimestamp(ctx, writes); err != nil {
 		return err
 	}
+	if err := transaction.confirmSharedRows(ctx, writes); err != nil {
+		return err
+	}
 	commit, err := newCommitter(transaction, writes)
 	if err != nil {
 		return err
@@ -101,8 +104,8 @@ type committer struct {
 	unlockedKeyCount int
 	// decidingSendCount counts the one-phase requests, and the staged ones of the primary key, that may have succeeded.
 	decidingSendCount int
-	// priorityTimestamp is 0 if the transaction has queued for all its existing rows, so that no reservation rejects it.
-	priorityTimestamp uint64
+	// areLockable marks, by key, the rows and the unique guards.
+	areLockable []bool
 	// approvalWaiters is filled by requestApprovals.
 	approvalWaiters []func(context.Context) error
 	// staging is set during the prewrites of a parallel commit.
@@ -127,7 +130,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 				commit.primaryIndex = commit.lastRowIndex
 			}
 		}
-		commit.keys = append(commit.keys, buffered.key)
+		commit.keys, commit.areLockable = append(commit.keys, buffered.key), append(commit.areLockable, buffered.isConflictChecked())
 		mutation := buffered.makeMutation()
 		if buffered.isConflictChecked() && buffered.readTimestamp < transaction.identity.timestamp && !faults.IsDisabled(faults.ConflictTimestamp) {
 			mutation.ConflictTimestamp = buffered.readTimestamp
@@ -139,13 +142,6 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 	})
 	if commit.primaryIndex < 0 {
 		return nil, fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
-	}
-	lacksRowLock := func(key []byte) bool {
-		_, isLocked := transaction.locks.findRow(key)
-		return !isLocked
-	}
-	if slices.ContainsFunc(transaction.existingRowKeys, lacksRowLock) {
-		commit.priorityTimestamp = transaction.getPriorityTimestamp()
 	}
 	commit.shortenPrimaryKey()
 	return commit, nil
@@ -236,16 +232,15 @@ func (commit *committer) receiveCommitTimestamp(ctx context.Context, waitForTime
 func (commit *committer) getLockExpiry(ctx context.Context) (uint64, error) {
 	transaction := commit.transaction
 	if age := transaction.client.runtime.Now().Sub(transaction.beginTime); 0 <= age && age < maintenanceInterval {
-		return commit.makeLockExpiry(keys.AddDuration(transaction.identity.timestamp, age)), nil
+		return commit.transaction.client.makeLockExpiry(keys.AddDuration(transaction.identity.timestamp, age)), nil
 	}
 	currentTimestamp, err := commit.kv.GetTimestamp(ctx)
-	return commit.makeLockExpiry(currentTimestamp), err
+	return commit.transaction.client.makeLockExpiry(currentTimestamp), err
 }
 
-// makeLockExpiry lets a suspicion of this gateway abort only a commit that is cheap to repeat.
-func (commit *committer) makeLockExpiry(currentTimestamp uint64) uint64 {
-	const maxReleasableKeyCount = 256
-	return commit.kv.TagExpiry(keys.AddDuration(currentTimestamp, lockTTL), len(commit.keys) <= maxReleasableKeyCount)
+// makeLockExpiry returns an expiry that a suspicion of this gateway anticipates.
+func (client *Client) makeLockExpiry(currentTimestamp uint64) uint64 {
+	return client.kv.TagExpiry(keys.AddDuration(currentTimestamp, lockTTL))
 }
 
 func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd int) error {
@@ -269,7 +264,8 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 			request := &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
 				StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[commit.primaryIndex],
 				ExpiryTimestamp: expiryTimestamp, Mutations: mutations[first:end],
-			}}, PriorityTimestamp: commit.priorityTimestamp}
+			}}}
+			commit.addRowLockCheck(request, pageFirst+first, pageFirst+end)
 			if commit.staging != nil {
 				commit.stageRequest(request, first, end)
 			}
@@ -290,6 +286,13 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 			return false, err
 		},
 	})
+}
+
+// addRowLockCheck keeps the prewrite of keys[first:end] from failing a transaction that holds one of their row locks.
+func (commit *committer) addRowLockCheck(request *pb.KVRequest, first, end int) {
+	if slices.Contains(commit.areLockable[first:end], true) && commit.kv.Gate.IsEnabled(clusterversion.LockTable) {
+		request.ChecksRowLocks, request.RowLockOwner = true, commit.transaction.locks.getOwnerID()
+	}
 }
 
 func getPrewriteError(response *pb.KVResponse) error {
@@ -398,12 +401,12 @@ func (commit *committer) startCleanup(ctx context.Context, commitTimestamp uint6
 	})
 }
 
-// handleOutage keeps a transaction that waits for an unavailable range from blocking the other ranges. Its locks are
+// handleOutage keeps a transaction that waits for an unavailable range from blocking the other ranges. Its row locks end, and its locks are
 // not extended until its next page of prewrites, so a transaction that needs one of their keys can roll it back.
 func (transaction *Transaction) handleOutage() {
 	transaction.extendedPrimaryKey.Store(nil)
-	if transaction.cancelReservation != nil {
-		transaction.cancelReservation()
+	if locks := transaction.renewedLocks.Swap(nil); locks != nil {
+		transaction.client.kv.ReleaseRowLocks(&locks.owner)
 	}
 }
 
@@ -434,7 +437,7 @@ func (client *Client) extendLocks(ctx context.Context) {
 		if keys.AddDuration(request.StartTimestamp, maintenanceInterval/2) > currentTimestamp {
 			break
 		}
-		request.ExpiryTimestamp = keys.AddDuration(currentTimestamp, lockTTL)
+		request.ExpiryTimestamp = client.makeLockExpiry(currentTimestamp)
 		group.Go(func() error {
 			// After a failure the commit may be rolled back, which it then reports as a conflict.
 			_, _ = client.kv.SendForKey(ctx, request.PrimaryKey, &pb.KVRequest{Request: &pb.KVRequest_ExtendLock{ExtendLock: request}})

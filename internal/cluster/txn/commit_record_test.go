@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -31,7 +30,7 @@ func TestOutcomeDoesNotDependOnIndex(t *testing.T) {
 					return &pb.KVResponse{}, nil
 				}
 				if prewrite := request.GetPrewrite(); prewrite != nil && bytes.Equal(prewrite.Mutations[0].Key, entryKey) {
-					rowDuringPrewrite, err = fixture.kv.ReadLatest(fixture.ctx, rowKey, kvclient.RowOwner{})
+					rowDuringPrewrite, err = fixture.kv.ReadLatest(fixture.ctx, rowKey)
 					require.NoError(t, err)
 				}
 				return send()

@@ -28,13 +28,13 @@ type ConflictError struct {
 	// Key is the key that another transaction wrote; nil for other causes.
 	Key    []byte
 	Reason string
-	// isReserved means that an older statement has reserved a row.
-	isReserved bool
+	// needsRowLocks marks a conflict with another writer on an unknown key.
+	needsRowLocks bool
 }
 
 // findWriteConflict returns nil unless err is a conflict with another writer.
 func findWriteConflict(err error) *ConflictError {
-	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && (conflict.Key != nil || conflict.isReserved) {
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && (conflict.Key != nil || conflict.needsRowLocks) {
 		return conflict
 	}
 	return nil

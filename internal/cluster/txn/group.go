@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	maxRetryKeyCount = 16
-	// maxGroupDuration limits how long a group accepts members, from the end of its first one. With
-	// its commit, the group must finish before its row lock expires at the leader.
+	// maxGroupDuration limits how long a group accepts members, from the end of its first one.
 	maxGroupDuration = 100 * time.Millisecond
 	maxGroupBytes    = 32 << 20
 )
@@ -37,7 +35,7 @@ type commitGroup struct {
 	predecessor *Transaction
 	// inherited holds the writes of the earlier members, and checks their timestamp checks.
 	inherited Savepoint
-	locks     rowLocks
+	locks     *rowLocks
 	checks    []func(uint64) error
 	approvers []Approver
 
@@ -74,25 +72,25 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
 	}
 	if group == nil {
-		return transaction.escalateRetry(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan, writes.writes)
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan, writes.writes)
 	}
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
 	}
 	group.predecessor, group.locks, group.approvers = transaction, transaction.locks, transaction.approvers
 	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && client.queues.passKey(plan.RowKeys[0], group) {
-		transaction.retry.RowKeys, transaction.locks = nil, rowLocks{}
+		transaction.retry.RowKeys, transaction.locks = nil, nil
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
-		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan)
+		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
 	}
 	if transaction.group == nil {
 		// No other transaction has joined.
-		return transaction.escalateRetry(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan, writes.writes)
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan, writes.writes)
 	}
 	// One member's cancellation must not fail the others.
 	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
 	group.finished.Set()
-	return transaction.escalateRetry(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
+	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
 }
 
 // getMemberError turns a failure into a conflict, even for the member that caused it: what that
@@ -107,8 +105,10 @@ func (group *commitGroup) getMemberError(rowKey []byte) error {
 // leaveGroup finishes a member without its own writes. It returns a *ConflictError unless what the
 // member has read was a snapshot and is committed.
 func (transaction *Transaction) leaveGroup() error {
-	plan := transaction.retry
-	plan.IsGroupable = transaction.hasReadNoOtherKey(plan.RowKeys[0])
+	plan, rowKey := transaction.retry, transaction.retry.RowKeys[0]
+	if !transaction.hasReadNoOtherKey(rowKey) {
+		plan = plan.makeUngrouped()
+	}
 	// This member's approver would take the group's commit for its own.
 	if !faults.IsDisabled(faults.ApprovalWithdrawal) {
 		transaction.approvers = transaction.group.approvers
@@ -117,7 +117,8 @@ func (transaction *Transaction) leaveGroup() error {
 	if err == nil && plan.IsGroupable {
 		return nil
 	}
-	return transaction.planRetryAfter(&ConflictError{Key: plan.RowKeys[0], Reason: "the transaction read uncommitted writes of its group"}, plan)
+	transaction.nextRetry = plan
+	return &ConflictError{Key: rowKey, Reason: "the transaction read uncommitted writes of its group"}
 }
 
 // hasReadNoOtherKey reports whether the transaction has read no key other than key.
@@ -136,8 +137,7 @@ func (group *commitGroup) checkTimestamp(commitTimestamp uint64) error {
 	return nil
 }
 
-// planRetry queues a small transaction for all its rows. The conflicting key alone is a poor choice:
-// it may be an index entry, which differs with each version of its row.
+// planRetry returns a groupable plan, or an empty one.
 func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan {
 	plan := RetryPlan{sequence: transaction.retry.sequence}
 	var lastRow write
@@ -145,7 +145,7 @@ func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan
 		if buffered.isRow {
 			plan.RowKeys, lastRow = append(plan.RowKeys, buffered.key), buffered
 		}
-		return len(plan.RowKeys) <= maxRetryKeyCount
+		return len(plan.RowKeys) <= 1
 	})
 	// A transaction that only locks a row returns rows before it commits, and the failure of an
 	// insert could not be attributed to one member.
@@ -154,13 +154,14 @@ func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan
 	return plan
 }
 
-// planRetryAfter returns err. If that is a conflict on a key, GetRetryPlan then returns plan.
-func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan) error {
-	if conflict := findWriteConflict(err); conflict != nil {
-		if len(plan.RowKeys) > maxRetryKeyCount {
-			plan.RowKeys = [][]byte{conflict.Key}
-		}
-		transaction.nextRetry = plan
+// planRetryAfter returns err, the result of committing writes. After a conflict with another
+// writer, GetRetryPlan returns plan if that is groupable, and otherwise one that locks their keys.
+func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan, writes *btree.BTreeG[write]) error {
+	if findWriteConflict(err) == nil {
+		return err
+	}
+	if transaction.nextRetry = plan; !plan.IsGroupable {
+		transaction.nextRetry = RetryPlan{locks: chooseRetryLocks(transaction.retry.locks, writes)}
 	}
 	return err
 }

@@ -130,7 +130,7 @@ func (transaction *Transaction) setStatementTimestamp(issued identity) error {
 // advanceIdentity requires that the transaction has sent no write. The reader hold stays at its first timestamp.
 func (transaction *Transaction) advanceIdentity(issued identity) {
 	client := transaction.client
-	transaction.retry.priorityTimestamp, transaction.beginTime = transaction.getPriorityTimestamp(), client.runtime.Now()
+	transaction.retry.firstTimestamp, transaction.beginTime = transaction.getFirstTimestamp(), client.runtime.Now()
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	transaction.identity = issued

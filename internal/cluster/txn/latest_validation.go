@@ -38,7 +38,7 @@ func (transaction *Transaction) checkCommonTimestamp(ctx context.Context, writes
 	}
 	firstTimestamp := records[0].timestamp
 	if slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
-		return transaction.compareRecords(ctx, lastTimestamp)
+		return transaction.compareRecords(ctx, records, lastTimestamp)
 	}
 	var laterKeys [][]byte
 	writes.Ascend(func(buffered write) bool {
@@ -48,14 +48,14 @@ func (transaction *Transaction) checkCommonTimestamp(ctx context.Context, writes
 		return true
 	})
 	checks := []func() error{
-		func() error { return transaction.compareRecords(ctx, lastTimestamp) },
+		func() error { return transaction.compareRecords(ctx, records, lastTimestamp) },
 		func() error {
 			if isUnchanged, err := transaction.hasNoCommitSince(ctx, firstTimestamp, laterKeys); err != nil {
 				return err
 			} else if !isUnchanged {
 				return errReadChanged
 			}
-			return transaction.compareRecords(ctx, firstTimestamp)
+			return transaction.compareRecords(ctx, records, firstTimestamp)
 		},
 	}
 	if len(laterKeys)+countComparedRows(records, firstTimestamp) < countComparedRows(records, lastTimestamp) {
@@ -78,9 +78,9 @@ func countComparedRows(records []*ReadRecord, timestamp uint64) (rowCount int) {
 }
 
 // compareRecords returns errReadChanged unless every record has the same result at timestamp.
-func (transaction *Transaction) compareRecords(ctx context.Context, timestamp uint64) error {
+func (transaction *Transaction) compareRecords(ctx context.Context, records []*ReadRecord, timestamp uint64) error {
 	group, ctx := concurrency.NewGroup(ctx, transaction.client.runtime, validationParallelism)
-	for _, record := range transaction.latestReads.records {
+	for _, record := range records {
 		if record.timestamp == timestamp {
 			continue
 		}

@@ -23,7 +23,7 @@ func testSuspectedOwner(t *testing.T, fixture *fixture) {
 	startTimestamp, err := fixture.kv.GetTimestamp(fixture.ctx)
 	require.NoError(t, err)
 	key := fixture.makeKey("a")
-	lock := &pb.Lock{Key: key, PrimaryKey: key, StartTimestamp: startTimestamp, ExpiryTimestamp: fixture.kv.TagExpiry(keys.AddDuration(startTimestamp, time.Hour), true)}
+	lock := &pb.Lock{Key: key, PrimaryKey: key, StartTimestamp: startTimestamp, ExpiryTimestamp: fixture.kv.TagExpiry(keys.AddDuration(startTimestamp, time.Hour))}
 	_, err = fixture.kv.SendForKey(fixture.ctx, key, &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
 		StartTimestamp: startTimestamp, PrimaryKey: key, ExpiryTimestamp: lock.ExpiryTimestamp, Mutations: []*pb.Mutation{{Key: key, Value: encodeValue(7)}},
 	}}})

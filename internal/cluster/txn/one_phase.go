@@ -139,19 +139,18 @@ func (commit *committer) sendOnePhaseRequest(ctx context.Context, keyCount int, 
 		commit.decidingSendCount++
 		request := &pb.PrewriteRequest{
 			StartTimestamp: commit.transaction.identity.timestamp, PrimaryKey: commit.keys[0], CommitTimestamp: commitTimestamp,
-			ExpiryTimestamp: commit.makeLockExpiry(commitTimestamp), Mutations: commit.mutations[:len(sentKeys)],
+			ExpiryTimestamp: commit.transaction.client.makeLockExpiry(commitTimestamp), Mutations: commit.mutations[:len(sentKeys)],
 		}
 		if len(sentKeys) < keyCount {
 			// The range has split.
 			request.CommitTimestamp = 0
 		}
-		return &pb.KVRequest{
-			Request: &pb.KVRequest_Prewrite{Prewrite: request}, ReadSequence: readSequence,
-			RowLockOwner: commit.transaction.locks.ownerID, PriorityTimestamp: commit.priorityTimestamp,
-		}
+		sent := &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: request}, ReadSequence: readSequence, RowLockOwner: commit.transaction.locks.getOwnerID()}
+		commit.addRowLockCheck(sent, 0, len(sentKeys))
+		return sent
 	})
 	if response.GetTransactionStatus().GetState() == pb.TransactionState_TRANSACTION_STATE_COMMITTED {
-		commit.transaction.locks.forgetRows(commit.keys[:keyCount])
+		commit.transaction.recordReleasedRows(commit.keys[:keyCount])
 		return true, nil
 	}
 	switch pb.GetErrorCode(err) {

@@ -85,7 +85,7 @@ func (commit *committer) stageKeys(ctx context.Context, keyCount int, commitTime
 	}
 	// Otherwise the release of the row locks flushes the lazy commit, for which the next writer waits.
 	if !state.hasWaiter.Load() {
-		commit.transaction.locks.forgetRows(commit.keys[:keyCount])
+		commit.transaction.recordReleasedRows(commit.keys[:keyCount])
 	}
 	commit.stagedKeyCount = keyCount
 	return true, nil
@@ -143,7 +143,7 @@ func (commit *committer) stageRequest(request *pb.KVRequest, first, end int) {
 	prewrite := request.GetPrewrite()
 	prewrite.IsStaged, prewrite.CommitTimestamp, request.ReadSequence = true, commit.staging.commitTimestamp, commit.staging.readSequence
 	if first == 0 {
-		prewrite.SecondaryKeys, request.RowLockOwner = commit.keys[end:], commit.transaction.locks.ownerID
+		prewrite.SecondaryKeys, request.RowLockOwner = commit.keys[end:], commit.transaction.locks.getOwnerID()
 		for index := end; index < len(commit.keys) && !faults.IsDisabled(faults.CommitRecord); index++ {
 			prewrite.SecondaryOperations = append(prewrite.SecondaryOperations, byte(commit.mutations[index].Operation))
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
@@ -155,7 +154,7 @@ func testStalledStaging(t *testing.T, fixture *onePhaseFixture) {
 			hasStalled.Store(true)
 			return nil, errUnavailable
 		default:
-			rowAfterStall, err = fixture.kv.ReadLatest(fixture.ctx, rowKey, kvclient.RowOwner{})
+			rowAfterStall, err = fixture.kv.ReadLatest(fixture.ctx, rowKey)
 			assert.NoError(t, err)
 		}
 		return send()
@@ -176,7 +175,7 @@ func testLostDeferredResolve(t *testing.T, fixture *onePhaseFixture) {
 		return isLost.Load() || !assert.NoError(t, fixture.commitRowAndEntry(2, fixture.makeKey("g")))
 	}, waitTimeout, pollInterval)
 	require.Eventually(t, func() bool {
-		response, err := fixture.kv.ReadLatest(fixture.ctx, fixture.makeKey("a"), kvclient.RowOwner{})
+		response, err := fixture.kv.ReadLatest(fixture.ctx, fixture.makeKey("a"))
 		return err == nil && len(response.Locks) == 0
 	}, waitTimeout, pollInterval)
 }

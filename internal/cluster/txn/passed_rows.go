@@ -7,6 +7,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"rangefill/internal/platform/faults"
 )
 
 // passedRows are the buffered rows on which the current statement's reads depend. Transaction.mutex guards them.
@@ -50,7 +52,7 @@ func (transaction *Transaction) recordStoredRead() {
 // statement has combined other rows with a buffered one that has a newer commit. The transaction could not commit then.
 func (transaction *Transaction) CheckPassedRows(ctx context.Context) error {
 	state := transaction.interactive
-	if state == nil {
+	if state == nil || faults.IsDisabled(faults.PassedRowCheck) {
 		return nil
 	}
 	transaction.mutex.Lock()

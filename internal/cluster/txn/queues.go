@@ -23,9 +23,9 @@ type grant struct {
 }
 
 type keyWaiter struct {
-	plan    RetryPlan
-	granted concurrency.Event
-	grant   grant
+	sequence uint64
+	granted  concurrency.Event
+	grant    grant
 }
 
 type keyQueue struct {
@@ -51,18 +51,9 @@ func newKeyQueues(runtime concurrency.Runtime) *keyQueues {
 	return &keyQueues{runtime: runtime, hotRows: &HotRows{runtime: runtime, creationTime: runtime.Now()}, queues: map[string]*keyQueue{}}
 }
 
-// acquireKeys acquires all keys of plan or none, in ascending order, which prevents deadlock.
-func (set *keyQueues) acquireKeys(ctx context.Context, plan RetryPlan) (granted grant, err error) {
-	for index, key := range plan.RowKeys {
-		if granted, err = set.acquireKey(ctx, key, plan); err != nil {
-			set.releaseKeys(plan.RowKeys[:index], nil)
-			return grant{}, err
-		}
-	}
-	return granted, nil
-}
-
-func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan) (grant, error) {
+// acquireKey waits for the row of plan, which is groupable.
+func (set *keyQueues) acquireKey(ctx context.Context, plan RetryPlan) (grant, error) {
+	key := plan.RowKeys[0]
 	set.mutex.Lock()
 	queue := set.queues[string(key)]
 	if queue == nil {
@@ -70,20 +61,25 @@ func (set *keyQueues) acquireKey(ctx context.Context, key []byte, plan RetryPlan
 		set.mutex.Unlock()
 		return grant{}, nil
 	}
-	waiter := &keyWaiter{plan: plan, granted: set.runtime.NewEvent()}
+	waiter := &keyWaiter{sequence: plan.sequence, granted: set.runtime.NewEvent()}
 	position, _ := slices.BinarySearchFunc(queue.waiters, plan.sequence, func(other *keyWaiter, sequence uint64) int {
-		return cmp.Compare(other.plan.sequence, sequence)
+		return cmp.Compare(other.sequence, sequence)
 	})
 	queue.waiters = slices.Insert(queue.waiters, position, waiter)
 	if len(queue.waiters) >= minHotWaiterCount {
 		set.hotRows.SetHot(key, true)
 	}
-	isStalled := set.runtime.GetUptime()-queue.grantUptime >= statementHoldDuration
+	isStalled := set.runtime.GetUptime()-queue.grantUptime >= minStalledWait
 	set.mutex.Unlock()
 	if isStalled {
 		defer concurrency.BeginWait(ctx)()
 	}
-	err := waiter.granted.Wait(ctx)
+	waitContext, cancel := set.runtime.WithTimeout(ctx, plan.getLockTimeout())
+	defer cancel()
+	err := waiter.granted.Wait(waitContext)
+	if err != nil && ctx.Err() == nil {
+		err = plan.makeTimeoutError()
+	}
 	set.mutex.Lock()
 	if waiter.grant.group != nil {
 		// A group depends on this member even if ctx has ended.
@@ -122,12 +118,12 @@ func (set *keyQueues) releaseKeys(heldKeys [][]byte, row *knownRow) {
 	}
 }
 
-// passKey gives a held key, with group, to the next waiter if that one can join it.
+// passKey gives a held key, with group, to the next waiter, if any.
 func (set *keyQueues) passKey(key []byte, group *commitGroup) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	queue := set.queues[string(key)]
-	if len(queue.waiters) == 0 || !queue.waiters[0].plan.IsGroupable {
+	if len(queue.waiters) == 0 {
 		return false
 	}
 	next := queue.waiters[0]

@@ -14,8 +14,8 @@ func TestWaiterBehindStalledHolderBeginsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queues, plan, waitCount := newKeyQueues(concurrency.System), RetryPlan{RowKeys: [][]byte{[]byte("row")}}, 0
 		for _, expectedCount := range []int{0, 0, 1} {
-			ctx, cancel := context.WithTimeout(t.Context(), statementHoldDuration)
-			_, _ = queues.acquireKeys(concurrency.WithWaitHandler(ctx, func() func() { return func() { waitCount++ } }), plan)
+			ctx, cancel := context.WithTimeout(t.Context(), minStalledWait)
+			_, _ = queues.acquireKey(concurrency.WithWaitHandler(ctx, func() func() { return func() { waitCount++ } }), plan)
 			cancel()
 			require.Equal(t, expectedCount, waitCount)
 		}

@@ -45,9 +45,7 @@ func (client *Client) BeginSerializable(ctx context.Context, retry *RetryPlan) (
 		transaction, err = client.Begin(ctx)
 	} else {
 		// Speculative reads and those of a commit group are not recorded.
-		plan := *retry
-		plan.IsGroupable = false
-		transaction, err = client.BeginRetry(ctx, plan, nil)
+		transaction, err = client.BeginRetry(ctx, retry.makeUngrouped(), nil)
 	}
 	if err == nil {
 		transaction.reads = &readSet{digests: map[readSpan][sha256.Size]byte{}}
@@ -64,7 +62,7 @@ func (transaction *Transaction) GetReadSetBytes() int {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
 	if transaction.reads == nil || transaction.reads.digests == nil {
-		sizeBytes := transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes
+		sizeBytes := transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes + transaction.sharedRows.sizeBytes
 		if transaction.interactive != nil {
 			sizeBytes += len(transaction.interactive.snapshotRows.byKeyHash) * snapshotRowBytes
 		}

@@ -4,33 +4,45 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"time"
 
 	"rangefill/internal/rpc/pb"
 )
 
 // RetryPlan says how to repeat a transaction. The zero value queues for nothing.
 type RetryPlan struct {
-	// RowKeys are the ascending rows for which the retry queues.
-	RowKeys [][]byte
-	// IsGroupable marks a transaction that changes the row RowKeys[0], and reads or writes no other.
+	// IsGroupable marks a transaction that changes one row, and reads or writes no other. RowKeys then holds that row.
 	IsGroupable bool
-	// sequence orders the queues. It is 0 until the first retry, and later retries keep it.
-	sequence uint64
-	// priorityTimestamp orders reservations. Later retries keep it.
-	priorityTimestamp uint64
-	// reservation, if set, replaces RowKeys.
-	reservation *reservation
-	// lossCount counts the attempts that another writer's commit has failed. The start and the end of a reservation reset it.
-	lossCount int
-	// failedReservationCount counts the attempts that have lost although they had reserved whole ranges.
-	failedReservationCount int
+	RowKeys     [][]byte
+	// LockTimeout is as in Transaction.SetLockTimeout.
+	LockTimeout time.Duration
+	// sequence orders the queues. It is 0 until the first retry. Later retries keep it, and the next two fields.
+	sequence       uint64
+	firstTimestamp uint64
+	deadlockCount  int
+	// locks are taken before the snapshot, unless IsGroupable is set.
+	locks retryLocks
+	// queuedDuration is the part of LockTimeout that has passed in this client's queue.
+	queuedDuration time.Duration
 }
 
 // GetRetryPlan returns the argument of BeginRetry after the transaction has failed.
 func (transaction *Transaction) GetRetryPlan() *RetryPlan {
-	plan := transaction.nextRetry
-	plan.sequence, plan.priorityTimestamp = transaction.retry.sequence, transaction.getPriorityTimestamp()
+	plan, previous := transaction.nextRetry, &transaction.retry
+	plan.sequence, plan.firstTimestamp, plan.deadlockCount = previous.sequence, transaction.getFirstTimestamp(), previous.deadlockCount
+	if plan.locks.lossCount == 0 && !plan.IsGroupable {
+		plan.locks = previous.locks
+	}
 	return &plan
+}
+
+// makeUngrouped returns a plan that locks the row of a groupable one before its snapshot.
+func (plan *RetryPlan) makeUngrouped() RetryPlan {
+	ungrouped := *plan
+	if plan.IsGroupable {
+		ungrouped.IsGroupable, ungrouped.RowKeys, ungrouped.locks = false, nil, retryLocks{exclusiveKeys: plan.RowKeys, lossCount: 1}
+	}
+	return ungrouped
 }
 
 // knownRow is the state of a row that the last holder of its key read and did not write. The next holder
@@ -40,29 +52,28 @@ type knownRow struct {
 	conflictTimestamp uint64
 }
 
-// BeginRetry starts a transaction that repeats a failed one. It
-// first queues behind this client's other retries for plan.RowKeys, and then at their leaders, so that a hot row serves them in
-// order and they do not abort each other. The transaction should be short, like an autocommit statement.
+// BeginRetry starts a transaction that repeats a failed one, once it holds the row locks of that one's keys.
+// The transaction should be short, like an autocommit statement.
 //
 // The retry of a transaction that called MarkRetryable and changed one row is speculative, with the
-// rules of BeginSpeculative. It may also join a commit group, and then reads uncommitted writes.
+// rules of BeginSpeculative. It queues behind this client's other retries for that row, may join a commit group, and then reads uncommitted writes.
 func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnapshot func(timestamp uint64) error) (*Transaction, error) {
 	if plan.sequence == 0 {
 		plan.sequence = client.queues.lastSequence.Add(1)
 	}
-	plan.priorityTimestamp = cmp.Or(plan.priorityTimestamp, client.newestTimestamp.Load())
-	granted, err := client.queues.acquireKeys(ctx, plan)
+	if plan.firstTimestamp, plan.queuedDuration = cmp.Or(plan.firstTimestamp, client.newestTimestamp.Load()), 0; !plan.IsGroupable {
+		return client.beginAfterLocks(ctx, plan)
+	}
+	startUptime := client.runtime.GetUptime()
+	granted, err := client.queues.acquireKey(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
 	var transaction *Transaction
-	switch {
-	case granted.group != nil:
+	if plan.queuedDuration = client.runtime.GetUptime() - startUptime; granted.group != nil {
 		transaction = client.joinGroup(granted.group, checkSnapshot)
-	case plan.IsGroupable:
+	} else {
 		transaction, err = client.BeginSpeculative(ctx, checkSnapshot)
-	default:
-		transaction, err = client.beginAfterLocks(ctx, plan)
 	}
 	if err != nil {
 		client.queues.releaseKeys(plan.RowKeys, nil)
@@ -92,9 +103,6 @@ func (transaction *Transaction) releaseKeys() {
 		row = &knownRow{pairs: state.pairs, conflictTimestamp: state.conflictTimestamp}
 	}
 	transaction.unlockRows()
-	if transaction.endReservation != nil {
-		transaction.endReservation()
-	}
 	transaction.client.queues.releaseKeys(rowKeys, row)
 	transaction.retry.RowKeys = nil
 }

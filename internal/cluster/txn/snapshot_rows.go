@@ -56,11 +56,15 @@ func (transaction *Transaction) RecordLockedRow(rowKey []byte) {
 
 // LockReadRow is Lock for a locking read, whose result depends on no earlier read of the snapshot.
 func (transaction *Transaction) LockReadRow(key []byte) error {
-	timestamp := transaction.identity.timestamp
-	if state := transaction.interactive; state != nil {
-		timestamp = cmp.Or(state.reusedTimestamp, timestamp)
+	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: transaction.getStatementTimestamp()})
+}
+
+// getStatementTimestamp returns the timestamp of the current statement's writes and locking reads.
+func (transaction *Transaction) getStatementTimestamp() uint64 {
+	if state := transaction.interactive; state != nil && state.reusedTimestamp != 0 {
+		return state.reusedTimestamp
 	}
-	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: timestamp})
+	return transaction.identity.timestamp
 }
 
 // findSnapshotRead returns 0 unless the client has last seen the row in a snapshot. state may be nil.
@@ -77,7 +81,10 @@ func (state *interactiveState) findSnapshotRead(rowKey []byte) (timestamp uint64
 // getReadTimestamp returns the readTimestamp of added, which replaces previous. previous is the zero value for a new key.
 func (transaction *Transaction) getReadTimestamp(added, previous write) uint64 {
 	timestamp, state := transaction.identity.timestamp, transaction.interactive
-	if previous.key != nil && (previous.operation != pb.Operation_OPERATION_LOCK || state == nil) {
+	if added.readTimestamp == sharedReadTimestamp {
+		return sharedReadTimestamp
+	}
+	if previous.key != nil && previous.readTimestamp != sharedReadTimestamp && (previous.operation != pb.Operation_OPERATION_LOCK || state == nil) {
 		return cmp.Or(previous.readTimestamp, timestamp)
 	}
 	bounds := [4]uint64{previous.readTimestamp, added.readTimestamp}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -124,7 +123,7 @@ func (transaction *Transaction) readSpeculatively(ctx context.Context, sortedKey
 			state.err = transaction.readCurrent(ctx, state, sortedKeys[0])
 			return state.pairs, state.isConfirmed, state.err
 		}
-		response, err := transaction.client.kv.ReadLatest(ctx, sortedKeys[0], kvclient.RowOwner{})
+		response, err := transaction.client.kv.ReadLatest(ctx, sortedKeys[0])
 		if err := state.recordRead(sortedKeys[0], response, err); err != nil {
 			return nil, false, err
 		}

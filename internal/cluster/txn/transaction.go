@@ -72,10 +72,9 @@ type Transaction struct {
 	retry RetryPlan
 	// nextRetry is set by a failure that another attempt can avoid by queueing.
 	nextRetry RetryPlan
-	// These are set by reserveRows. cancelReservation does not block, and is safe for concurrent use.
-	endReservation, cancelReservation func()
-	// rowLockDeadline, if not 0, is the uptime at which the reservation's wait for row locks timed out.
-	rowLockDeadline time.Duration
+	// renewedLocks is set while the leases of the transaction's row locks need renewal.
+	renewedLocks atomic.Pointer[rowLocks]
+	sharedRows   sharedRows
 	// group is set if the transaction has inherited the writes of earlier members.
 	group       *commitGroup
 	isRetryable bool
@@ -101,8 +100,9 @@ type Transaction struct {
 	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
 	readKey       []byte
 	hasOtherReads bool
-	locks         rowLocks
-	overlays      indexOverlays
+	// locks is nil until the first request for a row lock.
+	locks    *rowLocks
+	overlays indexOverlays
 }
 
 // MarkRetryable declares that the transaction writes, and that the caller retries a conflict with
@@ -316,8 +316,8 @@ func convertError(err error) error {
 		return &ConflictError{Reason: "a table or index was dropped during the transaction"}
 	case pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT:
 		return &ConflictError{Reason: "the transaction's snapshot is older than the garbage-collection safe point or than a forced commit"}
-	case pb.ErrorCode_ERROR_CODE_ROW_RESERVED:
-		return &ConflictError{Reason: "an older statement is writing one of the transaction's rows", isReserved: true}
+	case pb.ErrorCode_ERROR_CODE_ROW_LOCKED:
+		return &ConflictError{Reason: "another transaction holds the row lock of one of this one's rows", needsRowLocks: true}
 	default:
 		return err
 	}

@@ -133,7 +133,13 @@ func (access *tableAccess) CopyDescription() func() string {
 
 // CopyCondition implements sqltable.Condition. A row in a hash table also needs a key that the statement has probed.
 func (access *tableAccess) CopyCondition() func(sql.Row) bool {
-	probes := access.recordProbes()
+	return access.makeRowTest(access.recordProbes())
+}
+
+// CopyFilter implements sqltable.Condition.
+func (access *tableAccess) CopyFilter() func(sql.Row) bool { return access.makeRowTest(nil) }
+
+func (access *tableAccess) makeRowTest(probes *probedKeys) func(sql.Row) bool {
 	if probes == nil && !slices.ContainsFunc(access.conjuncts, func(conjunct *predicate) bool { return conjunct.slots.SubsetOf(access.member.slots) }) {
 		return nil
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/cluster/txn"
 )
 
 const (
@@ -61,6 +63,9 @@ func listStateVariables() []sql.SystemVariable {
 	}, &sql.MysqlSystemVariable{
 		Name: timestampVariable, Scope: sessionScope, Dynamic: true,
 		Type: types.NewSystemDoubleType(timestampVariable, 0, math.MaxFloat64), Default: float64(0),
+	}, &sql.MysqlSystemVariable{
+		Name: lockTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemIntType(lockTimeoutVariable, 1, 1<<30, false), Default: int64(txn.DefaultLockTimeout.Seconds()),
 	}, &sql.MysqlSystemVariable{
 		Name: "innodb_read_only", Scope: globalScope, Type: types.NewSystemBoolType("innodb_read_only"), Default: int8(0),
 	}}

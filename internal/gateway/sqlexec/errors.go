@@ -83,6 +83,12 @@ func convertError(ctx context.Context, err error) error {
 	if sqlError, ok := errors.AsType[*mysql.SQLError](err); ok {
 		return sqlError
 	}
+	if errors.Is(err, txn.ErrLockTimeout) {
+		return sqlerror.LockWaitTimeout.New("Lock wait timeout exceeded; try restarting transaction")
+	}
+	if errors.Is(err, txn.ErrRowLocked) {
+		return sqlerror.LockNowait.New("Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.")
+	}
 	if sqltable.IsRetryable(err) {
 		return sqlerror.Conflict.New("%v; try restarting transaction", err)
 	}

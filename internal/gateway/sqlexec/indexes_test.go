@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -120,14 +121,20 @@ func (harness *harness) testUniqueHistories(t *testing.T) {
 					history := fmt.Sprintf("%s: row 1 goes from %s to %s while row 2 becomes %s", state, initial, firstValue, secondValue)
 					require.Empty(t, harness.run(first, append([]string{"DELETE FROM t"}, makeWrite(1, initial)...)...), history)
 					require.Empty(t, harness.run(first, append([]string{"BEGIN"}, makeWrite(1, firstValue)...)...), history)
-					outcome := harness.run(second, append([]string{"BEGIN"}, makeWrite(2, secondValue)...)...)
+					var outcome string
+					var write sync.WaitGroup
+					write.Go(func() { outcome = harness.run(second, append([]string{"BEGIN"}, makeWrite(2, secondValue)...)...) })
+					if secondValue == "7" && firstValue == "7" {
+						// The second write waits for the row lock of the value.
+						time.Sleep(50 * time.Millisecond)
+					} else {
+						write.Wait()
+					}
 					require.Empty(t, harness.run(first, "COMMIT"), history)
-					outcome += harness.run(second, "COMMIT")
-					switch {
-					case secondValue == "7" && initial == "7":
+					write.Wait()
+					switch outcome += harness.run(second, "COMMIT"); {
+					case secondValue == "7" && (initial == "7" || firstValue == "7"):
 						require.Equal(t, "error 1062", outcome, history)
-					case secondValue == "7" && firstValue == "7":
-						require.Equal(t, "error 1213", outcome, history)
 					default:
 						require.Empty(t, outcome, history)
 					}

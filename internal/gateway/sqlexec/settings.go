@@ -22,6 +22,7 @@ import (
 type settings struct {
 	isAutocommit, isReadOnly      bool
 	idleTimeout, executionTimeout time.Duration
+	lockTimeout                   time.Duration
 	parserOptions                 ast.ParserOptions
 	collation                     sql.CollationID
 	resultCharacterSet            sql.CharacterSetID
@@ -49,6 +50,9 @@ func (session *Session) loadSettings() {
 		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
 		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
 	}
+	lockTimeout, _ := session.GetSessionVariable(nil, lockTimeoutVariable)
+	lockSeconds, _ := lockTimeout.(int64)
+	session.settings.lockTimeout = time.Duration(lockSeconds) * time.Second
 	clientCharacterSet, _ := session.GetSessionVariable(nil, "character_set_client")
 	session.settings.clientCharacterSet = strings.ToLower(fmt.Sprint(clientCharacterSet))
 	optimizerSwitch, _ := session.GetSessionVariable(nil, optimizerSwitchVariable)
@@ -143,6 +147,7 @@ func (session *Session) GetCharacterSetResults() sql.CharacterSetID {
 }
 
 const (
+	lockTimeoutVariable     = "innodb_lock_wait_timeout"
 	optimizerSwitchVariable = "optimizer_switch"
 	invisibleIndexesFlag    = "use_invisible_indexes"
 )

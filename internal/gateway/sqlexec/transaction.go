@@ -279,7 +279,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 		session.transaction.RepeatStatement()
 		result, err = session.runStatement(ctx, session.transaction, kind, run)
 	}
-	if sqltable.IsRetryable(err) {
+	if session.transaction.FinishStatement(); sqltable.IsRetryable(err) {
 		if errors.Is(err, catalog.ErrSchemaChanged) && session.transaction.HasWrites() {
 			session.requireRollback()
 		}
@@ -358,6 +358,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	failedAttempt := session.statement
 	transaction.ConnectionID = session.ID()
+	transaction.SetLockTimeout(session.settings.lockTimeout)
 	session.statement = transaction.NewStatement(kind)
 	session.statement.ReuseGeneratedValues(failedAttempt)
 	session.statement.Locks = session.tableLocks

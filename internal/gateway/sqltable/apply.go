@@ -72,6 +72,10 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 			return err
 		}
 	}
+	editor.statement.transaction.addReleasableKeys(editor.guardKeys...)
+	if err := editor.statement.lockRows(ctx, editor.guardKeys, txn.LockOptions{}); err != nil {
+		return err
+	}
 	for _, key := range editor.schema.publicKeys {
 		if !hasInexactUniqueness(key) {
 			continue
@@ -199,6 +203,9 @@ func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, ke
 		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, change: change})
 	}
 	// The guard makes two transactions that add one value conflict; neither sees the other's entry.
+	if !editor.statement.transaction.isAutocommit {
+		editor.guardKeys = append(editor.guardKeys, prefix)
+	}
 	return checks, transaction.LockEntry(prefix)
 }
 

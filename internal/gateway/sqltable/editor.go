@@ -48,6 +48,8 @@ type editor struct {
 	duplicate    [][]byte
 	duplicateKey *accesspath.Key
 	spellings    spellingLog
+	// guardKeys are the unique values that an open transaction locks before it checks them.
+	guardKeys [][]byte
 	// duplicates is nil until recordDuplicate needs it.
 	duplicates *txn.ReadRecord
 }
@@ -207,7 +209,7 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 		if stored, isPrefetched := editor.prefetched[string(newKey)]; isPrefetched {
 			return stored, nil
 		}
-		if err := editor.statement.lockRows(ctx, [][]byte{newKey}); err != nil {
+		if err := editor.statement.lockRows(ctx, [][]byte{newKey}, txn.LockOptions{}); err != nil {
 			return nil, err
 		}
 		return editor.readRow(ctx, newKey)

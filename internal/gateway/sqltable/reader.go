@@ -50,6 +50,8 @@ type Reader struct {
 	options    ReadOptions
 	isLocking  bool
 	prefetched *prefetchedReads
+	// mayMatch, unless nil, is false for a row that a locking read need not lock.
+	mayMatch func(values sql.Row) bool
 	// recordsSnapshotRows is set while the transaction needs the keys of the rows that a plain read returns.
 	recordsSnapshotRows bool
 
@@ -115,8 +117,11 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		view: statement.getView(table), record: statement.getReadRecord(table, path.Path, options),
 		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
 		virtualColumns: rowcodec.SelectVirtualColumns(table.schema.Codec, options.ColumnIndexes),
-		// The locks of an autocommit query would be released at once.
-		isLocking: table.isLocking && (statement.IsWrite || !statement.transaction.isAutocommit),
+	}
+	if table.isLocking {
+		if err := reader.startLockingRead(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if !statement.transaction.isAutocommit && reader.view == statement.transaction.started.GetSnapshot() {
 		reader.startSnapshotRead()
@@ -130,6 +135,22 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 // ReadRow sets the requested columns of values, which is indexed by column, or returns io.EOF. The
 // stored row has no tuple if the path is a covering index.
 func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored StoredRow, err error) {
+	for isReturned := false; !isReturned && err == nil; {
+		if stored, err = reader.decodeNextRow(ctx, values); err != nil || !reader.table.skipsLockedRows {
+			break
+		}
+		isReturned, err = reader.tryLockRow(ctx, stored.key, values)
+	}
+	if err == nil && reader.isLocking && (reader.mayMatch == nil || reader.mayMatch(values)) {
+		rowKey := slices.Clone(stored.key)
+		if reader.statement.addLockedRow(rowKey, reader.table.lockOptions); reader.replacesSnapshotRows() {
+			reader.statement.rereadRowKeys = append(reader.statement.rereadRowKeys, rowKey)
+		}
+	}
+	return stored, err
+}
+
+func (reader *Reader) decodeNextRow(ctx context.Context, values sql.Row) (stored StoredRow, err error) {
 	if stored.key, stored.tuple, err = reader.readFields(ctx); err != nil {
 		if err == io.EOF {
 			reader.recordCompleteRead()
@@ -140,13 +161,8 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 		return stored, reader.statement.recordError(err)
 	}
 	reader.record.CountRow()
-	if reader.recordSnapshotRow(stored.key); reader.replacesSnapshotRows() {
-		reader.statement.rereadRowKeys = append(reader.statement.rereadRowKeys, slices.Clone(stored.key))
-	}
+	reader.recordSnapshotRow(stored.key)
 	// A row that the statement keeps must not keep its whole page.
-	if reader.isLocking {
-		reader.statement.lockedRowKeys = append(reader.statement.lockedRowKeys, slices.Clone(stored.key))
-	}
 	if reader.options.IsWriteTarget {
 		stored = StoredRow{slices.Clone(stored.key), slices.Clone(stored.tuple)}
 	}
@@ -362,8 +378,8 @@ func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 	if reader.tuples = reader.prefetched.findTuples(rowKeys); reader.tuples != nil {
 		return nil
 	}
-	if reader.path.IsRowKeyList && (reader.isLocking || reader.options.IsWriteTarget) && lockedCount < len(rowKeys) {
-		err = reader.statement.lockRows(ctx, rowKeys[lockedCount:])
+	if reader.path.IsRowKeyList && (reader.isLocking || reader.options.IsWriteTarget) && !reader.table.skipsLockedRows && lockedCount < len(rowKeys) {
+		err = reader.statement.lockRows(ctx, rowKeys[lockedCount:], reader.table.lockOptions)
 	}
 	if err == nil {
 		reader.tuples, err = readLeadingTuples(ctx, reader.view, rowKeys)

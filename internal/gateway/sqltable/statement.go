@@ -51,11 +51,12 @@ type Statement struct {
 	// listedNames holds their names by the lowercase name of the database.
 	listedNames map[string][]string
 
-	editors       []*editor
-	lockedRowKeys [][]byte
-	sizeBytes     int
-	inserter      Inserter
-	prefetched    map[*Table]*prefetchedReads
+	editors    []*editor
+	lockedRows []lockedRows
+	lockMemory sqlmemory.Reservation
+	sizeBytes  int
+	inserter   Inserter
+	prefetched map[*Table]*prefetchedReads
 	// These belong to checkReadRow.
 	checkedRowCount int
 	firstSchema     *Schema
@@ -144,7 +145,7 @@ func (statement *Statement) getEditor(schema *Schema) *editor {
 // Apply adds all of the statement's changes and locks to the transaction, or none.
 func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	started := statement.transaction.started
-	if started == nil || len(statement.editors) == 0 && len(statement.lockedRowKeys) == 0 {
+	if started == nil || len(statement.editors) == 0 && len(statement.lockedRows) == 0 {
 		return nil
 	}
 	if err := statement.lockMatchedRows(ctx); err != nil {
@@ -170,22 +171,12 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	if statement.transaction.isAutocommit && !started.HasWrites() {
 		return nil
 	}
-	var lockMemory sqlmemory.Reservation
-	for _, rowKey := range statement.lockedRowKeys {
-		previousBytes := started.GetMemoryBytes()
-		if err := selectValue(statement.IsWrite, started.Lock, started.LockReadRow)(rowKey); err != nil {
-			return err
-		}
-		if err := lockMemory.AddBytes(ctx, int64(started.GetMemoryBytes()-previousBytes)); err != nil {
+	for _, rows := range statement.lockedRows {
+		if err := statement.bufferLocks(ctx, rows); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// lockRows waits for the other writers of rows that the statement is about to read and then write or lock.
-func (statement *Statement) lockRows(ctx context.Context, rowKeys [][]byte) error {
-	return statement.transaction.started.LockRows(ctx, rowKeys, statement.transaction.checkLeases)
 }
 
 // lockPollInterval delays the retry of a statement that must wait for a job.

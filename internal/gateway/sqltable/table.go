@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -17,10 +18,11 @@ type Table struct {
 	// session supplies the statement, because a cached plan outlives the one that built it.
 	session Session
 	// candidates are the keys that the statement may read; the index hints have been applied.
-	candidates     []*accesspath.Key
-	unreadable     unreadableKeys
-	hasIgnoredHint bool
-	isLocking      bool
+	candidates                 []*accesspath.Key
+	unreadable                 unreadableKeys
+	hasIgnoredHint             bool
+	isLocking, skipsLockedRows bool
+	lockOptions                txn.LockOptions
 }
 
 var (
@@ -34,7 +36,8 @@ var (
 func newTable(session Session, schema *Schema, unreadable unreadableKeys, options sqlparse.TableOptions) (*Table, error) {
 	table := &Table{
 		schema: schema, session: session, candidates: schema.visibleKeys,
-		unreadable: unreadable, isLocking: options.IsLocking,
+		unreadable: unreadable, isLocking: options.IsLocking, skipsLockedRows: options.SkipsLockedRows,
+		lockOptions: txn.LockOptions{IsShared: options.IsLocking && !options.IsForUpdate, IsNonblocking: options.IsNowait || options.SkipsLockedRows},
 	}
 	if session.UsesInvisibleIndexes() {
 		table.candidates = schema.readableKeys

@@ -61,13 +61,17 @@ type Transaction struct {
 	cluster      *Cluster
 	isAutocommit bool
 	// retry is nil in the first attempt.
-	retry *txn.RetryPlan
+	retry       *txn.RetryPlan
+	lockTimeout time.Duration
 	// started is nil until Start.
 	started    *txn.Transaction
 	tables     []leasedTable
 	savepoints []savepoint
 	// hasUsedTable is reset by a rollback to a savepoint that precedes every use.
 	hasUsedTable bool
+	// The first checkedKeyCount of releasableKeys belong to earlier statements.
+	releasableKeys  [][]byte
+	checkedKeyCount int
 	// statement is the most recent statement.
 	statement *Statement
 	// rowKeysByUniqueHash lists the rows to which a READ COMMITTED transaction has written each unique value.
@@ -83,9 +87,10 @@ type Transaction struct {
 }
 
 type savepoint struct {
-	name         string
-	writes       txn.Savepoint
-	hasUsedTable bool
+	name               string
+	writes             txn.Savepoint
+	releasableKeyCount int
+	hasUsedTable       bool
 }
 
 // NewTransaction returns a transaction. An autocommit transaction has one statement, and its caller
@@ -109,6 +114,15 @@ func (transaction *Transaction) GetRetryPlan() *txn.RetryPlan {
 	return transaction.started.GetRetryPlan()
 }
 
+// SetLockTimeout limits each later wait for a row lock.
+func (transaction *Transaction) SetLockTimeout(timeout time.Duration) {
+	if transaction.lockTimeout = timeout; transaction.started != nil {
+		transaction.started.SetLockTimeout(timeout)
+	} else if transaction.retry != nil {
+		transaction.retry.LockTimeout = timeout
+	}
+}
+
 // IsStarted reports whether the transaction has a snapshot.
 func (transaction *Transaction) IsStarted() bool { return transaction.started != nil }
 
@@ -122,6 +136,7 @@ func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, 
 	if transaction.started != nil {
 		return transaction.started, nil
 	}
+	defer func() { transaction.SetLockTimeout(transaction.lockTimeout) }()
 	transaction.hasUsedTable = true
 	client := transaction.cluster.Transactions
 	isRetryable := transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite
@@ -199,7 +214,7 @@ func (transaction *Transaction) Rollback() {
 
 // CreateSavepoint replaces any savepoint of the same name.
 func (transaction *Transaction) CreateSavepoint(name string) {
-	created := savepoint{name: name, hasUsedTable: transaction.hasUsedTable}
+	created := savepoint{name: name, hasUsedTable: transaction.hasUsedTable, releasableKeyCount: len(transaction.releasableKeys)}
 	if transaction.started != nil {
 		created.writes = transaction.started.CreateSavepoint()
 	}
@@ -224,6 +239,8 @@ func (transaction *Transaction) RollbackToSavepoint(name string) error {
 	transaction.savepoints = transaction.savepoints[:position+1]
 	if target := &transaction.savepoints[position]; transaction.started != nil {
 		err = transaction.started.RollbackKeepingLocks(target.writes)
+		transaction.started.UnlockUnusedRows(transaction.releasableKeys[target.releasableKeyCount:])
+		transaction.releasableKeys, transaction.checkedKeyCount = transaction.releasableKeys[:target.releasableKeyCount], target.releasableKeyCount
 		if transaction.hasUsedTable = target.hasUsedTable; !target.hasUsedTable {
 			// InnoDB was not part of the transaction at that savepoint, so MySQL ends its snapshot.
 			transaction.started.DiscardSnapshot()

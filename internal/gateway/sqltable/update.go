@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -61,7 +62,7 @@ func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Ro
 		}
 	}
 	// The row must still conflict with a concurrent writer.
-	statement.lockedRowKeys = append(statement.lockedRowKeys, stored.key)
+	statement.addLockedRow(stored.key, txn.LockOptions{})
 	return false, statement.requireLease(ctx, schema, true)
 }
 

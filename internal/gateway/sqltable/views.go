@@ -17,6 +17,8 @@ import (
 type Condition interface {
 	// CopyCondition returns a test of a row, indexed by column, that stays valid after the statement. It may return nil.
 	CopyCondition() func(values sql.Row) (mayMatch bool)
+	// CopyFilter is CopyCondition for a test that is already complete while the statement reads.
+	CopyFilter() func(values sql.Row) (mayMatch bool)
 	// CopyDescription returns a function whose results are equal only for conditions that select the same rows, or are empty.
 	CopyDescription() func() string
 }
@@ -53,7 +55,7 @@ type completeRead struct {
 func (table *Table) ReuseEarlierRead(condition Condition) {
 	statement := table.session.GetStatement()
 	earlier, isPresent := statement.transaction.completeReads[table.schema]
-	if !isPresent || statement.readsSnapshot(table.isLocking) {
+	if !isPresent || table.skipsLockedRows || statement.readsSnapshot(table.isLocking) {
 		return
 	}
 	if description := earlier.describeCondition(); description != "" && description == condition.CopyDescription()() {

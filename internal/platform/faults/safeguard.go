@@ -55,6 +55,12 @@ const (
 	// Without these, an operator's confirmation overrides the damage that this start, or an earlier one, has found.
 	SignOfLoss        Safeguard = "sign_of_loss"
 	EarlierSignOfLoss Safeguard = "earlier_sign_of_loss"
+	// These five belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.
+	RowLocks           Safeguard = "row_locks"
+	DeadlockDetection  Safeguard = "deadlock_detection"
+	LockedRowRejection Safeguard = "locked_row_rejection"
+	SharedRowCheck     Safeguard = "shared_row_check"
+	PassedRowCheck     Safeguard = "passed_row_check"
 	// ShardedGap: an insert into one shard of a gap validates all its shards.
 	ShardedGap Safeguard = "sharded_gap"
 	// These eight belong to transactions that span an index change.

@@ -101,8 +101,8 @@ const (
 	ErrorCode_ERROR_CODE_INVALID_REQUEST ErrorCode = 15
 	// A read at or above the commit timestamp of a one-phase commit may have been served.
 	ErrorCode_ERROR_CODE_STALE_COMMIT_TIMESTAMP ErrorCode = 16
-	// An older statement has reserved a row of the request. An earlier copy of the request may have been applied.
-	ErrorCode_ERROR_CODE_ROW_RESERVED ErrorCode = 17
+	// Another transaction holds or awaits the row lock of a key of the request. An earlier copy of the request may have been applied.
+	ErrorCode_ERROR_CODE_ROW_LOCKED ErrorCode = 17
 )
 
 // Enum value maps for ErrorCode.
@@ -125,7 +125,7 @@ var (
 		14: "ERROR_CODE_FILE_CORRUPT",
 		15: "ERROR_CODE_INVALID_REQUEST",
 		16: "ERROR_CODE_STALE_COMMIT_TIMESTAMP",
-		17: "ERROR_CODE_ROW_RESERVED",
+		17: "ERROR_CODE_ROW_LOCKED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":            0,
@@ -145,7 +145,7 @@ var (
 		"ERROR_CODE_FILE_CORRUPT":           14,
 		"ERROR_CODE_INVALID_REQUEST":        15,
 		"ERROR_CODE_STALE_COMMIT_TIMESTAMP": 16,
-		"ERROR_CODE_ROW_RESERVED":           17,
+		"ERROR_CODE_ROW_LOCKED":             17,
 	}
 )
 
@@ -1085,7 +1085,7 @@ const file_common_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
 	"\x1bREPLICA_ROLE_INCOMING_VOTER\x10\x02\x12\x1f\n" +
-	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\xa3\x04\n" +
+	"\x1bREPLICA_ROLE_OUTGOING_VOTER\x10\x03*\xa1\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ERROR_CODE_STALE_EPOCH\x10\x01\x12\x19\n" +
@@ -1104,8 +1104,8 @@ const file_common_proto_rawDesc = "" +
 	"\x19ERROR_CODE_FILE_NOT_FOUND\x10\r\x12\x1b\n" +
 	"\x17ERROR_CODE_FILE_CORRUPT\x10\x0e\x12\x1e\n" +
 	"\x1aERROR_CODE_INVALID_REQUEST\x10\x0f\x12%\n" +
-	"!ERROR_CODE_STALE_COMMIT_TIMESTAMP\x10\x10\x12\x1b\n" +
-	"\x17ERROR_CODE_ROW_RESERVED\x10\x11B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"!ERROR_CODE_STALE_COMMIT_TIMESTAMP\x10\x10\x12\x19\n" +
+	"\x15ERROR_CODE_ROW_LOCKED\x10\x11B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once

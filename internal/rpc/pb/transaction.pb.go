@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LockMode descends by strength.
+type LockMode int32
+
+const (
+	LockMode_LOCK_MODE_EXCLUSIVE LockMode = 0
+	// A shared lock whose owner is committing. It is compatible only with LOCK_MODE_SHARED.
+	LockMode_LOCK_MODE_COMMITTING LockMode = 1
+	LockMode_LOCK_MODE_SHARED     LockMode = 2
+)
+
+// Enum value maps for LockMode.
+var (
+	LockMode_name = map[int32]string{
+		0: "LOCK_MODE_EXCLUSIVE",
+		1: "LOCK_MODE_COMMITTING",
+		2: "LOCK_MODE_SHARED",
+	}
+	LockMode_value = map[string]int32{
+		"LOCK_MODE_EXCLUSIVE":  0,
+		"LOCK_MODE_COMMITTING": 1,
+		"LOCK_MODE_SHARED":     2,
+	}
+)
+
+func (x LockMode) Enum() *LockMode {
+	p := new(LockMode)
+	*p = x
+	return p
+}
+
+func (x LockMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LockMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_transaction_proto_enumTypes[0].Descriptor()
+}
+
+func (LockMode) Type() protoreflect.EnumType {
+	return &file_transaction_proto_enumTypes[0]
+}
+
+func (x LockMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LockMode.Descriptor instead.
+func (LockMode) EnumDescriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{0}
+}
+
 type Operation int32
 
 const (
@@ -59,11 +110,11 @@ func (x Operation) String() string {
 }
 
 func (Operation) Descriptor() protoreflect.EnumDescriptor {
-	return file_transaction_proto_enumTypes[0].Descriptor()
+	return file_transaction_proto_enumTypes[1].Descriptor()
 }
 
 func (Operation) Type() protoreflect.EnumType {
-	return &file_transaction_proto_enumTypes[0]
+	return &file_transaction_proto_enumTypes[1]
 }
 
 func (x Operation) Number() protoreflect.EnumNumber {
@@ -72,7 +123,7 @@ func (x Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Operation.Descriptor instead.
 func (Operation) EnumDescriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{0}
+	return file_transaction_proto_rawDescGZIP(), []int{1}
 }
 
 type TransactionState int32
@@ -108,11 +159,11 @@ func (x TransactionState) String() string {
 }
 
 func (TransactionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_transaction_proto_enumTypes[1].Descriptor()
+	return file_transaction_proto_enumTypes[2].Descriptor()
 }
 
 func (TransactionState) Type() protoreflect.EnumType {
-	return &file_transaction_proto_enumTypes[1]
+	return &file_transaction_proto_enumTypes[2]
 }
 
 func (x TransactionState) Number() protoreflect.EnumNumber {
@@ -121,7 +172,7 @@ func (x TransactionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState.Descriptor instead.
 func (TransactionState) EnumDescriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{1}
+	return file_transaction_proto_rawDescGZIP(), []int{2}
 }
 
 // KVRequest is a frame of the protocol rangefill.KV. Many callers share one connection per store,
@@ -143,16 +194,18 @@ type KVRequest struct {
 	//	*KVRequest_GetCurrent
 	//	*KVRequest_ConfirmLeader
 	//	*KVRequest_ReserveRows
+	//	*KVRequest_RenewRowLocks
+	//	*KVRequest_ListWaiters
+	//	*KVRequest_AbortWait
 	Request isKVRequest_Request `protobuf_oneof:"request"`
-	// If not 0, a get of one key first waits in the row's queue at the leader, and then holds the row for
-	// this owner. A prewrite that commits or stages releases its rows. The queue only avoids conflicts.
+	// If not 0, a get first waits for the row locks of its keys, which this owner then holds. A prewrite that
+	// commits or stages releases its rows. Row locks only avoid conflicts.
 	RowLockOwner uint64 `protobuf:"fixed64,11,opt,name=row_lock_owner,json=rowLockOwner,proto3" json:"row_lock_owner,omitempty"`
-	// The owner's turn expires after this time.
-	RowHoldMilliseconds uint32 `protobuf:"varint,14,opt,name=row_hold_milliseconds,json=rowHoldMilliseconds,proto3" json:"row_hold_milliseconds,omitempty"`
-	// The age of the statement. A get or a prewrite is rejected if one of its existing rows is reserved with a lower value.
-	PriorityTimestamp uint64 `protobuf:"varint,18,opt,name=priority_timestamp,json=priorityTimestamp,proto3" json:"priority_timestamp,omitempty"`
-	// The owner cannot release its other row locks, so a reservation with is_waiting does not reject this get.
-	HoldsRowLocks bool `protobuf:"varint,19,opt,name=holds_row_locks,json=holdsRowLocks,proto3" json:"holds_row_locks,omitempty"`
+	// The owner's locks end this long after its last get or renewal.
+	RowHoldMilliseconds uint32          `protobuf:"varint,14,opt,name=row_hold_milliseconds,json=rowHoldMilliseconds,proto3" json:"row_hold_milliseconds,omitempty"`
+	RowLock             *RowLockOptions `protobuf:"bytes,33,opt,name=row_lock,json=rowLock,proto3" json:"row_lock,omitempty"`
+	// A prewrite is rejected if another owner holds or awaits the row lock of one of its keys.
+	ChecksRowLocks bool `protobuf:"varint,34,opt,name=checks_row_locks,json=checksRowLocks,proto3" json:"checks_row_locks,omitempty"`
 	// A one-phase or staged prewrite: a KVResponse.read_sequence that arrived before its commit timestamp was requested.
 	ReadSequence uint64 `protobuf:"fixed64,13,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
 	// The request is sent with the next one or after a short delay, has no response, and may be lost.
@@ -304,13 +357,40 @@ func (x *KVRequest) GetConfirmLeader() *Empty {
 	return nil
 }
 
-func (x *KVRequest) GetReserveRows() *ReserveRowsRequest {
+func (x *KVRequest) GetReserveRows() *Empty {
 	if x != nil {
 		if x, ok := x.Request.(*KVRequest_ReserveRows); ok {
 			return x.ReserveRows
 		}
 	}
 	return nil
+}
+
+func (x *KVRequest) GetRenewRowLocks() *LockOwnerList {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_RenewRowLocks); ok {
+			return x.RenewRowLocks
+		}
+	}
+	return nil
+}
+
+func (x *KVRequest) GetListWaiters() *LockOwnerList {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_ListWaiters); ok {
+			return x.ListWaiters
+		}
+	}
+	return nil
+}
+
+func (x *KVRequest) GetAbortWait() uint64 {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_AbortWait); ok {
+			return x.AbortWait
+		}
+	}
+	return 0
 }
 
 func (x *KVRequest) GetRowLockOwner() uint64 {
@@ -327,16 +407,16 @@ func (x *KVRequest) GetRowHoldMilliseconds() uint32 {
 	return 0
 }
 
-func (x *KVRequest) GetPriorityTimestamp() uint64 {
+func (x *KVRequest) GetRowLock() *RowLockOptions {
 	if x != nil {
-		return x.PriorityTimestamp
+		return x.RowLock
 	}
-	return 0
+	return nil
 }
 
-func (x *KVRequest) GetHoldsRowLocks() bool {
+func (x *KVRequest) GetChecksRowLocks() bool {
 	if x != nil {
-		return x.HoldsRowLocks
+		return x.ChecksRowLocks
 	}
 	return false
 }
@@ -410,7 +490,23 @@ type KVRequest_ConfirmLeader struct {
 }
 
 type KVRequest_ReserveRows struct {
-	ReserveRows *ReserveRowsRequest `protobuf:"bytes,17,opt,name=reserve_rows,json=reserveRows,proto3,oneof"`
+	// A reservation of an earlier gateway, which has no effect. Delete with clusterversion.Previous.
+	ReserveRows *Empty `protobuf:"bytes,17,opt,name=reserve_rows,json=reserveRows,proto3,oneof"`
+}
+
+type KVRequest_RenewRowLocks struct {
+	// Restarts the leases of these owners. Always lazy. Like the next two, it concerns the store and needs no header.
+	RenewRowLocks *LockOwnerList `protobuf:"bytes,30,opt,name=renew_row_locks,json=renewRowLocks,proto3,oneof"`
+}
+
+type KVRequest_ListWaiters struct {
+	// Asks for the KVResponse.wait_edges that end at these owners.
+	ListWaiters *LockOwnerList `protobuf:"bytes,31,opt,name=list_waiters,json=listWaiters,proto3,oneof"`
+}
+
+type KVRequest_AbortWait struct {
+	// Fails the wait of this owner, which is the victim of a deadlock.
+	AbortWait uint64 `protobuf:"fixed64,32,opt,name=abort_wait,json=abortWait,proto3,oneof"`
 }
 
 func (*KVRequest_Get) isKVRequest_Request() {}
@@ -435,6 +531,12 @@ func (*KVRequest_ConfirmLeader) isKVRequest_Request() {}
 
 func (*KVRequest_ReserveRows) isKVRequest_Request() {}
 
+func (*KVRequest_RenewRowLocks) isKVRequest_Request() {}
+
+func (*KVRequest_ListWaiters) isKVRequest_Request() {}
+
+func (*KVRequest_AbortWait) isKVRequest_Request() {}
+
 // KVResponse holds the fields that apply to its request.
 type KVResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -455,12 +557,12 @@ type KVResponse struct {
 	// get with is_unconfirmed, get_current: the Mutation.conflict_timestamp that verifies the read.
 	// get with is_versions_only: the greatest one of all keys.
 	ConflictTimestamp uint64 `protobuf:"varint,9,opt,name=conflict_timestamp,json=conflictTimestamp,proto3" json:"conflict_timestamp,omitempty"`
-	// get with row_lock_owner: nothing was read, because the row's queue is long. The owner keeps its
-	// position, and repeats the request or releases the row. A staged prewrite: another owner now waits for its locks.
-	// reserve_rows: a row has an older reservation.
+	// get with row_lock_owner: nothing was read, because the owner is waiting. It keeps its position, and repeats
+	// the request or sends release_rows. A staged prewrite: another owner now waits for its locks.
 	IsQueued bool `protobuf:"varint,11,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
-	// reserve_rows: a row has a row lock.
-	HasRowLock bool `protobuf:"varint,17,opt,name=has_row_lock,json=hasRowLock,proto3" json:"has_row_lock,omitempty"`
+	// get with row_lock_owner: nothing was read, because the request is nonblocking or its wait was aborted.
+	IsLockRefused bool        `protobuf:"varint,30,opt,name=is_lock_refused,json=isLockRefused,proto3" json:"is_lock_refused,omitempty"`
+	WaitEdges     []*WaitEdge `protobuf:"bytes,31,rep,name=wait_edges,json=waitEdges,proto3" json:"wait_edges,omitempty"`
 	// get_current: nothing was read, because the key is being written.
 	NeedsTimestamp bool `protobuf:"varint,12,opt,name=needs_timestamp,json=needsTimestamp,proto3" json:"needs_timestamp,omitempty"`
 	// The number of the store's newest get_current request. Each process starts at a random number.
@@ -573,11 +675,18 @@ func (x *KVResponse) GetIsQueued() bool {
 	return false
 }
 
-func (x *KVResponse) GetHasRowLock() bool {
+func (x *KVResponse) GetIsLockRefused() bool {
 	if x != nil {
-		return x.HasRowLock
+		return x.IsLockRefused
 	}
 	return false
+}
+
+func (x *KVResponse) GetWaitEdges() []*WaitEdge {
+	if x != nil {
+		return x.WaitEdges
+	}
+	return nil
 }
 
 func (x *KVResponse) GetNeedsTimestamp() bool {
@@ -669,32 +778,32 @@ func (x *Leadership) GetFollowerStartSequence() uint64 {
 	return 0
 }
 
-// ReserveRowsRequest reserves ascending keys for KVRequest.row_lock_owner, for row_hold_milliseconds.
-type ReserveRowsRequest struct {
+type RowLockOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// The reservation also covers the range's other rows.
-	IsWholeRange bool `protobuf:"varint,2,opt,name=is_whole_range,json=isWholeRange,proto3" json:"is_whole_range,omitempty"`
-	// The owner waits for row locks or for an older reservation.
-	IsWaiting     bool `protobuf:"varint,3,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	Mode  LockMode               `protobuf:"varint,1,opt,name=mode,proto3,enum=rangefill.LockMode" json:"mode,omitempty"`
+	// If set, it is locked instead of the keys.
+	Span          *Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	IsNonblocking bool  `protobuf:"varint,3,opt,name=is_nonblocking,json=isNonblocking,proto3" json:"is_nonblocking,omitempty"`
+	// Set if the owner may hold locks while it waits. Each new wait is then answered at once with is_queued.
+	Waiter        *LockWaiter `protobuf:"bytes,4,opt,name=waiter,proto3" json:"waiter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReserveRowsRequest) Reset() {
-	*x = ReserveRowsRequest{}
+func (x *RowLockOptions) Reset() {
+	*x = RowLockOptions{}
 	mi := &file_transaction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReserveRowsRequest) String() string {
+func (x *RowLockOptions) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReserveRowsRequest) ProtoMessage() {}
+func (*RowLockOptions) ProtoMessage() {}
 
-func (x *ReserveRowsRequest) ProtoReflect() protoreflect.Message {
+func (x *RowLockOptions) ProtoReflect() protoreflect.Message {
 	mi := &file_transaction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -706,43 +815,220 @@ func (x *ReserveRowsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReserveRowsRequest.ProtoReflect.Descriptor instead.
-func (*ReserveRowsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RowLockOptions.ProtoReflect.Descriptor instead.
+func (*RowLockOptions) Descriptor() ([]byte, []int) {
 	return file_transaction_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ReserveRowsRequest) GetKeys() [][]byte {
+func (x *RowLockOptions) GetMode() LockMode {
 	if x != nil {
-		return x.Keys
+		return x.Mode
+	}
+	return LockMode_LOCK_MODE_EXCLUSIVE
+}
+
+func (x *RowLockOptions) GetSpan() *Span {
+	if x != nil {
+		return x.Span
 	}
 	return nil
 }
 
-func (x *ReserveRowsRequest) GetIsWholeRange() bool {
+func (x *RowLockOptions) GetIsNonblocking() bool {
 	if x != nil {
-		return x.IsWholeRange
+		return x.IsNonblocking
 	}
 	return false
 }
 
-func (x *ReserveRowsRequest) GetIsWaiting() bool {
+func (x *RowLockOptions) GetWaiter() *LockWaiter {
 	if x != nil {
-		return x.IsWaiting
+		return x.Waiter
 	}
-	return false
+	return nil
 }
 
-// ReleaseRowsRequest removes KVRequest.row_lock_owner from the queues of keys, and ends its reservations on the store.
-type ReleaseRowsRequest struct {
+// LockWaiter describes an owner to the search for deadlocks.
+type LockWaiter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores on which it may hold locks.
+	StoreIds []uint64 `protobuf:"varint,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// The victim of a deadlock has the lowest weight, and among those the highest first_timestamp.
+	Weight         uint64 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	FirstTimestamp uint64 `protobuf:"varint,3,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LockWaiter) Reset() {
+	*x = LockWaiter{}
+	mi := &file_transaction_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockWaiter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockWaiter) ProtoMessage() {}
+
+func (x *LockWaiter) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockWaiter.ProtoReflect.Descriptor instead.
+func (*LockWaiter) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LockWaiter) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *LockWaiter) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *LockWaiter) GetFirstTimestamp() uint64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
+// WaitEdge means that owner_id, which waiter describes, waits for blocker_id.
+type WaitEdge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	OwnerId       uint64                 `protobuf:"fixed64,1,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	BlockerId     uint64                 `protobuf:"fixed64,2,opt,name=blocker_id,json=blockerId,proto3" json:"blocker_id,omitempty"`
+	Waiter        *LockWaiter            `protobuf:"bytes,3,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitEdge) Reset() {
+	*x = WaitEdge{}
+	mi := &file_transaction_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitEdge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitEdge) ProtoMessage() {}
+
+func (x *WaitEdge) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitEdge.ProtoReflect.Descriptor instead.
+func (*WaitEdge) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WaitEdge) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
+func (x *WaitEdge) GetBlockerId() uint64 {
+	if x != nil {
+		return x.BlockerId
+	}
+	return 0
+}
+
+func (x *WaitEdge) GetWaiter() *LockWaiter {
+	if x != nil {
+		return x.Waiter
+	}
+	return nil
+}
+
+type LockOwnerList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OwnerIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=owner_ids,json=ownerIds,proto3" json:"owner_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockOwnerList) Reset() {
+	*x = LockOwnerList{}
+	mi := &file_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockOwnerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockOwnerList) ProtoMessage() {}
+
+func (x *LockOwnerList) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockOwnerList.ProtoReflect.Descriptor instead.
+func (*LockOwnerList) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LockOwnerList) GetOwnerIds() []uint64 {
+	if x != nil {
+		return x.OwnerIds
+	}
+	return nil
+}
+
+// ReleaseRowsRequest ends the wait of KVRequest.row_lock_owner, and releases its locks of keys.
+type ReleaseRowsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// It releases all the owner's locks on the store.
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRowsRequest) Reset() {
 	*x = ReleaseRowsRequest{}
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +1040,7 @@ func (x *ReleaseRowsRequest) String() string {
 func (*ReleaseRowsRequest) ProtoMessage() {}
 
 func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +1053,7 @@ func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRowsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRowsRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{4}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseRowsRequest) GetKeys() [][]byte {
@@ -775,6 +1061,13 @@ func (x *ReleaseRowsRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ReleaseRowsRequest) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
 }
 
 type KeyValue struct {
@@ -787,7 +1080,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1092,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1105,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{5}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -847,7 +1140,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1152,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1165,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRequest) GetTimestamp() uint64 {
@@ -933,7 +1226,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1238,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1251,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanRequest) GetTimestamp() uint64 {
@@ -1022,7 +1315,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1327,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1340,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -1112,7 +1405,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1417,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1430,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -1193,7 +1486,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1498,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1511,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -1300,7 +1593,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1605,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1618,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1380,7 +1673,7 @@ type CheckTransactionRequest struct {
 
 func (x *CheckTransactionRequest) Reset() {
 	*x = CheckTransactionRequest{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1685,7 @@ func (x *CheckTransactionRequest) String() string {
 func (*CheckTransactionRequest) ProtoMessage() {}
 
 func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1698,7 @@ func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckTransactionRequest) GetPrimaryKey() []byte {
@@ -1455,7 +1748,7 @@ type ExtendLockRequest struct {
 
 func (x *ExtendLockRequest) Reset() {
 	*x = ExtendLockRequest{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1760,7 @@ func (x *ExtendLockRequest) String() string {
 func (*ExtendLockRequest) ProtoMessage() {}
 
 func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1773,7 @@ func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLockRequest.ProtoReflect.Descriptor instead.
 func (*ExtendLockRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtendLockRequest) GetPrimaryKey() []byte {
@@ -1515,7 +1808,7 @@ type ScanLocksRequest struct {
 
 func (x *ScanLocksRequest) Reset() {
 	*x = ScanLocksRequest{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1820,7 @@ func (x *ScanLocksRequest) String() string {
 func (*ScanLocksRequest) ProtoMessage() {}
 
 func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1833,7 @@ func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanLocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanLocksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanLocksRequest) GetSpan() *Span {
@@ -1580,7 +1873,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1885,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1898,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{15}
+	return file_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -1678,7 +1971,7 @@ type ForcedCommit struct {
 
 func (x *ForcedCommit) Reset() {
 	*x = ForcedCommit{}
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1983,7 @@ func (x *ForcedCommit) String() string {
 func (*ForcedCommit) ProtoMessage() {}
 
 func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1996,7 @@ func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedCommit.ProtoReflect.Descriptor instead.
 func (*ForcedCommit) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{16}
+	return file_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForcedCommit) GetStartTimestamp() uint64 {
@@ -1738,7 +2031,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xf7\a\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xa3\t\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1756,17 +2049,21 @@ const file_transaction_proto_rawDesc = "" +
 	" \x01(\v2\x1d.rangefill.ReleaseRowsRequestH\x00R\vreleaseRows\x12!\n" +
 	"\vget_current\x18\f \x01(\fH\x00R\n" +
 	"getCurrent\x129\n" +
-	"\x0econfirm_leader\x18\x10 \x01(\v2\x10.rangefill.EmptyH\x00R\rconfirmLeader\x12B\n" +
-	"\freserve_rows\x18\x11 \x01(\v2\x1d.rangefill.ReserveRowsRequestH\x00R\vreserveRows\x12$\n" +
+	"\x0econfirm_leader\x18\x10 \x01(\v2\x10.rangefill.EmptyH\x00R\rconfirmLeader\x125\n" +
+	"\freserve_rows\x18\x11 \x01(\v2\x10.rangefill.EmptyH\x00R\vreserveRows\x12B\n" +
+	"\x0frenew_row_locks\x18\x1e \x01(\v2\x18.rangefill.LockOwnerListH\x00R\rrenewRowLocks\x12=\n" +
+	"\flist_waiters\x18\x1f \x01(\v2\x18.rangefill.LockOwnerListH\x00R\vlistWaiters\x12\x1f\n" +
+	"\n" +
+	"abort_wait\x18  \x01(\x06H\x00R\tabortWait\x12$\n" +
 	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x122\n" +
-	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x12-\n" +
-	"\x12priority_timestamp\x18\x12 \x01(\x04R\x11priorityTimestamp\x12&\n" +
-	"\x0fholds_row_locks\x18\x13 \x01(\bR\rholdsRowLocks\x12#\n" +
+	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x124\n" +
+	"\brow_lock\x18! \x01(\v2\x19.rangefill.RowLockOptionsR\arowLock\x12(\n" +
+	"\x10checks_row_locks\x18\" \x01(\bR\x0echecksRowLocks\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\x17\n" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazy\x12\x1f\n" +
 	"\vis_deferred\x18\x14 \x01(\bR\n" +
 	"isDeferredB\t\n" +
-	"\arequest\"\x8d\x05\n" +
+	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xcd\x05\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -1779,27 +2076,42 @@ const file_transaction_proto_rawDesc = "" +
 	"\fexisting_key\x18\a \x01(\fR\vexistingKey\x12K\n" +
 	"\x12transaction_status\x18\b \x01(\v2\x1c.rangefill.TransactionStatusR\x11transactionStatus\x12-\n" +
 	"\x12conflict_timestamp\x18\t \x01(\x04R\x11conflictTimestamp\x12\x1b\n" +
-	"\tis_queued\x18\v \x01(\bR\bisQueued\x12 \n" +
-	"\fhas_row_lock\x18\x11 \x01(\bR\n" +
-	"hasRowLock\x12'\n" +
+	"\tis_queued\x18\v \x01(\bR\bisQueued\x12&\n" +
+	"\x0fis_lock_refused\x18\x1e \x01(\bR\risLockRefused\x122\n" +
+	"\n" +
+	"wait_edges\x18\x1f \x03(\v2\x13.rangefill.WaitEdgeR\twaitEdges\x12'\n" +
 	"\x0fneeds_timestamp\x18\f \x01(\bR\x0eneedsTimestamp\x12#\n" +
 	"\rread_sequence\x18\r \x01(\x06R\freadSequence\x12\"\n" +
 	"\ris_store_busy\x18\x0f \x01(\bR\visStoreBusy\x125\n" +
 	"\n" +
 	"leadership\x18\x10 \x01(\v2\x15.rangefill.LeadershipR\n" +
-	"leadership\"\x8c\x01\n" +
+	"leadershipJ\x04\b\x11\x10\x12\"\x8c\x01\n" +
 	"\n" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
 	"\x15leader_start_sequence\x18\x02 \x01(\x04R\x13leaderStartSequence\x126\n" +
-	"\x17follower_start_sequence\x18\x03 \x01(\x04R\x15followerStartSequence\"m\n" +
-	"\x12ReserveRowsRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\x12$\n" +
-	"\x0eis_whole_range\x18\x02 \x01(\bR\fisWholeRange\x12\x1d\n" +
+	"\x17follower_start_sequence\x18\x03 \x01(\x04R\x15followerStartSequence\"\xb4\x01\n" +
+	"\x0eRowLockOptions\x12'\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x13.rangefill.LockModeR\x04mode\x12#\n" +
+	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12%\n" +
+	"\x0eis_nonblocking\x18\x03 \x01(\bR\risNonblocking\x12-\n" +
+	"\x06waiter\x18\x04 \x01(\v2\x15.rangefill.LockWaiterR\x06waiter\"j\n" +
 	"\n" +
-	"is_waiting\x18\x03 \x01(\bR\tisWaiting\"(\n" +
+	"LockWaiter\x12\x1b\n" +
+	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIds\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12'\n" +
+	"\x0ffirst_timestamp\x18\x03 \x01(\x04R\x0efirstTimestamp\"s\n" +
+	"\bWaitEdge\x12\x19\n" +
+	"\bowner_id\x18\x01 \x01(\x06R\aownerId\x12\x1d\n" +
+	"\n" +
+	"blocker_id\x18\x02 \x01(\x06R\tblockerId\x12-\n" +
+	"\x06waiter\x18\x03 \x01(\v2\x15.rangefill.LockWaiterR\x06waiter\",\n" +
+	"\rLockOwnerList\x12\x1b\n" +
+	"\towner_ids\x18\x01 \x03(\x06R\bownerIds\"I\n" +
 	"\x12ReleaseRowsRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"2\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xdb\x01\n" +
@@ -1883,7 +2195,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.rangefill.MutationR\aentries\x12)\n" +
-	"\x10listed_timestamp\x18\x04 \x01(\x04R\x0flistedTimestamp*]\n" +
+	"\x10listed_timestamp\x18\x04 \x01(\x04R\x0flistedTimestamp*S\n" +
+	"\bLockMode\x12\x17\n" +
+	"\x13LOCK_MODE_EXCLUSIVE\x10\x00\x12\x18\n" +
+	"\x14LOCK_MODE_COMMITTING\x10\x01\x12\x14\n" +
+	"\x10LOCK_MODE_SHARED\x10\x02*]\n" +
 	"\tOperation\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x00\x12\x14\n" +
 	"\x10OPERATION_DELETE\x10\x01\x12\x12\n" +
@@ -1906,63 +2222,75 @@ func file_transaction_proto_rawDescGZIP() []byte {
 	return file_transaction_proto_rawDescData
 }
 
-var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_transaction_proto_goTypes = []any{
-	(Operation)(0),                  // 0: rangefill.Operation
-	(TransactionState)(0),           // 1: rangefill.TransactionState
-	(*KVRequest)(nil),               // 2: rangefill.KVRequest
-	(*KVResponse)(nil),              // 3: rangefill.KVResponse
-	(*Leadership)(nil),              // 4: rangefill.Leadership
-	(*ReserveRowsRequest)(nil),      // 5: rangefill.ReserveRowsRequest
-	(*ReleaseRowsRequest)(nil),      // 6: rangefill.ReleaseRowsRequest
-	(*KeyValue)(nil),                // 7: rangefill.KeyValue
-	(*GetRequest)(nil),              // 8: rangefill.GetRequest
-	(*ScanRequest)(nil),             // 9: rangefill.ScanRequest
-	(*Mutation)(nil),                // 10: rangefill.Mutation
-	(*Lock)(nil),                    // 11: rangefill.Lock
-	(*PrewriteRequest)(nil),         // 12: rangefill.PrewriteRequest
-	(*ResolveRequest)(nil),          // 13: rangefill.ResolveRequest
-	(*CheckTransactionRequest)(nil), // 14: rangefill.CheckTransactionRequest
-	(*ExtendLockRequest)(nil),       // 15: rangefill.ExtendLockRequest
-	(*ScanLocksRequest)(nil),        // 16: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 17: rangefill.TransactionStatus
-	(*ForcedCommit)(nil),            // 18: rangefill.ForcedCommit
-	(*RangeHeader)(nil),             // 19: rangefill.RangeHeader
-	(*Empty)(nil),                   // 20: rangefill.Empty
-	(*Error)(nil),                   // 21: rangefill.Error
-	(*Span)(nil),                    // 22: rangefill.Span
+	(LockMode)(0),                   // 0: rangefill.LockMode
+	(Operation)(0),                  // 1: rangefill.Operation
+	(TransactionState)(0),           // 2: rangefill.TransactionState
+	(*KVRequest)(nil),               // 3: rangefill.KVRequest
+	(*KVResponse)(nil),              // 4: rangefill.KVResponse
+	(*Leadership)(nil),              // 5: rangefill.Leadership
+	(*RowLockOptions)(nil),          // 6: rangefill.RowLockOptions
+	(*LockWaiter)(nil),              // 7: rangefill.LockWaiter
+	(*WaitEdge)(nil),                // 8: rangefill.WaitEdge
+	(*LockOwnerList)(nil),           // 9: rangefill.LockOwnerList
+	(*ReleaseRowsRequest)(nil),      // 10: rangefill.ReleaseRowsRequest
+	(*KeyValue)(nil),                // 11: rangefill.KeyValue
+	(*GetRequest)(nil),              // 12: rangefill.GetRequest
+	(*ScanRequest)(nil),             // 13: rangefill.ScanRequest
+	(*Mutation)(nil),                // 14: rangefill.Mutation
+	(*Lock)(nil),                    // 15: rangefill.Lock
+	(*PrewriteRequest)(nil),         // 16: rangefill.PrewriteRequest
+	(*ResolveRequest)(nil),          // 17: rangefill.ResolveRequest
+	(*CheckTransactionRequest)(nil), // 18: rangefill.CheckTransactionRequest
+	(*ExtendLockRequest)(nil),       // 19: rangefill.ExtendLockRequest
+	(*ScanLocksRequest)(nil),        // 20: rangefill.ScanLocksRequest
+	(*TransactionStatus)(nil),       // 21: rangefill.TransactionStatus
+	(*ForcedCommit)(nil),            // 22: rangefill.ForcedCommit
+	(*RangeHeader)(nil),             // 23: rangefill.RangeHeader
+	(*Empty)(nil),                   // 24: rangefill.Empty
+	(*Error)(nil),                   // 25: rangefill.Error
+	(*Span)(nil),                    // 26: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	19, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
-	8,  // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
-	9,  // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
-	12, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
-	13, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
-	14, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	16, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
-	15, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
-	6,  // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
-	20, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
-	5,  // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.ReserveRowsRequest
-	21, // 11: rangefill.KVResponse.error:type_name -> rangefill.Error
-	11, // 12: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	7,  // 13: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	22, // 14: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	17, // 15: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	4,  // 16: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
-	22, // 17: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	0,  // 18: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	10, // 19: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	17, // 20: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
-	22, // 21: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	1,  // 22: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	10, // 23: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	12, // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
+	13, // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
+	16, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
+	17, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
+	18, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	20, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
+	19, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
+	10, // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
+	24, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
+	24, // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.Empty
+	9,  // 11: rangefill.KVRequest.renew_row_locks:type_name -> rangefill.LockOwnerList
+	9,  // 12: rangefill.KVRequest.list_waiters:type_name -> rangefill.LockOwnerList
+	6,  // 13: rangefill.KVRequest.row_lock:type_name -> rangefill.RowLockOptions
+	25, // 14: rangefill.KVResponse.error:type_name -> rangefill.Error
+	15, // 15: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	11, // 16: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	26, // 17: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	21, // 18: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	8,  // 19: rangefill.KVResponse.wait_edges:type_name -> rangefill.WaitEdge
+	5,  // 20: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
+	0,  // 21: rangefill.RowLockOptions.mode:type_name -> rangefill.LockMode
+	26, // 22: rangefill.RowLockOptions.span:type_name -> rangefill.Span
+	7,  // 23: rangefill.RowLockOptions.waiter:type_name -> rangefill.LockWaiter
+	7,  // 24: rangefill.WaitEdge.waiter:type_name -> rangefill.LockWaiter
+	26, // 25: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	1,  // 26: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	14, // 27: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	21, // 28: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
+	26, // 29: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	2,  // 30: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	14, // 31: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1983,14 +2311,17 @@ func file_transaction_proto_init() {
 		(*KVRequest_GetCurrent)(nil),
 		(*KVRequest_ConfirmLeader)(nil),
 		(*KVRequest_ReserveRows)(nil),
+		(*KVRequest_RenewRowLocks)(nil),
+		(*KVRequest_ListWaiters)(nil),
+		(*KVRequest_AbortWait)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   17,
+			NumEnums:      3,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,8 @@ const (
 	OrderNotSelected       Code = 3065
 	AccountLocked          Code = 3118
 	InsecureTransport      Code = 3159
+	UnresolvedTableLock    Code = 3568
+	LockNowait             Code = 3572
 	WrongRecursion         Code = 3573
 	WrongWindow            Code = 3579
 	WindowMisused          Code = 3593

@@ -26,10 +26,7 @@ const (
 type TableOptions struct {
 	Hint           HintKind `json:",omitempty"`
 	HintIndexNames []string `json:",omitempty"`
-	// IsLocking is set by FOR UPDATE and FOR SHARE.
-	IsLocking bool `json:",omitempty"`
-	// IsForUpdate is set by FOR UPDATE only.
-	IsForUpdate bool `json:",omitempty"`
+	LockingClause
 	// IsIndexListing replaces the table's rows with those of SHOW INDEX.
 	IsIndexListing bool `json:",omitempty"`
 	// IsPast is set by AS OF, whose value is PastTime once the planner has evaluated it.
@@ -55,7 +52,7 @@ func DecodeTableOptions(asOf any) (TableOptions, error) {
 
 // annotateTree attaches TableOptions to table references and rejects unsupported clauses.
 func (statement *Statement) annotateTree(tree ast.Statement) error {
-	var lockingTables, forUpdateTables map[*ast.AliasedTableExpr]bool
+	var lockingClauses map[*ast.AliasedTableExpr]LockingClause
 	var visit ast.Visit
 	tableCount := 0
 	statement.IsCacheable = tree == statement.Tree
@@ -80,16 +77,11 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			restoreFirstItemText(node, statement.Text)
 			statement.correctItemTexts(node)
 			if node.Lock != nil && node.Lock.Type != "" {
-				if node.Lock.Type != ast.ForUpdateStr && node.Lock.Type != ast.ShareModeStr {
-					return false, sqlerror.NewNotSupported("SELECT ...%s", strings.ToUpper(node.Lock.Type))
+				if statement.IsLocking = true; lockingClauses == nil {
+					lockingClauses = map[*ast.AliasedTableExpr]LockingClause{}
 				}
-				if lockingTables == nil {
-					lockingTables, forUpdateTables = map[*ast.AliasedTableExpr]bool{}, map[*ast.AliasedTableExpr]bool{}
-				}
-				statement.IsLocking = true
-				collectTables(lockingTables, node.From...)
-				if node.Lock.Type == ast.ForUpdateStr {
-					collectTables(forUpdateTables, node.From...)
+				if err := addLockingClauses(lockingClauses, node); err != nil {
+					return false, err
 				}
 			}
 			return true, cmp.Or(checkInto(node.Into), checkAssignmentOrder(node))
@@ -116,7 +108,7 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			if tableCount++; tableCount > 1 || node.AsOf != nil {
 				statement.IsCacheable = false
 			}
-			return true, annotateTable(node, lockingTables[node], forUpdateTables[node])
+			return true, annotateTable(node, lockingClauses[node])
 		}
 		return true, nil
 	}
@@ -136,16 +128,16 @@ func collectTables(tables map[*ast.AliasedTableExpr]bool, expressions ...ast.Tab
 	}
 }
 
-func annotateTable(table *ast.AliasedTableExpr, isLocking, isForUpdate bool) error {
+func annotateTable(table *ast.AliasedTableExpr, locking LockingClause) error {
 	switch _, isNamed := table.Expr.(ast.TableName); {
 	case table.AsOf != nil && !isNamed:
 		return sqlerror.NewNotSupported("AS OF")
 	case len(table.Partitions) > 0:
 		return sqlerror.NewNotSupported("PARTITION")
-	case !isNamed, table.Hints == nil && !isLocking && table.AsOf == nil:
+	case !isNamed, table.Hints == nil && !locking.IsLocking && table.AsOf == nil:
 		return nil
 	}
-	options := TableOptions{IsLocking: isLocking, IsForUpdate: isForUpdate}
+	options := TableOptions{LockingClause: locking}
 	if table.Hints != nil {
 		options.Hint = HintKind(table.Hints.Type)
 		for _, name := range table.Hints.Indexes {

@@ -183,7 +183,7 @@ func rewriteClause(source *source, index int) error {
 		// The name of a key takes precedence over that of its constraint.
 		source.replaceTokens(index, 2, " ")
 	case source.matchesAt(index, "FOR", "SHARE"):
-		source.replaceTokens(index, 2, "LOCK IN SHARE MODE")
+		source.rewriteForShare(index)
 	case source.matchesAt(index-1, "IS", "UNKNOWN"), source.matchesAt(index-2, "IS", "NOT", "UNKNOWN"):
 		source.replaceTokens(index, 1, "NULL")
 	case source.matchesAt(index, "WITH", "ROLLUP") && !source.matchesAt(index+2, "AS|("):

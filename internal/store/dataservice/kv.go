@@ -61,12 +61,6 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 		get := &pb.GetRequest{Timestamp: math.MaxUint64, Keys: [][]byte{body.GetCurrent}, IsUnconfirmed: true}
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, get) }
 		operation.scope, operation.isInline = timestampcache.Scope{Keys: get.Keys}, true
-	case *pb.KVRequest_ReserveRows:
-		// applyReservations sets evaluate.
-		operation.mode, operation.isInline = replica.ReadFromPresumedLeader, true
-		if len(body.ReserveRows.GetKeys()) == 0 {
-			err = makeInvalidRequestError("reserve_rows has no keys")
-		}
 	case *pb.KVRequest_Scan:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Scan(view, body.Scan) }
 		operation.waitTimestamp, operation.scope = body.Scan.Timestamp, timestampcache.Scope{Timestamp: body.Scan.Timestamp, IsSpan: true}

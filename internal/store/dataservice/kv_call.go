@@ -2,8 +2,8 @@ package dataservice
 
 import (
 	"context"
-	"time"
 
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -15,19 +15,18 @@ type kvCall struct {
 	request *pb.KVRequest
 	// hasResponseSlot belongs to the call's worker.
 	hasResponseSlot bool
+	// writtenKeys is set by rowLocks.beginWrite.
+	writtenKeys [][]byte
 }
 
 // startRequest runs on the connection's reader, so it must not wait for another request.
 func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest) {
 	service := session.service
+	if session.serveLockRequest(request) {
+		return
+	}
 	if request.IsLazy {
 		service.deferResolve(request.Header, request.GetResolve(), nil)
-		if request.GetReleaseRows() != nil {
-			service.reservations.removeReservations(func(reserved *pb.KVRequest) bool { return reserved.RowLockOwner == request.RowLockOwner })
-		}
-		for _, key := range request.GetReleaseRows().GetKeys() {
-			service.rows.releaseRow(key, request.RowLockOwner)
-		}
 		return
 	}
 	if request.GetConfirmLeader() != nil {
@@ -40,10 +39,10 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	var err error
 	if call.kvOperation, err = service.makeOperation(request); err != nil {
 		session.queueResponse(request, nil, err)
-	} else if err := call.applyReservations(); err != nil {
-		call.finishCall(nil, err)
-	} else if readKeys := request.GetGet().GetKeys(); request.RowLockOwner != 0 && len(readKeys) == 1 {
-		service.rows.acquireRow(readKeys[0], request.RowLockOwner, call)
+	} else if err := service.rows.beginWrite(call); err != nil {
+		session.queueResponse(request, nil, err)
+	} else if request.RowLockOwner != 0 && len(request.GetGet().GetKeys()) > 0 && !faults.IsDisabled(faults.RowLocks) {
+		service.rows.acquireLocks(call)
 	} else if key := request.GetGetCurrent(); key != nil && (service.rows.isHeld(key) || !service.currentReads.admitRead(key)) {
 		// A current read of a held row would make its owner commit in two phases.
 		session.queueResponse(request, &pb.KVResponse{NeedsTimestamp: true}, nil)
@@ -52,23 +51,26 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 	}
 }
 
-func (call *kvCall) startRead() bool {
-	if call.ctx.Err() != nil {
+// serveLockRequest returns false unless request concerns only the lock table.
+func (session *kvStream) serveLockRequest(request *pb.KVRequest) bool {
+	locks := session.service.rows
+	switch body := request.Request.(type) {
+	case *pb.KVRequest_ReleaseRows:
+		locks.releaseLocks(request.RowLockOwner, body.ReleaseRows)
+	case *pb.KVRequest_RenewRowLocks:
+		locks.renewLeases(body.RenewRowLocks.OwnerIds)
+	case *pb.KVRequest_ListWaiters:
+		session.queueResponse(request, &pb.KVResponse{WaitEdges: locks.listWaiters(body.ListWaiters.OwnerIds)}, nil)
+	case *pb.KVRequest_AbortWait:
+		locks.abortWait(body.AbortWait)
+		session.queueResponse(request, &pb.KVResponse{}, nil)
+	case *pb.KVRequest_ReserveRows:
+		// Delete with clusterversion.Previous.
+		session.queueResponse(request, &pb.KVResponse{}, nil)
+	default:
 		return false
 	}
-	call.startOperation()
 	return true
-}
-
-func (call *kvCall) getHoldDuration() time.Duration {
-	if call.ctx.Err() != nil || !call.session.service.ranges.IsLeader(call.request.Header.GetRangeId()) || call.session.connection.MeasureSilence() >= maxHolderSilence {
-		return 0
-	}
-	return time.Duration(call.request.RowHoldMilliseconds) * time.Millisecond
-}
-
-func (call *kvCall) reportQueued() {
-	call.session.queueResponse(call.request, &pb.KVResponse{IsQueued: true}, nil)
 }
 
 func (call *kvCall) startOperation() {
@@ -99,25 +101,14 @@ func (call *kvCall) completeOnWorker(blocked *pb.KVResponse) {
 	}
 }
 
-// finishCall queues the response. It releases the rows that the request has committed or staged, or could not read.
+// finishCall queues the response, and releases the rows that the request has committed or staged.
 func (call *kvCall) finishCall(response *pb.KVResponse, err error) {
-	service, ownerID, hasStarted := call.session.service, call.request.RowLockOwner, false
-	switch {
-	case ownerID == 0:
-	case err != nil && call.request.GetReserveRows() != nil:
-		service.reservations.removeReservations(func(reserved *pb.KVRequest) bool { return reserved == call.request })
-	case err != nil:
-		for _, key := range call.request.GetGet().GetKeys() {
-			hasStarted = service.rows.releaseRow(key, ownerID) || hasStarted
-		}
-	case response.GetTransactionStatus() != nil:
-		for _, mutation := range call.request.GetPrewrite().GetMutations() {
-			hasStarted = service.rows.releaseRow(mutation.Key, ownerID) || hasStarted
-		}
-		response.IsQueued = hasStarted
+	service := call.session.service
+	hasWaiter := service.rows.endWrite(call, response)
+	if hasWaiter && err == nil {
+		response.IsQueued = true
 	}
-	call.session.queueResponse(call.request, response, err)
-	if hasStarted {
+	if call.session.queueResponse(call.request, response, err); hasWaiter {
 		service.ranges.ProcessEvents()
 	}
 }

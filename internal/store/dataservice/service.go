@@ -78,8 +78,7 @@ type Service struct {
 	lockWaits    lockWaitTable
 	loads        loadTracker
 	currentReads *currentReads
-	rows         *rowQueues
-	reservations *rowReservations
+	rows         *rowLocks
 	resolves     *resolveQueue
 	staged       stagedSegments
 	// admittedBytes is the size of the uploads in createFile.
@@ -117,8 +116,7 @@ func New(config Config) (*Service, error) {
 		engine:             engine,
 		admission:          controller,
 		resolves:           newResolveQueue(config.Runtime),
-		rows:               newRowQueues(config.Runtime),
-		reservations:       &rowReservations{runtime: config.Runtime},
+		rows:               newRowLocks(config.Runtime),
 		currentReads:       &currentReads{firstSequence: config.Runtime.Uint64()},
 		repairs:            concurrency.NewQueue[repairRequest](config.Runtime, 1),
 		damagedFiles:       damagedFileSet{db: config.DB, retryUptimes: retryUptimes},

@@ -1,0 +1,108 @@
+package txn
+
+// Several transactions may hold a shared lock of one row. Each commits a lock record on it, which fails a writer that has read
+// the row earlier. The holders must not fail each other by those records, so they commit in turn, each under a new
+// start timestamp at which it has found the row unchanged. See journal/lock-table.md.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// sharedReadTimestamp is the readTimestamp of a row that has only a shared lock. Its conflicts begin at the start timestamp.
+const sharedReadTimestamp = math.MaxUint64
+
+// ShareRows follows the read of rowKeys from View. The commit then fails unless the existence and the fields fieldIndexes (nil
+// for all) of those rows are unchanged. So does that of every writer that has read one of them before this commit.
+// LockRows with IsShared should precede the read, so that such a writer waits instead.
+func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte, fieldIndexes []int) error {
+	if len(rowKeys) == 0 {
+		return nil
+	}
+	if err := transaction.confirmSnapshot(ctx); err != nil {
+		return err
+	}
+	record := &ReadRecord{timestamp: transaction.getStatementTimestamp(), FieldIndexes: fieldIndexes}
+	for _, key := range rowKeys {
+		if err := transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: sharedReadTimestamp}); err != nil {
+			return err
+		}
+		if transaction.sharedRows.addClaim(key, fieldIndexes) {
+			record.rowKeys = append(record.rowKeys, bytes.Clone(key))
+		}
+	}
+	if record.rowKeys = sortDistinctKeys(record.rowKeys); len(record.rowKeys) > 0 {
+		transaction.sharedRows.records = append(transaction.sharedRows.records, record)
+	}
+	return nil
+}
+
+// sharedRows are the reads of ShareRows. As in MySQL, a rollback to a savepoint keeps them.
+type sharedRows struct {
+	records []*ReadRecord
+	// fieldIndexesByKey has the fields of each row's last record.
+	fieldIndexesByKey map[string][]int
+	sizeBytes         int
+}
+
+// addClaim returns false if a record already covers those fields of the row.
+func (rows *sharedRows) addClaim(key []byte, fieldIndexes []int) bool {
+	if claimed, isPresent := rows.fieldIndexesByKey[string(key)]; isPresent && (claimed == nil || fieldIndexes != nil && slices.Equal(claimed, fieldIndexes)) {
+		return false
+	}
+	if rows.fieldIndexesByKey == nil {
+		rows.fieldIndexesByKey = map[string][]int{}
+	}
+	rows.fieldIndexesByKey[string(key)], rows.sizeBytes = fieldIndexes, rows.sizeBytes+2*len(key)+readOverheadBytes
+	return true
+}
+
+// confirmSharedRows precedes the first prewrite. It advances the start timestamp past the lock records of the rows' other holders.
+func (transaction *Transaction) confirmSharedRows(ctx context.Context, writes *btree.BTreeG[write]) error {
+	records := transaction.sharedRows.records
+	if len(records) == 0 {
+		return nil
+	}
+	request := kvclient.LockRequest{Mode: pb.LockMode_LOCK_MODE_COMMITTING}
+	var undated []write
+	writes.Ascend(func(buffered write) bool {
+		if buffered.readTimestamp == sharedReadTimestamp && !transaction.locks.holdsRow(buffered.key, request.Mode) {
+			request.Keys = append(request.Keys, buffered.key)
+		} else if buffered.readTimestamp == 0 {
+			undated = append(undated, buffered)
+		}
+		return true
+	})
+	for _, buffered := range undated {
+		buffered.readTimestamp = transaction.identity.timestamp
+		writes.ReplaceOrInsert(buffered)
+	}
+	if _, err := transaction.acquireLocks(ctx, request); errors.Is(err, ErrLockTimeout) {
+		// The transaction has ended, which only a conflict tells the client.
+		return &ConflictError{Reason: err.Error()}
+	} else if err != nil {
+		return err
+	}
+	oracleContext, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
+	issued, err := transaction.client.issueIdentity(oracleContext)
+	if err != nil {
+		return err
+	}
+	if transaction.advanceIdentity(issued); faults.IsDisabled(faults.SharedRowCheck) {
+		return nil
+	}
+	if err = transaction.compareRecords(ctx, records, issued.timestamp); errors.Is(err, errReadChanged) {
+		return &ConflictError{Reason: "another transaction has changed a row on which this one has a shared lock", needsRowLocks: true}
+	}
+	return err
+}
