@@ -40,3 +40,18 @@ func TestRecordsOfInvisibleDirectoriesAreKept(t *testing.T) {
 	startProcess("visible", 3)()
 	startProcess("stopped", 1)()
 }
+
+func TestRemoveDirectoryRemovesOnlyItsRecords(t *testing.T) {
+	root, previousPrefix := t.TempDir(), recordPathPrefix
+	recordPathPrefix = filepath.Join(root, "record-")
+	t.Cleanup(func() { recordPathPrefix = previousPrefix })
+	for _, name := range []string{"cluster/store-1", "cluster/store-2", "cluster-2/store-1"} {
+		_, unmap, err := MapSharedCounters(filepath.Join(root, name), name)
+		require.NoError(t, err)
+		unmap()
+	}
+	require.NoError(t, RemoveDirectory(filepath.Join(root, "cluster")))
+	paths, err := filepath.Glob(recordPathPrefix + "*")
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -57,7 +58,7 @@ func MapSharedCounters(dataDirectory, name string) (counters *SharedCounters, un
 	if err != nil {
 		return nil, nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	removeOrphanedRecords()
+	removeOrphanedRecords("", maxRetainedRecordCount)
 	return (*SharedCounters)(unsafe.Pointer(&memory[0])), func() { _ = syscall.Munmap(memory) }, nil
 }
 
@@ -74,9 +75,16 @@ func openOwnFile(path string, flags int) (*os.File, error) {
 	return file, nil
 }
 
-func removeOrphanedRecords() {
+// RemoveDirectory removes directory, an absolute path, and the SharedCounters of the data directories in it.
+func RemoveDirectory(directory string) error {
+	defer removeOrphanedRecords(directory+string(filepath.Separator), 0)
+	return os.RemoveAll(directory)
+}
+
+// removeOrphanedRecords considers the data directories that start with pathPrefix, if there are over retainedCount records.
+func removeOrphanedRecords(pathPrefix string, retainedCount int) {
 	paths, _ := filepath.Glob(recordPathPrefix + "*")
-	if len(paths) <= maxRetainedRecordCount {
+	if len(paths) <= retainedCount {
 		return
 	}
 	for _, path := range paths {
@@ -86,7 +94,8 @@ func removeOrphanedRecords() {
 		}
 		dataDirectory, _ := io.ReadAll(io.NewSectionReader(file, int64(recordBytes), maxPathBytes))
 		_, err = os.Stat(string(dataDirectory))
-		if len(dataDirectory) > 0 && errors.Is(err, fs.ErrNotExist) && syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		isOrphaned := len(dataDirectory) > 0 && strings.HasPrefix(string(dataDirectory), pathPrefix) && errors.Is(err, fs.ErrNotExist)
+		if isOrphaned && syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
 			_ = os.Remove(path)
 		}
 		_ = file.Close()

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/jobs/indexverify"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
@@ -147,6 +148,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 func (run *run) cleanUp(hasFailed bool) error {
 	directory := run.Cluster.Directory
 	if run.cluster != nil {
+		directory = run.cluster.Directory
 		if err := run.cluster.KillAll(); err != nil {
 			return err
 		}
@@ -157,9 +159,9 @@ func (run *run) cleanUp(hasFailed bool) error {
 		return nil
 	case hasFailed:
 		run.logEvent("kept the logs in %s", filepath.Join(directory, "logs"))
-		return errors.Join(os.RemoveAll(filepath.Join(directory, "data")), os.RemoveAll(filepath.Join(directory, "certs")))
+		return errors.Join(node.RemoveDirectory(filepath.Join(directory, "data")), os.RemoveAll(filepath.Join(directory, "certs")))
 	default:
-		return os.RemoveAll(directory)
+		return node.RemoveDirectory(directory)
 	}
 }
 
