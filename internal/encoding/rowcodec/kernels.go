@@ -46,6 +46,8 @@ var arithmeticOperations = map[string]integerOperation{
 	},
 }
 
+var dateParts = map[string]func(time.Time) int{"year": time.Time.Year, "month": func(value time.Time) int { return int(value.Month()) }}
+
 func roundDownToMultiple(value, unit int64) (int64, bool) { return value - value%unit, value >= 0 }
 
 // compileKernel returns nil unless every node of the expression has a kernel.
@@ -76,6 +78,13 @@ func compileKernel(ctx *sql.Context, node sql.Expression) kernel {
 		return makeIntegerKernel(inputs[0], inputs[1], arithmeticOperations[name])
 	case name == "date" && operands[0].Type(ctx).Type() == sqltypes.Datetime:
 		return makeIntegerKernel(inputs[0], makeConstantKernel((24 * time.Hour).Microseconds()), roundDownToMultiple)
+	case dateParts[name] != nil && isSigned(node) && operands[0].Type(ctx).Type() == sqltypes.Datetime:
+		getPart := dateParts[name]
+		return makeIntegerKernel(inputs[0], makeConstantKernel(0), func(microseconds, _ int64) (int64, bool) {
+			return int64(getPart(time.UnixMicro(microseconds).UTC())), microseconds >= 0
+		})
+	case name == "left" && types.IsTextOnly(node.Type(ctx)) && types.IsTextOnly(operands[0].Type(ctx)) && isSigned(operands[1]):
+		return makePrefixKernel(inputs[0], inputs[1])
 	case name == "lower" && types.IsTextOnly(node.Type(ctx)) && types.IsTextOnly(operands[0].Type(ctx)):
 		return makeCaseKernel(inputs[0], 'A', 'a')
 	case name == "upper" && types.IsTextOnly(node.Type(ctx)) && types.IsTextOnly(operands[0].Type(ctx)):
@@ -97,31 +106,58 @@ func makeConstantKernel(value int64) kernel {
 	}
 }
 
-// getFixedFields returns the concatenated fields, or nil unless all have FixedFieldBytes.
-func getFixedFields(fields *block.Vector) []byte {
-	if fields != nil {
-		if data, width, isUniform := fields.GetUniform(); isUniform && width == FixedFieldBytes {
-			return data
-		}
-	}
-	return nil
-}
-
 func makeIntegerKernel(computeLeft, computeRight kernel, applyOperation integerOperation) kernel {
 	var result block.Vector
 	return func(rows projectedRows) *block.Vector {
-		left, right := getFixedFields(computeLeft(rows)), getFixedFields(computeRight(rows))
-		if left == nil || right == nil {
+		leftFields, rightFields := computeLeft(rows), computeRight(rows)
+		if leftFields == nil || rightFields == nil {
 			return nil
 		}
 		result.Reset()
-		output := result.ExtendUniform(rows.Len(), FixedFieldBytes)
-		for offset := 0; offset < len(output); offset += FixedFieldBytes {
-			value, isHandled := applyOperation(DecodeInteger(left[offset:]), DecodeInteger(right[offset:]))
+		var output []byte
+		if !leftFields.HasNull() && !rightFields.HasNull() {
+			output = result.ExtendUniform(rows.Len(), FixedFieldBytes)
+		}
+		for row := range rows.Len() {
+			left, right := leftFields.At(row), rightFields.At(row)
+			if left == nil || right == nil {
+				result.Append(nil)
+				continue
+			} else if len(left) != FixedFieldBytes || len(right) != FixedFieldBytes {
+				return nil
+			}
+			value, isHandled := applyOperation(DecodeInteger(left), DecodeInteger(right))
 			if !isHandled {
 				return nil
 			}
-			PutInteger(output[offset:], value)
+			if len(output) == 0 {
+				output = result.ExtendUniform(1, FixedFieldBytes)
+			}
+			PutInteger(output, value)
+			output = output[FixedFieldBytes:]
+		}
+		return &result
+	}
+}
+
+// makePrefixKernel handles the prefixes that are ASCII.
+func makePrefixKernel(computeTexts, computeLengths kernel) kernel {
+	var result block.Vector
+	return func(rows projectedRows) *block.Vector {
+		texts, lengths := computeTexts(rows), computeLengths(rows)
+		if texts == nil || lengths == nil {
+			return nil
+		}
+		result.Reset()
+		for row := range rows.Len() {
+			text, length := texts.At(row), lengths.At(row)
+			if len(length) != FixedFieldBytes || DecodeInteger(length) < 0 || DecodeInteger(length) > math.MaxInt32 {
+				return nil
+			}
+			result.Append(text[:min(len(text), int(DecodeInteger(length)))])
+		}
+		if data, _, _ := result.GetUniform(); slices.ContainsFunc(data, func(character byte) bool { return character >= utf8.RuneSelf }) {
+			return nil
 		}
 		return &result
 	}

@@ -22,7 +22,8 @@ func TestBlockEvaluationEqualsRowEvaluation(t *testing.T) {
 	}
 	for text, hasKernel := range map[string]bool{
 		"c0 + c1": true, "c0 - c1": true, "c0 * c1": true, "c1 * 2 - c2": true, "date(c3)": true, "lower(c4)": true, "upper(lower(c5))": true,
-		"lower(c6)": false, "lower(c1)": false, "c7 - 1": false, "c8 - c2": false, "c9 + 1": false, "date(c3) + 1": false, "c1 * 1.5": false, "left(c4, 2)": false,
+		"lower(c6)": false, "lower(c1)": false, "c7 - 1": false, "c8 - c2": false, "c9 + 1": false, "date(c3) + 1": false, "c1 * 1.5": false, "right(c4, 2)": false,
+		"year(c3)": true, "year(c3) * 100 + month(c3)": true, "left(c4, 2)": true, "left(upper(c5), c2)": true, "left(c4, c1)": true, "left(c6, 2)": false, "year(c4)": false,
 	} {
 		t.Run(text, func(t *testing.T) {
 			encoder := makeEncoder(t, table, &pb.KeyPart{Expression: text}).WithMemoryLimit(t.Context())

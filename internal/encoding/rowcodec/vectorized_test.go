@@ -72,7 +72,7 @@ func BenchmarkAppendEntries(b *testing.B) {
 	for name, parts := range map[string][]*pb.KeyPart{
 		"fixed": {{ColumnIndex: 1}, {ColumnIndex: 2}}, "nulls": {{ColumnIndex: 3}, {ColumnIndex: 2}},
 		"text": {{ColumnIndex: 4}}, "collated": {{ColumnIndex: 5}, {ColumnIndex: 2}}, "expression": {{Expression: "lower(c4)"}},
-		"expression_arithmetic": {{Expression: "c1 * 2 + c0"}}, "expression_date": {{Expression: "date(c2)"}}, "expression_interpreted": {{Expression: "left(c4, 5)"}},
+		"expression_arithmetic": {{Expression: "c1 * 2 + c0"}}, "expression_date": {{Expression: "date(c2)"}}, "expression_interpreted": {{Expression: "right(c4, 5)"}},
 		"uuid": {{ColumnIndex: 6}, {ColumnIndex: 2}}, "capitalized": {{ColumnIndex: 7}, {ColumnIndex: 2}}, "uppercase_uuid": {{ColumnIndex: 8}, {ColumnIndex: 2}},
 	} {
 		b.Run(name, func(b *testing.B) {
