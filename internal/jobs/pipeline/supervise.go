@@ -9,6 +9,7 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -172,10 +173,9 @@ func createRescanSubtasks(ctx context.Context, driver *owner.Driver, gaps []*pb.
 
 // SealTargets ends all ingest durably. It does not use driver.Job.
 func SealTargets(ctx context.Context, driver *owner.Driver) error {
+	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, 0)
 	for _, keyspaceID := range driver.Plan.ListKeyspaceIDs() {
-		if err := driver.KV.SealKeyspace(ctx, driver.Claim, keyspaceID); err != nil {
-			return err
-		}
+		group.Go(func() error { return driver.KV.SealKeyspace(ctx, driver.Claim, keyspaceID) })
 	}
-	return nil
+	return group.Wait()
 }

@@ -62,7 +62,7 @@ func (queue *requestQueue) makeEntry(pending *Request) *raftpb.Entry {
 	raftcommand.SetProposalID(pending.data, pending.proposalID)
 	queue.proposals = append(queue.proposals, pending)
 	queue.window.recordProposal(pending, replica.core.tick)
-	if pending.GetClass() == raftcommand.ClassAdmin {
+	if pending.GetClass() == raftcommand.ClassAdmin || pending.Command.GetData().GetSeal() != nil {
 		replica.replication.sendCommitsEagerly()
 	}
 	next := pending.Command.GetChangeReplicas()
