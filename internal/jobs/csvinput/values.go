@@ -208,11 +208,15 @@ func newAssignmentParser(column *rowcodec.Column) fieldParser {
 		sourceType = types.LongBlob
 	}
 	var assignment sql.Expression
-	ctx, bindErr := newStrictContext()
-	if name := column.Descriptor.Name; bindErr == nil {
-		assignment, bindErr = scalar.NewAssignment(ctx, expression.NewGetField(0, sourceType, name, false), name, column.Type)
-	}
+	var ctx *sql.Context
+	var bindErr error
 	return func(destination []byte, text string) ([]byte, error) {
+		// Most columns never get here, and a sample creates thousands of parsers.
+		if name := column.Descriptor.Name; assignment == nil && bindErr == nil {
+			if ctx, bindErr = newStrictContext(); bindErr == nil {
+				assignment, bindErr = scalar.NewAssignment(ctx, expression.NewGetField(0, sourceType, name, false), name, column.Type)
+			}
+		}
 		if bindErr != nil {
 			return nil, bindErr
 		}
