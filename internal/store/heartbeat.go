@@ -136,6 +136,10 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 			load.AppendedKeyspaceId, load.AppendedBytesPerSecond = 0, 0
 		}
 	}
+	// Delete with clusterversion.Previous.
+	if !store.Meta.Gate.IsEnabled(clusterversion.WriteRates) {
+		statistics.PeakWriteBytesPerSecond = 0
+	}
 	statistics.IsDatabaseDamaged = store.damage.isFound.Load()
 	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.IsWriteStalled()
 	ctx, cancel := sender.store.runtime.WithTimeout(ctx, heartbeatTimeout)

@@ -43,6 +43,9 @@ var Backups = Feature{Name: "a backup or a restore", MinVersion: 6}
 // ImportJob is pb.JobKind_JOB_KIND_IMPORT.
 var ImportJob = Feature{Name: "an import", MinVersion: 6}
 
+// WriteRates covers pb.StoreStatistics.PeakWriteBytesPerSecond, from which pb.JobPlan.EstimatedWriteSeconds follows.
+var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 6}
+
 // ForwardedUploads is pb.PutFileRequest.ForwardStoreIds.
 var ForwardedUploads = Feature{Name: "an upload that a store forwards", MinVersion: 6}
 

@@ -53,6 +53,7 @@ func (planner *Planner) ChooseLayout(ctx context.Context, driver *owner.Driver, 
 			return nil, err
 		}
 		if err = planner.reserveSpace(driver, layout, stores); err == nil {
+			layout.Plan.EstimatedWriteSeconds = layout.EstimateWriteSeconds(stores)
 			return layout, nil
 		}
 	}
@@ -122,6 +123,7 @@ func createTargets(ctx context.Context, driver *owner.Driver, lease metakv.Lease
 		return err
 	}
 	driver.Logger.Info("planned", "row_count", layout.Plan.EstimatedRowCount, "slot_count", layout.SlotCount, "slot_bytes", layout.Plan.ScanSlotBytes,
+		"index_bytes", layout.Plan.EstimatedIndexBytes, "write_seconds", layout.Plan.EstimatedWriteSeconds,
 		"partition_count", len(plan.PartitionKeys), "range_creation_duration", driver.Runtime.Now().Sub(startTime))
 	pages := plan.MakePages(driver.JobID)
 	lastPage, err := driver.WritePages(ctx, pages)

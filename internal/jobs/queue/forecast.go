@@ -14,14 +14,15 @@ const (
 	// A claim may be stalled, so its uncommitted work counts for at most this many mean checkpoints.
 	maxUncommittedLagCount = 2
 
-	// Until it starts, an ingest is predicted to cost the scan's time multiplied by JobPlan.IndexSizeRatio.
+	// Until it starts, an ingest is predicted to cost the scan's time multiplied by JobPlan.IndexSizeRatio, but at
+	// least JobPlan.EstimatedWriteSeconds.
 	// A scan of narrow rows spends up to narrowReadShare of its time reading. Further reads, as of wide rows,
-	// are left out. A change of either phase's speed may need a new fit (journal/build-sizing.md).
+	// are left out. A change of either phase's speed may need a new fit (journal/build-forecast.md).
 	narrowReadShare   = 0.53
 	minIndexSizeRatio = 0.4
-	// volatileRunFactor allows for the shorter scan of a build whose runs do not reach the disks. Stores
+	// A scan whose runs do not reach the disks measures only the CPU, of which an ingest needs less. Stores
 	// defer their syncs for about unsyncedScanSeconds.
-	volatileRunFactor   = 1.3
+	ingestCPUFactor     = 0.75
 	unsyncedScanSeconds = 15
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.3
@@ -117,7 +118,7 @@ func (phase phaseMeasurement) getRemainingSeconds(uncommittedRowCount, cost floa
 func predictIngestCostFactor(plan *pb.JobPlan, scanSeconds, readShare float64) float64 {
 	factor := max(float64(cmp.Or(plan.GetIndexSizeRatio(), 1)), minIndexSizeRatio) * min((1-readShare)/(1-narrowReadShare), 1)
 	if plan.GetHasVolatileRuns() || scanSeconds < unsyncedScanSeconds {
-		return factor * volatileRunFactor
+		return factor * ingestCPUFactor
 	}
 	return factor
 }
@@ -153,7 +154,9 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 		return max(min(predictionWeight*float64(status.RowsTotal), previous.rowCount/rateWindowDivisor), 1e-9)
 	}
 	scanCost := scan.getCost(0, 1e-9)
-	ingestCost := max(ingest.getCost(max(scanCost*predictIngestCostFactor(job.Record.Plan, scanCost*float64(status.RowsTotal), scan.readShare), limitCost), getWeight(scan)), limitCost)
+	plan, rowCount := job.Record.Plan, float64(status.RowsTotal)
+	predictedCost := max(scanCost*predictIngestCostFactor(plan, scanCost*rowCount, scan.readShare), float64(plan.GetEstimatedWriteSeconds())/rowCount, limitCost)
+	ingestCost := max(ingest.getCost(predictedCost, getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {
 		// The limit sets the pace, and it does not apply to validation.

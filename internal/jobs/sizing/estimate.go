@@ -114,8 +114,7 @@ func (layout *Layout) MakeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	// The scheduler spreads a range over the zones, so a zone holds only the replicas that the others leave, or one.
 	maxBytesPerZone := uint64(max(replicaCount-len(bytesByZone)+1, 1)) * maxBytesPerStore
 	for _, status := range stores {
-		host, _, _ := net.SplitHostPort(status.Store.Address)
-		fileSystem := [2]string{host, status.Statistics.GetDeviceId()}
+		fileSystem := identifyFileSystem(status)
 		if _, isCounted := unassignedBytes[fileSystem]; !isCounted {
 			unassignedBytes[fileSystem] = status.Statistics.GetUsableBytes()
 			estimate.AvailableBytes += unassignedBytes[fileSystem]
@@ -135,4 +134,36 @@ func (layout *Layout) MakeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	diskSeconds := float64(scannedBytes+estimate.RequiredBytes) / float64(max(storeCount, 1)*diskBytesPerSecond)
 	estimate.DurationSeconds = fixedSeconds + max(layout.predictWorkerSeconds(rowLimit), diskSeconds)
 	return estimate
+}
+
+func identifyFileSystem(status *pb.StoreStatus) [2]string {
+	host, _, _ := net.SplitHostPort(status.Store.Address)
+	return [2]string{host, status.Statistics.GetDeviceId()}
+}
+
+// An ingest reaches these shares of a disk's peak write rate, without and under traffic (journal/build-forecast.md).
+const idleWriteShare, pacedWriteShare = 0.65, 0.3
+
+// EstimateWriteSeconds returns pb.JobPlan.EstimatedWriteSeconds. A disk without a known rate counts with the mean of the others.
+func (layout *Layout) EstimateWriteSeconds(stores []*pb.StoreStatus) float32 {
+	stores = slices.DeleteFunc(slices.Clone(stores), func(status *pb.StoreStatus) bool { return !status.Store.IsAlive || status.Store.IsDraining })
+	peakRates, busyCount := map[[2]string]uint64{}, 0
+	for _, status := range stores {
+		fileSystem := identifyFileSystem(status)
+		if peakRates[fileSystem] = max(peakRates[fileSystem], status.Statistics.GetPeakWriteBytesPerSecond()); status.Statistics.GetForegroundP99Microseconds() > 0 {
+			busyCount++
+		}
+	}
+	var totalRate, knownCount uint64
+	for _, rate := range peakRates {
+		totalRate, knownCount = totalRate+rate, knownCount+min(rate, 1)
+	}
+	if knownCount == 0 {
+		return 0
+	}
+	share := float32(idleWriteShare)
+	if 2*busyCount > len(stores) {
+		share = pacedWriteShare
+	}
+	return float32(replicaCount*layout.indexBytes) / (share * float32(totalRate/knownCount) * float32(len(peakRates)))
 }

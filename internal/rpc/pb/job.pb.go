@@ -540,9 +540,11 @@ type JobPlan struct {
 	EstimatedIndexBytes uint64 `protobuf:"varint,21,opt,name=estimated_index_bytes,json=estimatedIndexBytes,proto3" json:"estimated_index_bytes,omitempty"`
 	EstimatedRunBytes   uint64 `protobuf:"varint,22,opt,name=estimated_run_bytes,json=estimatedRunBytes,proto3" json:"estimated_run_bytes,omitempty"`
 	// The number of keyspaces that the pipeline fills, or 0 if it is that of Job.indexes.
-	TargetCount   uint32 `protobuf:"varint,23,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TargetCount uint32 `protobuf:"varint,23,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
+	// The time that the disks need to write all replicas of the targets, or 0 if it is unknown. Only for the forecast.
+	EstimatedWriteSeconds float32 `protobuf:"fixed32,41,opt,name=estimated_write_seconds,json=estimatedWriteSeconds,proto3" json:"estimated_write_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -676,6 +678,13 @@ func (x *JobPlan) GetEstimatedRunBytes() uint64 {
 func (x *JobPlan) GetTargetCount() uint32 {
 	if x != nil {
 		return x.TargetCount
+	}
+	return 0
+}
+
+func (x *JobPlan) GetEstimatedWriteSeconds() float32 {
+	if x != nil {
+		return x.EstimatedWriteSeconds
 	}
 	return 0
 }
@@ -1701,7 +1710,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x99\x05\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xd1\x05\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1719,7 +1728,8 @@ const file_job_proto_rawDesc = "" +
 	"\x10index_size_ratio\x18\x14 \x01(\x02R\x0eindexSizeRatio\x122\n" +
 	"\x15estimated_index_bytes\x18\x15 \x01(\x04R\x13estimatedIndexBytes\x12.\n" +
 	"\x13estimated_run_bytes\x18\x16 \x01(\x04R\x11estimatedRunBytes\x12!\n" +
-	"\ftarget_count\x18\x17 \x01(\rR\vtargetCount\"N\n" +
+	"\ftarget_count\x18\x17 \x01(\rR\vtargetCount\x126\n" +
+	"\x17estimated_write_seconds\x18) \x01(\x02R\x15estimatedWriteSeconds\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +

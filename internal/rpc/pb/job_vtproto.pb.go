@@ -79,6 +79,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.EstimatedIndexBytes = m.EstimatedIndexBytes
 	r.EstimatedRunBytes = m.EstimatedRunBytes
 	r.TargetCount = m.TargetCount
+	r.EstimatedWriteSeconds = m.EstimatedWriteSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -512,6 +513,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.TargetCount != that.TargetCount {
+		return false
+	}
+	if this.EstimatedWriteSeconds != that.EstimatedWriteSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1285,6 +1289,14 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EstimatedWriteSeconds != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.EstimatedWriteSeconds))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xcd
 	}
 	if m.TargetCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetCount))
@@ -2424,6 +2436,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.TargetCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TargetCount))
 	}
+	if m.EstimatedWriteSeconds != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3432,6 +3447,17 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedWriteSeconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.EstimatedWriteSeconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

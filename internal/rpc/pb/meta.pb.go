@@ -1553,8 +1553,10 @@ type StoreStatistics struct {
 	RetainedSpans []*Span `protobuf:"bytes,26,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
 	// The ranges whose replica on this store takes over 2 s to apply a committed entry, in order.
 	ApplyLagRangeIds []uint64 `protobuf:"varint,44,rep,packed,name=apply_lag_range_ids,json=applyLagRangeIds,proto3" json:"apply_lag_range_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The rate of the fastest recent large write, or 0 if there was none. Only for the forecast.
+	PeakWriteBytesPerSecond uint64 `protobuf:"varint,61,opt,name=peak_write_bytes_per_second,json=peakWriteBytesPerSecond,proto3" json:"peak_write_bytes_per_second,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -1725,6 +1727,13 @@ func (x *StoreStatistics) GetApplyLagRangeIds() []uint64 {
 		return x.ApplyLagRangeIds
 	}
 	return nil
+}
+
+func (x *StoreStatistics) GetPeakWriteBytesPerSecond() uint64 {
+	if x != nil {
+		return x.PeakWriteBytesPerSecond
+	}
+	return 0
 }
 
 type LaggingVoter struct {
@@ -3165,7 +3174,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x95\a\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xd3\a\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -3190,7 +3199,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x13is_database_damaged\x18* \x01(\bR\x11isDatabaseDamaged\x124\n" +
 	"\x16scrub_age_milliseconds\x18+ \x01(\x04R\x14scrubAgeMilliseconds\x126\n" +
 	"\x0eretained_spans\x18\x1a \x03(\v2\x0f.rangefill.SpanR\rretainedSpans\x12-\n" +
-	"\x13apply_lag_range_ids\x18, \x03(\x04R\x10applyLagRangeIds\"D\n" +
+	"\x13apply_lag_range_ids\x18, \x03(\x04R\x10applyLagRangeIds\x12<\n" +
+	"\x1bpeak_write_bytes_per_second\x18= \x01(\x04R\x17peakWriteBytesPerSecond\"D\n" +
 	"\fLaggingVoter\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\"\xe0\x01\n" +

@@ -534,6 +534,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.DeviceId = m.DeviceId
 	r.IsDatabaseDamaged = m.IsDatabaseDamaged
 	r.ScrubAgeMilliseconds = m.ScrubAgeMilliseconds
+	r.PeakWriteBytesPerSecond = m.PeakWriteBytesPerSecond
 	if rhs := m.RangeLoads; rhs != nil {
 		tmpContainer := make([]*RangeLoad, len(rhs))
 		for k, v := range rhs {
@@ -1897,6 +1898,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.PeakWriteBytesPerSecond != that.PeakWriteBytesPerSecond {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3984,6 +3988,13 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeakWriteBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakWriteBytesPerSecond))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.ApplyLagRangeIds) > 0 {
 		var pksize2 int
@@ -6112,6 +6123,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PeakWriteBytesPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakWriteBytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10768,6 +10782,25 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ApplyLagRangeIds", wireType)
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakWriteBytesPerSecond", wireType)
+			}
+			m.PeakWriteBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakWriteBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -198,6 +198,7 @@ func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
 	statistics.DamagedRangeIds = service.listDamagedRangeIDs()
 	buildShare, foregroundP99 := service.admission.GetStatistics()
 	statistics.BuildShare, statistics.ForegroundP99Microseconds = buildShare, uint64(foregroundP99.Microseconds())
+	statistics.PeakWriteBytesPerSecond = service.files.GetPeakWriteRate()
 	if info, err := service.config.FS.Stat(service.config.Directory); err == nil {
 		statistics.DeviceId = info.DeviceID().String()
 	}

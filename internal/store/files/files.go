@@ -113,6 +113,7 @@ type Store struct {
 	runtime        concurrency.Runtime
 	database       *pebble.DB
 	unwrittenBytes atomic.Uint64
+	peakWriteRate  atomic.Uint64
 	fileSystem     vfs.FS
 	directory      string
 	directoryFile  vfs.File

@@ -164,11 +164,14 @@ func (writer *Writer) flushBuffer() error {
 	writer.resetBuffer()
 	defer writer.releaseUnwrittenBytes(uint64(len(data)))
 	return writer.disk.RunRequest(func() error {
-		if _, err := writer.file.Write(data); err != nil || writer.isDirect || len(data) < cap(data) {
-			return err
+		startUptime := writer.store.runtime.GetUptime()
+		_, err := writer.file.Write(data)
+		if err == nil && writer.isDirect {
+			writer.store.recordDirectWrite(len(data), writer.store.runtime.GetUptime()-startUptime)
+		} else if err == nil && len(data) == cap(data) {
+			// Start writeback, so that dirty pages do not accumulate.
+			_, err = writer.file.SyncTo(int64(writer.writtenBytes))
 		}
-		// Start writeback, so that dirty pages do not accumulate.
-		_, err := writer.file.SyncTo(int64(writer.writtenBytes))
 		return err
 	})
 }
