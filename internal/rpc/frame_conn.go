@@ -187,7 +187,7 @@ func (connection *FrameConn) Flush() {
 		}
 		var remainder []byte
 		connection.consumePending(func(plaintext []byte) error {
-			ciphertext, err := connection.secure.encryptRecords(plaintext)
+			ciphertext, err := connection.secure.encryptRecords(nil, plaintext)
 			connection.secure.records.mutex.Lock()
 			remainder = append(remainder, (*ciphertext)[connection.secure.socket.WriteWithoutBlocking(*ciphertext):]...)
 			connection.secure.records.mutex.Unlock()

@@ -65,6 +65,7 @@ type Pool struct {
 	listPeers   func(address string) []string
 	// relayFailureTimes maps an address to the time.Time at which no relay could reach it.
 	relayFailureTimes sync.Map
+	uploads           idleUploads
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*pooledConnection // nil once closed

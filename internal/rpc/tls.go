@@ -112,25 +112,35 @@ func (connection *SecureConn) Write(plaintext []byte) (int, error) {
 	if len(plaintext) <= tlsRecordBytes {
 		return connection.Conn.Write(plaintext)
 	}
-	ciphertext, err := connection.encryptRecords(plaintext)
-	defer buffers.Put(ciphertext)
-	if err == nil {
-		_, err = connection.records.Write(*ciphertext)
-	}
-	if err != nil {
+	if err := connection.writeAll(nil, plaintext); err != nil {
 		return 0, err
 	}
 	return len(plaintext), nil
 }
 
-// encryptRecords returns the TLS records of plaintext in a pooled buffer, and does not block.
-func (connection *SecureConn) encryptRecords(plaintext []byte) (*[]byte, error) {
+// writeAll sends a short header and plaintext in one write of the socket.
+func (connection *SecureConn) writeAll(header, plaintext []byte) error {
+	ciphertext, err := connection.encryptRecords(header, plaintext)
+	defer buffers.Put(ciphertext)
+	if err == nil {
+		_, err = connection.records.Write(*ciphertext)
+	}
+	return err
+}
+
+// encryptRecords returns the TLS records of a short header and plaintext in a pooled buffer, and does not block.
+func (connection *SecureConn) encryptRecords(header, plaintext []byte) (_ *[]byte, err error) {
 	const maxRecordOverheadBytes = 64
 	ciphertext := buffers.Get(len(plaintext) + (len(plaintext)/tlsRecordBytes+1)*maxRecordOverheadBytes)
 	*ciphertext = (*ciphertext)[:0]
 	connection.records.setBatch(ciphertext)
 	defer connection.records.setBatch(nil)
-	_, err := connection.Conn.Write(plaintext)
+	if len(header) > 0 {
+		_, err = connection.Conn.Write(header)
+	}
+	if err == nil {
+		_, err = connection.Conn.Write(plaintext)
+	}
 	return ciphertext, err
 }
 

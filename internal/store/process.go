@@ -145,8 +145,9 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 	}
 	host.markListening()
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{
-		rpc.RaftProtocol: transport.ReceiveBatches,
-		rpc.KVProtocol:   func(ctx context.Context, connection *rpc.FrameConn) { services.Data.ServeKV(ctx, connection) },
+		rpc.RaftProtocol:   transport.ReceiveBatches,
+		rpc.KVProtocol:     func(ctx context.Context, connection *rpc.FrameConn) { services.Data.ServeKV(ctx, connection) },
+		rpc.UploadProtocol: func(ctx context.Context, connection *rpc.FrameConn) { services.Data.ServeUploads(ctx, connection) },
 	})
 	frames.Poller = transport.Poller
 	frames.RelayToPeers(host.Meta.Pool)

@@ -46,6 +46,9 @@ var ImportJob = Feature{Name: "an import", MinVersion: 6}
 // WriteRates covers pb.StoreStatistics.PeakWriteBytesPerSecond, from which pb.JobPlan.EstimatedWriteSeconds follows.
 var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 6}
 
+// UploadConnections is rpc.UploadProtocol.
+var UploadConnections = Feature{Name: "an upload connection", MinVersion: 6}
+
 // ForwardedUploads is pb.PutFileRequest.ForwardStoreIds.
 var ForwardedUploads = Feature{Name: "an upload that a store forwards", MinVersion: 6}
 

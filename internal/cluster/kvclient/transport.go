@@ -12,14 +12,18 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
 	// With its framing, a message fits a pooled buffer of 256 KiB, whose copies stay in the L2 cache.
 	putFileMessageBytes = 252 << 10
+	// From minDirectUploadBytes on, an upload connection saves more than its handshake costs.
+	minDirectUploadBytes = 1 << 20
 	// minSyncBytesPerSecond extends the wait for a store to sync a large file.
 	minSyncBytesPerSecond = 16 << 20
 )
@@ -154,14 +158,46 @@ func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64
 	}, onResponse)
 }
 
+// uploadStream is the part of pb.Bulk_PutFileClient that an upload uses.
+type uploadStream interface {
+	Send(*pb.PutFileRequest) error
+	CloseAndRecv() (*pb.BulkResponse, error)
+}
+
+// directUpload implements uploadStream.
+type directUpload struct{ connection *rpc.UploadConn }
+
+func (upload directUpload) Send(request *pb.PutFileRequest) error {
+	return upload.connection.Send(request)
+}
+
+func (upload directUpload) CloseAndRecv() (*pb.BulkResponse, error) {
+	response := new(pb.BulkResponse)
+	return response, upload.connection.CloseAndReceive(response)
+}
+
+func (transport *networkTransport) startUpload(ctx context.Context, storeID uint64, sizeBytes int) (uploadStream, error) {
+	// Delete the test of the gate with clusterversion.Previous.
+	if sizeBytes >= minDirectUploadBytes && transport.Gate.IsEnabled(clusterversion.UploadConnections) {
+		address, err := transport.GetStoreAddress(ctx, storeID)
+		if err != nil {
+			return nil, err
+		}
+		if connection, err := transport.Pool.StartUpload(ctx, address); err == nil {
+			return directUpload{connection}, nil
+		}
+	}
+	bulk, err := transport.GetBulkClient(ctx, storeID)
+	if err != nil {
+		return nil, err
+	}
+	return bulk.PutFile(ctx)
+}
+
 func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
 	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
 	defer cancel()
-	bulk, err := transport.GetBulkClient(ctx, storeID)
-	if err != nil {
-		return nil, convertTransportError(ctx, storeID, err)
-	}
-	stream, err := bulk.PutFile(ctx)
+	stream, err := transport.startUpload(ctx, storeID, len(request.Data))
 	if err != nil {
 		return nil, convertTransportError(ctx, storeID, err)
 	}

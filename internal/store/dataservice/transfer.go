@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
 )
@@ -31,19 +32,28 @@ var (
 
 // PutFile implements pb.BulkServer.
 func (server *bulkServer) PutFile(stream pb.Bulk_PutFileServer) error {
-	response := new(pb.BulkResponse)
-	response.Error = server.makeRejection(server.receiveFile(stream, response))
-	countIngestRejection(response.Error)
-	return stream.SendAndClose(response)
+	return stream.SendAndClose(server.answerUpload(stream.Context(), func(request rpc.UploadMessage) error { return stream.RecvMsg(request) }))
 }
 
-func (service *Service) receiveFile(stream pb.Bulk_PutFileServer, response *pb.BulkResponse) error {
-	ctx, cancel := context.WithCancel(stream.Context())
+// ServeUploads is PutFile for a connection of rpc.UploadProtocol.
+func (service *Service) ServeUploads(ctx context.Context, connection *rpc.FrameConn) {
+	rpc.ServeUploads(connection, new(pb.PutFileRequest), func(upload *rpc.UploadConn) rpc.Message { return service.answerUpload(ctx, upload.Receive) })
+}
+
+func (service *Service) answerUpload(ctx context.Context, receiveRequest func(rpc.UploadMessage) error) *pb.BulkResponse {
+	response := new(pb.BulkResponse)
+	response.Error = service.makeRejection(service.receiveFile(ctx, receiveRequest, response))
+	countIngestRejection(response.Error)
+	return response
+}
+
+func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc.UploadMessage) error, response *pb.BulkResponse) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := putRequestPool.Get().(*pb.PutFileRequest)
 	defer putRequestPool.Put(request)
 	*request = pb.PutFileRequest{Data: request.Data[:0]}
-	if err := stream.RecvMsg(request); err != nil {
+	if err := receiveRequest(request); err != nil {
 		return makeInvalidRequestError("receive the first message: %v", err)
 	}
 	writer, err := service.createFile(ctx, request)
@@ -77,7 +87,7 @@ func (service *Service) receiveFile(stream pb.Bulk_PutFileServer, response *pb.B
 			return err
 		}
 		request.Data = request.Data[:0]
-		err = stream.RecvMsg(request)
+		err = receiveRequest(request)
 	}
 	if !errors.Is(err, io.EOF) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "receive file name=%s: %v", request.File.Name, err)
