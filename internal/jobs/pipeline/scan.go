@@ -48,8 +48,12 @@ func (task *execution) runScan(ctx context.Context) error {
 		}
 		task.FinishStage("read")
 		readDuration, rowCount := task.GetCheckpointAge(), rows.rowCount
+		var runBytes uint64
 		work := worker.Checkpoint{NextKey: nextKey, RowCount: rowCount, Update: func(subtask *pb.Subtask) {
 			subtask.LastReadMicroseconds = uint64(readDuration.Microseconds())
+			if task.Job.Plan.EstimatedWriteSeconds > 0 {
+				subtask.LastRunBytes = runBytes
+			}
 			rows.UpdateSubtask(subtask)
 			if subtask.IsRescan {
 				subtask.Counters.RescannedRowCount += rowCount
@@ -63,6 +67,7 @@ func (task *execution) runScan(ctx context.Context) error {
 				if run.Parts, err = task.sortAndWriteRun(ctx, name); err != nil {
 					return err
 				}
+				runBytes = run.Parts[0].SizeBytes
 			}
 			work.Operations = []metakv.Operation{metakv.Put(queue.MakeRunKey(task.Job.Id, name), queue.Encode(run))}
 		}

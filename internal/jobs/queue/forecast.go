@@ -39,6 +39,8 @@ type phaseMeasurement struct {
 	lagSeconds, laterRowCount float64
 	// readShare is the share of a scan's time before its sorts.
 	readShare float64
+	// runBytesPerRow is 0 if it is unknown.
+	runBytesPerRow float64
 }
 
 // measurePhase spreads the committed rows of each subtask evenly over the time in which it ran. The
@@ -56,13 +58,15 @@ func (job *Job) measurePhase(kind pb.SubtaskKind, indexCount int, resumeTime, no
 	if len(records) == 0 {
 		return result
 	}
-	var checkpointMicroseconds, readMicroseconds, checkpointRowCount uint64
+	var checkpointMicroseconds, readMicroseconds, checkpointRowCount, runBytes uint64
 	for _, record := range records {
 		checkpointMicroseconds += record.LastCheckpointMicroseconds
 		readMicroseconds += record.LastReadMicroseconds
+		runBytes += record.LastRunBytes
 		checkpointRowCount += min(record.LastCheckpointRowCount, countEntries(record)/uint64(max(indexCount, 1)))
 	}
 	result.readShare = float64(readMicroseconds) / float64(max(checkpointMicroseconds, 1))
+	result.runBytesPerRow = float64(runBytes) / float64(max(checkpointRowCount, 1))
 	endTime := lastTime
 	if job.HasUnfinished(kind) {
 		lagMicroseconds := int64(checkpointMicroseconds) / int64(len(records))
@@ -123,6 +127,11 @@ func predictIngestCostFactor(plan *pb.JobPlan, scanSeconds, readShare float64) f
 	return factor
 }
 
+// predictWriteCost returns the disks' seconds per row. The runs correct the sizes that the plan took from a small sample.
+func predictWriteCost(plan *pb.JobPlan, runBytesPerRow float64) float64 {
+	return float64(plan.GetEstimatedWriteSeconds()) * runBytesPerRow / float64(max(plan.GetEstimatedRunBytes(), 1))
+}
+
 // fillForecast sets the progress, the rate and the remaining time.
 func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, uniqueCount int) {
 	countRemaining := func(doneCount uint64) float64 { return float64(status.RowsTotal - min(doneCount, status.RowsTotal)) }
@@ -155,7 +164,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 	}
 	scanCost := scan.getCost(0, 1e-9)
 	plan, rowCount := job.Record.Plan, float64(status.RowsTotal)
-	predictedCost := max(scanCost*predictIngestCostFactor(plan, scanCost*rowCount, scan.readShare), float64(plan.GetEstimatedWriteSeconds())/rowCount, limitCost)
+	predictedCost := max(scanCost*predictIngestCostFactor(plan, scanCost*rowCount, scan.readShare), predictWriteCost(plan, scan.runBytesPerRow), limitCost)
 	ingestCost := max(ingest.getCost(predictedCost, getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {

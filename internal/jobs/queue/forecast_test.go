@@ -20,7 +20,7 @@ const (
 type buildModel struct {
 	scanDuration, readDuration, ingestDuration time.Duration
 	rowLimit                                   uint64
-	indexSizeRatio                             float32
+	indexSizeRatio, writeSeconds               float32
 	// The build is paused for pauseDuration after its fifth wave.
 	pauseDuration time.Duration
 }
@@ -33,6 +33,8 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 		State: pb.JobState_JOB_STATE_RUNNING, Step: pb.JobStep_JOB_STEP_BACKFILL, Indexes: []*pb.Index{{}}, Counters: &pb.JobCounters{},
 		Plan: &pb.JobPlan{EstimatedRowCount: modelSubtaskCount * modelSubtaskRowCount, IndexSizeRatio: cmp.Or(model.indexSizeRatio, 0.7)}, SubtaskCount: 2 * modelSubtaskCount,
 	}}
+	// The runs are half as large as planned.
+	job.Record.Plan.EstimatedWriteSeconds, job.Record.Plan.EstimatedRunBytes = 2*model.writeSeconds, 2*job.Record.Plan.EstimatedRowCount
 	for index := range 2 * modelSubtaskCount {
 		record := &pb.Subtask{Span: &pb.Span{StartKey: []byte{1}, EndKey: []byte{2}}, NextKey: []byte{1}}
 		duration, readDuration, counters := model.scanDuration, model.readDuration, &pb.JobCounters{ScannedRowCount: modelSubtaskRowCount}
@@ -49,6 +51,7 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 		}
 		if record.Counters = (&pb.JobCounters{}); !waveEnd.After(now) {
 			record.NextKey, record.Counters = record.Span.EndKey, counters
+			record.LastCheckpointRowCount, record.LastRunBytes = modelSubtaskRowCount, modelSubtaskRowCount
 			record.StartUnixMicroseconds, record.LastCheckpointUnixMicroseconds = waveEnd.Add(-duration).UnixMicro(), waveEnd.UnixMicro()
 			record.LastCheckpointMicroseconds, record.LastReadMicroseconds = uint64(duration.Microseconds()), uint64(readDuration.Microseconds())
 		}
@@ -62,6 +65,8 @@ func (model buildModel) getStatusAt(elapsed time.Duration) (*JobStatus, time.Dur
 func TestForecastOfASteadyBuildIsWithinTwentyPercent(t *testing.T) {
 	for name, model := range map[string]buildModel{
 		"narrow rows":   {scanDuration: time.Second, readDuration: 500 * time.Millisecond, ingestDuration: 650 * time.Millisecond},
+		"slow disks":    {scanDuration: 200 * time.Millisecond, readDuration: 150 * time.Millisecond, ingestDuration: time.Second, writeSeconds: modelSubtaskCount / modelSlotCount},
+		"fast disks":    {scanDuration: 200 * time.Millisecond, readDuration: 100 * time.Millisecond, ingestDuration: 110 * time.Millisecond, writeSeconds: 0.1},
 		"wide rows":     {scanDuration: 10 * time.Second, readDuration: 9250 * time.Millisecond, ingestDuration: time.Second},
 		"repeated text": {scanDuration: time.Second, readDuration: 400 * time.Millisecond, ingestDuration: 450 * time.Millisecond, indexSizeRatio: 0.4},
 		"row limit":     {scanDuration: 2 * time.Second, readDuration: 1990 * time.Millisecond, ingestDuration: 2 * time.Second, rowLimit: 2000},

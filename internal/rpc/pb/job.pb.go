@@ -1271,6 +1271,8 @@ type Subtask struct {
 	WriteId uint64 `protobuf:"fixed64,16,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// For a scan: the part of last_checkpoint_microseconds before the sort.
 	LastReadMicroseconds uint64 `protobuf:"varint,17,opt,name=last_read_microseconds,json=lastReadMicroseconds,proto3" json:"last_read_microseconds,omitempty"`
+	// The size of the run of that checkpoint. Only for the forecast.
+	LastRunBytes uint64 `protobuf:"varint,41,opt,name=last_run_bytes,json=lastRunBytes,proto3" json:"last_run_bytes,omitempty"`
 	// When the first checkpoint began and the last one ended, by the workers' clocks. Only for the forecast.
 	StartUnixMicroseconds          int64 `protobuf:"varint,18,opt,name=start_unix_microseconds,json=startUnixMicroseconds,proto3" json:"start_unix_microseconds,omitempty"`
 	LastCheckpointUnixMicroseconds int64 `protobuf:"varint,19,opt,name=last_checkpoint_unix_microseconds,json=lastCheckpointUnixMicroseconds,proto3" json:"last_checkpoint_unix_microseconds,omitempty"`
@@ -1414,6 +1416,13 @@ func (x *Subtask) GetWriteId() uint64 {
 func (x *Subtask) GetLastReadMicroseconds() uint64 {
 	if x != nil {
 		return x.LastReadMicroseconds
+	}
+	return 0
+}
+
+func (x *Subtask) GetLastRunBytes() uint64 {
+	if x != nil {
+		return x.LastRunBytes
 	}
 	return 0
 }
@@ -1783,7 +1792,7 @@ const file_job_proto_rawDesc = "" +
 	"\vdrop_job_id\x18) \x01(\x04R\tdropJobId\x12)\n" +
 	"\x10switch_timestamp\x18G \x01(\x04R\x0fswitchTimestamp\x121\n" +
 	"\x14validation_timestamp\x18H \x01(\x04R\x13validationTimestampB\t\n" +
-	"\adetails\"\x94\a\n" +
+	"\adetails\"\xba\a\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1801,7 +1810,8 @@ const file_job_proto_rawDesc = "" +
 	"\fdefect_count\x18\x0e \x01(\rR\vdefectCount\x12+\n" +
 	"\x06events\x18\x0f \x03(\v2\x13.rangefill.JobEventR\x06events\x12\x19\n" +
 	"\bwrite_id\x18\x10 \x01(\x06R\awriteId\x124\n" +
-	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\x126\n" +
+	"\x16last_read_microseconds\x18\x11 \x01(\x04R\x14lastReadMicroseconds\x12$\n" +
+	"\x0elast_run_bytes\x18) \x01(\x04R\flastRunBytes\x126\n" +
 	"\x17start_unix_microseconds\x18\x12 \x01(\x03R\x15startUnixMicroseconds\x12I\n" +
 	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\x12)\n" +
 	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCount\x12'\n" +

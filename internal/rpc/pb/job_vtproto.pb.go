@@ -301,6 +301,7 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.DefectCount = m.DefectCount
 	r.WriteId = m.WriteId
 	r.LastReadMicroseconds = m.LastReadMicroseconds
+	r.LastRunBytes = m.LastRunBytes
 	r.StartUnixMicroseconds = m.StartUnixMicroseconds
 	r.LastCheckpointUnixMicroseconds = m.LastCheckpointUnixMicroseconds
 	r.RevocationCount = m.RevocationCount
@@ -1030,6 +1031,9 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 		}
 	}
 	if !this.ImportResult.EqualVT(that.ImportResult) {
+		return false
+	}
+	if this.LastRunBytes != that.LastRunBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1962,6 +1966,13 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRunBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRunBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ImportResult != nil {
 		size, err := m.ImportResult.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2775,6 +2786,9 @@ func (m *Subtask) SizeVT() (n int) {
 	if m.ImportResult != nil {
 		l = m.ImportResult.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastRunBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRunBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5335,6 +5349,25 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRunBytes", wireType)
+			}
+			m.LastRunBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRunBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
