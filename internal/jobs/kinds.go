@@ -9,6 +9,7 @@ import (
 	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/jobs/restore"
 	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/jobs/tablechange"
 	"rangefill/internal/jobs/tableimport"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/rpc/pb"
@@ -25,6 +26,7 @@ func MakeKinds(options sizing.Options) map[pb.JobKind]Kind {
 	planner := pipeline.NewPlanner(options)
 	return map[pb.JobKind]Kind{
 		pb.JobKind_JOB_KIND_INDEX_BUILD:  indexbuild.Kind{Planner: planner},
+		pb.JobKind_JOB_KIND_TABLE_CHANGE: tablechange.Kind{Planner: planner, Sizing: options},
 		pb.JobKind_JOB_KIND_INDEX_DROP:   indexdrop.Kind{},
 		pb.JobKind_JOB_KIND_IMPORT:       tableimport.NewKind(planner),
 		pb.JobKind_JOB_KIND_INDEX_VERIFY: indexverify.Kind{Sizing: options},

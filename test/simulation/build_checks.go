@@ -206,6 +206,7 @@ func (world *world) checkFinalRecord(job *pb.Job) {
 	}
 	world.statistics.RollbackCount++
 	switch kind := job.Failure.GetKind(); {
+	case job.Kind == pb.JobKind_JOB_KIND_TABLE_CHANGE: // rewriteTable knows the reasons.
 	case job.Kind == pb.JobKind_JOB_KIND_IMPORT: // importRound knows the reasons.
 	case kind == pb.FailureKind_FAILURE_KIND_CANCELLED && world.config.ControlWeight > 0:
 	case kind == pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY && world.mayHaveDuplicateCodes:

@@ -49,6 +49,8 @@ type Workload struct {
 	CyclesIndexes bool
 	// RunsImports fills and drops a second table continuously. It requires that no store loses files.
 	RunsImports bool
+	// RunsRewrites rewrites a second table continuously, while package sqltable reads and writes it.
+	RunsRewrites bool
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.
 	RunsBackups bool
 	// The share of those transactions, and of their writers that then stay open for over a lease.
@@ -180,6 +182,7 @@ type Statistics struct {
 	EmptyDiskCount, RemovedStoreCount                                                 int
 	NewerVersionWriteCount, RetainedWriterCount, ReplacementCount                     int
 	ImportCount, ImportRollbackCount                                                  int
+	RewriteCount, RewriteRollbackCount, CopiedWriteCount                              int
 	AbandonedForwardCount, ResolvedForwardCount                                       int
 	BackupCount, DroppedTableBackupCount, RestoreCount                                int
 	StepCount, SimulatedSeconds                                                       int

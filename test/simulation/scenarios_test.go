@@ -83,6 +83,19 @@ var scenarios = map[string]scenario{
 		adjust:    func(config *Config) { config.RunsImports, config.BuildCount, config.SessionCount = true, 0, 1 },
 		getCounts: func(total Statistics) []int { return []int{total.ImportCount, total.ImportRollbackCount} },
 	},
+	"rewrites": {
+		faults: Faults{
+			ChurnInterval: 300 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1, GatewayWeight: 2,
+			CommitFaultProbability: 0.02, LostResolveProbability: 0.3,
+		},
+		adjust: func(config *Config) {
+			config.RunsRewrites, config.BuildCount, config.SessionCount, config.FaultDuration, config.DuplicateCodeProbability = true, 0, 0, 20*time.Second, 0.05
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int {
+			return []int{total.RewriteCount, total.RewriteRollbackCount, total.CopiedWriteCount}
+		},
+	},
 	"backups": {
 		faults: Faults{
 			ChurnInterval: 500 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1,

@@ -82,6 +82,7 @@ type world struct {
 	appliedEntries map[uint64][]*pb.AppliedRecord
 
 	forwardedStatements []*forwardedStatement
+	rewritten           rewrittenTable
 	// cancellingRound, if set, is an import that is cancelled at the last moment.
 	cancellingRound *importRound
 
@@ -217,6 +218,11 @@ func (world *world) runScenario(ctx context.Context) error {
 	if err := world.createTable(ctx, checker); err != nil {
 		return err
 	}
+	if world.config.RunsRewrites {
+		if err := world.createRewrittenTable(ctx); err != nil {
+			return err
+		}
+	}
 	world.gateways = world.addMachines("gateway", gatewayCount, world.runGateway)
 	world.startFaults()
 	for buildIndex := range world.config.BuildCount {
@@ -224,6 +230,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	}
 	if world.config.RunsImports {
 		world.startClient(checker.runImports)
+	}
+	if world.config.RunsRewrites {
+		world.startClient(checker.runRewrites)
 	}
 	if world.config.RunsBackups {
 		world.startClient(checker.runBackups)

@@ -21,12 +21,15 @@ const (
 
 var errStatementFailed = errors.New("the statement fails after its read")
 
-func (world *world) runGateway(_ int, node *nodeProcess) {
+func (world *world) runGateway(gatewayIndex int, node *nodeProcess) {
 	gateway := world.startGateway(node)
 	gateway.tasks.Go(gateway.serveForwarding)
 	latencies := new(pacing.Reporter)
 	if world.config.ReportsLatency {
 		gateway.tasks.Go(func() { latencies.Run(node.context, node, node.meta.ReportLatencies) })
+	}
+	if world.config.RunsRewrites {
+		gateway.startRewriteSessions(gatewayIndex)
 	}
 	for range world.config.SessionCount {
 		gateway.tasks.Go(func() {

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -68,13 +69,47 @@ func (catalog *Catalog) listReadKeyspaces(ctx context.Context, currentTimestamp 
 
 // addIndexRemoval drops the keyspace of an index of table, or keeps it for its readers.
 func (catalog *Catalog) addIndexRemoval(ctx context.Context, pending *change, table *pb.Table, index *pb.Index, currentTimestamp uint64) error {
-	isRead, err := catalog.listReadKeyspaces(ctx, currentTimestamp)
-	if isRead[index.KeyspaceId] && table.FindUnverifiedIndex(index) == nil && !faults.IsDisabled(faults.DroppedIndexRetention) {
-		pending.operations = append(pending.operations,
-			metakv.PutTombstone(index.KeyspaceId), metakv.Put(makeDroppedIndexKey(index.KeyspaceId), metakv.EncodeNumber(index.VerifiedTimestamp)))
+	isKept, err := catalog.keepForReaders(ctx, pending, table, index, currentTimestamp)
+	if isKept {
+		pending.operations = append(pending.operations, metakv.PutTombstone(index.KeyspaceId))
 	} else {
 		pending.operations = append(pending.operations, metakv.DropKeyspace(index.KeyspaceId)...)
 	}
+	return err
+}
+
+// addRetirement leaves a keyspace that a switch removes to the garbage collector, which first resolves the last transactions
+// that wrote it. position is that in listKeyspaceIDs.
+func (catalog *Catalog) addRetirement(ctx context.Context, pending *change, table *pb.Table, position int, timestamp uint64) (err error) {
+	keyspaceID := listKeyspaceIDs(table)[position]
+	if pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID), txn.RetireKeyspace(keyspaceID, timestamp)); position == 0 {
+		pending.operations = append(pending.operations, metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
+	} else {
+		_, err = catalog.keepForReaders(ctx, pending, table, table.Indexes[position-1], timestamp)
+	}
+	return err
+}
+
+// keepForReaders adds the record of a removed index that has readers.
+func (catalog *Catalog) keepForReaders(ctx context.Context, pending *change, table *pb.Table, index *pb.Index, currentTimestamp uint64) (isKept bool, err error) {
+	isRead, err := catalog.listReadKeyspaces(ctx, currentTimestamp)
+	if isKept = isRead[index.KeyspaceId] && table.FindUnverifiedIndex(index) == nil && !faults.IsDisabled(faults.DroppedIndexRetention); isKept {
+		pending.operations = append(pending.operations, metakv.Put(makeDroppedIndexKey(index.KeyspaceId), metakv.EncodeNumber(index.VerifiedTimestamp)))
+	}
+	return isKept, err
+}
+
+// deleteDroppedIndex leaves a retired keyspace to the garbage collector.
+func (catalog *Catalog) deleteDroppedIndex(ctx context.Context, keyspaceID uint32) error {
+	retirement, err := catalog.store.Get(ctx, txn.RetireKeyspace(keyspaceID, 0).Key)
+	if err != nil {
+		return err
+	}
+	operations := []metakv.Operation{metakv.Delete(makeDroppedIndexKey(keyspaceID))}
+	if !retirement.Exists() {
+		operations = append(operations, metakv.DropKeyspace(keyspaceID)...)
+	}
+	_, _, err = catalog.commitOperations(ctx, nil, operations...)
 	return err
 }
 
@@ -107,7 +142,7 @@ func (catalog *Catalog) deleteDroppedIndexes(ctx context.Context, ignoresReaders
 	for _, entry := range entries {
 		keyspaceID, err := strconv.ParseUint(strings.TrimPrefix(entry.Key, droppedIndexPrefix), 10, 32)
 		if err == nil && !isRead[uint32(keyspaceID)] {
-			_, _, err = catalog.commitOperations(ctx, nil, append(metakv.DropKeyspace(uint32(keyspaceID)), metakv.Delete(entry.Key))...)
+			err = catalog.deleteDroppedIndex(ctx, uint32(keyspaceID))
 		}
 		if err != nil {
 			return fmt.Errorf("delete the keyspace of %s: %w", entry.Key, err)

@@ -244,6 +244,9 @@ func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expi
 		_, err = manager.catalog.WaitUntilOnline(ctx, table.TableId)
 		return err
 	}
+	if isReplaced, err := manager.waitForSwitch(ctx, table); isReplaced || err != nil {
+		return err
+	}
 	lease, err := manager.newLease(ctx, table)
 	if err != nil {
 		return err
@@ -306,6 +309,9 @@ func (manager *LeaseManager) writeExpiry(ctx context.Context, leases []*Lease, e
 	for _, lease := range leases {
 		if operations := lease.replaceExpiry(expiry, nil); len(operations) > 0 {
 			pending.conditions, pending.operations = append(pending.conditions, lease.Table.RequireCurrent()), append(pending.operations, operations...)
+			if lease.Table.IsPaused {
+				pending.operations = append(pending.operations, metakv.Delete(makeIDKey(pausePrefix, lease.Table.TableId)))
+			}
 		}
 	}
 	result, _, err := manager.catalog.commitOperations(ctx, pending.conditions, pending.operations...)
@@ -386,7 +392,7 @@ func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
 		}
 		next, err := decodeTable(entry)
 		isBusy := lease.idleRenewalCount <= 1
-		if isBusy && !lease.hasSuccessor && entry.Exists() && err == nil && !next.IsOffline && makeTableName(next.Database, next.Name) == lease.name {
+		if isBusy && !lease.hasSuccessor && entry.Exists() && err == nil && !next.IsOffline && !next.IsPaused && makeTableName(next.Database, next.Name) == lease.name {
 			lease.hasSuccessor = true
 			manager.catalog.runtime.Go(func() { manager.replaceLease(lease, next) })
 		} else {

@@ -32,7 +32,7 @@ func describeReplacement(entry metakv.Entry) *pb.ReplacedTable {
 	if err != nil || !table.isReplaced() {
 		return nil
 	}
-	replaced := &pb.ReplacedTable{TableId: table.TableId, KeyspaceId: table.KeyspaceId, PrimaryKeyEncoding: table.PrimaryKeyEncoding}
+	replaced := &pb.ReplacedTable{TableId: table.TableId, KeyspaceId: table.KeyspaceId, PrimaryKeyEncoding: table.PrimaryKeyEncoding, SwitchTimestamp: table.SwitchTimestamp}
 	for _, index := range table.Indexes {
 		if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
 			replaced.Indexes = append(replaced.Indexes, &pb.ReplacedIndex{DefinitionHash: hashDefinition(index), KeyspaceId: index.KeyspaceId, Encoding: index.Encoding})
@@ -66,9 +66,16 @@ func (AcceptingCluster) PersistPosition(context.Context, *pb.PersistPositionRequ
 	return nil
 }
 
+// needsReplacement is false after a switch that current lacks, because its columns may not be those of the new rows.
+func needsReplacement(current *pb.Table, replaced *pb.ReplacedTable) bool {
+	return replaced.TableId == current.TableId && replaced.KeyspaceId > current.KeyspaceId && replaced.SwitchTimestamp == current.SwitchTimestamp
+}
+
 func applyReplacement(current *pb.Table, replaced *pb.ReplacedTable) *pb.Table {
 	next := current.CloneVT()
 	next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
+	next.ResetFields()
+	next.Change, next.SequenceId = nil, 0
 	unmatched := slices.Clone(replaced.Indexes)
 	isDroppedByID := map[uint32]bool{}
 	next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {
@@ -93,7 +100,7 @@ func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.Repl
 		if errors.Is(err, ErrTableNotFound) {
 			return nil
 		}
-		if err != nil || current.KeyspaceId >= replaced.KeyspaceId {
+		if err != nil || !needsReplacement(current.Table, replaced) {
 			return err
 		}
 		next := applyReplacement(current.Table, replaced)

@@ -40,7 +40,7 @@ func (catalog *Catalog) CompareWithStores(ctx context.Context, isDroppedByID map
 	for _, table := range tables {
 		next := table.CloneVT()
 		for _, replaced := range replacedTables {
-			if replaced.TableId == table.TableId && replaced.KeyspaceId > table.KeyspaceId {
+			if needsReplacement(table.Table, replaced) {
 				next = applyReplacement(table.Table, replaced)
 			}
 		}

@@ -29,17 +29,17 @@ const (
 	maxNamedConnectionIDs = 8
 )
 
-// isIndexChange reports whether next adds, removes or alters an index, and keeps the rest of current.
+// isIndexChange reports whether next adds, removes or alters an index or a pending change, and keeps the rest of current.
 func isIndexChange(current, next *pb.Table) bool {
 	expected := current.CloneVT()
-	expected.Indexes = next.Indexes
+	expected.Indexes, expected.Change = next.Indexes, next.Change
 	return next.EqualVT(expected) && !next.EqualVT(current)
 }
 
 // prepareRetention precedes the wait for the leases below current. An index change allows the retention of current.
 // Any other change ends that of the previous version, so that open transactions delay it by at most one TTL.
 func (catalog *Catalog) prepareRetention(ctx context.Context, pending *change, current Table, next *pb.Table) error {
-	if isIndexChange(current.Table, next) && !faults.IsDisabled(faults.LeaseRetention) {
+	if (pending.precedesSwitch || isIndexChange(current.Table, next)) && !faults.IsDisabled(faults.LeaseRetention) {
 		// Delete with clusterversion.Previous.
 		if isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.LeaseRetention); !isEnabled {
 			return err

@@ -37,3 +37,30 @@ func (pending *change) setAutoIncrement(table *pb.Table, nextValue uint64) {
 		pending.operations = append(pending.operations, metakv.Put(key, metakv.EncodeNumber(nextValue)))
 	}
 }
+
+// addCounterChanges moves the counters of current to the keys of next. If next has no SequenceId, it gets a new one,
+// and its AUTO_INCREMENT counter starts again above its rows.
+func (catalog *Catalog) addCounterChanges(ctx context.Context, pending *change, current, next *pb.Table) error {
+	movedKinds := []func(*pb.Column) bool{(*pb.Column).GetIsHidden, (*pb.Column).GetIsAutoIncrement}
+	if next.SequenceId == 0 {
+		next.SequenceId, movedKinds = next.SwitchTimestamp, movedKinds[:1]
+		if key, hasColumn := makeAutoIncrementKey(next); hasColumn {
+			pending.operations = append(pending.operations, metakv.Delete(key))
+		}
+	}
+	for _, hasCounter := range movedKinds {
+		sourceIndex, targetIndex := slices.IndexFunc(current.Columns, hasCounter), slices.IndexFunc(next.Columns, hasCounter)
+		if sourceIndex < 0 || targetIndex < 0 || current.KeyspaceId == next.KeyspaceId {
+			continue
+		}
+		counter, err := catalog.store.Get(ctx, MakeSequenceKey(current, sourceIndex))
+		if err != nil {
+			return err
+		}
+		if counter.Exists() {
+			pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(counter.Key, counter.ModRevision))
+			pending.operations = append(pending.operations, metakv.Put(MakeSequenceKey(next, targetIndex), counter.Value))
+		}
+	}
+	return nil
+}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"rangefill/internal/cluster/metakv"
 )
@@ -24,7 +25,7 @@ func (catalog *Catalog) WatchShardCounts(ctx context.Context, onChange func(shar
 			}
 			if table, err := decodeTable(entry); err == nil {
 				addKeyspace(table.KeyspaceId, table.ShardCount)
-				for _, index := range table.Indexes {
+				for _, index := range slices.Concat(table.Indexes, table.ListNewKeys()) {
 					addKeyspace(index.KeyspaceId, index.ShardCount)
 				}
 			}

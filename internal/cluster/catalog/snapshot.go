@@ -10,14 +10,17 @@ import (
 
 // setReadTimestamps records from which snapshot on the rows and the indexes of next may be read.
 func setReadTimestamps(current, next *pb.Table) {
+	// A switch may name a later timestamp than current, from which on the rows satisfy next.
+	minTimestamp := next.ReadableTimestamp
 	next.ReadableTimestamp = next.ActivationTimestamp
-	if current.GetKeyspaceId() == next.KeyspaceId && current.GetDatabase() == next.Database && current.GetName() == next.Name {
-		next.ReadableTimestamp = cmp.Or(current.GetReadableTimestamp(), current.GetActivationTimestamp())
+	currentIDs := listKeyspaceIDs(current)
+	if slices.Contains(currentIDs, next.KeyspaceId) && current.GetDatabase() == next.Database && current.GetName() == next.Name {
+		next.ReadableTimestamp = max(cmp.Or(current.GetReadableTimestamp(), current.GetActivationTimestamp()), minTimestamp)
 	}
 	for _, index := range next.Indexes {
 		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(current, index.KeyspaceId) {
 			// A build may name an earlier timestamp at which its index was complete.
-			if index.PublicTimestamp == 0 || !slices.ContainsFunc(current.GetIndexes(), index.HasSameKeyspace) {
+			if index.PublicTimestamp == 0 || !slices.Contains(currentIDs, index.KeyspaceId) {
 				index.PublicTimestamp = next.ActivationTimestamp
 			}
 		} else if index.State != pb.IndexState_INDEX_STATE_PUBLIC && hasPublicIndex(current, index.KeyspaceId) {

@@ -36,7 +36,7 @@ func (batch *TableBatch) AddTable(ctx context.Context, table *pb.Table, operatio
 		return err
 	}
 	operations = append(naming.operations, operations...)
-	batch.pending = change{append(batch.pending.conditions, naming.conditions...), append(batch.pending.operations, operations...)}
+	batch.pending = change{conditions: append(batch.pending.conditions, naming.conditions...), operations: append(batch.pending.operations, operations...)}
 	batch.tables, batch.sizeBytes = append(batch.tables, table), batch.sizeBytes+table.SizeVT()
 	batch.operationCount += max(len(naming.conditions), len(operations)+1) + len(metakv.AdoptKeyspace(0))*len(listKeyspaceIDs(table))
 	return nil

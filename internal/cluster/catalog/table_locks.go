@@ -335,7 +335,7 @@ func (catalog *Catalog) checkLocksBeforeChange(ctx context.Context, current Tabl
 // copyLockState returns a copy of definition with the fields of source that a change of its locks alters.
 func copyLockState(definition, source *pb.Table) *pb.Table {
 	copied := definition.CloneVT()
-	copied.Locks, copied.Version = source.Locks, source.Version
+	copied.Locks, copied.Version, copied.IsPaused = source.Locks, source.Version, source.IsPaused
 	copied.ActivationTimestamp, copied.ReadableTimestamp = source.ActivationTimestamp, source.ReadableTimestamp
 	return copied
 }

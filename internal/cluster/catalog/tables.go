@@ -142,13 +142,13 @@ func (catalog *Catalog) ListTables(ctx context.Context, database string) ([]Tabl
 	return tables, nil
 }
 
-// listKeyspaceIDs returns the keyspace of the rows, and then those of the indexes.
+// listKeyspaceIDs returns the keyspace of the rows, then those of the indexes, and then those that a change fills.
 func listKeyspaceIDs(table *pb.Table) []uint32 {
 	if table == nil {
 		return nil
 	}
 	keyspaceIDs := []uint32{table.KeyspaceId}
-	for _, index := range table.Indexes {
+	for _, index := range slices.Concat(table.Indexes, table.ListNewKeys()) {
 		keyspaceIDs = append(keyspaceIDs, index.KeyspaceId)
 	}
 	return keyspaceIDs
@@ -158,6 +158,8 @@ func listKeyspaceIDs(table *pb.Table) []uint32 {
 type change struct {
 	conditions []metakv.Condition
 	operations []metakv.Operation
+	// precedesSwitch marks a version with the definition of its predecessor, which may be paused.
+	precedesSwitch bool
 }
 
 // addKeyspaceChanges adopts the keyspaces that only next has and drops those that only current has.
@@ -181,8 +183,14 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 	for position, keyspaceID := range currentIDs {
 		switch {
 		case slices.Contains(nextIDs, keyspaceID):
+		case next != nil && next.SwitchTimestamp != current.SwitchTimestamp:
+			if err := catalog.addRetirement(ctx, pending, current, position, timestamp); err != nil {
+				return err
+			}
 		case current.KeyspaceId != next.GetKeyspaceId():
 			pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID), txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
+		case position > len(current.Indexes):
+			pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
 		default:
 			if err := catalog.addIndexRemoval(ctx, pending, current, current.Indexes[position-1], timestamp); err != nil {
 				return err
@@ -280,7 +288,7 @@ func (catalog *Catalog) publishVersion(ctx context.Context, current Table, next 
 		return Table{}, err
 	}
 	next = next.CloneVT()
-	next.Version = current.Version + 1
+	next.Version, next.IsPaused = current.Version+1, next.IsPaused && pending.precedesSwitch
 	pending.conditions = append(pending.conditions, current.RequireCurrent())
 	return catalog.commitVersion(ctx, current.Table, next, pending)
 }
@@ -382,6 +390,7 @@ func (catalog *Catalog) addTableWithCounter(ctx context.Context, definition *pb.
 	table := definition.CloneVT()
 	// Keyspace ids are never reused, so the first one also serves as the table id.
 	table.TableId, table.Version, table.IsOffline, table.Locks = uint64(table.KeyspaceId), 1, false, nil
+	table.Change, table.IsPaused, table.SequenceId = nil, false, 0
 	for _, index := range table.Indexes {
 		index.State = pb.IndexState_INDEX_STATE_PUBLIC
 	}

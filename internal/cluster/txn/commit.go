@@ -113,6 +113,8 @@ type committer struct {
 	// stagedKeyCount is the number of keys in the primary key's range, once all locks are staged.
 	stagedKeyCount    int
 	hasStagingStalled bool
+	// hasRowCopy prevents staging, because a forced commit can redo only index entries.
+	hasRowCopy bool
 	// minReadTimestamp is that of the primary key's final status.
 	minReadTimestamp uint64
 	gaps             []gap
@@ -131,6 +133,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 			}
 		}
 		commit.keys, commit.areLockable = append(commit.keys, buffered.key), append(commit.areLockable, buffered.isConflictChecked())
+		commit.hasRowCopy = commit.hasRowCopy || buffered.isRowCopy
 		mutation := buffered.makeMutation()
 		if buffered.isConflictChecked() && buffered.readTimestamp < transaction.identity.timestamp && !faults.IsDisabled(faults.ConflictTimestamp) {
 			mutation.ConflictTimestamp = buffered.readTimestamp

@@ -41,7 +41,7 @@ type staging struct {
 
 // canStage reports whether the transaction is small, and has all its rows among the keyCount keys of its first range.
 func (commit *committer) canStage(keyCount int) bool {
-	if commit.hasStagingStalled || !commit.kv.Gate.IsEnabled(clusterversion.ParallelCommits) {
+	if commit.hasStagingStalled || commit.hasRowCopy || !commit.kv.Gate.IsEnabled(clusterversion.ParallelCommits) {
 		return false
 	}
 	// An approver rolls the primary key back without a look at the other locks.

@@ -5,6 +5,8 @@ package txn
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -45,6 +47,19 @@ func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRo
 		rows.byKeyspaceID[keyspaceID] = state.snapshotTimestamp
 	}
 	return false
+}
+
+// RecordSnapshotKeyspace counts all rows of a keyspace as read, because a rewrite has given the recorded rows other keys.
+func (transaction *Transaction) RecordSnapshotKeyspace(keyspaceID uint32) {
+	if transaction.interactive == nil {
+		return
+	}
+	rows := &transaction.interactive.snapshotRows
+	for _, timestamp := range slices.AppendSeq(slices.Collect(maps.Values(rows.byKeyHash)), maps.Values(rows.byKeyspaceID)) {
+		if timestamp != 0 {
+			rows.byKeyspaceID[keyspaceID] = min(timestamp, cmp.Or(rows.byKeyspaceID[keyspaceID], timestamp))
+		}
+	}
 }
 
 // RecordLockedRow follows a locking read that has returned the latest version of a row to the client.

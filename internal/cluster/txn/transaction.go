@@ -36,6 +36,8 @@ type write struct {
 	isNewRow bool
 	// isNewEntry marks an index entry that the transaction has added, and that did not exist before it.
 	isNewEntry bool
+	// isRowCopy marks a write of WriteRowCopy.
+	isRowCopy bool
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
 	changedIndexes []int
 	// readTimestamp is that of the oldest read from which the write may derive, or 0 in a speculative transaction.
@@ -153,6 +155,15 @@ func (transaction *Transaction) PutEntry(key []byte) error {
 // DeleteEntry writes the tombstone of an index entry, whether or not the entry exists.
 func (transaction *Transaction) DeleteEntry(key []byte) error {
 	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_DELETE})
+}
+
+// WriteRowCopy writes a whole row, or its tombstone if value is nil, to the keyspace that a rewrite fills. As for an
+// index entry, the transaction must also write the original row, which detects the conflicts.
+func (transaction *Transaction) WriteRowCopy(key, value []byte) error {
+	if value == nil {
+		return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_DELETE, isRowCopy: true})
+	}
+	return transaction.addWrite(write{key: key, value: value, operation: pb.Operation_OPERATION_PUT, isRowCopy: true})
 }
 
 // LockEntry is Lock for a key of an index, such as a unique guard.

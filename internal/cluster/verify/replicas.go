@@ -62,7 +62,7 @@ func CheckReplicas(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...
 		}
 		for _, table := range tables {
 			keyspaceIDs = append(keyspaceIDs, table.KeyspaceId)
-			for _, index := range table.Indexes {
+			for _, index := range slices.Concat(table.Indexes, table.ListNewKeys()) {
 				// Ingest changes the snapshots of an index until it is sealed.
 				if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
 					keyspaceIDs = append(keyspaceIDs, index.KeyspaceId)

@@ -229,3 +229,16 @@ func (part *Part) IsValidField(field []byte) bool {
 	}
 	return len(field) == part.format.Width || part.format.Width == 0 && !part.HasIgnorablePrefix(field)
 }
+
+// HasSameBytes reports whether two parts encode every field alike.
+func (part *Part) HasSameBytes(other *Part) bool {
+	format := other.format
+	format.MaxCharacterCount = part.format.MaxCharacterCount
+	return format == part.format && (part.uuids == nil) == (other.uuids == nil)
+}
+
+// IsAsDistinctiveAs reports true only if two fields that differ under other also differ under part.
+func (part *Part) IsAsDistinctiveAs(other *Part) bool {
+	format, otherFormat := part.format, other.format
+	return format.Collation == otherFormat.Collation && (format.Collation == 0 || format.Encoding == otherFormat.Encoding) && format.PrefixLength == otherFormat.PrefixLength
+}

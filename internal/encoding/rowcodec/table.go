@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // SizeError reports a row, row key or index entry that exceeds its limit.
@@ -18,6 +20,14 @@ type SizeError struct {
 
 func (err *SizeError) Error() string {
 	return fmt.Sprintf("%s is too large: %d bytes, limit %d", err.Subject, err.SizeBytes, err.LimitBytes)
+}
+
+// GetCode returns MySQL's number for the error.
+func (err *SizeError) GetCode() sqlerror.Code {
+	if strings.HasPrefix(err.Subject, "row ") {
+		return sqlerror.RowTooLarge
+	}
+	return sqlerror.KeyTooLong
 }
 
 // Table encodes the rows and row keys of one table version.

@@ -3,31 +3,28 @@ package ddl
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// alterTable runs one kind of change, because each kind is atomic only by itself: any number of
+// alterIndexes runs a statement that has only clauses for indexes. Those must be one kind of change, because each kind is atomic only by itself: any number of
 // added and dropped indexes, or any number of renames and visibility changes.
-func (change *Change) alterTable(ctx *sql.Context, alter *ast.AlterTable, visibilityChanges []sqlparse.VisibilityChange) error {
-	table, err := change.getAuthorizedTable(ctx, alter.Table, ast.AuthType_INDEX)
+func (change *Change) alterIndexes(ctx *sql.Context, alter *ast.AlterTable, visibilityChanges []sqlparse.VisibilityChange) error {
+	table, err := change.waitForJobs(ctx, alter.Table, ast.AuthType_INDEX, pb.JobKind_JOB_KIND_TABLE_CHANGE)
 	if err != nil {
 		return err
 	}
 	clauses := map[string][]*ast.DDL{}
 	for _, clause := range alter.Statements {
 		action := strings.ToLower(clause.IndexSpec.Action)
-		if clause.IndexSpec.Type == ast.PrimaryStr || action == ast.DropStr && clause.IndexSpec.ToName.EqualString(accesspath.PrimaryKeyName) {
-			return sqlerror.NewNotSupported("changing the primary key")
-		}
 		clauses[action] = append(clauses[action], clause)
 	}
 	switch clauseCount := len(alter.Statements) + len(visibilityChanges); clauseCount {
@@ -50,6 +47,29 @@ func (change *Change) alterTable(ctx *sql.Context, alter *ast.AlterTable, visibi
 		return change.hideFurtherDuplicates(ctx, table.Table, change.replaceIndexes(ctx, table, clauses[ast.DropStr], clauses[ast.CreateStr]))
 	}
 	return sqlerror.NewNotSupported("DROP INDEX or ADD INDEX together with other changes; use separate statements")
+}
+
+// waitForJobs returns a table that had no unfinished job of kinds. As MySQL's metadata locks do, that orders the changes of a table.
+func (change *Change) waitForJobs(ctx *sql.Context, name ast.TableName, privilege string, kinds ...pb.JobKind) (catalog.Table, error) {
+	for {
+		table, err := change.getAuthorizedTable(ctx, name, privilege)
+		if err != nil {
+			return table, err
+		}
+		jobs, err := change.Jobs.ListActiveJobs(ctx, table.TableId)
+		position := slices.IndexFunc(jobs, func(job *pb.Job) bool { return slices.Contains(kinds, job.Kind) })
+		if position >= 0 {
+			err = change.awaitJob(func() error {
+				_, err := change.Jobs.WaitForFinalRecord(ctx, jobs[position].Id)
+				return err
+			})
+		}
+		if ctx.Err() != nil {
+			return table, ErrNotStarted
+		} else if err != nil || position < 0 {
+			return table, err
+		}
+	}
 }
 
 // waitForGateways returns once every new transaction, on any gateway, uses the current version.

@@ -49,16 +49,25 @@ func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses 
 		if err == nil {
 			return change.waitForGateways(ctx.WithContext(change.ConnectionContext), table.TableId)
 		}
-		// A job that started after the first read has taken a name.
-		if failure, ok := errors.AsType[*pb.JobFailure](err); !ok || failure.Kind != pb.FailureKind_FAILURE_KIND_INDEX_EXISTS || ctx.Err() != nil {
+		// A job that started after the first read has taken a name or changed the columns.
+		if !isFailure(err, pb.FailureKind_FAILURE_KIND_INDEX_EXISTS, pb.FailureKind_FAILURE_KIND_OUTDATED_DEFINITION) || ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-// joinJob waits for an active job if a clause names one of its indexes. It returns the clauses that
+func isFailure(err error, kinds ...pb.FailureKind) bool {
+	failure, isJobFailure := errors.AsType[*pb.JobFailure](err)
+	return isJobFailure && slices.Contains(kinds, failure.Kind)
+}
+
+// joinJob waits for an active job if it changes the table, or if a clause names one of its indexes. It returns the clauses that
 // the job has not carried out.
 func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job, clauses []*ast.DDL) ([]*ast.DDL, error) {
+	if job.Kind == pb.JobKind_JOB_KIND_TABLE_CHANGE {
+		_, err := change.Jobs.WaitForFinalRecord(ctx, job.Id)
+		return clauses, err
+	}
 	isDrop := job.Kind == pb.JobKind_JOB_KIND_INDEX_DROP
 	if !isDrop && job.Kind != pb.JobKind_JOB_KIND_INDEX_BUILD {
 		return clauses, nil
@@ -130,6 +139,11 @@ func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clause
 	if err != nil {
 		return err
 	}
+	return change.awaitOwnJob(ctx, jobID)
+}
+
+// awaitOwnJob returns the outcome of the statement's job, which KILL cancels.
+func (change *Change) awaitOwnJob(ctx *sql.Context, jobID uint64) error {
 	return change.awaitJob(func() error {
 		if err := change.Jobs.Wait(ctx, jobID); err == nil || !errors.Is(context.Cause(ctx), sqlerror.ErrKilled) {
 			return err

@@ -15,6 +15,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqltable"
@@ -66,6 +67,11 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 	if err := change.checkShardsEnabled(ctx, definition); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(definition.Columns, (*pb.Column).IsGenerated) {
+		if err := change.RequireFeature(ctx, clusterversion.GeneratedColumns); err != nil {
+			return err
+		}
+	}
 	if err := checkTableRoundTrip(ctx, change.PlanStatement, definition, database); err != nil {
 		return err
 	}
@@ -93,54 +99,81 @@ func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb.T
 // makeDefinition has the engine resolve the types of the columns. It takes the expressions from the
 // syntax tree, and the keys too because the engine drops their order and visibility.
 func makeDefinition(ctx *sql.Context, planStatement Planner, statement *sqlparse.Statement, database *pb.Database) (_ *pb.Table, firstValue uint64, err error) {
-	// The tree is changed below, and a prepared statement may run again.
-	statement = &sqlparse.Statement{Text: statement.Text, ParserOptions: statement.ParserOptions}
-	if statement.Tree, err = ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions); err != nil {
-		return nil, 0, err
-	}
-	spec := statement.Tree.(*ast.DDL).TableSpec
-	if len(spec.Columns) > maxColumnCount {
-		return nil, 0, sqlerror.TooManyColumns.New("Too many columns: the table has %d, expected at most %d", len(spec.Columns), maxColumnCount)
-	}
-	expressions := extractExpressions(spec)
-	keys, err := extractKeys(spec)
+	declared, err := resolveDeclarations(ctx, planStatement, statement, database.Collation)
 	if err != nil {
 		return nil, 0, err
 	}
-	if !slices.ContainsFunc(spec.TableOpts, func(option *ast.TableOption) bool {
-		return strings.EqualFold(option.Name, "collate") || strings.EqualFold(option.Name, "character set")
-	}) {
-		spec.TableOpts = append(spec.TableOpts, &ast.TableOption{Name: "collate", Value: database.Collation})
+	definition := declared.definition
+	if err := declared.expressions.addToDefinition(ctx, definition); err != nil {
+		return nil, 0, err
 	}
-	var generatedColumns []int
+	return definition, declared.autoIncrement, addKeys(ctx, definition, declared)
+}
+
+// declarations are the parts of a CREATE TABLE.
+type declarations struct {
+	// definition has the columns and the options, but no expression and no key.
+	definition    *pb.Table
+	spec          *ast.TableSpec
+	expressions   tableExpressions
+	keys          []*ast.IndexSpec
+	autoIncrement uint64
+}
+
+func (declared *declarations) hasOption(name string) bool {
+	return slices.ContainsFunc(declared.spec.TableOpts, func(option *ast.TableOption) bool { return strings.EqualFold(option.Name, name) })
+}
+
+// resolveDeclarations checks no privilege.
+func resolveDeclarations(ctx *sql.Context, planStatement Planner, statement *sqlparse.Statement, defaultCollation string) (_ *declarations, err error) {
+	// The tree is changed below, and a prepared statement may run again.
+	statement = &sqlparse.Statement{Text: statement.Text, ParserOptions: statement.ParserOptions}
+	if statement.Tree, err = ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions); err != nil {
+		return nil, err
+	}
+	statement.Tree.(*ast.DDL).Auth = ast.AuthInformation{AuthType: ast.AuthType_IGNORE}
+	spec := statement.Tree.(*ast.DDL).TableSpec
+	if err := checkColumnCount(len(spec.Columns)); err != nil {
+		return nil, err
+	}
+	declared := &declarations{spec: spec}
+	var keyErr error
+	declared.expressions, err = extractExpressions(spec)
+	if declared.keys, keyErr = extractKeys(spec); err != nil || keyErr != nil {
+		return nil, cmp.Or(err, keyErr)
+	}
+	if !declared.hasOption("collate") && !declared.hasOption("character set") {
+		spec.TableOpts = append(spec.TableOpts, &ast.TableOption{Name: "collate", Value: defaultCollation})
+	}
+	var autoIncrementColumns []int
 	// timeTypes has the TIME columns by their indexes. The engine knows only TIME(6).
 	timeTypes := map[int]sql.Type{}
 	for columnIndex, column := range spec.Columns {
 		if err := sqlparse.CheckIdentifier(column.Name.String()); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if strings.EqualFold(column.Type.Type, "serial") {
-			return nil, 0, sqlerror.NewNotSupported("SERIAL; write BIGINT UNSIGNED NOT NULL AUTO_INCREMENT UNIQUE")
+			return nil, sqlerror.NewNotSupported("SERIAL; write BIGINT UNSIGNED NOT NULL AUTO_INCREMENT UNIQUE")
 		}
 		resolveTypeSynonym(ctx, &column.Type)
 		if length := cmp.Or(column.Type.Length, ast.NewIntVal([]byte("0"))).Val; strings.EqualFold(column.Type.Type, "time") && len(length) == 1 && length[0] < '6' {
 			timeTypes[columnIndex], column.Type.Length = scalar.MakeTimeType(int(length[0]-'0')), nil
 		}
 		if column.Type.Autoincrement {
-			column.Type.Autoincrement, generatedColumns = false, append(generatedColumns, columnIndex)
+			column.Type.Autoincrement, autoIncrementColumns = false, append(autoIncrementColumns, columnIndex)
 		}
 	}
 	node, err := planStatement(ctx, statement)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	create, ok := node.(*plan.CreateTable)
 	if !ok {
-		return nil, 0, fmt.Errorf("unexpected plan of type %T for CREATE TABLE", node)
+		return nil, fmt.Errorf("unexpected plan of type %T for CREATE TABLE", node)
 	}
 	definition, err := describeTable(ctx, create)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	for columnIndex, timeType := range timeTypes {
 		definition.Columns[columnIndex].SqlType = timeType.String()
@@ -148,16 +181,19 @@ func makeDefinition(ctx *sql.Context, planStatement Planner, statement *sqlparse
 	for columnIndex, column := range spec.Columns {
 		resizeTextColumn(definition.Columns[columnIndex], column.Type, create.PkSchema().Schema[columnIndex].Type)
 	}
-	for _, columnIndex := range generatedColumns {
+	for _, columnIndex := range autoIncrementColumns {
 		definition.Columns[columnIndex].IsAutoIncrement, definition.Columns[columnIndex].IsNullable = true, false
 	}
-	if len(generatedColumns) > 0 {
-		firstValue, _ = create.TableOpts["auto_increment"].(uint64)
+	declared.definition, declared.expressions.columns = definition, slices.Clone(definition.Columns)
+	declared.autoIncrement, _ = create.TableOpts["auto_increment"].(uint64)
+	return declared, nil
+}
+
+func checkColumnCount(columnCount int) error {
+	if columnCount > maxColumnCount {
+		return sqlerror.TooManyColumns.New("Too many columns: the table has %d, expected at most %d", columnCount, maxColumnCount)
 	}
-	if err := expressions.addToDefinition(ctx, definition); err != nil {
-		return nil, 0, err
-	}
-	return definition, firstValue, addKeys(ctx, definition, spec, keys)
+	return nil
 }
 
 // resizeTextColumn gives TEXT(n) the smallest type that holds n characters. The engine counts bytes.
@@ -243,10 +279,10 @@ func describeTable(ctx *sql.Context, create *plan.CreateTable) (*pb.Table, error
 	return definition, nil
 }
 
-func addKeys(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, keys []*ast.IndexSpec) error {
-	for _, key := range keys {
+func addKeys(ctx *sql.Context, definition *pb.Table, declared *declarations) error {
+	for _, key := range declared.keys {
 		if key.Type == ast.PrimaryStr {
-			if err := setPrimaryKey(ctx, definition, spec, key); err != nil {
+			if err := setPrimaryKey(ctx, definition, key); err != nil {
 				return err
 			}
 			continue
@@ -259,7 +295,7 @@ func addKeys(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, keys [
 		definition.Indexes = append(definition.Indexes, index)
 	}
 	if definition.PrimaryKey != nil {
-		return nil
+		return declared.requireKeyValues(definition)
 	}
 	rowID, err := rowcodec.DescribeColumn(rowIDColumnName, types.Uint64, false)
 	if err != nil {
@@ -271,7 +307,7 @@ func addKeys(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, keys [
 	return nil
 }
 
-func setPrimaryKey(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, key *ast.IndexSpec) error {
+func setPrimaryKey(ctx *sql.Context, definition *pb.Table, key *ast.IndexSpec) error {
 	if definition.PrimaryKey != nil {
 		return sql.ErrMultiplePrimaryKeysDefined.New()
 	}
@@ -286,13 +322,25 @@ func setPrimaryKey(ctx *sql.Context, definition *pb.Table, spec *ast.TableSpec, 
 		if part.Expression != "" || primary.IsInvisible || primary.Comment != "" {
 			return sqlerror.NewNotSupported("a primary key that is invisible, has a comment or includes an expression")
 		}
-		column := definition.Columns[part.ColumnIndex]
-		if bool(spec.Columns[part.ColumnIndex].Type.Null) || column.DefaultExpression == "NULL" {
-			return sqlerror.NullablePrimaryKey.New("All parts of a PRIMARY KEY must be NOT NULL; column %s is not", column.Name)
-		}
-		column.IsNullable = false
 	}
 	definition.PrimaryKey = primary.Parts
+	return nil
+}
+
+// requireKeyValues makes the columns of the primary key NOT NULL.
+func (declared *declarations) requireKeyValues(definition *pb.Table) error {
+	for _, part := range definition.PrimaryKey {
+		column := definition.Columns[part.ColumnIndex]
+		if position := slices.Index(declared.expressions.columns, column); position >= 0 && (bool(declared.expressions.declaredTypes[position].Null) || column.DefaultExpression == "NULL") {
+			return sqlerror.NullablePrimaryKey.New("All parts of a PRIMARY KEY must be NOT NULL; column %s is not", column.Name)
+		}
+		if column.IsVirtual {
+			return sqlerror.GeneratedColumnMisused.New("The virtual column %s cannot be a part of the primary key", column.Name)
+		}
+		if column.IsNullable = false; column.DefaultExpression == "NULL" {
+			column.DefaultExpression = ""
+		}
+	}
 	return nil
 }
 

@@ -46,7 +46,10 @@ type Planner func(*sql.Context, *sqlparse.Statement) (sql.Node, error)
 func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Statement) error {
 	switch tree := statement.Tree.(type) {
 	case *ast.AlterTable:
-		return change.alterTable(ctx, tree, statement.VisibilityChanges)
+		if statement.Alteration.Definitions != nil {
+			return change.changeDefinition(ctx, statement)
+		}
+		return change.alterIndexes(ctx, tree, statement.VisibilityChanges)
 	case *ast.DBDDL:
 		return change.changeDatabase(ctx, tree)
 	case *ast.DDL:

@@ -116,7 +116,7 @@ func makeKeyPart(ctx *sql.Context, table *pb.Table, field *ast.IndexField) (*pb.
 		part.Expression, err = formatKeyExpression(ctx, table, field.Expression)
 		return part, err
 	}
-	columnIndex := slices.IndexFunc(table.Columns, func(column *pb.Column) bool { return !column.IsHidden && field.Column.EqualString(column.Name) })
+	columnIndex := findColumn(table, field.Column.String())
 	if columnIndex < 0 {
 		return nil, sqlerror.UnknownKeyColumn.New("Key column '%s' doesn't exist in table", field.Column)
 	}

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqltable"
@@ -18,20 +17,26 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// tableExpressions are the defaults, by column, and the CHECK constraints of a CREATE TABLE.
+// tableExpressions are the expressions of a CREATE TABLE.
 type tableExpressions struct {
-	defaults []ast.Expr
-	checks   []*ast.ConstraintDefinition
+	// declaredTypes has the default and the generation expression of each of columns.
+	columns       []*pb.Column
+	declaredTypes []ast.ColumnType
+	checks        []*ast.ConstraintDefinition
 }
 
 // extractExpressions removes the expressions from spec, because the engine converts and prints them inexactly.
-func extractExpressions(spec *ast.TableSpec) (extracted tableExpressions) {
+func extractExpressions(spec *ast.TableSpec) (extracted tableExpressions, err error) {
 	for _, column := range spec.Columns {
-		extracted.defaults = append(extracted.defaults, column.Type.Default)
-		column.Type.Default, column.Type.Constraint = nil, nil
+		declared := &column.Type
+		if declared.GeneratedExpr != nil && (declared.Default != nil || declared.OnUpdate != nil || declared.Autoincrement) {
+			return extracted, sqlerror.WrongUsage.New("Incorrect usage of DEFAULT, ON UPDATE or AUTO_INCREMENT and generated column %s", column.Name)
+		}
+		extracted.declaredTypes = append(extracted.declaredTypes, *declared)
+		declared.Default, declared.Constraint, declared.GeneratedExpr, declared.Stored = nil, nil, nil, false
 	}
 	extracted.checks, spec.Constraints = spec.Constraints, nil
-	return extracted
+	return extracted, nil
 }
 
 func describeColumns(table *pb.Table) (sql.Schema, error) {
@@ -47,44 +52,89 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 	if err != nil {
 		return err
 	}
-	for columnIndex, tree := range extracted.defaults {
-		if tree == nil {
-			continue
+	for position, declared := range extracted.declaredTypes {
+		column := extracted.columns[position]
+		if declared.Default != nil {
+			column.DefaultExpression, err = scalar.FormatDefault(ctx, declared.Default, columns[slices.Index(definition.Columns, column)], columns)
+			err = cmp.Or(err, checkQualifiers(definition, declared.Default))
+		} else if declared.GeneratedExpr != nil {
+			column.IsVirtual = !bool(declared.Stored)
+			column.GenerationExpression, err = scalar.FormatKeyExpression(ctx, declared.GeneratedExpr, columns)
+			if err = cmp.Or(err, checkQualifiers(definition, declared.GeneratedExpr)); err != nil && sql.CastSQLError(err).Num == int(sqlerror.InvalidKey) {
+				err = sqlerror.GeneratedFunction.New("Expression of generated column '%s' contains a disallowed function: %s", column.Name, sql.CastSQLError(err).Message)
+			}
 		}
-		definition.Columns[columnIndex].DefaultExpression, err = scalar.FormatDefault(ctx, tree, columns[columnIndex], columns)
-		if err = cmp.Or(err, checkQualifiers(definition, tree)); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	for index, constraint := range extracted.checks {
-		details := constraint.Details.(*ast.CheckConstraintDefinition)
-		suffix := fmt.Sprintf("_chk_%d", index+1)
-		name := cmp.Or(constraint.Name, fmt.Sprintf("%.*s%s", sqlparse.MaxIdentifierLength-len(suffix), definition.Name, suffix))
+	checkNumber := findLastCheckNumber(definition)
+	for _, constraint := range extracted.checks {
+		details, name := constraint.Details.(*ast.CheckConstraintDefinition), constraint.Name
+		if name == "" {
+			checkNumber++
+			suffix := fmt.Sprint(checkNameInfix, checkNumber)
+			name = fmt.Sprintf("%.*s%s", sqlparse.MaxIdentifierLength-len(suffix), definition.Name, suffix)
+		}
 		text, err := scalar.FormatCheck(ctx, details.Expr, columns)
 		if err = cmp.Or(err, checkQualifiers(definition, details.Expr), sqlparse.CheckIdentifier(name)); err != nil {
 			return err
 		}
 		definition.Checks = append(definition.Checks, &pb.Check{Name: name, Expression: text, IsEnforced: details.Enforced})
 	}
-	return checkDefaultOrder(ctx, definition, columns)
+	return checkColumnOrder(definition)
 }
 
-// checkDefaultOrder rejects a default that reads its own column, or a later one whose default is an expression.
-func checkDefaultOrder(ctx *sql.Context, definition *pb.Table, columns sql.Schema) error {
-	hasExpression := func(index int) bool { return strings.HasPrefix(definition.Columns[index].DefaultExpression, "(") }
+const checkNameInfix = "_chk_"
+
+// findLastCheckNumber returns the greatest number in a generated name of a CHECK constraint, or 0.
+func findLastCheckNumber(table *pb.Table) (lastNumber int) {
+	for _, check := range table.Checks {
+		if suffix, isGenerated := strings.CutPrefix(check.Name, table.Name+checkNameInfix); isGenerated {
+			number, _ := strconv.ParseInt(suffix, 10, 32)
+			lastNumber = max(lastNumber, int(number))
+		}
+	}
+	return lastNumber
+}
+
+// listReadColumns returns the distinct columns of table in a stored expression, which may be empty. It omits unknown ones.
+func listReadColumns(table *pb.Table, text string) (columnIndexes []int) {
+	if text == "" {
+		return nil
+	}
+	tree, _ := sqlparse.ParseStoredExpression(text)
+	for _, name := range sqlparse.ListColumnNames(ast.Exprs{tree}) {
+		if columnIndex := findColumn(table, name.Name.String()); columnIndex >= 0 && !slices.Contains(columnIndexes, columnIndex) {
+			columnIndexes = append(columnIndexes, columnIndex)
+		}
+	}
+	return columnIndexes
+}
+
+// findColumn returns the index of a declared column, or -1.
+func findColumn(table *pb.Table, name string) int {
+	return slices.IndexFunc(table.Columns, func(column *pb.Column) bool { return !column.IsHidden && strings.EqualFold(column.Name, name) })
+}
+
+func hasDefaultExpression(column *pb.Column) bool {
+	return strings.HasPrefix(column.DefaultExpression, "(")
+}
+
+// checkColumnOrder rejects a default or a generated column that reads a column before an INSERT has computed that.
+func checkColumnOrder(definition *pb.Table) error {
 	for columnIndex, column := range definition.Columns {
-		if !hasExpression(columnIndex) {
-			continue
-		}
-		bound, err := scalar.BindText(scalar.WithDefaultSettings(ctx), column.DefaultExpression, columns)
-		if err != nil {
-			return err
-		}
-		if transform.InspectExpr(ctx, bound, func(_ *sql.Context, node sql.Expression) bool {
-			field, isField := node.(*expression.GetField)
-			return isField && field.Index() >= columnIndex && hasExpression(field.Index())
-		}) {
-			return sql.ErrInvalidDefaultValueOrder.New(column.Name)
+		for _, readIndex := range listReadColumns(definition, cmp.Or(column.GenerationExpression, column.DefaultExpression)) {
+			switch read := definition.Columns[readIndex]; {
+			case !column.IsGenerated() && readIndex >= columnIndex && hasDefaultExpression(read):
+				return sql.ErrInvalidDefaultValueOrder.New(column.Name)
+			case !column.IsGenerated() && read.IsGenerated():
+				return sqlerror.NewNotSupported("the default of column %s, which reads the generated column %s", column.Name, read.Name)
+			case read.IsGenerated() && readIndex >= columnIndex:
+				return sqlerror.GeneratedColumnOrder.New("Generated column '%s' can refer only to generated columns defined prior to it", column.Name)
+			case column.IsGenerated() && read.IsAutoIncrement:
+				return sqlerror.GeneratedFromAutoIncrement.New("Generated column '%s' cannot refer to auto-increment column", column.Name)
+			}
 		}
 	}
 	return nil
@@ -154,6 +204,7 @@ func checkTableRoundTrip(ctx *sql.Context, planStatement Planner, definition *pb
 // of expressions, whose text differs if an earlier version stored it.
 func omitExpressionTexts(table *pb.Table) *pb.Table {
 	table = table.CloneVT()
+	table.ResetFields()
 	reduced := &pb.Table{Name: table.Name, Columns: table.Columns, PrimaryKey: table.PrimaryKey, Collation: table.Collation, Comment: table.Comment, ShardCount: table.ShardCount}
 	for _, column := range table.Columns {
 		column.DefaultExpression = fmt.Sprint(column.DefaultExpression != "")

@@ -71,6 +71,9 @@ func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schem
 	for _, row := range rows {
 		if column := columnsByName[[3]any{row[findField("table_schema")], row[findField("table_name")], row[findField("column_name")]}]; column != nil {
 			row[findField("column_default")] = scalar.DescribeDefault(ctx, column)
+			if column.Generated != nil {
+				row[findField("generation_expression")] = column.Generated.Expr.String()
+			}
 			if temporal, hasPrecision := column.Type.(interface{ Precision() int }); column.Type.Type() == sqltypes.Time {
 				row[findField("datetime_precision")] = uint32(types.MaxDatetimePrecision)
 				if hasPrecision {

@@ -107,7 +107,7 @@ func (planner *planner) bindAssignment(names *scope, changed *target, index int,
 
 func (changed *target) makeAssignment(index int, value sql.Expression) assignment {
 	made := assignment{slot: changed.columns[index].slot, value: value, isStrict: changed.isSingleRowInsert}
-	if !changed.table.GetSchema().Columns.Schema[index].Nullable {
+	if declared := changed.table.GetSchema().Columns.Schema[index]; !declared.Nullable && declared.Generated == nil {
 		made.notNullColumn = changed.columns[index]
 	}
 	return made
@@ -117,6 +117,12 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	var value sql.Expression
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
 	switch keyword, isDefault := syntax.(*ast.Default); {
+	case changed.table.GetSchema().Descriptor.Columns[index].IsGenerated():
+		if !isDefault || keyword.ColName != "" {
+			checkError(sqlerror.GeneratedValueAssigned.New("The value specified for generated column '%s' in table '%s' is not allowed.", assigned.Name, changed.table.Name()))
+		}
+		// Package sqltable computes the value.
+		return expression.NewLiteral(nil, types.Null)
 	case !isDefault || keyword.ColName != "" && !strings.EqualFold(keyword.ColName, assigned.Name):
 		if infinity := scalar.BindRestoredInfinity(planner.ctx, syntax, assigned.Type); infinity != nil {
 			return infinity

@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -62,16 +63,17 @@ var engineErrorCodes = []struct {
 }
 
 var failureCodes = map[pb.FailureKind]sqlerror.Code{
-	pb.FailureKind_FAILURE_KIND_CANCELLED:          sqlerror.Interrupted,
-	pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY:      sqlerror.DuplicateEntry,
-	pb.FailureKind_FAILURE_KIND_INDEX_EXISTS:       sqlerror.DuplicateKeyName,
-	pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND:    sqlerror.KeyNotDropped,
-	pb.FailureKind_FAILURE_KIND_TABLE_CHANGED:      sqlerror.Interrupted,
-	pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE: mysql.ERRecordFileFull,
-	pb.FailureKind_FAILURE_KIND_INVALID_ENTRY:      sqlerror.KeyTooLong,
-	pb.FailureKind_FAILURE_KIND_TOO_MANY_INDEXES:   sqlerror.TooManyKeys,
-	pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED:     mysql.ERWrongAutoKey,
-	pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE:  sqlerror.NotSupported,
+	pb.FailureKind_FAILURE_KIND_CANCELLED:           sqlerror.Interrupted,
+	pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY:       sqlerror.DuplicateEntry,
+	pb.FailureKind_FAILURE_KIND_INDEX_EXISTS:        sqlerror.DuplicateKeyName,
+	pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND:     sqlerror.KeyNotDropped,
+	pb.FailureKind_FAILURE_KIND_TABLE_CHANGED:       sqlerror.Interrupted,
+	pb.FailureKind_FAILURE_KIND_OUTDATED_DEFINITION: sqlerror.Interrupted,
+	pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE:  mysql.ERRecordFileFull,
+	pb.FailureKind_FAILURE_KIND_INVALID_ENTRY:       sqlerror.KeyTooLong,
+	pb.FailureKind_FAILURE_KIND_TOO_MANY_INDEXES:    sqlerror.TooManyKeys,
+	pb.FailureKind_FAILURE_KIND_INDEX_REQUIRED:      mysql.ERWrongAutoKey,
+	pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE:   sqlerror.NotSupported,
 }
 
 // convertError returns the MySQL error for err, or err itself if the outcome is unknown.
@@ -92,14 +94,11 @@ func convertError(ctx context.Context, err error) error {
 	if sqltable.IsRetryable(err) {
 		return sqlerror.Conflict.New("%v; try restarting transaction", err)
 	}
-	if failure, ok := errors.AsType[*pb.JobFailure](err); ok && failureCodes[failure.Kind] != 0 {
-		return failureCodes[failure.Kind].New("%s", failure.Message)
+	if failure, ok := errors.AsType[*pb.JobFailure](err); ok && (failure.ErrorCode != 0 || failureCodes[failure.Kind] != 0) {
+		return cmp.Or(sqlerror.Code(failure.ErrorCode), failureCodes[failure.Kind]).New("%s", failure.Message)
 	}
 	if tooLarge, ok := errors.AsType[*rowcodec.SizeError](err); ok {
-		if strings.HasPrefix(tooLarge.Subject, "row ") {
-			return sqlerror.RowTooLarge.New("%v", err)
-		}
-		return sqlerror.KeyTooLong.New("%v", err)
+		return tooLarge.GetCode().New("%v", err)
 	}
 	if cause, ok := errors.AsType[*mysql.SQLError](context.Cause(ctx)); ok {
 		return cause

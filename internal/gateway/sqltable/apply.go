@@ -8,7 +8,6 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
@@ -66,14 +65,11 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 				return err
 			}
 		}
-		// changeRow has charged only the row's fields.
-		addedBytes := max(editor.statement.transaction.started.GetMemoryBytes()-previousBytes, 0)
-		if err := cmp.Or(ctx.Err(), editor.memory.AddBytes(ctx, int64(addedBytes))); err != nil {
+		if err := editor.chargeWrites(ctx, previousBytes); err != nil {
 			return err
 		}
 	}
-	editor.statement.transaction.addReleasableKeys(editor.guardKeys...)
-	if err := editor.statement.lockRows(ctx, editor.guardKeys, txn.LockOptions{}); err != nil {
+	if err := editor.lockGuards(ctx); err != nil {
 		return err
 	}
 	for _, key := range editor.schema.publicKeys {
@@ -84,11 +80,28 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 			return err
 		}
 	}
+	if err := editor.runUniqueChecks(ctx, checks); err != nil || editor.schema.pending == nil {
+		return err
+	}
+	return editor.writeTarget(ctx)
+}
+
+func (editor *editor) lockGuards(ctx context.Context) error {
+	editor.statement.transaction.addReleasableKeys(editor.guardKeys...)
+	return editor.statement.lockRows(ctx, editor.guardKeys, txn.LockOptions{})
+}
+
+// chargeWrites charges the growth of the transaction from previousBytes. changeRow has charged only the row's fields.
+func (editor *editor) chargeWrites(ctx *sql.Context, previousBytes int) error {
+	addedBytes := max(editor.statement.transaction.started.GetMemoryBytes()-previousBytes, 0)
+	return cmp.Or(ctx.Err(), editor.memory.AddBytes(ctx, int64(addedBytes)))
+}
+
+func (editor *editor) runUniqueChecks(ctx context.Context, checks []uniqueCheck) error {
 	if len(checks) == 0 {
 		return nil
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentChecks)
+	group, groupContext := concurrency.NewGroup(ctx, editor.statement.transaction.cluster.Runtime, maxConcurrentChecks)
 	for _, check := range checks {
 		group.Go(func() error { return editor.checkUnique(groupContext, check) })
 	}

@@ -29,7 +29,11 @@ func (table *Table) FormatCreateTable(ctx *sql.Context, usesSnapshot bool) (stri
 		}
 		nextValue = selectValue(value > 1, fmt.Sprint(value), "")
 	}
-	started := table.session.GetStatement().transaction.started
+	transaction := table.session.GetStatement().transaction
+	started := transaction.started
+	if usesSnapshot {
+		transaction.described = table.schema.Descriptor
+	}
 	// The transaction cannot read the rows of a table that is itself newer.
 	readableTimestamp := cmp.Or(table.schema.Descriptor.ReadableTimestamp, table.schema.Descriptor.ActivationTimestamp)
 	usesSnapshot = usesSnapshot && started != nil && started.GetMinTimestamp() >= readableTimestamp
@@ -121,8 +125,11 @@ func (printer *definitionPrinter) formatColumn(descriptor *pb.Column, column *sq
 		typeText = collated.StringWithTableCollation(printer.schema.Collation)
 	}
 	// The engine escapes only the quotes in the members of an ENUM or a SET.
-	clause := sqlparse.QuoteIdentifier(descriptor.Name) + " " + sqlparse.EscapeCharacters(typeText) +
-		selectValue(descriptor.IsNullable, "", " NOT NULL") + selectValue(descriptor.IsAutoIncrement, " AUTO_INCREMENT", "")
+	clause := sqlparse.QuoteIdentifier(descriptor.Name) + " " + sqlparse.EscapeCharacters(typeText)
+	if descriptor.IsGenerated() {
+		clause += " GENERATED ALWAYS AS (" + descriptor.GenerationExpression + ") " + formatStorage(descriptor)
+	}
+	clause += selectValue(descriptor.IsNullable, "", " NOT NULL") + selectValue(descriptor.IsAutoIncrement, " AUTO_INCREMENT", "")
 	if stored := descriptor.DefaultExpression; stored != "" {
 		text, err := printer.formatDefault(stored, column)
 		// Format 2 stores DEFAULT (NOW()) without the parentheses that it needs in a column of another type.

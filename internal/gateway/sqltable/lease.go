@@ -7,6 +7,7 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // leasedTable is a table that a transaction has used.
@@ -62,6 +63,7 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 	if err := transaction.cluster.Leases.UpdateReference(ctx, &table.reference, access); err != nil {
 		return nil, err
 	}
+	previous := table.schema
 	if err := table.updateSchema(&transaction.cluster.schemas); err != nil {
 		table.reference.Release()
 		return nil, err
@@ -69,11 +71,30 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 	if table == &added {
 		transaction.tables = append(transaction.tables, added)
 	}
+	if err := transaction.followSwitch(previous, table.schema); err != nil {
+		return nil, err
+	}
 	if access.IsPinning && !access.IsRetryable {
 		// access has only a lower bound, and the statement may have taken its timestamp before this lease.
 		return table.schema, table.reference.CheckTimestamp(transaction.started.GetStartTimestamp())
 	}
 	return table.schema, nil
+}
+
+// followSwitch adapts what the transaction knows about a table to its version current. previous is nil before the first use.
+func (transaction *Transaction) followSwitch(previous, current *Schema) error {
+	table := current.Descriptor
+	if reads, hasReads := transaction.snapshotReads[table.TableId]; hasReads && previous != nil && previous.Descriptor.SwitchTimestamp != table.SwitchTimestamp {
+		reads.columnIndexes = slices.Clone(current.columnIndexes)
+		if transaction.snapshotReads[table.TableId] = reads; previous.Descriptor.KeyspaceId != table.KeyspaceId {
+			transaction.started.RecordSnapshotKeyspace(table.KeyspaceId)
+		}
+	}
+	// A dump would combine one definition with the rows of another.
+	if described := transaction.described; described.GetTableId() == table.TableId && described.SwitchTimestamp != table.SwitchTimestamp {
+		return sqlerror.DefinitionChanged.New("Table definition has changed, please retry transaction: SHOW CREATE TABLE returned another definition of %s", table.Name)
+	}
+	return nil
 }
 
 func (table *leasedTable) updateSchema(schemas *schemaCache) error {

@@ -55,6 +55,8 @@ type Schema struct {
 	allowsEqualIDs bool
 	// pastTimestamp is set if the schema serves one reference with AS OF.
 	pastTimestamp uint64
+	// pending is nil unless writes must maintain the target of a change.
+	pending *pendingChange
 }
 
 // NewSchema prepares a table version.
@@ -67,6 +69,9 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	schema.generatedColumn = slices.IndexFunc(descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
 	schema.hasRowID = slices.ContainsFunc(descriptor.Columns, (*pb.Column).GetIsHidden)
 	schema.describeColumns()
+	if schema.pending, err = newPendingChange(descriptor); err != nil {
+		return nil, err
+	}
 	schema.primaryKey = accesspath.NewPrimaryKey(codec)
 	schema.publicKeys, schema.duplicateSearchKeys = []*accesspath.Key{schema.primaryKey}, []*accesspath.Key{schema.primaryKey}
 	for _, index := range descriptor.Indexes {
@@ -117,6 +122,10 @@ func (schema *Schema) getSearchRank(key *accesspath.Key) (rank int) {
 	return rank
 }
 
+func formatStorage(generated *pb.Column) string {
+	return selectValue(generated.IsVirtual, "VIRTUAL", "STORED")
+}
+
 func parseCollation(name string) sql.CollationID {
 	if collation, err := sql.ParseCollation("", name, false); err == nil && collation != sql.Collation_Unspecified {
 		return collation
@@ -141,6 +150,10 @@ func (schema *Schema) describeColumns() {
 		}
 		if descriptor.IsAutoIncrement {
 			column.Extra = "auto_increment"
+		}
+		if descriptor.IsGenerated() {
+			column.Generated = scalar.NewStoredDefault("("+descriptor.GenerationExpression+")", column.Type)
+			column.Extra = formatStorage(descriptor) + " GENERATED"
 		}
 		if descriptor.IsHidden {
 			// The table id keeps a NATURAL JOIN from matching the row ids of two tables.

@@ -16,11 +16,13 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // Cluster is one gateway's access to the catalog and the stores. It is safe for concurrent use.
 type Cluster struct {
+	Runtime      concurrency.Runtime
 	Catalog      *catalog.Catalog
 	Leases       *catalog.LeaseManager
 	Transactions *txn.Client
@@ -41,7 +43,7 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	tables := catalog.New(concurrency.System, meta.KV, meta)
 	client := kvclient.Connect(meta).EnablePrefetch()
 	return &Cluster{
-		Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
+		Runtime: concurrency.System, Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
 		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, Gate: meta.Gate, RequireFeature: meta.RequireFeature, estimator: estimator{client: client},
 	}
 }
@@ -72,6 +74,8 @@ type Transaction struct {
 	// The first checkedKeyCount of releasableKeys belong to earlier statements.
 	releasableKeys  [][]byte
 	checkedKeyCount int
+	// described is the version of the last SHOW CREATE TABLE, or nil.
+	described *pb.Table
 	// statement is the most recent statement.
 	statement *Statement
 	// rowKeysByUniqueHash lists the rows to which a READ COMMITTED transaction has written each unique value.

@@ -96,11 +96,14 @@ func addWarning(ctx *sql.Context, ignored error) {
 }
 
 // assignFields returns a copy of before that has the assigned columns of values. If that changes the
-// row, it sets the unassigned ON UPDATE columns in the copy and in values.
+// row, it sets the unassigned ON UPDATE columns and the generated columns in the copy and in values.
 func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql.Row, assignedColumns []int) (after [][]byte, isChanged bool, err error) {
 	after = slices.Clone(before)
 	for _, index := range assignedColumns {
 		column := schema.Codec.Columns[index]
+		if column.Descriptor.IsGenerated() {
+			continue
+		}
 		if after[index] = nil; values[index] != nil {
 			if after[index], err = column.AppendField(ctx, nil, values[index]); err != nil {
 				return nil, false, err
@@ -119,7 +122,10 @@ func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql
 			return nil, false, err
 		}
 	}
-	return after, isChanged, nil
+	if isChanged {
+		err = schema.Codec.GenerateColumns(after, values)
+	}
+	return after, isChanged, err
 }
 
 // getCurrentTime evaluates ON UPDATE, which is always CURRENT_TIMESTAMP at the precision of its column.

@@ -26,6 +26,6 @@ COMMIT
 -- A syntax error leaves the transaction open, also in a statement that MySQL's grammar has.
 BEGIN
 INSERT INTO t VALUES (6)
-ALTER TABLE t ORDER BY id => error 1064
+ALTER INSTANCE RELOAD TLS => error 1064
 ROLLBACK
 SELECT id FROM t => 1 | 5

@@ -70,12 +70,17 @@ func (encoder *Encoder) GetIndexEncoder(position int) *rowcodec.IndexEncoder {
 // SplitRows yields rows in batches, each valid until the next. An expression can turn a row of a few bytes into an
 // entry of keys.MaxKeyBytes, so its entries for a whole block may not fit in memory.
 func (encoder *Encoder) SplitRows(rows *block.Rows) iter.Seq[*block.Rows] {
-	const maxBatchEntryCount = 64
 	if !slices.ContainsFunc(encoder.encoders, (*rowcodec.IndexEncoder).HasExpression) && !slices.ContainsFunc(encoder.projections, (*rowcodec.Projection).HasVirtualColumn) {
 		return slices.Values([]*block.Rows{rows})
 	}
+	return SplitRows(rows, len(encoder.encoders))
+}
+
+// SplitRows yields rows in batches that are small enough for records of any size in targetCount keyspaces.
+func SplitRows(rows *block.Rows, targetCount int) iter.Seq[*block.Rows] {
+	const maxBatchEntryCount = 64
 	return func(yield func(*block.Rows) bool) {
-		batch, rowCount := &block.Rows{Fields: make([]block.Vector, len(rows.Fields))}, max(maxBatchEntryCount/len(encoder.encoders), 1)
+		batch, rowCount := &block.Rows{Fields: make([]block.Vector, len(rows.Fields))}, max(maxBatchEntryCount/targetCount, 1)
 		for from := 0; from < rows.Len(); from += rowCount {
 			copyRange := func(destination, source *block.Vector) {
 				destination.Reset()

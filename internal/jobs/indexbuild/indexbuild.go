@@ -14,7 +14,6 @@ import (
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/jobs/schemachange"
-	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -34,11 +33,9 @@ func (kind Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 	case pb.JobStep_JOB_STEP_PUBLISH_WRITE_ONLY:
 		return publishWriteOnly(ctx, driver)
 	case pb.JobStep_JOB_STEP_CREATE_SUBTASKS:
-		return createBackfillSubtasks(ctx, driver)
+		return schemachange.StartBackfill(ctx, driver)
 	case pb.JobStep_JOB_STEP_BACKFILL:
-		return pipeline.SuperviseSubtasks(ctx, driver, func(ctx context.Context, scan *pb.Subtask, minRowCount uint64) ([]byte, uint64) {
-			return sizing.BisectKeys(ctx, driver.KV, scan.GetRemainingSpan(), minRowCount)
-		})
+		return pipeline.SuperviseTableSubtasks(ctx, driver)
 	case pb.JobStep_JOB_STEP_SEAL:
 		return sealIndexes(ctx, driver)
 	case pb.JobStep_JOB_STEP_CREATE_VALIDATION:
@@ -78,7 +75,7 @@ func (Kind) RunSubtask(ctx context.Context, task *worker.Execution) error {
 		return err
 	}
 	if task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_VALIDATE {
-		return runValidate(ctx, task, encoder)
+		return schemachange.ValidateUniqueness(ctx, task, encoder)
 	}
 	return pipeline.RunSubtask(ctx, task, pipeline.TableSource{Encoder: encoder}, indexTarget{encoder, task.KV})
 }

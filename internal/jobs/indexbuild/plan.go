@@ -85,6 +85,9 @@ func publishDeleteOnly(ctx context.Context, driver *owner.Driver, table catalog.
 }
 
 func checkNewIndexes(current catalog.Table, job *pb.Job) error {
+	if current.Change != nil || current.SwitchTimestamp != job.SwitchTimestamp {
+		return schemachange.MakeOutdatedFailure(job)
+	}
 	replaced, failure := schemachange.FindDroppedIndexes(current, job.TableName, job.ReplacedIndexes, job.Indexes)
 	if failure != nil {
 		return failure

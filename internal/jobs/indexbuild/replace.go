@@ -3,41 +3,13 @@ package indexbuild
 import (
 	"context"
 	"slices"
-	"time"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/schemachange"
-	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
-
-const (
-	olderSnapshotTimeout = 5 * time.Second
-	snapshotPollInterval = 100 * time.Millisecond
-)
-
-// waitForOlderSnapshots returns a timestamp from which on the complete indexes of a replacement may be read. It gives older
-// snapshots time to end, because one that first reads the table after the switch could use neither index.
-func waitForOlderSnapshots(ctx context.Context, driver *owner.Driver) (uint64, error) {
-	timestamp, err := driver.KV.GetTimestamp(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return timestamp, driver.RunWithWaitReason(ctx, "an open transaction is too old to read the new index", func() error {
-		for range olderSnapshotTimeout / snapshotPollInterval {
-			if hasOlder, err := txn.HasSnapshotBefore(ctx, driver.Metadata, timestamp); err != nil || !hasOlder {
-				return err
-			}
-			if err := concurrency.Sleep(ctx, driver.Runtime, snapshotPollInterval); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
 
 // publishReplacement is schemachange.PublishJob for the final record of a replacement. The same transaction
 // hides the replaced indexes from queries and queues the rest of their drop.

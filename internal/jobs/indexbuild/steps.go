@@ -23,20 +23,6 @@ func publishWriteOnly(ctx context.Context, driver *owner.Driver) error {
 	return schemachange.PublishJob(ctx, driver, table, next)
 }
 
-// createBackfillSubtasks takes the barrier timestamp, after which every transaction maintains the
-// indexes, and writes the scan and ingest subtasks.
-func createBackfillSubtasks(ctx context.Context, driver *owner.Driver) error {
-	table, err := schemachange.WaitForSingleVersion(ctx, driver)
-	if err != nil {
-		return err
-	}
-	barrierTimestamp, err := driver.KV.GetTimestamp(ctx)
-	if err != nil {
-		return err
-	}
-	return pipeline.StartTableSubtasks(ctx, driver, table.Table, barrierTimestamp)
-}
-
 func selectUniqueIndexes(job *pb.Job) []*pb.Index {
 	return slices.DeleteFunc(slices.Clone(job.Indexes), func(index *pb.Index) bool { return !index.IsUnique })
 }
@@ -107,7 +93,7 @@ func publishPublic(ctx context.Context, driver *owner.Driver) (err error) {
 	var readableTimestamp uint64
 	isReplacement := len(driver.Job.ReplacedIndexes) > 0
 	if isReplacement {
-		if readableTimestamp, err = waitForOlderSnapshots(ctx, driver); err != nil {
+		if readableTimestamp, err = schemachange.WaitForOlderSnapshots(ctx, driver); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -44,6 +45,13 @@ func StartTableSubtasks(ctx context.Context, driver *owner.Driver, table *pb.Tab
 		}
 	}
 	return startBoundedSubtasks(ctx, driver, span, shardEndKeys, barrierTimestamp)
+}
+
+// SuperviseTableSubtasks is SuperviseSubtasks for a TableSource.
+func SuperviseTableSubtasks(ctx context.Context, driver *owner.Driver) error {
+	return SuperviseSubtasks(ctx, driver, func(ctx context.Context, scan *pb.Subtask, minRowCount uint64) ([]byte, uint64) {
+		return sizing.BisectKeys(ctx, driver.KV, scan.GetRemainingSpan(), minRowCount)
+	})
 }
 
 // findNextScanSpan returns the first part of span that is below the end key of its shard, or nil.

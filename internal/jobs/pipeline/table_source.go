@@ -30,7 +30,11 @@ type RowEncoder interface {
 //
 // Each read has its own timestamp, above the barrier timestamp. Any row that changed since the
 // barrier has newer versions of its records in delta, so it does not matter which version is read.
-type TableSource struct{ Encoder RowEncoder }
+type TableSource struct {
+	Encoder RowEncoder
+	// ReadsOneSnapshot makes all reads use the barrier timestamp, which the owner must hold.
+	ReadsOneSnapshot bool
+}
 
 // ReadRows implements Source.
 func (source TableSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit uint64, run *Run) (reachedKey []byte, err error) {
@@ -42,7 +46,9 @@ func (source TableSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit 
 	if options.Span == nil {
 		return span.EndKey, nil
 	}
-	if options.Timestamp, err = task.KV.GetTimestamp(ctx); err != nil {
+	if source.ReadsOneSnapshot {
+		options.Timestamp = task.Job.BarrierTimestamp
+	} else if options.Timestamp, err = task.KV.GetTimestamp(ctx); err != nil {
 		return nil, err
 	}
 	options.Duration = task.GetTimeUntilCheckpoint()
@@ -52,7 +58,7 @@ func (source TableSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit 
 		}
 		return kvclient.ErrStopScan
 	})
-	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT {
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT && !source.ReadsOneSnapshot {
 		return reachedKey, nil
 	}
 	return reachedKey, err

@@ -127,7 +127,7 @@ func (client *Client) SubmitJob(ctx context.Context, table *pb.Table, job *pb.Jo
 // PrepareSubmission completes job and returns the etcd transaction that queues it. That fails if another job takes the id first.
 func (client *Client) PrepareSubmission(ctx context.Context, table *pb.Table, job *pb.Job) ([]metakv.Condition, []metakv.Operation, error) {
 	if table != nil {
-		job.TableId, job.TableName = table.TableId, table.Database+"."+table.Name
+		job.TableId, job.TableName, job.SwitchTimestamp = table.TableId, table.Database+"."+table.Name, table.SwitchTimestamp
 	}
 	counter, lastID, err := client.readNumber(ctx, lastJobIDKey)
 	job.Id, job.RequestId, job.Counters = lastID+1, client.runtime.Uint64(), &pb.JobCounters{}

@@ -263,7 +263,7 @@ func (job *Job) getPhase() string {
 			return "scan"
 		}
 		return "ingest"
-	case pb.JobStep_JOB_STEP_SEAL, pb.JobStep_JOB_STEP_DROP, pb.JobStep_JOB_STEP_RESTORE_INDEXES, pb.JobStep_JOB_STEP_PUBLISH_TABLES:
+	case pb.JobStep_JOB_STEP_SEAL, pb.JobStep_JOB_STEP_DROP, pb.JobStep_JOB_STEP_RESTORE_INDEXES, pb.JobStep_JOB_STEP_PUBLISH_TABLES, pb.JobStep_JOB_STEP_SWITCH:
 		return "finalize"
 	case pb.JobStep_JOB_STEP_CREATE_VALIDATION, pb.JobStep_JOB_STEP_VALIDATE:
 		if job.Record.State == pb.JobState_JOB_STATE_SUCCEEDED {

@@ -1,10 +1,11 @@
-// Package schemachange moves the indexes of a job through their schema states.
+// Package schemachange has the steps that the jobs on live tables share: schema states, the barrier and the validation of uniqueness.
 //
 // Invariant: a table version is published only once no gateway uses a version before the current one, so each
 // state overlaps only with its neighbors.
 package schemachange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -29,6 +31,25 @@ func WaitForSingleVersion(ctx context.Context, driver *owner.Driver) (catalog.Ta
 	return table, driver.RunWithChangingWaitReason(ctx, getReason, func() error {
 		return driver.Catalog.WaitForOlderLeases(ctx, table.TableId, table.Version)
 	})
+}
+
+// StartBackfill takes the barrier timestamp, after which every transaction maintains the
+// job's keyspaces, and writes the scan and ingest subtasks.
+func StartBackfill(ctx context.Context, driver *owner.Driver) error {
+	table, err := WaitForSingleVersion(ctx, driver)
+	if err = cmp.Or(err, faults.Reach(ctx, "owner.before_backfill")); err != nil {
+		return err
+	}
+	barrierTimestamp, err := driver.KV.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	return pipeline.StartTableSubtasks(ctx, driver, table.Table, barrierTimestamp)
+}
+
+// MakeOutdatedFailure ends a job whose statement was resolved against another definition of its table.
+func MakeOutdatedFailure(job *pb.Job) *pb.JobFailure {
+	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_OUTDATED_DEFINITION, "a concurrent statement changed table %s", job.TableName)
 }
 
 // PublishJob stores next in one transaction with the next version of the table, in which the job's

@@ -177,7 +177,7 @@ func (values *frequentValues) predictIndexBytes(rowCount uint64) uint64 {
 
 // appendEntriesByIndex decodes a block into rows, and adds each index's entries to its vector. It returns
 // kvclient.ErrStopScan once finishBatch reports that the vectors are full.
-func appendEntriesByIndex(ctx context.Context, encoder *entries.Encoder, getKeys func(position int) *block.Vector, rows *block.Rows, rowBlock *pb.RowBlock,
+func appendEntriesByIndex(ctx context.Context, encoder RecordEncoder, getKeys func(position int) *block.Vector, rows *block.Rows, rowBlock *pb.RowBlock,
 	finishBatch func(batch *block.Rows) (isFull bool),
 ) error {
 	if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"iter"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
@@ -45,12 +46,22 @@ type Sampler interface {
 	SampleRows(ctx context.Context, rowCount, maxBytes uint64) (*Sample, error)
 }
 
+// RecordEncoder computes the records of rows, for one target at a time.
+type RecordEncoder interface {
+	GetFieldIndexes() []uint32
+	GetIndexCount() int
+	SplitRows(rows *block.Rows) iter.Seq[*block.Rows]
+	AppendIndexEntries(position int, records *block.Vector, rows *block.Rows) error
+}
+
 // TableSampler is the Sampler for the entries of Indexes on Table.
 type TableSampler struct {
 	KV      *kvclient.Client
 	Table   *pb.Table
 	Indexes []*pb.Index
 
+	// Encoder, if set, computes the records. Indexes then supplies only the shard counts.
+	Encoder RecordEncoder
 	// size and sample are the latest results.
 	size   *kvclient.SizeEstimate
 	sample *Sample
@@ -58,6 +69,13 @@ type TableSampler struct {
 
 // SampleRows implements Sampler. It reuses its previous sample for a small rowCount.
 func (sampler *TableSampler) SampleRows(ctx context.Context, rowCount, maxBytes uint64) (*Sample, error) {
+	if sampler.Encoder == nil {
+		encoder, err := entries.NewEncoder(ctx, sampler.Table, sampler.Indexes)
+		if err != nil {
+			return nil, err
+		}
+		sampler.Encoder = encoder
+	}
 	if sampler.sample == nil || sampler.size.IsSampled {
 		rangeCount := min(max(int(rowCount/sampleRowsPerPartition*sampleRangesPerPartition), firstSampleRangeCount), maxSampleRangeCount)
 		size, err := sampler.KV.EstimateSize(ctx, keys.MakeKeyspaceSpan(sampler.Table.KeyspaceId), rangeCount)
@@ -71,7 +89,7 @@ func (sampler *TableSampler) SampleRows(ctx context.Context, rowCount, maxBytes 
 		rowCount = min(rowCount, kvclient.GetSampleCapacity(sampler.size.Parts, maxBytes)/sampler.sample.ReadBytesPerRow)
 	}
 	if sampler.sample == nil || rowCount > 2*firstSampleRowCount {
-		sample, err := sampleTable(ctx, sampler.KV, sampler.size.Parts, sampler.Table, sampler.Indexes, int(rowCount), maxBytes)
+		sample, err := sampleTable(ctx, sampler.KV, sampler.size.Parts, sampler.Encoder, int(rowCount), maxBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -136,15 +154,10 @@ func sampleCutKeys(ctx context.Context, client *kvclient.Client, size *kvclient.
 }
 
 // sampleTable receives about maxBytes of rows at a time, and stops early at twice as many bytes of keys.
-func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, table *pb.Table, indexes []*pb.Index, sampleRowCount int, maxBytes uint64,
-) (*Sample, error) {
-	encoder, err := entries.NewEncoder(ctx, table, indexes)
-	if err != nil {
-		return nil, err
-	}
+func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, encoder RecordEncoder, sampleRowCount int, maxBytes uint64) (*Sample, error) {
 	var rowKeys sortrun.Sorter
 	var rows block.Rows
-	sorters := make([]sortrun.Sorter, len(indexes))
+	sorters := make([]sortrun.Sorter, encoder.GetIndexCount())
 	getKeys := func(position int) *block.Vector { return sorters[position].GetKeys() }
 	finishBatch := func(batch *block.Rows) (isFull bool) {
 		rowKeys.Add(&batch.Keys)
@@ -156,7 +169,7 @@ func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient
 	}
 	var receivedBytes, receivedRowCount uint64
 	options := kvclient.SampleOptions{FieldIndexes: encoder.GetFieldIndexes(), RowCount: sampleRowCount, MaxBufferedBytes: maxBytes}
-	err = client.SampleRows(ctx, ranges, options, func(data []byte) error {
+	err := client.SampleRows(ctx, ranges, options, func(data []byte) error {
 		err := appendEntriesByIndex(ctx, encoder, getKeys, &rows, &pb.RowBlock{Data: data}, finishBatch)
 		receivedBytes, receivedRowCount = receivedBytes+uint64(len(data)), receivedRowCount+uint64(rows.Len())
 		return err

@@ -29,12 +29,12 @@ func (client *Client) listStores(ctx context.Context) (stores []registry.Store, 
 	return stores, err
 }
 
-// MarkAllIndexesUnverified must precede the acceptance of a loss. It first ends the running imports and bulk loads, which
+// MarkAllIndexesUnverified must precede the acceptance of a loss. It first ends the running imports, table changes and bulk loads, which
 // could publish keyspaces that have lost rows, or keep a table offline while they wait for the recovery.
 func (client *Client) MarkAllIndexesUnverified(ctx context.Context) error {
 	jobs := queue.NewClient(concurrency.System, client.Meta.KV)
-	if err := cmp.Or(jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_IMPORT), bulkload.RevokeAll(ctx, client.Meta.KV)); err != nil {
-		return fmt.Errorf("cancel the running imports: %w", err)
+	if err := cmp.Or(jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_IMPORT), jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_TABLE_CHANGE), bulkload.RevokeAll(ctx, client.Meta.KV)); err != nil {
+		return fmt.Errorf("cancel the running imports and table changes: %w", err)
 	}
 	if err := cmp.Or(jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_BACKUP), jobs.CancelKind(ctx, pb.JobKind_JOB_KIND_RESTORE)); err != nil {
 		return fmt.Errorf("cancel the running backups and restores: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	"rangefill/internal/cluster/catalog"
@@ -41,7 +42,7 @@ func (client *Client) FindKeyspaces(ctx context.Context, tableName, indexName st
 		if indexName == "" || strings.EqualFold(indexName, PrimaryIndexName) {
 			keyspaces = append(keyspaces, Keyspace{ID: table.KeyspaceId, Table: table.GetQualifiedName()})
 		}
-		for _, index := range table.Indexes {
+		for _, index := range slices.Concat(table.Indexes, table.ListNewKeys()) {
 			if (tableName == "" && indexName == "") || strings.EqualFold(indexName, index.Name) {
 				keyspaces = append(keyspaces, Keyspace{ID: index.KeyspaceId, Table: table.GetQualifiedName(), Index: index.Name})
 			}

@@ -63,6 +63,12 @@ const (
 	PassedRowCheck     Safeguard = "passed_row_check"
 	// ShardedGap: an insert into one shard of a gap validates all its shards.
 	ShardedGap Safeguard = "sharded_gap"
+	// These belong to the change of a table: the two conditions of a switch, the tombstones of a rewrite in
+	// delete_only, and the comparison of row counts after a new primary key.
+	SwitchLeaseWait   Safeguard = "switch_lease_wait"
+	SwitchPauseKey    Safeguard = "switch_pause_key"
+	RewriteDeleteOnly Safeguard = "rewrite_delete_only"
+	RewriteRowCount   Safeguard = "rewrite_row_count"
 	// These eight belong to transactions that span an index change.
 	AbandonedIndex           Safeguard = "abandoned_index"
 	LeaseRetention           Safeguard = "lease_retention"

@@ -163,6 +163,8 @@ const (
 	JobStep_JOB_STEP_VALIDATE          JobStep = 6
 	// A DROP INDEX job has found its index.
 	JobStep_JOB_STEP_DROP JobStep = 7
+	// The target of a table's change is complete and valid, and replaces the table.
+	JobStep_JOB_STEP_SWITCH JobStep = 70
 	// Workers find the record boundaries in an import's files.
 	JobStep_JOB_STEP_SURVEY JobStep = 20
 	// Workers count the rows between those boundaries, for generated values.
@@ -184,6 +186,7 @@ var (
 		5:  "JOB_STEP_CREATE_VALIDATION",
 		6:  "JOB_STEP_VALIDATE",
 		7:  "JOB_STEP_DROP",
+		70: "JOB_STEP_SWITCH",
 		20: "JOB_STEP_SURVEY",
 		21: "JOB_STEP_COUNT",
 		60: "JOB_STEP_RESTORE_INDEXES",
@@ -198,6 +201,7 @@ var (
 		"JOB_STEP_CREATE_VALIDATION":  5,
 		"JOB_STEP_VALIDATE":           6,
 		"JOB_STEP_DROP":               7,
+		"JOB_STEP_SWITCH":             70,
 		"JOB_STEP_SURVEY":             20,
 		"JOB_STEP_COUNT":              21,
 		"JOB_STEP_RESTORE_INDEXES":    60,
@@ -904,8 +908,10 @@ type Job struct {
 	SwitchTimestamp uint64 `protobuf:"varint,71,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
 	// From this timestamp on, no transaction adds a row that violates the table's change.
 	ValidationTimestamp uint64 `protobuf:"varint,72,opt,name=validation_timestamp,json=validationTimestamp,proto3" json:"validation_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The oldest snapshot that may read the target of that change.
+	ReadableTimestamp uint64 `protobuf:"varint,73,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1193,6 +1199,13 @@ func (x *Job) GetSwitchTimestamp() uint64 {
 func (x *Job) GetValidationTimestamp() uint64 {
 	if x != nil {
 		return x.ValidationTimestamp
+	}
+	return 0
+}
+
+func (x *Job) GetReadableTimestamp() uint64 {
+	if x != nil {
+		return x.ReadableTimestamp
 	}
 	return 0
 }
@@ -1750,7 +1763,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xb6\f\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xe5\f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1791,7 +1804,8 @@ const file_job_proto_rawDesc = "" +
 	"\x10replaced_indexes\x18( \x03(\v2\x10.rangefill.IndexR\x0freplacedIndexes\x12\x1e\n" +
 	"\vdrop_job_id\x18) \x01(\x04R\tdropJobId\x12)\n" +
 	"\x10switch_timestamp\x18G \x01(\x04R\x0fswitchTimestamp\x121\n" +
-	"\x14validation_timestamp\x18H \x01(\x04R\x13validationTimestampB\t\n" +
+	"\x14validation_timestamp\x18H \x01(\x04R\x13validationTimestamp\x12-\n" +
+	"\x12readable_timestamp\x18I \x01(\x04R\x11readableTimestampB\t\n" +
 	"\adetails\"\xba\a\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
@@ -1856,7 +1870,7 @@ const file_job_proto_rawDesc = "" +
 	"\x10JOB_STATE_PAUSED\x10\x02\x12\x1a\n" +
 	"\x16JOB_STATE_ROLLING_BACK\x10\x03\x12\x19\n" +
 	"\x15JOB_STATE_ROLLED_BACK\x10\x04\x12\x17\n" +
-	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xb3\x02\n" +
+	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xc8\x02\n" +
 	"\aJobStep\x12\x11\n" +
 	"\rJOB_STEP_PLAN\x10\x00\x12\x1f\n" +
 	"\x1bJOB_STEP_PUBLISH_WRITE_ONLY\x10\x01\x12\x1c\n" +
@@ -1866,6 +1880,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1aJOB_STEP_CREATE_VALIDATION\x10\x05\x12\x15\n" +
 	"\x11JOB_STEP_VALIDATE\x10\x06\x12\x11\n" +
 	"\rJOB_STEP_DROP\x10\a\x12\x13\n" +
+	"\x0fJOB_STEP_SWITCH\x10F\x12\x13\n" +
 	"\x0fJOB_STEP_SURVEY\x10\x14\x12\x12\n" +
 	"\x0eJOB_STEP_COUNT\x10\x15\x12\x1c\n" +
 	"\x18JOB_STEP_RESTORE_INDEXES\x10<\x12\x1b\n" +

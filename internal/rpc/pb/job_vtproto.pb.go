@@ -177,6 +177,7 @@ func (m *Job) CloneVT() *Job {
 	r.DropJobId = m.DropJobId
 	r.SwitchTimestamp = m.SwitchTimestamp
 	r.ValidationTimestamp = m.ValidationTimestamp
+	r.ReadableTimestamp = m.ReadableTimestamp
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*Index, len(rhs))
 		for k, v := range rhs {
@@ -746,6 +747,9 @@ func (this *Job) EqualVT(that *Job) bool {
 		return false
 	}
 	if this.ValidationTimestamp != that.ValidationTimestamp {
+		return false
+	}
+	if this.ReadableTimestamp != that.ReadableTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1561,6 +1565,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ReadableTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadableTimestamp))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ValidationTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidationTimestamp))
@@ -2617,6 +2628,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.ValidationTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValidationTimestamp))
+	}
+	if m.ReadableTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadableTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4783,6 +4797,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ValidationTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadableTimestamp", wireType)
+			}
+			m.ReadableTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadableTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -85,3 +85,22 @@ func (table *Table) ResetFields() {
 
 // IsGenerated reports whether the column is computed from others.
 func (column *Column) IsGenerated() bool { return column.GenerationExpression != "" }
+
+// IsRewriting reports whether the table has a change that fills a new keyspace of rows.
+func (table *Table) IsRewriting() bool {
+	return table.Change != nil && table.Change.Target.KeyspaceId != table.KeyspaceId
+}
+
+// ListNewIndexes returns the indexes that the change builds. change may be nil.
+func (change *TableChange) ListNewIndexes() []*Index {
+	return slices.DeleteFunc(slices.Clone(change.GetTarget().GetIndexes()), func(index *Index) bool { return index.State == IndexState_INDEX_STATE_PUBLIC })
+}
+
+// ListNewKeys returns the keys that the table's change fills, if it has one. In a rewrite, the first is the primary key.
+func (table *Table) ListNewKeys() []*Index {
+	if !table.IsRewriting() {
+		return table.Change.ListNewIndexes()
+	}
+	target := table.Change.Target
+	return append([]*Index{{Name: "PRIMARY", KeyspaceId: target.KeyspaceId, ShardCount: target.ShardCount}}, table.Change.ListNewIndexes()...)
+}

@@ -807,7 +807,7 @@ type Table struct {
 	IsVerificationTracked bool `protobuf:"varint,31,opt,name=is_verification_tracked,json=isVerificationTracked,proto3" json:"is_verification_tracked,omitempty"`
 	// The number of field indexes that have been assigned. If 0, column i has field i.
 	FieldCount uint32 `protobuf:"varint,50,opt,name=field_count,json=fieldCount,proto3" json:"field_count,omitempty"`
-	// The activation of the last version that a switch published. No transaction used an earlier version after it.
+	// Taken by the last switch of the definition. No transaction has committed under an earlier definition after it.
 	SwitchTimestamp uint64 `protobuf:"varint,51,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
 	// A switch is about to replace this version, so gateways delay their leases on it.
 	IsPaused bool `protobuf:"varint,52,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
@@ -1130,8 +1130,10 @@ type ColumnOrigin struct {
 	ColumnIndex int32 `protobuf:"zigzag32,1,opt,name=column_index,json=columnIndex,proto3" json:"column_index,omitempty"`
 	// A new column has its default_expression if this is set, and otherwise its missing_value.
 	IsComputedDefault bool `protobuf:"varint,2,opt,name=is_computed_default,json=isComputedDefault,proto3" json:"is_computed_default,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sql_mode forbids the implicit default of a new column, so the table must have no row.
+	LacksValue    bool `protobuf:"varint,3,opt,name=lacks_value,json=lacksValue,proto3" json:"lacks_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ColumnOrigin) Reset() {
@@ -1174,6 +1176,13 @@ func (x *ColumnOrigin) GetColumnIndex() int32 {
 func (x *ColumnOrigin) GetIsComputedDefault() bool {
 	if x != nil {
 		return x.IsComputedDefault
+	}
+	return false
+}
+
+func (x *ColumnOrigin) GetLacksValue() bool {
+	if x != nil {
+		return x.LacksValue
 	}
 	return false
 }
@@ -1337,10 +1346,12 @@ const file_schema_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x15\n" +
 	"\x06job_id\x18\x04 \x01(\x04R\x05jobId\x12\x1f\n" +
 	"\vsource_hash\x18\x05 \x01(\x06R\n" +
-	"sourceHash\"a\n" +
+	"sourceHash\"\x82\x01\n" +
 	"\fColumnOrigin\x12!\n" +
 	"\fcolumn_index\x18\x01 \x01(\x11R\vcolumnIndex\x12.\n" +
-	"\x13is_computed_default\x18\x02 \x01(\bR\x11isComputedDefault\"<\n" +
+	"\x13is_computed_default\x18\x02 \x01(\bR\x11isComputedDefault\x12\x1f\n" +
+	"\vlacks_value\x18\x03 \x01(\bR\n" +
+	"lacksValue\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +

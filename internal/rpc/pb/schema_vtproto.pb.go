@@ -284,6 +284,7 @@ func (m *ColumnOrigin) CloneVT() *ColumnOrigin {
 	r := new(ColumnOrigin)
 	r.ColumnIndex = m.ColumnIndex
 	r.IsComputedDefault = m.IsComputedDefault
+	r.LacksValue = m.LacksValue
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -788,6 +789,9 @@ func (this *ColumnOrigin) EqualVT(that *ColumnOrigin) bool {
 		return false
 	}
 	if this.IsComputedDefault != that.IsComputedDefault {
+		return false
+	}
+	if this.LacksValue != that.LacksValue {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1709,6 +1713,16 @@ func (m *ColumnOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksValue {
+		i--
+		if m.LacksValue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsComputedDefault {
 		i--
 		if m.IsComputedDefault {
@@ -2130,6 +2144,9 @@ func (m *ColumnOrigin) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ColumnIndex))
 	}
 	if m.IsComputedDefault {
+		n += 2
+	}
+	if m.LacksValue {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4460,6 +4477,26 @@ func (m *ColumnOrigin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComputedDefault = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

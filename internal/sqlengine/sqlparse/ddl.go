@@ -68,8 +68,6 @@ func checkColumnType(name string, columnType *ast.ColumnType) error {
 	typeName := strings.ToLower(columnType.Type)
 	isFloat := strings.HasPrefix(typeName, "double") || typeName == "float" || typeName == "real"
 	switch {
-	case columnType.GeneratedExpr != nil:
-		return sqlerror.NewNotSupported("generated columns (column %s); use an index on an expression", name)
 	case columnType.ForeignKeyDef != nil:
 		return sqlerror.NewNotSupported("foreign keys (column %s)", name)
 	case bool(columnType.Zerofill):
@@ -84,14 +82,19 @@ func checkColumnType(name string, columnType *ast.ColumnType) error {
 
 // checkAlterTable removes the optionCount placeholder clauses that rewriteSource left. The parser
 // returns the same empty clause for everything that it drops.
-func checkAlterTable(alter *ast.AlterTable, optionCount int) error {
+func checkAlterTable(statement *Statement, alter *ast.AlterTable, optionCount int) error {
 	clauseCount := len(alter.Statements)
 	alter.Statements = slices.DeleteFunc(alter.Statements, func(clause *ast.DDL) bool {
 		return reflect.DeepEqual(clause, &ast.DDL{Action: clause.Action, Auth: clause.Auth, Table: clause.Table})
 	})
+	if slices.ContainsFunc(alter.Statements, func(clause *ast.DDL) bool { return len(clause.ToTables) > 0 }) {
+		return sqlerror.NewNotSupported("RENAME TO together with another clause; use separate statements")
+	}
 	if len(alter.PartitionSpecs) > 0 || clauseCount-len(alter.Statements) != optionCount ||
-		slices.ContainsFunc(alter.Statements, func(clause *ast.DDL) bool { return clause.IndexSpec == nil }) {
-		return sqlerror.NewNotSupported("this ALTER TABLE clause; it supports ADD INDEX, DROP INDEX, RENAME INDEX and ALTER INDEX")
+		slices.ContainsFunc(alter.Statements, func(clause *ast.DDL) bool {
+			return clause.IndexSpec == nil && (clause.DefaultSpec == nil || statement.Alteration.Definitions == nil)
+		}) {
+		return sqlerror.NewNotSupported("%.200s", statement.Text)
 	}
 	return nil
 }

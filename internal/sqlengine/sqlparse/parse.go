@@ -37,11 +37,12 @@ type Statement struct {
 	LimitParameters []string
 	// VisibilityChanges are the ALTER INDEX clauses of an ALTER TABLE, which Tree lacks.
 	VisibilityChanges []VisibilityChange
+	Alteration        Alteration
 	// UnlocksAccount is set for ALTER USER ... ACCOUNT UNLOCK, whose clause Tree lacks.
 	UnlocksAccount bool
 	// These are AND CHAIN and RELEASE of a COMMIT or ROLLBACK, which Tree lacks.
 	ChainsTransaction, ReleasesConnection bool
-	// Partitioning is nil unless a CREATE TABLE has that clause, which Text and Tree lack.
+	// Partitioning is nil unless a CREATE TABLE or an ALTER TABLE has that clause, which Text and Tree lack.
 	Partitioning  *Partitioning
 	isForwardable bool
 	// spellingSource is nil unless rewriteFunctionSpellings has edited it to produce Text.
@@ -69,7 +70,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	}
 	source, remainder := scanFirstStatement(text, options)
 	statement = &Statement{ParserOptions: options, IsDumpQuery: strings.HasPrefix(text, "SELECT /*!40001 SQL_NO_CACHE */")}
-	optionCount, err := rewriteSource(source, statement)
+	optionCount, err := rewriteSource(ctx, source, statement)
 	if statement.Text = strings.TrimSpace(source.applyEdits()); err == nil && len(source.edits) > 0 {
 		err = checkComplexity(ctx, statement.Text, options)
 	} else if err == nil {
@@ -99,7 +100,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 			statement.Tree = &ast.DDL{Action: ast.RenameStr, FromTables: ast.TableNames{tree.Table}, ToTables: tree.Statements[0].ToTables}
 			break
 		}
-		err = checkAlterTable(tree, optionCount)
+		err = checkAlterTable(statement, tree, optionCount)
 	case *ast.Explain:
 		if tree.ExplainFormat != "" && !strings.EqualFold(tree.ExplainFormat, ast.TreeStr) {
 			return nil, "", sqlerror.NewNotSupported("EXPLAIN FORMAT=%s", tree.ExplainFormat)

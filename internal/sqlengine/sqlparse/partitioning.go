@@ -12,10 +12,10 @@ type Partitioning struct {
 	PartitionCount uint64
 }
 
-var errUnsupportedPartitioning = sqlerror.NewNotSupported("this PARTITION BY; only CREATE TABLE may end with PARTITION BY KEY () PARTITIONS n")
+var errUnsupportedPartitioning = sqlerror.NewNotSupported("this PARTITION BY; a statement may only end with PARTITION BY KEY () PARTITIONS n")
 
 // extractPartitioning removes the supported form of the clause, in which the parser requires a column, from the end of a
-// CREATE TABLE. It leaves any other form to checkDroppedSyntax.
+// statement. It leaves any other form to checkDroppedSyntax.
 func extractPartitioning(source *source) *Partitioning {
 	for _, first := range source.listOuterTokens(0) {
 		if !source.matchesAt(first, "PARTITION", "BY", "KEY", "(") {

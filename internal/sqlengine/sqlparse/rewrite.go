@@ -1,6 +1,7 @@
 package sqlparse
 
 import (
+	"context"
 	"strings"
 
 	"rangefill/internal/sqlengine/sqlerror"
@@ -17,7 +18,7 @@ const acceptedOption = " ALGORITHM=DEFAULT "
 
 // rewriteSource replaces MySQL syntax that the parser lacks or drops. It returns the number of
 // acceptedOption clauses that it has left in the text.
-func rewriteSource(source *source, statement *Statement) (optionCount int, err error) {
+func rewriteSource(ctx context.Context, source *source, statement *Statement) (optionCount int, err error) {
 	const routines = "TRIGGER|PROCEDURE|FUNCTION|EVENT"
 	switch {
 	case statement.ParserOptions.PipesAsConcat && source.hasOperator("^") && source.hasOperator("||"):
@@ -38,14 +39,18 @@ func rewriteSource(source *source, statement *Statement) (optionCount int, err e
 		if statement.ChainsTransaction && statement.ReleasesConnection {
 			return 0, sqlerror.Syntax.New("syntax error: RELEASE after AND CHAIN")
 		}
-	case source.matchesAt(0, "ALTER", "TABLE") && source.countMatches("PARTITION", "BY") > 0:
-		return 0, errUnsupportedPartitioning
-	case source.matchesAt(0, "ALTER", "TABLE"), source.matchesAt(0, "CREATE|DROP", "INDEX"), source.matchesAt(0, "CREATE", "UNIQUE|FULLTEXT|SPATIAL", "INDEX"):
+	case source.matchesAt(0, "ALTER", "TABLE"):
+		if optionCount, err = extractAlteration(ctx, source, statement); err != nil {
+			return 0, err
+		}
+		fallthrough
+	case source.matchesAt(0, "CREATE|DROP", "INDEX"), source.matchesAt(0, "CREATE", "UNIQUE|FULLTEXT|SPATIAL", "INDEX"):
 		wrapKeyExpressions(source, 1)
 		if err := rewriteQuerySyntax(source); err != nil {
 			return 0, err
 		}
-		return rewriteIndexOptions(source, statement)
+		indexOptionCount, err := rewriteIndexOptions(source, statement)
+		return optionCount + indexOptionCount, err
 	case source.matchesAt(0, "ALTER", "USER") && source.matchesAt(len(source.tokens)-2, "ACCOUNT", "UNLOCK"):
 		if source.countMatches("IDENTIFIED|WITH|,") > 0 {
 			return 0, sqlerror.NewNotSupported("ACCOUNT UNLOCK with other clauses or several accounts; use separate statements")
@@ -89,13 +94,18 @@ func rewriteIndexOptions(source *source, statement *Statement) (optionCount int,
 		replacement = acceptedOption
 	}
 	for _, index := range source.listOuterTokens(0) {
+		if replacement != "" && !source.isClauseStart(index) {
+			continue
+		}
 		last := index + 1
 		if source.getToken(last) == "=" {
 			last++
 		}
 		switch isOption := source.matchesAt(index, "ALGORITHM|LOCK"); {
+		case source.matchesAt(index, "ALGORITHM") && source.matchesAt(last, "INSTANT|INPLACE|COPY") && statement.Alteration.Definitions != nil:
+			statement.Alteration.Algorithm = strings.ToUpper(source.getToken(last))
 		case isOption && source.matchesAt(last, "INSTANT|COPY|NOCOPY|SHARED|EXCLUSIVE"):
-			return 0, sqlerror.NewNotSupported("%s=%s; every index is built online", source.getToken(index), source.getToken(last))
+			return 0, sqlerror.NewNotSupported("%s=%s; the change runs online", source.getToken(index), source.getToken(last))
 		case isOption && source.matchesAt(last, "DEFAULT|INPLACE|NONE"):
 		case source.matchesAt(index, "ALTER", "INDEX") && source.matchesAt(index+3, "VISIBLE|INVISIBLE"):
 			last, statement.VisibilityChanges = index+3, append(statement.VisibilityChanges, VisibilityChange{source.getName(index + 2), source.matchesAt(index+3, "INVISIBLE")})

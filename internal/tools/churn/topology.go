@@ -71,7 +71,7 @@ func (topology *topology) refreshState(ctx context.Context) {
 	var keyspaces []*keyspace
 	for _, table := range tables {
 		keyspaces = append(keyspaces, topology.listKeyspace(ctx, table.KeyspaceId, false, previous[table.KeyspaceId]))
-		for _, index := range table.Indexes {
+		for _, index := range slices.Concat(table.Indexes, table.ListNewKeys()) {
 			keyspaces = append(keyspaces, topology.listKeyspace(ctx, index.KeyspaceId, true, previous[index.KeyspaceId]))
 		}
 	}

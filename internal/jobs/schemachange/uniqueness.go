@@ -1,4 +1,4 @@
-package indexbuild
+package schemachange
 
 import (
 	"bytes"
@@ -14,11 +14,11 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// runValidate searches the subtask's span of a unique index for adjacent entries with equal columns.
+// ValidateUniqueness searches the subtask's span of a unique index for adjacent entries with equal columns.
 //
 // No transaction can add a duplicate any more, so a duplicate that remains exists at every
 // timestamp from now on. Each checkpoint therefore reads at its own timestamp.
-func runValidate(ctx context.Context, task *worker.Execution, encoder *entries.Encoder) error {
+func ValidateUniqueness(ctx context.Context, task *worker.Execution, encoder *entries.Encoder) error {
 	for {
 		if err := faults.Reach(ctx, "worker.validate.before_read"); err != nil {
 			return err

@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// A switch publishes a version that never overlaps with its predecessor, so the two may differ in any way.
+// journal/table-changes.md has the safety argument.
+const (
+	// pausePrefix has a key for each paused version on which no lease has been granted.
+	pausePrefix = "lease-pauses/"
+	// pauseDuration limits how long a switch delays a statement. Safety does not depend on it.
+	pauseDuration = 750 * time.Millisecond
+	// switchRetryDelay limits the share of the time in which a table with long transactions is paused.
+	switchRetryDelay = 3 * time.Second
+)
+
+// PrepareSwitch publishes current again. Once the older leases have ended, the switch has to wait
+// neither for a transaction that is open now, nor for a gateway that has failed.
+func (catalog *Catalog) PrepareSwitch(ctx context.Context, current Table) (Table, error) {
+	return catalog.republishTable(ctx, current, false, change{})
+}
+
+func (catalog *Catalog) republishTable(ctx context.Context, current Table, isPaused bool, pending change) (Table, error) {
+	if current.IsOffline {
+		return Table{}, fmt.Errorf("%w: %s is offline", ErrConflict, current.GetQualifiedName())
+	}
+	next := current.CloneVT()
+	next.IsPaused, pending.precedesSwitch = isPaused, true
+	published, err := catalog.publishVersion(ctx, current, next, pending)
+	if errors.Is(err, txn.ErrOutcomeUnknown) {
+		// Either outcome leaves the definition as it was.
+		err = fmt.Errorf("%w: %s", ErrConflict, err.Error())
+	}
+	return published, err
+}
+
+// pauseTable returns the paused successor of prepared once no older lease is valid. It adds the conditions under which that has never been leased.
+func (catalog *Catalog) pauseTable(ctx context.Context, pending *change, prepared Table) (Table, error) {
+	pauseKey := makeIDKey(pausePrefix, prepared.TableId)
+	paused, err := catalog.republishTable(ctx, prepared, true, change{conditions: slices.Clone(pending.conditions), operations: []metakv.Operation{metakv.Put(pauseKey, nil)}})
+	if err != nil {
+		return Table{}, err
+	}
+	pending.conditions, pending.operations = append(pending.conditions, paused.RequireCurrent()), append(pending.operations, metakv.Delete(pauseKey))
+	if !faults.IsDisabled(faults.SwitchPauseKey) {
+		pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(pauseKey, paused.Revision))
+	}
+	if !faults.IsDisabled(faults.SwitchLeaseWait) {
+		err = catalog.WaitForOlderLeases(ctx, paused.TableId, paused.Version)
+	}
+	return paused, cmp.Or(err, faults.Reach(ctx, "catalog.while_paused"))
+}
+
+// commitSwitch is commitVersion after pauseTable.
+func (catalog *Catalog) commitSwitch(ctx context.Context, paused Table, next *pb.Table, pending change) (Table, error) {
+	next.Version, next.IsPaused = paused.Version+1, false
+	published, err := catalog.commitVersion(ctx, paused.Table, next, pending)
+	if isUnappliedConflict(err) {
+		_ = concurrency.Sleep(ctx, catalog.runtime, switchRetryDelay)
+	}
+	return published, err
+}
+
+// SwitchTable replaces the result of PrepareSwitch with the target of a change.
+// It fails with ErrConflict if the table has another version, or if a transaction has outlasted the pause.
+func (catalog *Catalog) SwitchTable(ctx context.Context, prepared Table, tableSwitch Switch) (Table, error) {
+	pending := change{conditions: slices.Clone(tableSwitch.Conditions), operations: slices.Clone(tableSwitch.Operations)}
+	paused, err := catalog.pauseTable(ctx, &pending, prepared)
+	if err != nil {
+		return Table{}, err
+	}
+	next := tableSwitch.makeVersion(paused.Table)
+	if next.SwitchTimestamp, err = catalog.cluster.GetTimestamp(ctx); err == nil {
+		err = catalog.addCounterChanges(ctx, &pending, paused.Table, next)
+	}
+	if err != nil {
+		return Table{}, err
+	}
+	return catalog.commitSwitch(ctx, paused, next, pending)
+}
+
+// Switch is the last step of a table's change.
+type Switch struct {
+	Change *pb.TableChange
+	// MinRowTimestamp and MinIndexTimestamp are the oldest snapshots that may read the target's rows and its new indexes.
+	MinRowTimestamp, MinIndexTimestamp uint64
+	// Conditions and Operations belong to the transaction that publishes the target.
+	Conditions []metakv.Condition
+	Operations []metakv.Operation
+}
+
+// makeVersion returns the target with all of current that HashDefinition omits.
+func (tableSwitch Switch) makeVersion(current *pb.Table) *pb.Table {
+	next := copyVersionState(tableSwitch.Change.Target, current)
+	next.ReadableTimestamp = tableSwitch.MinRowTimestamp
+	for _, index := range next.Indexes {
+		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
+			index.State, index.PublicTimestamp = pb.IndexState_INDEX_STATE_PUBLIC, tableSwitch.MinIndexTimestamp
+		}
+	}
+	return next
+}
+
+// copyVersionState returns definition without a change, and with the fields of source that may change during one.
+func copyVersionState(definition, source *pb.Table) *pb.Table {
+	copied := copyLockState(definition, source)
+	copied.Change, copied.Database, copied.Name, copied.RetentionSeconds = nil, source.Database, source.Name, source.RetentionSeconds
+	copied.UnverifiedIndexes, copied.IsVerificationTracked = slices.Clone(source.UnverifiedIndexes), source.IsVerificationTracked
+	for _, index := range copied.Indexes {
+		index.VerifiedTimestamp = 0
+		if position := slices.IndexFunc(source.Indexes, index.HasSameKeyspace); position >= 0 {
+			index.VerifiedTimestamp = source.Indexes[position].VerifiedTimestamp
+		}
+	}
+	return copied
+}
+
+// HashDefinition returns a value that stays the same while the target of a change of the table stays valid.
+func (table Table) HashDefinition() uint64 {
+	encoded, _ := copyVersionState(table.Table, &pb.Table{}).MarshalVT() // A Table always encodes.
+	return xxh3.Hash(encoded)
+}
+
+// waitForSwitch delays a lease on a paused version. It reports whether the version may have been replaced meanwhile.
+func (manager *LeaseManager) waitForSwitch(ctx context.Context, table Table) (isReplaced bool, err error) {
+	if !table.IsPaused {
+		return false, nil
+	}
+	timestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
+	remaining := pauseDuration - keys.GetWallTime(timestamp).Sub(keys.GetWallTime(table.ActivationTimestamp))
+	if err != nil || remaining <= 0 {
+		return false, err
+	}
+	manager.catalog.waitForChange(ctx, makeIDKey(tablePrefix, table.TableId), table.Revision, remaining)
+	// The oracle's clock may stand still, so only a new version repeats the wait.
+	entry, err := manager.catalog.store.Get(ctx, makeIDKey(tablePrefix, table.TableId))
+	return entry.ModRevision != table.Revision, err
+}

@@ -1,0 +1,223 @@
+package tablechange
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/encoding/segment"
+	"rangefill/internal/jobs/entries"
+	"rangefill/internal/jobs/pipeline"
+	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/rpc/pb"
+)
+
+// The record of a row is its key, its tuple and the key's length. That of an index entry is the entry.
+const keyLengthBytes = 2
+
+func splitRowRecord(record []byte) (key, tuple []byte) {
+	tupleEnd := len(record) - keyLengthBytes
+	keyLength := binary.BigEndian.Uint16(record[tupleEnd:])
+	return record[:keyLength], record[keyLength:tupleEnd]
+}
+
+// recordEncoder implements pipeline.RowEncoder and sizing.RecordEncoder for the keys of pb.Table.ListNewKeys.
+type recordEncoder struct {
+	*rowcodec.BlockConverter
+	// rowCodec is nil unless the rows are rewritten.
+	rowCodec *rowcodec.Table
+	indexes  []*rowcodec.IndexEncoder
+
+	// columns and view.Keys describe the current rows in the target.
+	columns       []*block.Vector
+	view          block.Rows
+	rowKeys       block.Vector
+	fields        [][]byte
+	record        []byte
+	unusedRecords block.Vector
+}
+
+func newRecordEncoder(ctx context.Context, conversion *rowcodec.Conversion) *recordEncoder {
+	encoder := &recordEncoder{BlockConverter: conversion.NewBlockConverter(), fields: make([][]byte, len(conversion.Target.Columns))}
+	if conversion.Source.Descriptor.IsRewriting() {
+		encoder.rowCodec = conversion.Target
+	}
+	for _, index := range conversion.NewIndexes {
+		encoder.indexes = append(encoder.indexes, index.WithMemoryLimit(ctx))
+	}
+	return encoder
+}
+
+func (encoder *recordEncoder) GetIndexCount() int {
+	if encoder.rowCodec != nil {
+		return 1 + len(encoder.indexes)
+	}
+	return len(encoder.indexes)
+}
+
+func (encoder *recordEncoder) SplitRows(rows *block.Rows) iter.Seq[*block.Rows] {
+	return splitRows(encoder.BlockConverter, rows, encoder.GetIndexCount())
+}
+
+// splitRows yields no empty batch.
+func splitRows(converter *rowcodec.BlockConverter, rows *block.Rows, targetCount int) iter.Seq[*block.Rows] {
+	if rows.Len() == 0 || converter.MayGrowRows() {
+		return entries.SplitRows(rows, targetCount)
+	}
+	return slices.Values([]*block.Rows{rows})
+}
+
+func (encoder *recordEncoder) AppendEntries(records *block.Vector, rows *block.Rows) error {
+	return makeRowFailure(encoder.appendRecords(rows, records, records, encoder.indexes))
+}
+
+func (encoder *recordEncoder) AppendIndexEntries(position int, records *block.Vector, rows *block.Rows) error {
+	if position -= encoder.GetIndexCount() - len(encoder.indexes); position < 0 {
+		return encoder.appendRecords(rows, records, nil, nil)
+	}
+	encoder.unusedRecords.Reset()
+	return encoder.appendRecords(rows, &encoder.unusedRecords, records, encoder.indexes[position:position+1])
+}
+
+func (encoder *recordEncoder) appendRecords(rows *block.Rows, rowRecords, entryRecords *block.Vector, indexes []*rowcodec.IndexEncoder) (err error) {
+	if encoder.columns, err = encoder.ConvertRows(rows); err != nil {
+		return err
+	}
+	if encoder.view.Keys = rows.Keys; encoder.rowCodec != nil {
+		if err := encoder.appendRowRecords(rowRecords, rows.Len()); err != nil {
+			return err
+		}
+		encoder.view.Keys = encoder.rowKeys
+	}
+	for _, index := range indexes {
+		encoder.view.Fields = encoder.view.Fields[:0]
+		for _, columnIndex := range index.GetColumnIndexes() {
+			encoder.view.Fields = append(encoder.view.Fields, *encoder.columns[columnIndex])
+		}
+		if err := index.AppendEntries(entryRecords, &encoder.view); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendRowRecords also fills rowKeys.
+func (encoder *recordEncoder) appendRowRecords(records *block.Vector, rowCount int) error {
+	encoder.rowKeys.Reset()
+	for row := range rowCount {
+		for columnIndex, values := range encoder.columns {
+			encoder.fields[columnIndex] = values.At(row)
+		}
+		rowKey, err := encoder.rowCodec.AppendRowKey(encoder.record[:0], encoder.fields)
+		if err != nil {
+			return err
+		}
+		if encoder.record, err = encoder.rowCodec.AppendTuple(rowKey, encoder.fields); err != nil {
+			return err
+		}
+		encoder.record = binary.BigEndian.AppendUint16(encoder.record, uint16(len(rowKey)))
+		encoder.rowKeys.Append(rowKey)
+		records.Append(encoder.record)
+	}
+	return nil
+}
+
+// recordTarget implements pipeline.Target.
+type recordTarget struct {
+	conversion *rowcodec.Conversion
+	fields     [][]byte
+}
+
+func (target *recordTarget) isRow(record []byte) bool {
+	return keys.GetKeyspaceID(record) == target.conversion.Target.Descriptor.KeyspaceId
+}
+
+func (target *recordTarget) GetKey(record []byte) []byte {
+	if target.isRow(record) {
+		record, _ = splitRowRecord(record)
+	}
+	return record
+}
+
+func (target *recordTarget) WriteRecords(writer *segment.Writer, sorted *block.Vector) (err error) {
+	if sorted.Len() == 0 || !target.isRow(sorted.At(0)) {
+		return writer.AddKeys(sorted)
+	}
+	for position := 0; position < sorted.Len() && err == nil; position++ {
+		key, tuple := splitRowRecord(sorted.At(position))
+		if target.fields, err = keys.SplitTuple(target.fields[:0], tuple); err == nil {
+			err = writer.Add(key, target.fields)
+		}
+	}
+	return err
+}
+
+func (target *recordTarget) NewChecker() pipeline.Checker {
+	return &rowKeyChecker{target: target, isNeeded: target.conversion.MayMergeRows()}
+}
+
+// rowKeyChecker implements pipeline.Checker. It finds two rows of one snapshot with the same new primary key.
+type rowKeyChecker struct {
+	target      *recordTarget
+	isNeeded    bool
+	previousKey []byte
+	failure     error
+}
+
+func (checker *rowKeyChecker) AddRecords(sorted *block.Vector) {
+	for position := 0; position < sorted.Len() && checker.isNeeded && checker.failure == nil; position++ {
+		key := checker.target.GetKey(sorted.At(position))
+		if bytes.Equal(key, checker.previousKey) {
+			checker.failure = checker.describeDuplicate(sorted.At(position))
+		}
+		checker.previousKey = append(checker.previousKey[:0], key...)
+	}
+}
+
+func (checker *rowKeyChecker) CheckRecords(context.Context) error { return checker.failure }
+
+func (checker *rowKeyChecker) describeDuplicate(record []byte) (err error) {
+	codec := checker.target.conversion.Target
+	fields := make([][]byte, len(codec.Columns))
+	if checker.target.isRow(record) {
+		_, tuple := splitRowRecord(record)
+		fields, err = codec.SplitTuple(fields, tuple)
+	}
+	for _, index := range checker.target.conversion.NewIndexes {
+		if index.Descriptor.KeyspaceId == keys.GetKeyspaceID(record) {
+			err = index.DecodeEntry(fields, record)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", worker.ErrDefect, err)
+	}
+	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY, "%s", rowcodec.FormatDuplicate(codec.FormatPrimaryKey(fields), codec.Descriptor.Name, "PRIMARY"))
+}
+
+// sampler implements sizing.Sampler.
+type sampler struct {
+	sizing.TableSampler
+	target recordTarget
+}
+
+// newSampler takes a conversion whose new keyspaces do not exist yet.
+func newSampler(ctx context.Context, kv *kvclient.Client, conversion *rowcodec.Conversion) *sampler {
+	table := conversion.Source.Descriptor
+	return &sampler{sizing.TableSampler{KV: kv, Table: table, Indexes: table.ListNewKeys(), Encoder: newRecordEncoder(ctx, conversion)}, recordTarget{conversion: conversion}}
+}
+
+func (sampler *sampler) SampleRows(ctx context.Context, rowCount, maxBytes uint64) (*sizing.Sample, error) {
+	sample, err := sampler.TableSampler.SampleRows(ctx, rowCount, maxBytes)
+	if err == nil {
+		sample.GetKey = sampler.target.GetKey
+	}
+	return sample, err
+}

@@ -1,0 +1,227 @@
+package tablechange
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/entries"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/schemachange"
+	"rangefill/internal/jobs/sizing"
+	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// rowCheck verifies a constraint of the target on the existing rows. Writes must enforce the same constraint from
+// INDEX_STATE_VALIDATING on. A violation that remains then exists at every timestamp, so each checkpoint has its own.
+type rowCheck struct {
+	// columnIndexes are the stored columns of the target that checkRows reads.
+	columnIndexes []int
+	// checkRows returns a *pb.JobFailure for a violation. columns is indexed by the columns of the target.
+	checkRows func(ctx context.Context, kv *kvclient.Client, timestamp uint64, rowKeys *block.Vector, columns []*block.Vector) error
+}
+
+// listRowChecks is the place for a further kind of constraint. Unless it is empty, the validation scans the table.
+func listRowChecks(conversion *rowcodec.Conversion) (checks []rowCheck) {
+	// Converting a row checks its types, NOT NULL and CHECK. A backfill has done so already.
+	if conversion.MayRejectRows() && len(conversion.Source.Descriptor.ListNewKeys()) == 0 {
+		checks = append(checks, rowCheck{checkRows: func(context.Context, *kvclient.Client, uint64, *block.Vector, []*block.Vector) error { return nil }})
+	}
+	return checks
+}
+
+// validationKinds lists the kinds of subtask in JOB_STEP_VALIDATE.
+var validationKinds = []pb.SubtaskKind{pb.SubtaskKind_SUBTASK_KIND_VALIDATE, pb.SubtaskKind_SUBTASK_KIND_COUNT}
+
+// listValidatedKeyspaces returns the keyspaces that the subtasks of a kind read.
+func listValidatedKeyspaces(conversion *rowcodec.Conversion, kind pb.SubtaskKind) (keyspaceIDs []uint32) {
+	sourceID := conversion.Source.Descriptor.KeyspaceId
+	if kind == pb.SubtaskKind_SUBTASK_KIND_COUNT {
+		if conversion.MayMergeRows() && !faults.IsDisabled(faults.RewriteRowCount) {
+			return []uint32{sourceID, conversion.Target.Descriptor.KeyspaceId}
+		}
+		return nil
+	}
+	if len(listRowChecks(conversion)) > 0 {
+		keyspaceIDs = append(keyspaceIDs, sourceID)
+	}
+	for _, index := range conversion.ListUnprovenIndexes() {
+		keyspaceIDs = append(keyspaceIDs, index.KeyspaceId)
+	}
+	return keyspaceIDs
+}
+
+func (kind Kind) startValidation(ctx context.Context, driver *owner.Driver) error {
+	_, tableErr := getChangingTable(ctx, driver)
+	conversion, err := newConversion(driver.Job.Plan.Table)
+	if err = cmp.Or(tableErr, err); err != nil {
+		return err
+	}
+	var subtasks []*pb.Subtask
+	var rowCount uint64
+	err = driver.RunWithWaitReason(ctx, "sampling the table", func() (err error) {
+		subtasks, rowCount, err = kind.planValidation(ctx, driver, conversion)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(subtasks) == 0 {
+		return startSwitch(ctx, driver)
+	}
+	timestamp, err := driver.KV.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	return driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
+		next.Step, next.ValidationTimestamp, next.Plan.EstimatedRowCount = pb.JobStep_JOB_STEP_VALIDATE, timestamp, cmp.Or(next.Plan.EstimatedRowCount, rowCount)
+		next.Plan.CheckpointRowLimit = cmp.Or(kind.Sizing.CheckpointRowLimit, sizing.DefaultCheckpointRowLimit)
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "validation started with %d subtasks", len(subtasks))
+	})
+}
+
+func (kind Kind) planValidation(ctx context.Context, driver *owner.Driver, conversion *rowcodec.Conversion) (subtasks []*pb.Subtask, rowCount uint64, err error) {
+	workers, err := driver.WaitForWorkers(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	var slotCount uint64
+	for _, registration := range workers {
+		slotCount += uint64(registration.SlotCount)
+	}
+	for _, subtaskKind := range validationKinds {
+		for _, keyspaceID := range listValidatedKeyspaces(conversion, subtaskKind) {
+			var cutKeys [][]byte
+			if cutKeys, rowCount, err = sizing.DivideKeyspace(ctx, driver.KV, keyspaceID, slotCount, kind.Sizing); err != nil {
+				return nil, 0, err
+			}
+			subtasks = append(subtasks, owner.MakeSubtasks(subtaskKind, keys.MakeKeyspaceSpan(keyspaceID), cutKeys, 1)...)
+		}
+	}
+	return subtasks, rowCount, nil
+}
+
+func superviseValidation(ctx context.Context, driver *owner.Driver) error {
+	current, isDone, err := driver.WaitForSubtasks(ctx, validationKinds...)
+	if err != nil {
+		return err
+	}
+	if isDone {
+		return finishValidation(ctx, driver, current.Subtasks)
+	}
+	if slices.ContainsFunc(current.Subtasks, func(subtask queue.Subtask) bool { return subtask.Record.Kind == pb.SubtaskKind_SUBTASK_KIND_COUNT }) {
+		if err := driver.HoldSnapshot(ctx, driver.Job.ValidationTimestamp, current.Subtasks); err != nil {
+			return err
+		}
+	}
+	if err := driver.SuperviseClaims(ctx, current); err != nil {
+		return err
+	}
+	return driver.SplitStragglers(ctx, current, func(ctx context.Context, subtask *pb.Subtask, minRowCount uint64) ([]byte, uint64) {
+		return sizing.BisectKeys(ctx, driver.KV, subtask.GetRemainingSpan(), minRowCount)
+	})
+}
+
+// finishValidation compares the row counts of one snapshot. Each row of the target is the copy of a row of the table,
+// so they differ exactly if a row has overwritten or deleted the copy of another.
+func finishValidation(ctx context.Context, driver *owner.Driver, subtasks []queue.Subtask) error {
+	table := driver.Job.Plan.Table
+	conversion, err := newConversion(table)
+	for position := 0; position < len(validationKinds) && err == nil; position++ {
+		err = owner.CheckTiling(subtasks, validationKinds[position], listValidatedKeyspaces(conversion, validationKinds[position]))
+	}
+	if err != nil {
+		return err
+	}
+	rowCounts := map[uint32]uint64{}
+	for _, subtask := range subtasks {
+		if record := subtask.Record; record.Kind == pb.SubtaskKind_SUBTASK_KIND_COUNT {
+			rowCounts[keys.GetKeyspaceID(record.Span.StartKey)] += record.Counters.ValidatedEntryCount
+		}
+	}
+	if rowCount, copyCount := rowCounts[table.KeyspaceId], rowCounts[table.Change.Target.KeyspaceId]; copyCount != rowCount {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY, "Duplicate entry for key '%s.PRIMARY': a write during the change added one, "+
+			"so %d rows have %d keys; repeat the statement, which names any that remains", table.Name, rowCount, copyCount)
+	}
+	return startSwitch(ctx, driver)
+}
+
+func runValidation(ctx context.Context, task *worker.Execution, conversion *rowcodec.Conversion) error {
+	if keys.GetKeyspaceID(task.Subtask.Span.StartKey) == conversion.Source.Descriptor.KeyspaceId {
+		return validateRows(ctx, task, conversion)
+	}
+	encoder, err := entries.NewEncoder(ctx, conversion.Target.Descriptor, conversion.ListUnprovenIndexes())
+	if err != nil {
+		return err
+	}
+	return schemachange.ValidateUniqueness(ctx, task, encoder)
+}
+
+func validateRows(ctx context.Context, task *worker.Execution, conversion *rowcodec.Conversion) error {
+	checks := listRowChecks(conversion)
+	var columnIndexes []int
+	for _, check := range checks {
+		columnIndexes = append(columnIndexes, check.columnIndexes...)
+	}
+	converter := conversion.NewBlockConverter(columnIndexes...)
+	for {
+		timestamp, err := task.KV.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		err = commitNextRows(ctx, task, kvclient.ScanOptions{Timestamp: timestamp, FieldIndexes: converter.GetFieldIndexes()}, func(rows *block.Rows) error {
+			for batch := range splitRows(converter, rows, 1) {
+				columns, err := converter.ConvertRows(batch)
+				err = makeRowFailure(err)
+				for position := 0; position < len(checks) && err == nil; position++ {
+					err = checks[position].checkRows(ctx, task.KV, timestamp, &batch.Keys, columns)
+				}
+				if err = cmp.Or(err, ctx.Err()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func countRows(ctx context.Context, task *worker.Execution) (err error) {
+	for err == nil {
+		err = commitNextRows(ctx, task, kvclient.ScanOptions{Timestamp: task.Job.ValidationTimestamp}, func(*block.Rows) error { return nil })
+	}
+	return err
+}
+
+// commitNextRows visits and counts the rows of one checkpoint.
+func commitNextRows(ctx context.Context, task *worker.Execution, options kvclient.ScanOptions, visitRows func(*block.Rows) error) error {
+	if err := faults.Reach(ctx, "worker.validate.before_read"); err != nil {
+		return err
+	}
+	options.Span, options.RowLimit, options.Duration = task.Subtask.GetRemainingSpan(), task.Job.Plan.CheckpointRowLimit, task.GetTimeUntilCheckpoint()
+	rows, rowCount := worker.GetSlotBuffers[block.Rows](task), uint64(0)
+	nextKey, err := task.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) (err error) {
+		for position := 0; position < len(chunk.Blocks) && err == nil; position++ {
+			if err = entries.DecodeRowBlock(rows, chunk.Blocks[position]); err == nil {
+				rowCount, err = rowCount+uint64(rows.Len()), visitRows(rows)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	task.FinishStage("read")
+	return task.CommitCheckpoint(ctx, worker.Checkpoint{NextKey: nextKey, RowCount: rowCount, Update: func(subtask *pb.Subtask) {
+		subtask.Counters.ValidatedEntryCount += rowCount
+	}})
+}

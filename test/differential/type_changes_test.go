@@ -1,0 +1,146 @@
+package differential
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"flag"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	engine "github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/operator/sqlclient"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
+)
+
+var typePairStep = flag.Int("type-pair-step", 23, "every n-th pair of column types is converted; 1 = all")
+
+const (
+	integerValues = "0|1|2|-1|99|127|200|1901|70000|123456|20240229|-3000000000|9007199254740993|18446744073709551615"
+	numberValues  = "0|1|2.5|-1.5|0.1|99.99|200|1234.567|20240229|1e10|1e-7|123456789.125|1e30"
+	textValues    = `''|'a'|'B'|'a '|'a,b'|'1'|'2'|' 7'|'1.5'|'-1'|'1e2'|'12x'|'300'|'ä'|'日本'|'abcdef'|'ab    '|'2024-02-29'|'2024-02-29 23:59:59.7'|'10:20:30'|'{"k": 1}'|'null'`
+	timeValues    = "'2024-02-29'|'2024-02-29 23:59:59.7'|'1999-12-31 10:20:30.123456'|'1900-01-01'"
+)
+
+// valuesByType has literals, of which a column of the type need not admit all.
+var valuesByType = map[string]string{
+	"tinyint": integerValues, "int": integerValues, "bigint": integerValues, "tinyint unsigned": integerValues, "bigint unsigned": integerValues,
+	"year": "0|1901|2024", "bit(9)": "0|1|65|300", "float": numberValues, "double": numberValues, "decimal(4,2)": numberValues, "decimal(6,2)": numberValues, "decimal(30,3)": numberValues,
+	"char(4)": textValues, "varchar(3)": textValues, "varchar(30)": textValues, "text": textValues, "varchar(30) collate latin1_swedish_ci": textValues,
+	"varchar(30) collate utf8mb4_bin": textValues, "binary(4)": textValues, "varbinary(3)": textValues, "blob": textValues + "|x'ff'",
+	"date": timeValues, "datetime": timeValues, "datetime(6)": timeValues, "timestamp(3)": timeValues, "time(6)": "'10:20:30'|'-100:00:00.5'|'00:00:01'",
+	"enum('a','b')": "'a'|'b'", "enum('b','1','a')": "'b'|'1'|'a'", "set('a','b')": "''|'a'|'a,b'", "set('b','a','c')": "'b'|'a,b'|'c'", "json": `'1'|'1.5'|'"a"'|'null'|'true'|'{"k": [1]}'|'"2024-02-29"'`,
+}
+
+// checkTypeChanges compares rowcodec.Conversion with MySQL's MODIFY, one value at a time.
+func checkTypeChanges(t *testing.T, reference *sql.DB) {
+	_, err := reference.ExecContext(t.Context(), "CREATE DATABASE type_changes")
+	require.NoError(t, err)
+	typeNames := slices.Sorted(maps.Keys(valuesByType))
+	var group errgroup.Group
+	var equalCount, rejectedCount atomic.Int64
+	group.SetLimit(*workerCount)
+	for pair := 0; pair < len(typeNames)*len(typeNames); pair += *typePairStep {
+		sourceType, targetType := typeNames[pair/len(typeNames)], typeNames[pair%len(typeNames)]
+		group.Go(func() error {
+			var differences []string
+			for literal := range strings.SplitSeq(valuesByType[sourceType], "|") {
+				switch expected, isAdmitted, err := modifyInReference(t.Context(), reference, fmt.Sprint("type_changes.t", pair), sourceType, targetType, literal); {
+				case err != nil:
+					return err
+				case isAdmitted:
+					if actual := convertLiteral(t, sourceType, targetType, literal); actual == expected {
+						equalCount.Add(1)
+					} else if actual == "error 1235" || isStricter(sourceType, targetType, literal, actual, expected) {
+						rejectedCount.Add(1)
+					} else {
+						differences = append(differences, fmt.Sprintf("%s gives %s, expected %s", literal, actual, expected))
+					}
+				}
+			}
+			if len(differences) > 0 {
+				t.Errorf("%s to %s: %s", sourceType, targetType, strings.Join(differences, "; "))
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("type changes: equal_count=%d rejected_count=%d", equalCount.Load(), rejectedCount.Load())
+	require.Greater(t, equalCount.Load(), 2*rejectedCount.Load())
+}
+
+// isStricter reports whether the cluster rejects a value that MySQL changes silently, or rejects a malformed number with another error.
+func isStricter(sourceType, targetType, literal, actual, expected string) bool {
+	if strings.HasPrefix(expected, "error") {
+		return valuesByType[sourceType] != integerValues && numberErrorPattern.MatchString(actual) && numberErrorPattern.MatchString(expected)
+	}
+	return strings.HasPrefix(actual, "error") && silentLossPattern.MatchString(sourceType+" to "+targetType+": "+literal)
+}
+
+var (
+	numberErrorPattern = regexp.MustCompile(`^error (1264|1265|1292|1366|3156)$`)
+	silentLossPattern  = regexp.MustCompile(`^(text|blob) to decimal.*: '(12x|.*[-:].*)'$|^float to bigint: 1e30$|to enum.*: 0$|to varchar\(3\): 'ab +'$`)
+)
+
+func formatOutcome(value any, err error) string {
+	if err != nil {
+		return fmt.Sprint("error ", cmp.Or(int(sqlclient.GetErrorNumber(err)), engine.CastSQLError(err).Num))
+	}
+	return fmt.Sprintf("%q", value)
+}
+
+func modifyInReference(ctx context.Context, reference *sql.DB, table, sourceType, targetType, literal string) (outcome string, isAdmitted bool, err error) {
+	for _, text := range []string{"DROP TABLE IF EXISTS " + table, "CREATE TABLE " + table + " (v " + sourceType + ")"} {
+		if _, err := reference.ExecContext(ctx, text); err != nil {
+			return "", false, err
+		}
+	}
+	if _, insertErr := reference.ExecContext(ctx, "INSERT INTO "+table+" VALUES ("+literal+")"); sqlclient.GetErrorNumber(insertErr) != 0 {
+		return "", false, nil
+	}
+	var value []byte
+	if _, err = reference.ExecContext(ctx, "ALTER TABLE "+table+" MODIFY v "+targetType); err == nil {
+		err = reference.QueryRowContext(ctx, "SELECT CONCAT(v) FROM "+table).Scan(&value)
+	}
+	return formatOutcome(value, err), true, nil
+}
+
+func convertLiteral(t *testing.T, sourceType, targetType, literal string) string {
+	makeTable := func(sqlType string) *pb.Table {
+		if !strings.Contains(sqlType, "collate") && regexp.MustCompile("char|text|enum|set").MatchString(sqlType) {
+			sqlType += " collate utf8mb4_0900_ai_ci"
+		}
+		column, err := rowcodec.MakeColumn("v", sqlType, true)
+		require.NoError(t, err)
+		return &pb.Table{Columns: []*pb.Column{column}}
+	}
+	table := makeTable(sourceType)
+	table.KeyspaceId = 1
+	table.Columns[0].GenerationExpression, table.Change = literal, &pb.TableChange{Target: makeTable(targetType), Origins: []*pb.ColumnOrigin{{}}}
+	conversion, err := rowcodec.NewConversion(table)
+	fields := make([][]byte, 1)
+	if err == nil {
+		err = conversion.Source.GenerateColumns(fields, nil)
+	}
+	if err == nil {
+		_, fields, err = conversion.ConvertRow(nil, fields)
+	}
+	if err != nil {
+		return formatOutcome(nil, err)
+	}
+	column := conversion.Target.Columns[0]
+	value, err := column.DecodeField(fields[0])
+	require.NoError(t, err)
+	text, err := scalar.FormatResult(engine.NewEmptyContext(), column.Type, nil, value)
+	return formatOutcome(text.Raw(), err)
+}
