@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/test/history"
 )
@@ -91,7 +92,7 @@ func TestRewriteIsCancelledInEveryStep(t *testing.T) {
 		"owner.before_plan", "owner.before_change_state", "owner.before_backfill", "worker.scan.before_sort", "worker.ingest.before_ingest", "owner.before_seal",
 		"worker.validate.before_read", "owner.before_publish", "catalog.while_paused",
 	} {
-		waitForPoint := cluster.armTrigger(makeSleepTrigger(point, time.Minute), cluster.getControllers(node.RoleWorker)...)
+		waitForPoint := cluster.armTrigger(faults.Trigger{Point: point, Action: faults.ActionPause}, cluster.getControllers(node.RoleWorker)...)
 		answer := make(chan error, 1)
 		cluster.background.Go(func() {
 			_, err := session.Execute(cluster.makeStepContext(), statement)
@@ -101,13 +102,13 @@ func TestRewriteIsCancelledInEveryStep(t *testing.T) {
 		var jobs []queue.JobStatus
 		require.NoError(t, json.Unmarshal([]byte(cluster.runCommand("job", "list", "--json")), &jobs))
 		cluster.runCommand("job", "cancel", fmt.Sprint(jobs[len(jobs)-1].ID))
+		cluster.setTriggers(node.RoleWorker)
 		err := <-answer
 		require.EqualValues(t, sqlerror.Interrupted, history.GetErrorNumber(err), "point=%s error=%v", point, err)
 		actual, err := session.QueryLines(cluster.makeStepContext(), "SHOW CREATE TABLE bank.accounts")
 		require.NoError(t, err)
 		require.Equal(t, definition, actual, point)
 	}
-	cluster.setTriggers(node.RoleWorker)
 	cluster.executeAll(session, statement)
 	finish()
 }

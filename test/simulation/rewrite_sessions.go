@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rpc/pb"
 )
 
 // sqlSession implements sqltable.Session, so that the gateway's own code maintains the rewritten table.
@@ -73,7 +74,7 @@ func (session *sqlSession) openTable(ctx *sql.Context, transaction *sqltable.Tra
 func readAllRows(ctx *sql.Context, table *sqltable.Table, key *accesspath.Key, isWriteTarget bool) (rows []sqlRow, err error) {
 	path := accesspath.NewFullScan(key)
 	path.IsCovering = key.Encoder == nil
-	reader, err := table.NewReader(ctx, &sqltable.Choice{Path: path}, sqltable.ReadOptions{ColumnIndexes: []int{0, 1, 2}, IsWriteTarget: isWriteTarget})
+	reader, err := table.NewReader(ctx, &sqltable.Choice{Path: path}, sqltable.ReadOptions{ColumnIndexes: []int{0, 1, 2}, IsWriteTarget: isWriteTarget, IgnoresGaps: true})
 	for err == nil {
 		next := sqlRow{values: make(sql.Row, 3)}
 		if next.stored, err = reader.ReadRow(ctx, next.values); errors.Is(err, io.EOF) {
@@ -110,13 +111,21 @@ func (session *sqlSession) compareKeys(parent context.Context) error {
 
 func (row sqlRow) String() string { return fmt.Sprint(row.values) }
 
-// changeRow checks a row against the model, and inserts, updates or deletes it.
+// changeRow checks the table against the model, and inserts, updates or deletes a row.
 func (session *sqlSession) changeRow(parent context.Context, rowID int) {
-	world := session.gateway.world
-	ctx, transaction := sql.NewContext(parent, sql.WithSession(session)), session.cluster.NewTransaction(world.drawChance(0.5), nil)
-	transaction.Isolation = sqltable.ReadCommitted
+	world, model := session.gateway.world, &session.gateway.world.rewritten
+	isAutocommit, minVersions := world.drawChance(0.5), model.acknowledgedVersions
+	ctx, transaction := sql.NewContext(parent, sql.WithSession(session)), session.cluster.NewTransaction(isAutocommit, nil)
 	defer transaction.Rollback()
 	table, err := session.openTable(ctx, transaction, true)
+	if err == nil && !isAutocommit && table.GetSchema().Descriptor.Change.GetState() == pb.IndexState_INDEX_STATE_VALIDATING && world.drawFault(switchStallProbability) {
+		// The next statement uses the same version, perhaps after the pause of a switch.
+		_ = session.gateway.sleep(ctx, world.drawDuration(0, 2*time.Second))
+		minVersions = model.acknowledgedVersions
+		if err = transaction.BeginStatement(ctx); err == nil {
+			table, err = session.openTable(ctx, transaction, true)
+		}
+	}
 	if err != nil {
 		return
 	}
@@ -124,26 +133,38 @@ func (session *sqlSession) changeRow(parent context.Context, rowID int) {
 	if err != nil || session.gateway.isCrashed {
 		return
 	}
-	rows = slices.DeleteFunc(rows, func(other sqlRow) bool { return other.values[rewrittenID] != int64(rowID) })
-	possibleValues, value := &world.rewritten.possibleValues[rowID], absentValue
-	if len(rows) > 0 {
-		value = fmt.Sprint(rows[0].values[rewrittenValue])
-	}
-	if len(rows) > 1 || !slices.Contains(*possibleValues, value) {
-		world.reportViolation("G6: row %d of the rewritten table is %v (expected one of %v)", rowID, rows, *possibleValues)
-	}
-	if value, err = session.writeRow(ctx, table, rowID, rows); err != nil || session.statement.Apply(ctx) != nil {
+	world.checkRewrittenRows(rows, minVersions[:])
+	value, err := session.writeRow(ctx, table, rowID, selectRows(rows, rowID))
+	if err != nil || session.statement.Apply(ctx) != nil {
 		return
 	}
-	*possibleValues = append(*possibleValues, value)
+	version := len(model.versions[rowID])
+	model.versions[rowID] = append(model.versions[rowID], value)
 	session.gateway.stallSometimes(ctx)
 	switch err = transaction.Commit(context.WithoutCancel(ctx)); {
 	case session.gateway.isCrashed || errors.Is(err, txn.ErrOutcomeUnknown):
 	case err != nil:
-		*possibleValues = (*possibleValues)[:len(*possibleValues)-1]
+		model.versions[rowID][version] = "aborted"
 	default:
-		if *possibleValues = []string{value}; table.GetSchema().Descriptor.Change != nil {
+		if model.acknowledgedVersions[rowID] = version; table.GetSchema().Descriptor.Change != nil {
 			world.statistics.CopiedWriteCount++
+		}
+	}
+}
+
+func selectRows(rows []sqlRow, rowID int) []sqlRow {
+	return slices.DeleteFunc(slices.Clone(rows), func(row sqlRow) bool { return row.values[rewrittenID] != int64(rowID) })
+}
+
+// checkRewrittenRows takes the whole table, and the versions that were acknowledged before it was read.
+func (world *world) checkRewrittenRows(rows []sqlRow, minVersions []int) {
+	for rowID, minVersion := range minVersions {
+		selected, value := selectRows(rows, rowID), absentValue
+		if len(selected) > 0 {
+			value = fmt.Sprint(selected[0].values[rewrittenValue])
+		}
+		if expected := world.rewritten.versions[rowID][minVersion:]; len(selected) > 1 || !slices.Contains(expected, value) {
+			world.reportViolation("G6: row %d of the rewritten table is %v (expected one of %v)", rowID, selected, expected)
 		}
 	}
 }
@@ -154,7 +175,7 @@ func (session *sqlSession) writeRow(ctx *sql.Context, table *sqltable.Table, row
 	model.lastValue++
 	values, acceptRow := sql.Row{int64(rowID), int64(rowID), model.lastValue}, func(*sql.Context) error { return nil }
 	if table.GetSchema().Descriptor.Change != nil && world.drawFault(world.config.DuplicateCodeProbability) {
-		values[rewrittenCode], model.mayHaveDuplicateCodes = int64(world.random.IntN(len(model.possibleValues))), true
+		values[rewrittenCode], model.mayHaveDuplicateCodes = int64(world.random.IntN(rewrittenRowCount)), true
 	}
 	switch {
 	case len(rows) == 0:

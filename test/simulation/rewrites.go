@@ -12,10 +12,13 @@ import (
 )
 
 const (
-	rewrittenTableName = "rewritten"
+	rewrittenTableName     = "rewritten"
+	rewrittenKeyspaceCount = 3
 	// Each row has one writer, which is one of the sessions of a gateway.
-	rewriteSessionCount = 3
-	rowsPerWriter       = 4
+	rewriteSessionCount    = 3
+	rowsPerWriter          = 4
+	rewrittenRowCount      = gatewayCount * rewriteSessionCount * rowsPerWriter
+	switchStallProbability = 0.2
 	// The columns. A row's code is usually its id.
 	rewrittenID, rewrittenCode, rewrittenValue = 0, 1, 2
 	absentValue                                = "absent"
@@ -23,8 +26,9 @@ const (
 
 // rewrittenTable is the model of a table whose primary key alternates between id and code, and whose value between two types.
 type rewrittenTable struct {
-	// possibleValues has, by row id, the acknowledged value and those of the later writes with an unknown outcome.
-	possibleValues        [gatewayCount * rewriteSessionCount * rowsPerWriter][]string
+	// versions has, by row id, the value of every attempted commit. acknowledgedVersions has indexes into it.
+	versions              [rewrittenRowCount][]string
+	acknowledgedVersions  [rewrittenRowCount]int
 	lastValue             int64
 	mayHaveDuplicateCodes bool
 }
@@ -37,8 +41,8 @@ func (world *world) createRewrittenTable(ctx context.Context) error {
 	for _, name := range []string{"id", "code", "value"} {
 		definition.Columns = append(definition.Columns, mustSucceed(rowcodec.MakeColumn(name, "bigint", false)))
 	}
-	for rowID := range world.rewritten.possibleValues {
-		world.rewritten.possibleValues[rowID] = []string{absentValue}
+	for rowID := range world.rewritten.versions {
+		world.rewritten.versions[rowID] = []string{absentValue}
 	}
 	_, err := world.tables.CreateTable(ctx, definition)
 	return err

@@ -90,6 +90,7 @@ var scenarios = map[string]scenario{
 		},
 		adjust: func(config *Config) {
 			config.RunsRewrites, config.BuildCount, config.SessionCount, config.FaultDuration, config.DuplicateCodeProbability = true, 0, 0, 20*time.Second, 0.05
+			config.StallProbability = 0.02
 			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
 		},
 		getCounts: func(total Statistics) []int {

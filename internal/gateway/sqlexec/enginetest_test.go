@@ -173,6 +173,8 @@ var skipReasons = []skipReason{
 	makeSkip(`distinct (n from bigtable order by t|pk1 from two_pk order by pk2|pk2 from two_pk order by pk1)`, "MySQL returns error 3065"),
 	makeSkip(`FROM n GROUP BY i HAVING|union select 6\) union select k from c`, "MySQL rejects this common table expression"),
 	makeSkip(`desc limit \d\) union select j from a`, "the suite applies the LIMIT of an operand to the whole UNION"),
+	makeSkip(`^Insert Ignore works correctly with ON DUPLICATE UPDATE`, "the suite expects warning 1105 for a truncated string"),
+	makeSkip(`^alter auto_increment value to float`, "the table option AUTO_INCREMENT must be an integer"),
 	makeSkip(`myview|_view\b`, "views are not supported"),
 	makeSkip(`vector|\bpoint\(`, "vector and spatial values are not supported"),
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),

@@ -1,0 +1,70 @@
+# Changing the columns of a live table
+
+## Problem
+
+In 3983302 every `ALTER TABLE` that was not about an index failed with 1235. A column's position was its field in the stored tuple, a tuple of another length was "corrupt",
+and two adjacent versions of a table are in use at once, so even a wider type is unsafe: a gateway that still has `INT` would cut a `BIGINT` to 32 bits.
+
+## Rows that are older than a column
+
+Blocks pad a short row with NULL, and so does the merge of a patch. Add `a DEFAULT 5`, add `b`, patch only `b`, and `a` becomes NULL.
+
+| Option | Verdict |
+|---|---|
+| Keep absent and NULL distinct, and send missing values with each scan | Not built. It needs a new encoding of blocks, column copies and patch files, and a whole-row write for every short row. |
+| End a block where the row length changes | Not built. Updated and old rows alternate, so blocks would shrink to single rows. |
+| **Exchange the two values**: store the missing value as NULL, and NULL as the missing value | Chosen. Padding is then right, and no format changes. |
+
+The exchange is its own inverse, and costs one comparison per such column and row. Stores changed in two ways: a scan returns NULL for a field beyond a row's end, and checksums ignore trailing NULLs,
+because replicas compact at different times. The digests of `SERIALIZABLE` reads ignore them too. A field index is never reused, so a new column cannot show the values of a dropped one.
+
+## The switch
+
+| Option | Verdict |
+|---|---|
+| States for every kind of change, as for indexes | Not built. A drop, a wider type, a removed constraint and a new primary key each need their own intermediate behaviour, and a lossy conversion has no inverse to write back. |
+| The offline version of `TRUNCATE` | Not used. One open transaction or dead gateway stops the table for 10 s and is then failed, and a crash leaves the table offline for 15 s. |
+| **A pause that ends by itself** | Chosen, for every change. It delays statements briefly where states would not, but no two definitions are ever in use together. |
+
+1. The table is published again unchanged, and the older leases are awaited. Gateways [retain](index-changes-and-transactions.md) those for open writers, so nothing fails and nothing is delayed.
+2. It is published as *paused*, together with a *pause key*. Gateways delay a lease on that version for up to 750 ms. Granting one deletes the key in the same etcd transaction.
+3. Once the older leases have ended, the target is published on the condition that the paused version is current and the key is untouched.
+
+**No transaction commits under the old definition after the switch has taken its timestamps.** Versions before the paused one are covered by the wait. A lease on the paused version that was granted before the
+publication has falsified its condition, and a later grant fails its own. Neither a clock nor the length of the pause appears in that argument.
+
+| Hazard | Outcome |
+|---|---|
+| A writer outlasts the pause | Statements resume on the paused version, the publication fails, and the switch starts again after 3 s. |
+| The switching process dies or pauses | The same, without any recovery step. Its late publication applies only if no lease was granted. |
+| The reply to the publication is lost | It is resolved as for any version, by the activation timestamp. A job's final record is in the same transaction. |
+| A commit arrives after its gateway has released the lease | Its timestamp precedes the switch. Its locks in the new keyspaces name a primary key in the old one, which is only *retired*: garbage collection resolves all locks before it deletes it. |
+| A transaction that has only read | It keeps the old definition at its snapshot, and moves to the new one when it writes. After a rewrite its recorded rows have other keys, so every row of the table then counts as read, which preserves the conflict of a lost update. |
+| A snapshot from before the validation first touches the table after the switch | Error 1213, since its rows may be missing or invalid. The job waits up to 5 s for such snapshots. |
+| An operator accepts a loss | Running changes are cancelled. An old copy of meta does not adopt the keyspaces of a table that was switched since, because it would decode them with other columns. |
+
+## The job
+
+The descriptor holds the target and the origin of each column. `rowcodec.Conversion` is a pure function of a row, which gateways and workers share.
+Volatile defaults and conversions that use the current date are therefore rejected.
+
+**Validation.** From `write_only` on, a write whose row does not convert fails. The scan starts after the older leases have ended, so a violation that remains exists at every later timestamp.
+
+**G1 for rows.** The argument for an index entry holds for the copy of a row, if the old primary key determines the new one and the reverse. A writer sends the whole converted row or a tombstone, and never a patch.
+In `delete_only` it sends a tombstone for every row that it changes. An old row that does not convert has no copy, and the scan fails if it meets one.
+Copies are never a transaction's primary key, so a rollback may drop their keyspace, and they are never staged, because a forced commit redoes only keys without values.
+
+**A primary key under which two rows may collide.** One row can then overwrite or delete the copy of another, without leaving two adjacent keys.
+
+| Option | Verdict |
+|---|---|
+| First build a unique index on the converted key | Not built. It is a second sort of the table, and a second job to chain and roll back. |
+| **Scan at T0, and count** | Chosen. It holds garbage collection during the job, and a pause of minutes rolls it back. |
+
+At one snapshot two equal keys are a true duplicate, which the merge names. A writer looks for its new key among the copies, and locks a guard on it. That is complete only after the ingest, so the job then publishes `validating`, waits,
+and counts both keyspaces at one snapshot. The last write of a key is a tombstone, or the whole copy and all entries of a row that has that key now. Every copy thus belongs to its own row, and equal counts mean that no row lacks one.
+As in MySQL's online changes, a duplicate that exists only for a moment can fail the statement.
+
+Working through this found a gap in the first draft: two colliding rows can share an index entry, and the one that leaves deletes it. A later update of the other restored the count but not the entry. Such changes now write all entries of a row each time.
+
+**Unique indexes** that follow from one of the table are neither searched nor validated, but their guards are written, because a transaction after the switch may have read before the last commit of the old definition.
