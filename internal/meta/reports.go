@@ -49,7 +49,8 @@ func (leader *leader) acceptReports(reports []*pb.RangeReport) error {
 	}
 	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, reportQueueTimeout)
 	defer cancel()
-	if page.applied.Wait(ctx) != nil {
+	// A page may belong to a full report, which takes longer in a large cluster.
+	if page.applied.Wait(ctx) != nil || leader.hasPendingReports() {
 		leader.recordPendingReports()
 	}
 	return nil

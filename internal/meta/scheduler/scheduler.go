@@ -40,6 +40,8 @@ const (
 	idlePassInterval = 30 * time.Second
 	// warmUpDuration lets the stores refill the directory before its counts are used for balancing.
 	warmUpDuration = 10 * time.Second
+	// A directory that gains minFillRangeCount ranges between two passes is still being filled.
+	minFillRangeCount = 1000
 	// reportDelay is the time in which the directory learns the result of an operation.
 	reportDelay = time.Second
 	// retryDelay is the pause for a range after a failed operation.
@@ -122,7 +124,7 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 	executions.Go(func() { scheduler.recordMergeLimits(ctx) })
 	executions.Go(func() { scheduler.runRequestedSplits(ctx) })
 	queues, selector, busyTimes := scheduler.makeStoreQueues(ctx, executions), &rangeSelector{windowLength: defaultWindowLength}, map[uint64]time.Time{}
-	startTime := concurrency.GetMonotonicTime(scheduler.config.Runtime)
+	lastFillTime, lastRangeCount := concurrency.GetMonotonicTime(scheduler.config.Runtime), 0
 	var lastPassTime time.Time
 	var directoryVersion, storeVersion uint64
 	hasWork := true
@@ -143,11 +145,16 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 			directoryVersion, storeVersion, hasWork = snapshot.Version, currentStoreVersion, false
 		}
 		lastPassTime = concurrency.GetMonotonicTime(scheduler.config.Runtime)
+		rangeCount := scheduler.config.Directory.GetRangeCount()
+		if rangeCount >= lastRangeCount+minFillRangeCount {
+			lastFillTime = lastPassTime
+		}
+		lastRangeCount = rangeCount
 		pass := planner{
 			options: scheduler.config.Options, now: lastPassTime, pending: pending, selector: selector, busyTimes: busyTimes, getMergeLimit: scheduler.getMergeLimit,
 		}
 		if shardCounts := scheduler.shardCounts.Load(); shardCounts != nil {
-			pass.shardCounts, pass.shouldBalance = *shardCounts, concurrency.GetElapsedTime(scheduler.config.Runtime, startTime) > warmUpDuration
+			pass.shardCounts, pass.shouldBalance = *shardCounts, concurrency.GetElapsedTime(scheduler.config.Runtime, lastFillTime) > warmUpDuration
 		}
 		pass.planOperations(scheduler.config.Directory, stores)
 		passSeconds.Observe(concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime).Seconds())
