@@ -13,19 +13,20 @@ import (
 // record of its removal, so the changes from any version on bring a copy up to date.
 type change struct {
 	version           uint64
-	entry             *Entry
+	rangeID           uint64
 	droppedKeyspaceID uint32
+	isDrop            bool
 }
 
 // isObsolete requires the directory's mutex.
-func (recorded change) isObsolete() bool {
-	return recorded.entry != nil && recorded.entry.isRemoved
+func (directory *Directory) isObsolete(recorded change) bool {
+	return !recorded.isDrop && directory.index.ranges[recorded.rangeID].version != recorded.version
 }
 
 // recordChange requires the mutex.
 func (directory *Directory) recordChange(next change) {
 	if directory.obsoleteCount > len(directory.changes)/2 {
-		directory.changes, directory.obsoleteCount = slices.DeleteFunc(directory.changes, change.isObsolete), 0
+		directory.changes, directory.obsoleteCount = slices.DeleteFunc(directory.changes, directory.isObsolete), 0
 	}
 	next.version = directory.version
 	directory.changes = append(directory.changes, next)
@@ -38,10 +39,11 @@ func (directory *Directory) ListChanges(afterVersion uint64) *pb.DirectoryChange
 	changes := directory.changes[sort.Search(len(directory.changes), func(index int) bool { return directory.changes[index].version > afterVersion }):]
 	page := &pb.DirectoryChanges{Position: &pb.DirectoryPosition{Version: afterVersion}, HasMore: len(changes) > MaxPageLength}
 	for _, next := range changes[:min(len(changes), MaxPageLength)] {
-		if page.Position.Version = next.version; next.entry == nil {
+		if page.Position.Version = next.version; next.isDrop {
 			page.DroppedKeyspaceIds = append(page.DroppedKeyspaceIds, next.droppedKeyspaceID)
-		} else if !next.isObsolete() {
-			page.Reports = append(page.Reports, next.entry.Report)
+		} else if !directory.isObsolete(next) {
+			encoded := directory.records.getRecord(directory.index.getStartKey(next.rangeID))
+			page.Reports = append(page.Reports, new(entryBuffer).decodeRecord(encoded, directory.baseTime).Report)
 		}
 	}
 	return page
@@ -57,13 +59,8 @@ func (directory *Directory) ApplyChanges(page *pb.DirectoryChanges, now time.Tim
 
 // ListKeyspaceIDs returns the keyspaces that have entries.
 func (snapshot Snapshot) ListKeyspaceIDs() (keyspaceIDs []uint32) {
-	for nextKey, hasMore := []byte{}, true; hasMore; {
-		hasMore = false
-		snapshot.entries.AscendGreaterOrEqual(makeItem(nextKey, nil), func(first item) bool {
-			keyspaceIDs = append(keyspaceIDs, first.entry.GetKeyspaceID())
-			nextKey, hasMore = keys.MakeKeyspaceSpan(first.entry.GetKeyspaceID()).EndKey, true
-			return false
-		})
+	for first := snapshot.ListEntries(nil, nil, 1); len(first) > 0; first = snapshot.ListEntries(keys.MakeKeyspaceSpan(first[0].GetKeyspaceID()).EndKey, nil, 1) {
+		keyspaceIDs = append(keyspaceIDs, first[0].GetKeyspaceID())
 	}
 	return keyspaceIDs
 }

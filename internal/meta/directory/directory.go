@@ -10,14 +10,11 @@ package directory
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/btree"
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
@@ -26,38 +23,17 @@ import (
 // MaxPageLength limits the ranges that one Lookup returns.
 const MaxPageLength = 4096
 
-// item orders the tree. Most comparisons need only keyPrefix, which is in the tree's own memory.
-type item struct {
-	keyPrefix [2]uint64
-	startKey  []byte
-	entry     *Entry
-}
-
-func makeItem(startKey []byte, entry *Entry) item {
-	var padded [16]byte
-	copy(padded[:], startKey)
-	return item{[2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}, startKey, entry}
-}
-
-func isItemLess(left, right item) bool {
-	switch {
-	case left.keyPrefix[0] != right.keyPrefix[0]:
-		return left.keyPrefix[0] < right.keyPrefix[0]
-	case left.keyPrefix[1] != right.keyPrefix[1]:
-		return left.keyPrefix[1] < right.keyPrefix[1]
-	default:
-		return bytes.Compare(left.startKey, right.startKey) < 0
-	}
-}
-
 // Directory is safe for concurrent use.
 type Directory struct {
 	published atomic.Pointer[Snapshot]
 
 	// mutex guards the fields below.
-	mutex         sync.Mutex
-	entries       *btree.BTreeG[item]
-	entriesByID   map[uint64]*Entry
+	mutex   sync.Mutex
+	records recordTree
+	index   rangeIndex
+	buffer  entryBuffer
+	// baseTime is the time of the first change.
+	baseTime      time.Time
 	loads         KeyspaceLoads
 	version       uint64
 	layoutVersion uint64
@@ -69,9 +45,9 @@ type Directory struct {
 // New returns an empty directory.
 func New() *Directory {
 	directory := &Directory{
-		entries:     btree.NewG(16, isItemLess),
-		entriesByID: map[uint64]*Entry{},
-		loads:       KeyspaceLoads{},
+		records: makeRecordTree(),
+		index:   rangeIndex{ranges: map[uint64]indexedRange{}},
+		loads:   KeyspaceLoads{},
 	}
 	directory.publishSnapshot()
 	return directory
@@ -80,17 +56,18 @@ func New() *Directory {
 // publishSnapshot makes all changes visible, as a copy-on-write clone. The caller holds the mutex.
 func (directory *Directory) publishSnapshot() {
 	if previous := directory.published.Load(); previous == nil || previous.Version != directory.version {
-		directory.published.Store(&Snapshot{entries: directory.entries.Clone(), Version: directory.version, LayoutVersion: directory.layoutVersion})
+		directory.published.Store(&Snapshot{records: directory.records.cloneTree(), baseTime: directory.baseTime, Version: directory.version, LayoutVersion: directory.layoutVersion})
 	}
 }
 
 // IsValid reports whether report has a range with a non-empty span inside a keyspace.
 func IsValid(report *pb.RangeReport) bool {
 	span := report.GetRoute().GetRange().GetSpan()
-	return !span.IsEmpty() && len(span.StartKey) >= keys.PrefixLength
+	return !span.IsEmpty() && len(span.StartKey) >= keys.PrefixLength &&
+		bytes.Compare(span.EndKey, keys.AppendPrefix(make([]byte, 0, keys.PrefixLength), keys.GetKeyspaceID(span.StartKey)+1)) <= 0
 }
 
-// Update adds the reports that are not outdated, and keeps them. They must satisfy IsValid.
+// Update adds the reports that are not outdated. They must satisfy IsValid.
 func (directory *Directory) Update(reports []*pb.RangeReport, now time.Time) {
 	// The reports of a large, new keyspace must not keep heartbeats waiting.
 	for page := range slices.Chunk(reports, MaxPageLength) {
@@ -114,57 +91,57 @@ func isNewer(report, previous *pb.RangeReport) bool {
 
 func (directory *Directory) applyReport(report *pb.RangeReport, now time.Time) {
 	descriptor := report.Route.Range
-	// Every replica reports to a new directory, so most reports end here, without a tree search.
-	if previous := directory.entriesByID[descriptor.RangeId]; previous != nil && previous.GetRange().Epoch >= descriptor.Epoch {
-		if previous.GetRange().Epoch > descriptor.Epoch || !isNewer(report, previous.Report) {
+	if directory.version == 0 {
+		directory.baseTime = now
+	}
+	if startKey := directory.index.getStartKey(descriptor.RangeId); len(startKey) > 0 {
+		switch previous := directory.buffer.decodeRecord(directory.records.getRecord(startKey), directory.baseTime); {
+		case previous.GetRange().Epoch < descriptor.Epoch:
+		case previous.GetRange().Epoch > descriptor.Epoch || !isNewer(report, previous.Report):
+			return
+		case previous.GetRange().Span.EqualVT(descriptor.Span):
+			if report.Route.LeaderStoreId == previous.Report.Route.LeaderStoreId {
+				now = previous.ChangeTime
+			}
+			// The descriptor is the same, so the new entry takes the old one's position.
+			directory.forgetEntry(previous)
+			directory.insertEntry(&Entry{Report: report, ChangeTime: now})
 			return
 		}
-		if report.Route.LeaderStoreId == previous.Report.Route.LeaderStoreId {
-			now = previous.ChangeTime
-		}
-		// The descriptor is the same, so the new entry takes the old one's position.
-		directory.forgetEntry(previous)
-		directory.insertEntry(newEntry(report, now))
+	}
+	overlaps := slices.Collect(directory.records.iterateBackward(descriptor.Span))
+	if slices.ContainsFunc(overlaps, func(previous record) bool {
+		return directory.buffer.decodeRecord(previous, directory.baseTime).GetRange().Epoch > descriptor.Epoch
+	}) {
 		return
 	}
-	var overlaps []*Entry
-	for previous := range iterateBackward(directory.entries, descriptor.Span) {
-		if previous.GetRange().Epoch > descriptor.Epoch {
-			return
-		}
-		overlaps = append(overlaps, previous)
-	}
 	for _, previous := range overlaps {
-		directory.removeEntry(previous)
+		directory.removeEntry(directory.buffer.decodeRecord(previous, directory.baseTime))
 	}
 	directory.layoutVersion++
-	directory.insertEntry(newEntry(report, now))
+	directory.insertEntry(&Entry{Report: report, ChangeTime: now})
 }
 
 func (directory *Directory) insertEntry(entry *Entry) {
 	descriptor := entry.GetRange()
-	directory.entries.ReplaceOrInsert(makeItem(descriptor.Span.StartKey, entry))
-	directory.entriesByID[descriptor.RangeId] = entry
-	directory.adjustLoads(entry, 1)
-	directory.recordChange(change{entry: entry})
+	directory.version++
+	directory.records.replaceRecord(descriptor.Span.StartKey, encodeRecord(entry.Report, entry.ChangeTime.Sub(directory.baseTime)))
+	directory.index.putRange(descriptor.RangeId, descriptor.Span.StartKey, directory.version)
+	directory.loads.AddEntry(entry, 1)
+	directory.recordChange(change{rangeID: descriptor.RangeId})
 }
 
 func (directory *Directory) removeEntry(entry *Entry) {
-	directory.entries.Delete(makeItem(entry.GetRange().Span.StartKey, nil))
-	delete(directory.entriesByID, entry.GetRange().RangeId)
+	directory.records.replaceRecord(entry.GetRange().Span.StartKey, nil)
+	directory.index.deleteRange(entry.GetRange().RangeId)
 	directory.layoutVersion++
 	directory.forgetEntry(entry)
 }
 
 func (directory *Directory) forgetEntry(entry *Entry) {
-	directory.adjustLoads(entry, -1)
-	entry.isRemoved = true
-	directory.obsoleteCount++
-}
-
-func (directory *Directory) adjustLoads(entry *Entry, delta int) {
 	directory.version++
-	directory.loads.AddEntry(entry, delta)
+	directory.loads.AddEntry(entry, -1)
+	directory.obsoleteCount++
 }
 
 // RemoveKeyspace forgets the ranges of a keyspace.
@@ -172,47 +149,16 @@ func (directory *Directory) RemoveKeyspace(keyspaceID uint32) {
 	span := keys.MakeKeyspaceSpan(keyspaceID)
 	for removedCount := MaxPageLength; removedCount == MaxPageLength; {
 		directory.mutex.Lock()
-		page := collectPage(iterateForward(directory.entries, span), MaxPageLength)
+		page := directory.TakeSnapshot().ListEntries(span.StartKey, span.EndKey, MaxPageLength)
 		for _, entry := range page {
 			directory.removeEntry(entry)
 		}
 		if removedCount = len(page); removedCount > 0 {
-			directory.recordChange(change{droppedKeyspaceID: keyspaceID})
+			directory.recordChange(change{droppedKeyspaceID: keyspaceID, isDrop: true})
 		}
 		directory.publishSnapshot()
 		directory.mutex.Unlock()
 	}
-}
-
-func iterateForward(entries *btree.BTreeG[item], span *pb.Span) iter.Seq[*Entry] {
-	return func(yield func(*Entry) bool) {
-		first := makeItem(span.StartKey, nil)
-		entries.DescendLessOrEqual(first, func(candidate item) bool {
-			if candidate.entry.GetRange().Span.ContainsKey(span.StartKey) {
-				first = candidate
-			}
-			return false
-		})
-		entries.AscendRange(first, makeItem(span.EndKey, nil), func(next item) bool { return yield(next.entry) })
-	}
-}
-
-func iterateBackward(entries *btree.BTreeG[item], span *pb.Span) iter.Seq[*Entry] {
-	return func(yield func(*Entry) bool) {
-		end := makeItem(span.EndKey, nil)
-		entries.DescendLessOrEqual(end, func(next item) bool {
-			return !isItemLess(next, end) || next.entry.GetRange().Span.Overlaps(span) && yield(next.entry)
-		})
-	}
-}
-
-func collectPage(entries iter.Seq[*Entry], limit int) (page []*Entry) {
-	for entry := range entries {
-		if page = append(page, entry); len(page) == limit {
-			break
-		}
-	}
-	return page
 }
 
 // Lookup returns the first limit ranges that overlap span in ascending order, or with isReverse the
@@ -224,11 +170,12 @@ func (directory *Directory) Lookup(span *pb.Span, limit int, isReverse bool) []*
 	if limit <= 0 || limit > MaxPageLength {
 		limit = MaxPageLength
 	}
-	iterate := iterateForward
+	snapshot := directory.TakeSnapshot()
+	records := snapshot.records.iterateForward(span.StartKey, span.EndKey)
 	if isReverse {
-		iterate = iterateBackward
+		records = snapshot.records.iterateBackward(span)
 	}
-	page := collectPage(iterate(directory.TakeSnapshot().entries, span), limit)
+	page := snapshot.decodeRecords(records, limit)
 	reports := make([]*pb.RangeReport, len(page))
 	for index, entry := range page {
 		reports[index] = entry.Report
@@ -238,12 +185,13 @@ func (directory *Directory) Lookup(span *pb.Span, limit int, isReverse bool) []*
 
 // GetRangeCount returns the number of entries.
 func (directory *Directory) GetRangeCount() int {
-	return directory.TakeSnapshot().entries.Len()
+	return directory.TakeSnapshot().records.recordCount
 }
 
 // Snapshot is an immutable copy of a directory.
 type Snapshot struct {
-	entries *btree.BTreeG[item]
+	records  recordTree
+	baseTime time.Time
 	// Version changes with every change of the directory, and LayoutVersion with every change of a descriptor.
 	Version, LayoutVersion uint64
 }
@@ -253,36 +201,51 @@ func (directory *Directory) TakeSnapshot() Snapshot {
 	return *directory.published.Load()
 }
 
-// IterateEntries yields all entries in key order.
-func (snapshot Snapshot) IterateEntries() iter.Seq[*Entry] {
-	return snapshot.IterateFromKey(nil)
+func (snapshot Snapshot) decodeRecords(records iter.Seq[record], limit int) (entries []*Entry) {
+	for encoded := range records {
+		if entries = append(entries, new(entryBuffer).decodeRecord(encoded, snapshot.baseTime)); len(entries) == limit {
+			break
+		}
+	}
+	return entries
 }
 
-// IterateFromKey yields the entries that start at or after startKey, in key order.
-func (snapshot Snapshot) IterateFromKey(startKey []byte) iter.Seq[*Entry] {
+// ListEntries returns the first limit entries that overlap [startKey, endKey). A nil endKey is unbounded.
+func (snapshot Snapshot) ListEntries(startKey, endKey []byte, limit int) []*Entry {
+	return snapshot.decodeRecords(snapshot.records.iterateForward(startKey, endKey), limit)
+}
+
+// ListLastEntries returns the last limit entries that overlap span, in descending order.
+func (snapshot Snapshot) ListLastEntries(span *pb.Span, limit int) []*Entry {
+	return snapshot.decodeRecords(snapshot.records.iterateBackward(span), limit)
+}
+
+func (snapshot Snapshot) iterateSpan(span *pb.Span) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		snapshot.entries.AscendGreaterOrEqual(makeItem(startKey, nil), func(next item) bool { return yield(next.entry) })
+		var buffer entryBuffer
+		for encoded := range snapshot.records.iterateForward(span.GetStartKey(), span.GetEndKey()) {
+			if !yield(buffer.decodeRecord(encoded, snapshot.baseTime)) {
+				return
+			}
+		}
 	}
 }
 
-// FindLastEntry returns the last entry that overlaps span, or nil.
-func (snapshot Snapshot) FindLastEntry(span *pb.Span) *Entry {
-	for entry := range iterateBackward(snapshot.entries, span) {
-		return entry
-	}
-	return nil
+// IterateEntries yields all entries in key order. Each entry overwrites the previous one and its messages.
+func (snapshot Snapshot) IterateEntries() iter.Seq[*Entry] {
+	return snapshot.iterateSpan(nil)
 }
 
-// IterateKeyspace yields the entries of a keyspace in key order.
+// IterateKeyspace is IterateEntries for one keyspace.
 func (snapshot Snapshot) IterateKeyspace(keyspaceID uint32) iter.Seq[*Entry] {
-	return iterateForward(snapshot.entries, keys.MakeKeyspaceSpan(keyspaceID))
+	return snapshot.iterateSpan(keys.MakeKeyspaceSpan(keyspaceID))
 }
 
 // ListHoles returns the first key of each part of a keyspace that no entry covers.
 func (snapshot Snapshot) ListHoles(keyspaceID uint32) (startKeys [][]byte) {
 	span := keys.MakeKeyspaceSpan(keyspaceID)
 	nextKey := span.StartKey
-	for entry := range iterateForward(snapshot.entries, span) {
+	for entry := range snapshot.iterateSpan(span) {
 		if !bytes.Equal(entry.GetRange().Span.StartKey, nextKey) {
 			startKeys = append(startKeys, nextKey)
 		}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -13,8 +14,6 @@ type Entry struct {
 	Report *pb.RangeReport
 	// ChangeTime is when the directory learned the current epoch and leader.
 	ChangeTime time.Time
-	// isRemoved is guarded by the directory's mutex.
-	isRemoved bool
 }
 
 // GetRange returns the entry's descriptor.
@@ -23,35 +22,82 @@ func (entry *Entry) GetRange() *pb.RangeDescriptor { return entry.Report.Route.R
 // GetKeyspaceID returns the keyspace that holds the range.
 func (entry *Entry) GetKeyspaceID() uint32 { return keys.GetKeyspaceID(entry.GetRange().Span.StartKey) }
 
-// newEntry copies a report into one allocation. A decoded report has a dozen, each of which costs a cache miss in
-// every iteration and every garbage collection.
-func newEntry(report *pb.RangeReport, changeTime time.Time) *Entry {
-	const inlineReplicaCount, inlineKeyBytes = 3, 24
-	copied, source := new(struct {
-		entry           Entry
-		report          pb.RangeReport
-		route           pb.RangeRoute
-		descriptor      pb.RangeDescriptor
-		replicaPointers [inlineReplicaCount]*pb.Replica
-		replicas        [inlineReplicaCount]pb.Replica
-		span            pb.Span
-		keyBytes        [inlineKeyBytes]byte
-	}), report.Route.Range
-	replicas := copied.replicaPointers[:0]
-	for index, replica := range source.Replicas {
-		if index < inlineReplicaCount {
-			copied.replicas[index] = pb.Replica{StoreId: replica.StoreId, ReplicaId: replica.ReplicaId, Role: replica.Role}
-			replica = &copied.replicas[index]
+// record is an encoded Entry: its start key, its end key and its numbers. It is immutable.
+// Unlike a protocol buffer, it is decoded without allocations.
+type record []byte
+
+// encodeRecord takes the ChangeTime as an offset from the base time of the records.
+func encodeRecord(report *pb.RangeReport, changeOffset time.Duration) record {
+	descriptor := report.Route.Range
+	encoded := make([]byte, 0, 128)
+	for _, key := range [...][]byte{descriptor.Span.StartKey, descriptor.Span.EndKey} {
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(key))), key...)
+	}
+	appendNumbers := func(numbers ...uint64) {
+		for _, number := range numbers {
+			encoded = binary.AppendUvarint(encoded, number)
 		}
-		replicas = append(replicas, replica)
 	}
-	keyBytes, startKeyLength := append(append(copied.keyBytes[:0], source.Span.StartKey...), source.Span.EndKey...), len(source.Span.StartKey)
-	copied.span = pb.Span{StartKey: slices.Clip(keyBytes[:startKeyLength]), EndKey: slices.Clip(keyBytes[startKeyLength:])}
-	copied.descriptor = pb.RangeDescriptor{
-		RangeId: source.RangeId, Span: &copied.span, Replicas: slices.Clip(replicas), Epoch: source.Epoch, NextReplicaId: source.NextReplicaId, CreationTimestamp: source.CreationTimestamp,
+	appendNumbers(descriptor.RangeId, descriptor.Epoch, descriptor.NextReplicaId, descriptor.CreationTimestamp)
+	appendNumbers(report.Route.LeaderStoreId, report.SizeBytes, report.RowCount, report.Term, uint64(changeOffset))
+	for _, replica := range descriptor.Replicas {
+		appendNumbers(replica.StoreId, replica.ReplicaId, uint64(replica.Role))
 	}
-	copied.route = pb.RangeRoute{Range: &copied.descriptor, LeaderStoreId: report.Route.LeaderStoreId}
-	copied.report = pb.RangeReport{Route: &copied.route, SizeBytes: report.SizeBytes, RowCount: report.RowCount, Term: report.Term}
-	copied.entry = Entry{Report: &copied.report, ChangeTime: changeTime}
-	return &copied.entry
+	return encoded
+}
+
+func (encoded record) getStartKey() []byte {
+	return (&recordReader{encoded}).readKey()
+}
+
+func (encoded record) getEndKey() []byte {
+	reader := recordReader{encoded}
+	reader.readKey()
+	return reader.readKey()
+}
+
+type recordReader struct{ remainder []byte }
+
+func (reader *recordReader) readNumber() uint64 {
+	number, length := binary.Uvarint(reader.remainder)
+	reader.remainder = reader.remainder[length:]
+	return number
+}
+
+func (reader *recordReader) readKey() (key []byte) {
+	length := reader.readNumber()
+	key, reader.remainder = slices.Clip(reader.remainder[:length]), reader.remainder[length:]
+	return key
+}
+
+// entryBuffer holds an Entry with its messages.
+type entryBuffer struct {
+	entry           Entry
+	report          pb.RangeReport
+	route           pb.RangeRoute
+	descriptor      pb.RangeDescriptor
+	span            pb.Span
+	replicaPointers [3]*pb.Replica
+	replicas        [3]pb.Replica
+}
+
+// decodeRecord overwrites its previous result, but not the bytes of that result's keys.
+func (buffer *entryBuffer) decodeRecord(encoded record, baseTime time.Time) *Entry {
+	reader, report, descriptor := recordReader{encoded}, &buffer.report, &buffer.descriptor
+	report.Route, buffer.route.Range, descriptor.Span = &buffer.route, descriptor, &buffer.span
+	buffer.span.StartKey, buffer.span.EndKey = reader.readKey(), reader.readKey()
+	descriptor.RangeId, descriptor.Epoch, descriptor.NextReplicaId, descriptor.CreationTimestamp = reader.readNumber(), reader.readNumber(), reader.readNumber(), reader.readNumber()
+	report.Route.LeaderStoreId, report.SizeBytes, report.RowCount, report.Term = reader.readNumber(), reader.readNumber(), reader.readNumber(), reader.readNumber()
+	buffer.entry = Entry{Report: report, ChangeTime: baseTime.Add(time.Duration(reader.readNumber()))}
+	replicas := buffer.replicaPointers[:0]
+	for index := 0; len(reader.remainder) > 0; index++ {
+		if index < len(buffer.replicas) {
+			replicas = append(replicas, &buffer.replicas[index])
+		} else {
+			replicas = append(replicas, &pb.Replica{})
+		}
+		replicas[index].StoreId, replicas[index].ReplicaId, replicas[index].Role = reader.readNumber(), reader.readNumber(), pb.ReplicaRole(reader.readNumber())
+	}
+	descriptor.Replicas = slices.Clip(replicas)
+	return &buffer.entry
 }

@@ -11,7 +11,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// drawFields finds the fields by reflection, so that it also sets those that newEntry does not know.
+// drawFields finds the fields by reflection, so that it also sets those that encodeRecord does not know.
 func drawFields(t *rapid.T, message protoreflect.Message) {
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
@@ -36,6 +36,6 @@ func TestEntryHasEveryFieldOfItsReport(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		report := &pb.RangeReport{}
 		drawFields(t, report.ProtoReflect())
-		require.True(t, report.EqualVT(newEntry(report, time.Time{}).Report))
+		require.True(t, report.EqualVT(new(entryBuffer).decodeRecord(encodeRecord(report, 0), time.Time{}).Report))
 	})
 }

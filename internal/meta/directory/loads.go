@@ -70,8 +70,8 @@ func (directory *Directory) SelectRanges(rangeIDs []uint64) Selection {
 		selection.Loads[keyspaceID] = maps.Clone(storeLoads)
 	}
 	for _, rangeID := range rangeIDs {
-		if entry := directory.entriesByID[rangeID]; entry != nil {
-			selection.Entries = append(selection.Entries, entry)
+		if startKey := directory.index.getStartKey(rangeID); len(startKey) > 0 {
+			selection.Entries = append(selection.Entries, new(entryBuffer).decodeRecord(directory.records.getRecord(startKey), directory.baseTime))
 		}
 	}
 	return selection

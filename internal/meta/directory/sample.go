@@ -24,16 +24,18 @@ func (snapshot Snapshot) SampleRanges(span *pb.Span, limit int, seed uint64) (re
 	if limit = min(limit, MaxSampleLength); limit <= 0 || span.IsEmpty() {
 		return nil, nil
 	}
-	var candidates []*pb.RangeReport
+	var candidates []record
+	var buffer entryBuffer
 	var rowCounts []float64
 	var totalRowCount float64
 	holeCount, nextKey := 0, span.StartKey
-	for entry := range iterateForward(snapshot.entries, span) {
+	for encoded := range snapshot.records.iterateForward(span.StartKey, span.EndKey) {
+		entry := buffer.decodeRecord(encoded, snapshot.baseTime)
 		if bytes.Compare(entry.GetRange().Span.StartKey, nextKey) > 0 {
 			holeCount++
 		}
 		nextKey = entry.GetRange().Span.EndKey
-		candidates, rowCounts = append(candidates, entry.Report), append(rowCounts, float64(entry.Report.RowCount))
+		candidates, rowCounts = append(candidates, encoded), append(rowCounts, float64(entry.Report.RowCount))
 		totalRowCount += float64(entry.Report.RowCount)
 	}
 	if len(candidates) <= limit || holeCount*rangesPerHole > len(candidates) {
@@ -49,7 +51,7 @@ func (snapshot Snapshot) SampleRanges(span *pb.Span, limit int, seed uint64) (re
 		weight := min(max(rowCount, minWeight), step)
 		if distance -= weight; distance < 0 {
 			distance += step
-			reports, scales = append(reports, candidates[index]), append(scales, step/weight)
+			reports, scales = append(reports, new(entryBuffer).decodeRecord(candidates[index], snapshot.baseTime).Report), append(scales, step/weight)
 		}
 	}
 	return reports, scales

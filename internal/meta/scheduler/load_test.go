@@ -20,7 +20,7 @@ func TestBusyRangeSplitsOnlyAtItsLeadersKey(t *testing.T) {
 	for storeIndex, rate := range []uint64{minSplitRate, minSplitRate - 1, 10 * minSplitRate} {
 		report := model.addRange(uint32(storeIndex+1), uint64(storeIndex+1), uint64((storeIndex+1)%3+1), uint64((storeIndex+2)%3+1))
 		span := report.Route.Range.Span
-		span.EndKey = append(span.StartKey[:len(span.StartKey):len(span.StartKey)], 9)
+		model.updateRange(report, func(*pb.RangeReport) { span.EndKey = append(span.StartKey[:len(span.StartKey):len(span.StartKey)], 9) })
 		splitKeys = append(splitKeys, append(span.StartKey[:len(span.StartKey):len(span.StartKey)], 5))
 		// The third range has one hot key.
 		model.reportLoad(report, rate, [][]byte{splitKeys[storeIndex], splitKeys[storeIndex], nil}[storeIndex])

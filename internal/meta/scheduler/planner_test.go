@@ -58,7 +58,13 @@ func (model *model) addRange(keyspaceID uint32, storeIDs ...uint64) *pb.RangeRep
 		RangeId: model.rangeCount, Span: &pb.Span{StartKey: startKey, EndKey: binary.BigEndian.AppendUint64(keys.AppendPrefix(nil, keyspaceID), model.rangeCount+1)}, Replicas: makeReplicas(storeIDs),
 	}}}
 	model.directory.Update([]*pb.RangeReport{report}, model.now)
-	return model.directory.Lookup(report.Route.Range.Span, 1, false)[0]
+	return report
+}
+
+func (model *model) updateRange(report *pb.RangeReport, update func(*pb.RangeReport)) {
+	update(report)
+	report.Route.Range.Epoch++
+	model.directory.Update([]*pb.RangeReport{report}, model.now)
 }
 
 func (model *model) planOperations() []*operation {
@@ -170,8 +176,10 @@ func TestNothingMovesWithoutNeedOrQuorum(t *testing.T) {
 
 func TestLargeRangeIsSplitAndAbandonedMoveIsResolved(t *testing.T) {
 	model := newModel(4, 1)
-	model.addRange(1, 1, 2, 3).SizeBytes = 3*testRangeMaxBytes + 100
-	model.addRange(1, 2, 3, 4, 1).Route.Range.Replicas[3].Role = pb.ReplicaRole_REPLICA_ROLE_LEARNER
+	model.updateRange(model.addRange(1, 1, 2, 3), func(report *pb.RangeReport) { report.SizeBytes = 3*testRangeMaxBytes + 100 })
+	model.updateRange(model.addRange(1, 2, 3, 4, 1), func(report *pb.RangeReport) {
+		report.Route.Range.Replicas[3].Role = pb.ReplicaRole_REPLICA_ROLE_LEARNER
+	})
 	operations := model.planOperations()
 	require.Len(t, operations, 1)
 	require.Equal(t, 6, operations[0].partCount)
@@ -183,7 +191,7 @@ func TestOnlySmallAndQuietNeighboursAreMerged(t *testing.T) {
 	model := newModel(3, 1)
 	model.mergeLimit = 100
 	for index, sizeBytes := range []uint64{100, 0, 10, 0, 90, 60, 60, 0, 0} {
-		model.addRange(1, uint64(index%3+1), uint64((index+1)%3+1), uint64((index+2)%3+1)).SizeBytes = sizeBytes
+		model.updateRange(model.addRange(1, uint64(index%3+1), uint64((index+1)%3+1), uint64((index+2)%3+1)), func(report *pb.RangeReport) { report.SizeBytes = sizeBytes })
 	}
 	listMerges := func(delay time.Duration) (pairs [][]uint64) {
 		model.now = model.now.Add(delay)

@@ -31,15 +31,13 @@ func (selector *rangeSelector) selectRanges(ranges *directory.Directory, planner
 	entries := append(selector.advanceWindow(selection.Snapshot), selection.Entries...)
 	for keyspaceID, shardCount := range planner.shardCounts {
 		for shardIndex := range shardCount {
-			if last := selection.Snapshot.FindLastEntry(keys.MakeShardSpan(keyspaceID, shardIndex, shardCount)); last != nil {
-				entries = append(entries, last)
-			}
+			entries = append(entries, selection.Snapshot.ListLastEntries(keys.MakeShardSpan(keyspaceID, shardIndex, shardCount), 1)...)
 		}
 	}
 	slices.SortFunc(entries, func(left, right *directory.Entry) int {
 		return bytes.Compare(left.GetRange().Span.StartKey, right.GetRange().Span.StartKey)
 	})
-	entries = slices.Compact(entries)
+	entries = slices.CompactFunc(entries, func(left, right *directory.Entry) bool { return left.GetRange().RangeId == right.GetRange().RangeId })
 	for _, entry := range entries {
 		selection.Loads.AddEntry(entry, -1)
 	}
@@ -47,15 +45,11 @@ func (selector *rangeSelector) selectRanges(ranges *directory.Directory, planner
 }
 
 // advanceWindow lets consecutive windows share a range, so that every pair of neighbours can be merged.
-func (selector *rangeSelector) advanceWindow(snapshot directory.Snapshot) (window []*directory.Entry) {
-	for entry := range snapshot.IterateFromKey(selector.windowStartKey) {
-		if len(window) == selector.windowLength {
-			selector.windowStartKey = window[len(window)-1].GetRange().Span.StartKey
-			return window
-		}
-		window = append(window, entry)
+func (selector *rangeSelector) advanceWindow(snapshot directory.Snapshot) []*directory.Entry {
+	window := snapshot.ListEntries(selector.windowStartKey, nil, selector.windowLength)
+	if selector.windowStartKey = nil; len(window) == selector.windowLength {
+		selector.windowStartKey = window[len(window)-1].GetRange().Span.StartKey
 	}
-	selector.windowStartKey = nil
 	return window
 }
 
