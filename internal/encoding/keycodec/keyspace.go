@@ -54,6 +54,9 @@ func NewKeyspace(format KeyFormat) *Keyspace {
 		if keyspace.minValueEnd += part.format.Width; part.uuids != nil {
 			keyspace.minValueEnd += uuidEncodingBytes
 		}
+		if part.format.IsNullable {
+			keyspace.minValueEnd++
+		}
 	}
 	return keyspace
 }
@@ -152,6 +155,22 @@ func (keyspace *Keyspace) AreDuplicates(left, right []byte) bool {
 	leftPrefix, _ := keyspace.GetUniquePrefix(left)
 	rightPrefix, _ := keyspace.GetUniquePrefix(right)
 	return bytes.Equal(leftPrefix, rightPrefix)
+}
+
+// FindDuplicate returns the first index in [from, to) whose entry is a duplicate of its predecessor, or to. from is positive.
+func (keyspace *Keyspace) FindDuplicate(entries *block.Vector, from, to int) int {
+	data, width, isUniform := entries.GetUniform()
+	hasValueWord := isUniform && wordBytes <= keyspace.minValueEnd && keyspace.minValueEnd <= width
+	for index := from; index < to; index++ {
+		// Most neighbors differ in the last word that both values must have.
+		if offset := index*width + keyspace.minValueEnd - wordBytes; hasValueWord && [wordBytes]byte(data[offset:]) != [wordBytes]byte(data[offset-width:]) {
+			continue
+		}
+		if keyspace.AreDuplicates(entries.At(index-1), entries.At(index)) {
+			return index
+		}
+	}
+	return to
 }
 
 // AppendRowKey appends the key of the row that entry refers to.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/collation"
@@ -110,6 +112,10 @@ func TestEntriesAreOrderedLikeValuesAndDecode(t *testing.T) {
 				}
 				require.Equal(t, expected, bytes.Compare(prefixes[0], prefixes[1]))
 				require.Equal(t, expected == 0 && decoded[0] != nil, encoder.AreDuplicates(entries[0], entries[1]))
+				var batch block.Vector
+				batch.Append(slices.Concat(prefixes[0], []byte{0}))
+				batch.Append(slices.Concat(prefixes[1], []byte{0xff}))
+				require.Equal(t, expected == 0 && decoded[0] != nil, encoder.FindDuplicate(&batch, 1, 2) == 1)
 				require.Equal(t, decoded[0] != nil, encoder.AreDuplicates(append(prefixes[0], 0), append(prefixes[0], 0xff)))
 				require.Equal(t, expected == 0, bytes.HasPrefix(prefixes[0], prefixes[1]), "encodings must be prefix-free")
 			})

@@ -49,14 +49,13 @@ func (finder *DuplicateFinder) AddEntries(sorted *block.Vector) {
 		if from == to {
 			continue
 		}
-		previous := finder.previous
-		for index := from; index < to; index++ {
-			entry := sorted.At(index)
-			if encoder.AreDuplicates(previous, entry) {
-				finder.addPair(encoder, previous, entry)
-			}
-			previous = entry
+		if encoder.AreDuplicates(finder.previous, sorted.At(from)) {
+			finder.addPair(encoder, finder.previous, sorted.At(from))
 		}
+		for index := encoder.FindDuplicate(sorted, from+1, to); index < to; index = encoder.FindDuplicate(sorted, index+1, to) {
+			finder.addPair(encoder, sorted.At(index-1), sorted.At(index))
+		}
+		previous := sorted.At(to - 1)
 		finder.previous, finder.prefixLength = append(finder.previous[:0], previous...), 0
 		if prefix, hasNull := encoder.GetUniquePrefix(previous); !hasNull {
 			finder.prefixLength = len(prefix)
