@@ -18,7 +18,7 @@ import (
 const heartbeatPrefix = "worker-heartbeats/"
 
 // failureDetector writes this worker's heartbeats, and revokes the leases that takeover.HeartbeatMonitor selects.
-// The owner observes all workers, and the others observe the owner.
+// The owner observes all workers, and the others observe the owner, or all while it is late.
 type failureDetector struct {
 	NodeConfig
 	mirror *queue.Mirror
@@ -60,8 +60,9 @@ func (detector *failureDetector) run(ctx context.Context) error {
 func (detector *failureDetector) inspectPeers(ctx context.Context) error {
 	prefix, isBusy := heartbeatPrefix, false
 	detector.mirror.ReadState(func(state *queue.State) {
-		if state.Owner.Lease != detector.lease {
-			prefix += string(state.Owner.Value) + "/"
+		// Workers that have failed together with the owner thus need no second timeout under its successor.
+		if ownerKey := prefix + string(state.Owner.Value) + "/"; state.Owner.Lease != detector.lease && !detector.monitor.IsLate(ownerKey) {
+			prefix = ownerKey
 		}
 		isBusy = slices.ContainsFunc(state.ListJobs(), func(job *queue.Job) bool { return takeover.IsWorkerBusy(job.GetSubtasks(), detector.lease) })
 	})

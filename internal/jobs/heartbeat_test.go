@@ -48,5 +48,16 @@ func TestOwnerRevokesOnlySilentWorkers(t *testing.T) {
 		for _, lease := range []metakv.LeaseID{owner, live, slow} {
 			require.NoError(t, store.RenewLease(ctx, lease))
 		}
+
+		// No successor is elected here, so only a worker that is not the owner can revoke the other one.
+		zoneContext, failZone := context.WithCancel(ctx)
+		zoneOwner, zoneWorker := startDetector(zoneContext, "zone owner", 8), startDetector(zoneContext, "zone worker", 5)
+		_, err = store.Commit(ctx, nil, metakv.PutWithLease(metakv.OwnerKey, []byte("zone owner"), zoneOwner))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		failZone()
+		time.Sleep(3 * time.Second)
+		require.ErrorIs(t, store.RenewLease(ctx, zoneWorker), metakv.ErrLeaseNotFound)
+		require.NoError(t, store.RenewLease(ctx, live))
 	})
 }

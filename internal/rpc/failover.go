@@ -151,18 +151,12 @@ func IsTransient(err error) bool {
 // Call runs attempt until it returns nil or an error that is not transient, or ctx ends. The first
 // attempts have attemptTimeout; it grows once all members have timed out. An attempt is cancelled once its member is avoided.
 func (failover *Failover) Call(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
-	return failover.CallUninterrupted(ctx, attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		attempts := &failover.getMember(GetAddress(connection)).attempts
-		attempts.Store(&cancel, nil)
-		defer attempts.Delete(&cancel)
-		return attempt(ctx, connection)
-	})
+	return failover.CallWithGracePeriod(ctx, attemptTimeout, 0, attempt)
 }
 
-// CallUninterrupted is Call for a request whose outcome a wrong suspicion must not make unknown.
-func (failover *Failover) CallUninterrupted(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
+// CallWithGracePeriod is Call for a request whose outcome a short pause must not make unknown. An attempt
+// is cancelled only if its member is still avoided gracePeriod after a suspicion.
+func (failover *Failover) CallWithGracePeriod(ctx context.Context, attemptTimeout, gracePeriod time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
 	backoff := concurrency.Backoff{Limit: maxFailoverBackoff}
 	var lastError error
 	var timedOutAddress string
@@ -173,12 +167,15 @@ func (failover *Failover) CallUninterrupted(ctx context.Context, attemptTimeout 
 			return err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout*time.Duration(min(1+timeoutCount/3, maxTimeoutFactor)))
+		attempts := &failover.getMember(address).attempts
+		attempts.Store(&cancel, gracePeriod)
 		if failover.Intercept == nil {
 			err = attempt(attemptContext, connection)
 		} else {
 			err = failover.Intercept(attemptContext, connection, attempt)
 		}
-		if timedOutAddress = ""; attemptContext.Err() != nil {
+		attempts.Delete(&cancel)
+		if timedOutAddress = ""; errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
 			timedOutAddress = address
 			timeoutCount++
 		}

@@ -4,12 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
 
 // monitoredMember is the failure detector of one member of a Failover.
 type monitoredMember struct {
 	monitor PeerMonitor
-	// attempts holds a *context.CancelFunc for each interruptible attempt.
+	// attempts maps the *context.CancelFunc of each attempt to its grace period.
 	attempts sync.Map
 }
 
@@ -24,8 +25,12 @@ func (failover *Failover) getMember(address string) *monitoredMember {
 			return
 		}
 		failover.ReportFailure(address, nil)
-		for cancel := range member.attempts.Range {
-			(*cancel.(*context.CancelFunc))()
+		for cancel, gracePeriod := range member.attempts.Range {
+			time.AfterFunc(gracePeriod.(time.Duration), func() {
+				if failover.IsAvoided(address) {
+					(*cancel.(*context.CancelFunc))()
+				}
+			})
 		}
 	}
 	member.monitor.OnPathFailure = func() {

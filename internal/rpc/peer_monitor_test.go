@@ -35,8 +35,8 @@ func TestFailoverLeavesSuspectedMemberAndIgnoresRedirectToIt(t *testing.T) {
 	failover := rpc.NewFailover(pool, []string{leaderAddress, followerAddress})
 	leader.isPaused.Store(true)
 	var addresses []string
-	require.NoError(t, failover.CallUninterrupted(t.Context(), time.Hour, func(uninterruptedContext context.Context, _ *grpc.ClientConn) error {
-		require.NoError(t, failover.Call(t.Context(), time.Minute, func(ctx context.Context, connection *grpc.ClientConn) error {
+	require.NoError(t, failover.CallWithGracePeriod(t.Context(), time.Hour, time.Hour, func(uninterruptedContext context.Context, _ *grpc.ClientConn) error {
+		require.NoError(t, failover.CallWithGracePeriod(t.Context(), time.Minute, time.Millisecond, func(ctx context.Context, connection *grpc.ClientConn) error {
 			failover.ProbeMember(leaderAddress)
 			switch addresses = append(addresses, rpc.GetAddress(connection)); len(addresses) {
 			case 1:

@@ -61,6 +61,16 @@ func (cluster *cluster) verifyIndex(ctx context.Context, indexName string) error
 	return cluster.runCommand(ctx, nil, "index", "verify", workload.QualifiedTableName, indexName)
 }
 
+func (cluster *cluster) getLastJobSeconds(ctx context.Context) (float64, error) {
+	var jobs []struct {
+		ElapsedSeconds float64 `json:"elapsed_seconds"`
+	}
+	if err := cluster.runCommand(ctx, &jobs, "job", "list"); err != nil {
+		return 0, err
+	}
+	return jobs[len(jobs)-1].ElapsedSeconds, nil
+}
+
 // sumCounter adds a metric without labels over nodes.
 func (cluster *cluster) sumCounter(ctx context.Context, nodes []localcluster.Node, metricName string) (sum float64, err error) {
 	password, err := node.ReadRootPassword(cluster.CertsDirectory)

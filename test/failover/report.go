@@ -30,6 +30,8 @@ type trialResult struct {
 	slowCount int
 	// buildDuration is 0 without a build.
 	buildDuration time.Duration
+	// jobSeconds ends when the index is public. The statement then waits for the schema leases of failed gateways.
+	jobSeconds float64
 }
 
 func (result *trialResult) recordSample(sample workload.Sample) {
@@ -66,7 +68,7 @@ func (result *trialResult) printReport() {
 		result.findRecoveryDuration(baseline).Seconds(), baseline.P99Milliseconds, getMaxMilliseconds(baseline),
 		result.electionsAfter.rangeCount-result.electionsBefore.rangeCount, result.electionsAfter.metaCount-result.electionsBefore.metaCount)
 	if result.buildDuration != 0 {
-		fmt.Printf(" build_s=%.1f", result.buildDuration.Seconds())
+		fmt.Printf(" build_s=%.1f job_s=%.1f", result.buildDuration.Seconds(), result.jobSeconds)
 	}
 	if total.LastError != "" {
 		fmt.Printf(" last_error=%q", total.LastError)

@@ -133,8 +133,12 @@ func (cluster *cluster) runTrial(ctx context.Context, injected fault, rate float
 	if result.electionsAfter, err = cluster.countElections(ctx, observers); err != nil {
 		return err
 	}
-	if result.printReport(); !*shouldBuild {
+	defer result.printReport()
+	if !*shouldBuild {
 		return nil
+	}
+	if result.jobSeconds, err = cluster.getLastJobSeconds(ctx); err != nil {
+		return err
 	}
 	return errors.Join(cluster.verifyIndex(ctx, builtIndexName),
 		cluster.runCommand(ctx, nil, "sql", "-e", fmt.Sprintf("DROP INDEX %s ON %s", builtIndexName, workload.QualifiedTableName)))

@@ -22,6 +22,8 @@ const (
 	probeDelay    = 50 * time.Millisecond
 	readTimeout   = 1500 * time.Millisecond
 	commitTimeout = 4 * time.Second
+	// commitGracePeriod after its member is suspected, a commit ends with an unknown outcome.
+	commitGracePeriod = 500 * time.Millisecond
 	// commitTimeoutPerByte adds about 1 s for each MiB of values.
 	commitTimeoutPerByte = time.Microsecond
 	listPageLimit        = 2000
@@ -186,7 +188,7 @@ func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, oper
 	request := makeTransaction(conditions, operations)
 	var response *etcdserverpb.TxnResponse
 	var commitError error
-	err := store.members.CallUninterrupted(ctx, commitTimeout+ComputeTransferTimeout(operations), store.wrapAttempt(func(ctx context.Context, connection *grpc.ClientConn) error {
+	err := store.members.CallWithGracePeriod(ctx, commitTimeout+ComputeTransferTimeout(operations), commitGracePeriod, store.wrapAttempt(func(ctx context.Context, connection *grpc.ClientConn) error {
 		connectContext, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		if err := rpc.WaitUntilConnected(connectContext, connection); err != nil {

@@ -48,6 +48,11 @@ type observedHeartbeat struct {
 // ResetCounts follows a heartbeat that the observer failed or omitted to write.
 func (monitor *HeartbeatMonitor) ResetCounts() { monitor.observed = nil }
 
+// IsLate reports whether the worker with heartbeatKey has missed the observer's last heartbeat.
+func (monitor *HeartbeatMonitor) IsLate(heartbeatKey string) bool {
+	return monitor.observed[heartbeatKey].missedCount > 0
+}
+
 // FindSilentWorkers follows each heartbeat of the observer, and returns those of heartbeats whose leases it
 // revokes. The value of a heartbeat is its worker's missed limit. A busy observer gains nothing from a revocation.
 func (monitor *HeartbeatMonitor) FindSilentWorkers(heartbeats []metakv.Entry, isObserverBusy bool) (silent []metakv.Entry) {
