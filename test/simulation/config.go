@@ -57,6 +57,8 @@ type Workload struct {
 	SpanningProbability, LongWriterProbability float64
 	// ForbidsSchemaFailures checks G8, in a run without faults.
 	ForbidsSchemaFailures bool
+	// ForbidsBlockedMerges checks that every merge finds its frozen replica, in a run in which no disk loses data.
+	ForbidsBlockedMerges bool
 	// ForwardProbability applies to each update of a hot row whose home is another gateway.
 	ForwardProbability float64
 	// ReportsLatency lets the transactions pace the builds.

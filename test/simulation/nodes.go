@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/jobs"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/multiraft"
 )
 
 // machine runs one node, as one process after another.
@@ -38,19 +39,30 @@ type nodeProcess struct {
 	closeClients func()
 }
 
-// processLogHandler drops the records of a crashed process.
+// processLogHandler drops the records of a crashed process, and checks the warnings of a running one.
 type processLogHandler struct {
 	slog.Handler
-	process *process
+	node *nodeProcess
 }
 
 func (handler processLogHandler) Enabled(ctx context.Context, level slog.Level) bool {
-	return !handler.process.isCrashed && handler.Handler.Enabled(ctx, level)
+	return !handler.node.isCrashed && (level == slog.LevelWarn || handler.Handler.Enabled(ctx, level))
+}
+
+func (handler processLogHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return processLogHandler{handler.Handler.WithAttrs(attributes), handler.node}
+}
+
+func (handler processLogHandler) Handle(ctx context.Context, record slog.Record) error {
+	if world := handler.node.world; world.config.ForbidsBlockedMerges && record.Message == multiraft.MissingFrozenReplicaWarning {
+		world.reportViolation("%s has deleted a replica that a merge needs", handler.node.name)
+	}
+	return handler.Handler.Handle(ctx, record)
 }
 
 func (world *world) newNodeProcess(name string) *nodeProcess {
 	node := &nodeProcess{process: newProcess(world.scheduler, name), world: world}
-	node.logger = slog.New(processLogHandler{world.logger.With("node", name).Handler(), node.process})
+	node.logger = slog.New(processLogHandler{world.logger.With("node", name).Handler(), node})
 	node.metadata = &metadataClient{world: world, process: node.process}
 	// As in a real process, the clients outlive the request to stop.
 	clientContext, closeClients := node.withCancel(context.Background())

@@ -71,6 +71,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SwitchPauseKey:           "rewrites",
 		faults.RewriteDeleteOnly:        "rewrites",
 		faults.RewriteRowCount:          "rewrites",
+		faults.SuspectedOwnerRollback:   "suspected_gateways",
+		faults.FrozenReplicaRetention:   "merges_with_late_replicas",
 		faults.OldDiskCheck:             "disk_loss",
 		faults.LogDamageCheck:           "disk_loss",
 		faults.HeartbeatLogCheck:        "divergent_log",

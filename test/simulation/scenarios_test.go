@@ -234,6 +234,19 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.AbandonedForwardCount, total.ResolvedForwardCount} },
 	},
+	"suspected_gateways": {
+		stagesCommits: true,
+		faults:        Faults{WrongSuspicionProbability: 0.7, LatePrewriteProbability: 0.02, LostResolveProbability: 0.3},
+		adjust: func(config *Config) {
+			config.RowCount, config.SessionCount, config.StagesCommits = 12, 6, config.Seed%2 == 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ExpiredStagedCheckCount} },
+	},
+	"merges_with_late_replicas": {
+		faults:    Faults{ChurnInterval: 30 * time.Millisecond, FaultInterval: 200 * time.Millisecond, PartitionWeight: 1, LossProbability: 0.01},
+		adjust:    func(config *Config) { config.ForbidsBlockedMerges = true },
+		getCounts: func(total Statistics) []int { return []int{total.MergeCount} },
+	},
 	"garbage_collection": {
 		faults: Faults{ChurnInterval: 500 * time.Millisecond, WorkerWeight: 1, CommitFaultProbability: 0.03},
 		adjust: func(config *Config) {

@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -160,6 +161,10 @@ func (client *Client) checkTransaction(ctx context.Context, lock *pb.Lock) (*pb.
 		return nil, err
 	}
 	isOwnerSuspected := client.isOwnerSuspected(lock)
+	if isOwnerSuspected && faults.IsDisabled(faults.SuspectedOwnerRollback) {
+		status, err := client.readStatus(ctx, &pb.CheckTransactionRequest{PrimaryKey: lock.PrimaryKey, StartTimestamp: lock.StartTimestamp, CurrentTimestamp: currentTimestamp})
+		return pb.MakeFinalStatus(status.GetCommitTimestamp()), err
+	}
 	status, err := client.readStatus(ctx, &pb.CheckTransactionRequest{
 		PrimaryKey: lock.PrimaryKey, StartTimestamp: lock.StartTimestamp, CurrentTimestamp: currentTimestamp,
 		// Prewrites run in parallel, so the primary lock of a running transaction can be missing.

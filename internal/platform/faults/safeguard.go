@@ -61,6 +61,10 @@ const (
 	LockedRowRejection Safeguard = "locked_row_rejection"
 	SharedRowCheck     Safeguard = "shared_row_check"
 	PassedRowCheck     Safeguard = "passed_row_check"
+	// Without SuspectedOwnerRollback, a gateway removes the locks of a suspected owner without a rollback of its primary key.
+	SuspectedOwnerRollback Safeguard = "suspected_owner_rollback"
+	// Without FrozenReplicaRetention, an obsolete frozen replica is deleted before its left neighbour has applied the merge.
+	FrozenReplicaRetention Safeguard = "frozen_replica_retention"
 	// ShardedGap: an insert into one shard of a gap validates all its shards.
 	ShardedGap Safeguard = "sharded_gap"
 	// These belong to the change of a table: the two conditions of a switch, the tombstones of a rewrite in

@@ -150,6 +150,9 @@ func (core *Core) writeSplitChildren(states []*pb.RangeState, replicaID, leaderI
 	return children
 }
 
+// MissingFrozenReplicaWarning is logged when a merge cannot be applied.
+const MissingFrozenReplicaWarning = "the frozen replica of a merge is missing; the range waits for a snapshot"
+
 // isRightReplicaReady reports whether the frozen right replica can be absorbed now. It was frozen
 // on every store before the merge was proposed, so only a restored disk can lack it.
 func (changes *rangeChanges) isRightReplicaReady() bool {
@@ -160,9 +163,13 @@ func (changes *rangeChanges) isRightReplicaReady() bool {
 		right.applier.runWhenIdle(replica.markDirty)
 		return false
 	}
+	wasBlocked := replica.applier.isBlocked
 	replica.applier.isBlocked = right == nil || right.applied.Freeze.GetMergeId() != merge.MergeId ||
 		right.applied.Freeze.GetLeftRangeId() != replica.RangeID
 	if replica.applier.isBlocked {
+		if !wasBlocked {
+			replica.core.config.Logger.Warn(MissingFrozenReplicaWarning, "range_id", replica.RangeID, "right_range_id", merge.Right.RangeId)
+		}
 		replica.unquiesce()
 	}
 	return !replica.applier.isBlocked

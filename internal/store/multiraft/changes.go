@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/membership"
 )
@@ -95,5 +96,5 @@ func (changes *rangeChanges) isNeededByMerge() bool {
 	}
 	// An abort keeps the left epoch. MergeId is the index of the merge's first entry in the left log.
 	hasMergeEnded := left.RangeID == freeze.LeftRangeId && left.applied.Index >= freeze.MergeId && left.applied.Merge.GetMergeId() != freeze.MergeId
-	return !hasMergeEnded
+	return !hasMergeEnded && !faults.IsDisabled(faults.FrozenReplicaRetention)
 }
