@@ -90,6 +90,19 @@ The simulation has no etcd, so only `TestConfirmedDisksServeAfterPowerFailureOfS
 **Remaining risk.** Damage to the last synced frame together with a power loss passes for a torn write. A write is then lost if only that disk and the absent one had it.
 A disk that once showed a loss, or that restarted without a proof under 3983302, gets no complete history, so ranges that it creates late still wait.
 
+## A second device
+
+`--sync-record-dir` moves the counts from shared memory to a file on a device that is never restored, so the first proof also covers a power loss, without an operator.
+
+**Argument.** The proof needs only that the record is at or above everything acknowledged, and is in no copy of the disk. The record is synced after each sync of the log or the database, and before
+that sync counts as finished. A power loss between the two leaves the disk ahead of the record, which passes. A store's record fits one sector. A meta node syncs each counter as it changes, so a power loss leaves a state that a crash could.
+A node that cannot use the directory exits, because it would leave an outdated record.
+
+The scenario `second_device` cuts the power beside a dead store, or restores disks, and fails without `sync_record_flush`. The injected power loss of real processes does not reach this file, so meta's syncs of it are untested.
+
+**Cost.** Each batch has a second serial sync, and the log's asynchronous write is not used. A record is outdated once its node has run without it, and must then be deleted.
+A record that is written periodically would be cheaper, but a copy from within its last interval would pass.
+
 ## What is still assumed
 
 - Shared memory is trusted without the check on meta. That is wrong only if the disk served on another machine, a

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"rangefill/internal/cluster/node"
 )
@@ -27,10 +28,15 @@ func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRol
 	requireFlags(command, "join", "certs-dir")
 	if config.Role == node.RoleMeta || config.Role == node.RoleStore {
 		requireFlags(command, "data-dir")
+		flags.StringVar(&config.SyncRecordDirectory, "sync-record-dir", "", "directory on a second device that is never restored, which proves --data-dir current after a power loss")
 	}
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
+		// A missing directory probably means that its device is not mounted.
+		if directory := config.SyncRecordDirectory; directory != "" && unix.Access(directory+"/.", unix.W_OK) != nil {
+			return newUsageError("--sync-record-dir=%s is not a writable directory", directory)
+		}
 		environment, err := node.Start(ctx, config)
 		if err != nil {
 			return err

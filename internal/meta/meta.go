@@ -72,7 +72,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress, JoinAddresses: config.JoinAddresses,
 		Credentials: environment.Credentials, Logger: environment.Logger, ReportProblem: environment.ReportProblem,
 		DatabaseMaxBytes: cmp.Or(options.DatabaseMaxBytes, DefaultDatabaseMaxBytes), IsRejoinRequested: config.IsRejoinRequested(),
-		IsDiskConfirmed:    config.TakeDiskConfirmation(),
+		IsDiskConfirmed: config.TakeDiskConfirmation(), SyncRecordDirectory: config.SyncRecordDirectory,
 		IsHistoryConfirmed: func() bool { return server.isHistoryConfirmed.Load() },
 		IsHistoryAdmitted:  func() bool { return server.baseline.IsHistoryAdmitted() },
 		CheckCall:          func(ctx context.Context) error { return server.CheckCall(ctx) },

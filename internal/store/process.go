@@ -97,13 +97,22 @@ func (host processHost) MapSyncRecord(clusterID string, storeID uint64) *identit
 	if record := host.syncRecords[storeID]; record != nil {
 		return record
 	}
-	record, err := identity.MapSyncRecord(host.Config.DataDirectory, clusterID, storeID)
+	record, err := identity.MapSyncRecord(host.Config.SyncRecordDirectory, host.Config.DataDirectory, clusterID, storeID)
 	if err != nil {
 		host.Logger.Warn("cannot use shared memory; after a crash the store may have to wait for all of its peers", slog.Any("error", err))
 		return new(identity.SyncRecord)
 	}
 	host.syncRecords[storeID] = record
 	return record
+}
+
+func (host processHost) FlushSyncRecord(record *identity.SyncRecord) error {
+	for _, mapped := range host.syncRecords {
+		if mapped == record {
+			return record.Flush()
+		}
+	}
+	return fmt.Errorf("cannot use --sync-record-dir=%s", host.Config.SyncRecordDirectory)
 }
 
 func (host processHost) TakeDiskConfirmation() bool { return host.Config.TakeDiskConfirmation() }

@@ -20,9 +20,13 @@ const (
 )
 
 func (store *storeNode) registerDisk(ctx context.Context) (err error) {
+	var flushSyncRecord func(*identity.SyncRecord) error
+	if store.Node.SyncRecordDirectory != "" {
+		flushSyncRecord = store.Host.FlushSyncRecord
+	}
 	store.identity, err = identity.Open(ctx, identity.Config{
 		Runtime: store.runtime, ProcessID: store.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.Host.MapSyncRecord,
-		IsDiskConfirmed: store.Host.TakeDiskConfirmation(), Gate: store.Meta.Gate,
+		IsDiskConfirmed: store.Host.TakeDiskConfirmation(), Gate: store.Meta.Gate, FlushSyncRecord: flushSyncRecord,
 		WAL: raftlog.WALConfig{
 			SyncDB: store.Host.SyncDatabase,
 			FS:     store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime, MaxFileBytes: store.WALFileBytes,

@@ -86,6 +86,7 @@ type Host interface {
 	SyncDatabase(db *pebble.DB) error
 	// MapSyncRecord is identity.Config.MapSyncRecord.
 	MapSyncRecord(clusterID string, storeID uint64) *identity.SyncRecord
+	FlushSyncRecord(record *identity.SyncRecord) error
 	// TakeDiskConfirmation is as in node.Config.
 	TakeDiskConfirmation() bool
 	NewTransport() Transport

@@ -62,7 +62,7 @@ type clusterOptions struct {
 	rowCount, rangeCount, rowBytes     int
 	seed                               uint64
 	leaseTTL                           time.Duration
-	metaFlags, workerFlags             []string
+	metaFlags, storeFlags, workerFlags []string
 	environment                        []string
 }
 
@@ -93,7 +93,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 		Directory: t.TempDir(), BinaryPath: getBinaryPath(t), CoreCount: 4, IsAttached: true,
 		StoreCount: cmp.Or(options.storeCount, 3), WorkerCount: cmp.Or(options.workerCount, 2), GatewayCount: cmp.Or(options.gatewayCount, 2), ZoneCount: options.zoneCount,
 		LeaseTTL: cmp.Or(options.leaseTTL, defaultLeaseTTL), Environment: options.environment,
-		Flags: map[node.Role][]string{node.RoleMeta: options.metaFlags, node.RoleWorker: options.workerFlags},
+		Flags: map[node.Role][]string{node.RoleMeta: options.metaFlags, node.RoleStore: options.storeFlags, node.RoleWorker: options.workerFlags},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, local.KillAll()) })

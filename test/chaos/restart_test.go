@@ -102,15 +102,35 @@ func TestStoreServesAfterRestartBesideDeadZone(t *testing.T) {
 	})
 }
 
-// The machine of store-3 and meta-3 does not boot after the power failure, and returns later.
-func TestConfirmedDisksServeAfterPowerFailureOfSite(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 2})
+// cutPowerOfSite leaves the machine of store-3 and meta-3 down until checkRows has written without it.
+func (cluster *testCluster) cutPowerOfSite() (restartOthers, checkRows func()) {
 	cluster.executeIdempotent("UPDATE shop.orders SET amount_cents = -7")
 	var restarts []func()
 	for _, name := range []string{"store-3", "meta-3", "store-1", "store-2", "meta-1", "meta-2"} {
 		restarts = append(restarts, cluster.controllers[name].kill(true))
 	}
+	return combineFunctions(restarts[2:]), func() {
+		cluster.executeIdempotent("UPDATE shop.orders SET amount_cents = -8 WHERE amount_cents = -7")
+		combineFunctions(restarts[:2])()
+		lines, err := cluster.openSession(0, false).QueryLines(cluster.ctx, "SELECT COUNT(*) FROM shop.orders WHERE amount_cents = -8")
+		require.NoError(cluster.t, err)
+		require.Equal(cluster.t, []string{"1000"}, lines)
+		cluster.waitUntil("all replicas are equal", func(ctx context.Context) error { return cluster.makeCommand(ctx, "range", "check").Run() })
+	}
+}
+
+func TestSecondDeviceProvesDisksAfterPowerFailureOfSite(t *testing.T) {
+	t.Parallel()
+	flags := []string{"--sync-record-dir=" + t.TempDir()}
+	restartOthers, checkRows := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 2, metaFlags: flags, storeFlags: flags}).cutPowerOfSite()
+	restartOthers()
+	checkRows()
+}
+
+func TestConfirmedDisksServeAfterPowerFailureOfSite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 2})
+	restartOthers, checkRows := cluster.cutPowerOfSite()
 	confirmDisk := func(name string) string {
 		output, _ := exec.Command(getBinaryPath(t), "cluster", "confirm-disk", "--data-dir", cluster.controllers[name].DataDirectory).CombinedOutput()
 		return string(output)
@@ -118,7 +138,7 @@ func TestConfirmedDisksServeAfterPowerFailureOfSite(t *testing.T) {
 	for _, name := range []string{"meta-1", "meta-2", "store-1"} {
 		require.Contains(t, confirmDisk(name), "is confirmed")
 	}
-	combineFunctions(restarts[2:])()
+	restartOthers()
 	cluster.waitUntil("the status names the command", func(ctx context.Context) error {
 		output, _ := cluster.makeCommand(ctx, "cluster", "status").CombinedOutput()
 		return expectTrue(bytes.Contains(output, []byte("store-2 has restarted")) && bytes.Contains(output, []byte("confirm-disk")), "%s", output)
@@ -127,12 +147,7 @@ func TestConfirmedDisksServeAfterPowerFailureOfSite(t *testing.T) {
 	restart := cluster.controllers["store-2"].stopCleanly()
 	require.Contains(t, confirmDisk("store-2"), "is confirmed")
 	restart()
-	cluster.executeIdempotent("UPDATE shop.orders SET amount_cents = -8 WHERE amount_cents = -7")
-	combineFunctions(restarts[:2])()
-	lines, err := cluster.openSession(0, false).QueryLines(cluster.ctx, "SELECT COUNT(*) FROM shop.orders WHERE amount_cents = -8")
-	require.NoError(t, err)
-	require.Equal(t, []string{"1000"}, lines)
-	cluster.waitUntil("all replicas are equal", func(ctx context.Context) error { return cluster.makeCommand(ctx, "range", "check").Run() })
+	checkRows()
 }
 
 func runRestartBesideDeadNodes(t *testing.T, options clusterOptions, deadNames []string, injectFailures func(store *nodeController, killNodes func()) (restart func())) {

@@ -103,6 +103,8 @@ type Faults struct {
 	// HasDeadStore cuts the last store's power for good. The others then neither lose power nor forget, so
 	// every restart has a proof, and every range must stay available without an operator.
 	HasDeadStore bool
+	// SyncRecordDirectory, if not empty, gives each store a second device. HasDeadStore then allows power losses.
+	SyncRecordDirectory string
 	// ConfirmsDisks makes the operator confirm disks, at the latest after the faults. HasDeadStore then allows power losses.
 	ConfirmsDisks bool
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.

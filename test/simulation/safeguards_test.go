@@ -73,6 +73,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.RewriteRowCount:          "rewrites",
 		faults.SuspectedOwnerRollback:   "suspected_gateways",
 		faults.FrozenReplicaRetention:   "merges_with_late_replicas",
+		faults.SyncRecordFlush:          "second_device",
 		faults.OldDiskCheck:             "disk_loss",
 		faults.LogDamageCheck:           "disk_loss",
 		faults.HeartbeatLogCheck:        "divergent_log",

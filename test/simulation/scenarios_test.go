@@ -307,6 +307,17 @@ var scenarios = map[string]scenario{
 		faults:    Faults{HasDeadStore: true, ConfirmsDisks: true, FaultInterval: 400 * time.Millisecond, StoreWeight: 1, ChurnInterval: 200 * time.Millisecond},
 		getCounts: func(total Statistics) []int { return []int{total.TornWriteCount} },
 	},
+	"second_device": {
+		faults: Faults{SyncRecordDirectory: "/records", FaultInterval: 200 * time.Millisecond, DiskLossWeight: 1},
+		adjust: func(config *Config) {
+			if config.HasDeadStore = config.Seed%2 == 0; config.HasDeadStore {
+				config.StoreWeight = 1
+			} else {
+				config.StoreCount, config.FaultDuration, config.SessionCount, config.StatementInterval = 3, 7*time.Second, 16, 700*time.Millisecond
+			}
+		},
+		getCounts: func(total Statistics) []int { return []int{total.TornWriteCount, total.OldDiskCount} },
+	},
 	"confirmation_after_disk_loss": {
 		faults: Faults{ConfirmsDisks: true, FaultInterval: 200 * time.Millisecond, DiskLossWeight: 1},
 		adjust: func(config *Config) {

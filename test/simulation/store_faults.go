@@ -34,7 +34,7 @@ func (world *world) injectStoreFault() {
 }
 
 func (world *world) crashStore(target *storeMachine, isPowerLoss bool) {
-	world.crashStoreFor(target, isPowerLoss && (!world.config.HasDeadStore || world.config.ConfirmsDisks), world.drawFaultDuration())
+	world.crashStoreFor(target, isPowerLoss && (!world.config.HasDeadStore || world.config.ConfirmsDisks || world.config.SyncRecordDirectory != ""), world.drawFaultDuration())
 }
 
 func (world *world) crashStoreFor(target *storeMachine, isPowerLoss bool, duration time.Duration) {

@@ -30,6 +30,8 @@ type storeMachine struct {
 	disk *fileSystem
 	// syncRecords is the shared memory, by store id.
 	syncRecords map[uint64]*identity.SyncRecord
+	// flushedRecords is the second device.
+	flushedRecords map[uint64]*identity.SyncRecord
 	// diskCopy is nil, or an earlier state of the disk.
 	diskCopy *fileSystem
 	// These say what has happened to the disk in the whole run.
@@ -44,6 +46,7 @@ type storeProcess struct {
 	syncRecords     map[uint64]*identity.SyncRecord
 	waitForSync     func()
 	isDiskConfirmed bool
+	machine         *storeMachine
 	// db and services are valid while the process's listener is open.
 	db       *pebble.DB
 	services store.Services
@@ -63,9 +66,9 @@ func (world *world) runStore(index int, process *nodeProcess) {
 	machine.disk.isFull.Store(machine.fullCount > 0)
 	err := store.Serve(process.context, store.Config{
 		Options: store.Options{CacheBytes: 8 << 20}, Thresholds: world.config.Thresholds,
-		Node:   node.Config{Name: process.name, AdvertiseAddress: process.name, DataDirectory: dataDirectory},
+		Node:   node.Config{Name: process.name, AdvertiseAddress: process.name, DataDirectory: dataDirectory, SyncRecordDirectory: world.config.SyncRecordDirectory},
 		Logger: process.logger, Meta: process.meta, KV: process.kv, FS: machine.disk,
-		Host: &storeProcess{nodeProcess: process, syncRecords: machine.syncRecords, waitForSync: machine.disk.waitForSync, isDiskConfirmed: machine.drawConfirmation()},
+		Host: &storeProcess{nodeProcess: process, machine: machine, syncRecords: machine.syncRecords, waitForSync: machine.disk.waitForSync, isDiskConfirmed: machine.drawConfirmation()},
 	})
 	if err != nil && !process.isCrashed {
 		world.reportViolation("%s has exited: %v", process.name, err)
@@ -102,6 +105,22 @@ func (process *storeProcess) MapSyncRecord(_ string, storeID uint64) *identity.S
 		process.syncRecords[storeID] = new(identity.SyncRecord)
 	}
 	return process.syncRecords[storeID]
+}
+
+func (process *storeProcess) FlushSyncRecord(*identity.SyncRecord) error {
+	if process.waitForSync(); !process.isCrashed {
+		process.machine.flushedRecords = copySyncRecords(process.syncRecords)
+	}
+	return nil
+}
+
+func copySyncRecords(records map[uint64]*identity.SyncRecord) map[uint64]*identity.SyncRecord {
+	copies := map[uint64]*identity.SyncRecord{}
+	for storeID, record := range records {
+		copies[storeID] = new(identity.SyncRecord)
+		reflect.ValueOf(copies[storeID]).Elem().Set(reflect.ValueOf(record).Elem())
+	}
+	return copies
 }
 
 // drawConfirmation models an operator who knows of restores but not of damage. It leaves out damage
@@ -174,15 +193,10 @@ func (machine *storeMachine) crashProcess(isPowerLoss bool) {
 	if machine.current != nil {
 		machine.killProcess()
 	}
-	syncRecords := map[uint64]*identity.SyncRecord{}
-	for storeID, record := range machine.syncRecords {
-		syncRecords[storeID] = new(identity.SyncRecord)
-		reflect.ValueOf(syncRecords[storeID]).Elem().Set(reflect.ValueOf(record).Elem())
-	}
-	machine.disk, machine.syncRecords = machine.disk.copyFiles(), syncRecords
+	machine.disk, machine.syncRecords = machine.disk.copyFiles(), copySyncRecords(machine.syncRecords)
 	if isPowerLoss {
 		machine.hasLostPower = true
-		clear(syncRecords)
+		machine.syncRecords = copySyncRecords(machine.flushedRecords)
 		world.statistics.TornWriteCount += machine.disk.loseUnsyncedWrites(world.random)
 	}
 }

@@ -38,6 +38,9 @@ type Config struct {
 	// DataDirectory may be empty for a worker or a gateway. The role owns everything in it except
 	// the files node.lock and node.json.
 	DataDirectory string
+	// SyncRecordDirectory, on a second device that is never restored, lets a store or meta node restart after a power loss without waiting for all peers.
+	// It is empty by default, since it adds a serial sync to each write. Set it where a site can lose power (journal/restart-proofs.md).
+	SyncRecordDirectory string
 	// ListenAddress is the SQL address of a gateway and the gRPC address of the other roles. Start
 	// replaces port 0 with a free port.
 	ListenAddress string

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"rangefill/internal/platform/faults"
 )
 
@@ -39,6 +41,38 @@ func MapSharedCounters(dataDirectory, name string) (counters *SharedCounters, un
 		return nil, nil, err
 	}
 	path := fmt.Sprintf("%s%.16x", recordPathPrefix, sha256.Sum256(append(bootID, name...)))
+	if counters, unmap, err = mapCounters(path, dataDirectory, name); err == nil {
+		faults.RemoveAtPowerLoss(path)
+		removeOrphanedRecords("", maxRetainedRecordCount)
+	}
+	return counters, unmap, err
+}
+
+// MapSyncCounters is MapSharedCounters if recordDirectory is empty. Otherwise the counters are in
+// that directory, and outlive a power loss as of the last Flush.
+func MapSyncCounters(recordDirectory, dataDirectory, name string) (counters *SharedCounters, unmap func(), err error) {
+	if recordDirectory == "" {
+		return MapSharedCounters(dataDirectory, name)
+	}
+	path := filepath.Join(recordDirectory, fmt.Sprintf("%.16x", sha256.Sum256([]byte(name))))
+	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		err = WriteFileAtomically(path, make([]byte, recordBytes))
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return mapCounters(path, dataDirectory, name)
+}
+
+// Flush makes mapped counters durable.
+func (counters *SharedCounters) Flush() error {
+	if err := unix.Msync(unsafe.Slice((*byte)(unsafe.Pointer(counters)), recordBytes), unix.MS_SYNC); err != nil {
+		return fmt.Errorf("sync a record in --sync-record-dir: %w", err)
+	}
+	return nil
+}
+
+func mapCounters(path, dataDirectory, name string) (counters *SharedCounters, unmap func(), err error) {
 	file, err := openOwnFile(path, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, nil, err
@@ -48,7 +82,6 @@ func MapSharedCounters(dataDirectory, name string) (counters *SharedCounters, un
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, nil, fmt.Errorf("lock %s, which another process of %q may be using: %w", path, name, err)
 	}
-	faults.RemoveAtPowerLoss(path)
 	// The write also allocates the page, so that a full file system cannot fault the mapping.
 	_, err = file.WriteAt([]byte(dataDirectory), int64(recordBytes))
 	if err := errors.Join(err, file.Truncate(int64(recordBytes+len(dataDirectory)))); err != nil {
@@ -58,7 +91,6 @@ func MapSharedCounters(dataDirectory, name string) (counters *SharedCounters, un
 	if err != nil {
 		return nil, nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	removeOrphanedRecords("", maxRetainedRecordCount)
 	return (*SharedCounters)(unsafe.Pointer(&memory[0])), func() { _ = syscall.Munmap(memory) }, nil
 }
 

@@ -69,6 +69,8 @@ type Config struct {
 	IsRejoinRequested bool
 	// IsDiskConfirmed means that an operator has stated that the disk is no copy.
 	IsDiskConfirmed bool
+	// SyncRecordDirectory is as in node.Config.
+	SyncRecordDirectory string
 	// ReportProblem receives the reason why the member cannot take part, and "" once it can.
 	ReportProblem func(problem string)
 }
@@ -139,6 +141,9 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	member.waitForDiskSpace(ctx)
 	progress, unmapProgress := member.mapProgressRecord()
 	defer unmapProgress()
+	if directory := member.config.SyncRecordDirectory; directory != "" && !progress.isDurable {
+		return fmt.Errorf("cannot use --sync-record-dir=%s", directory)
+	}
 	server, err := member.createServer(ctx, progress)
 	if err != nil {
 		restartIfDiskFull(err.Error())

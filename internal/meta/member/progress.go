@@ -31,19 +31,23 @@ const (
 
 // progressRecord shows how far the member's latest process on this boot of the machine has come. A restore
 // of the disk does not change it.
-type progressRecord struct{ counters, terms *node.SharedCounters }
+type progressRecord struct {
+	counters, terms *node.SharedCounters
+	// isDurable means that the record is on a second device, and also covers earlier boots.
+	isDurable bool
+}
 
 func newPrivateProgressRecord() progressRecord {
-	return progressRecord{new(node.SharedCounters), new(node.SharedCounters)}
+	return progressRecord{counters: new(node.SharedCounters), terms: new(node.SharedCounters)}
 }
 
 // mapProgressRecord returns a record in private memory, which proves nothing, if there is no shared memory.
 func (member *Member) mapProgressRecord() (record progressRecord, unmap func()) {
-	counters, unmapCounters, err := node.MapSharedCounters(member.config.Directory, "meta "+member.config.Directory)
+	counters, unmapCounters, err := node.MapSyncCounters(member.config.SyncRecordDirectory, member.config.Directory, "meta "+member.config.Directory)
 	if err == nil {
 		var unmapTerms func()
-		if record.terms, unmapTerms, err = node.MapSharedCounters(member.config.Directory, "meta terms "+member.config.Directory); err == nil {
-			record.counters = counters
+		if record.terms, unmapTerms, err = node.MapSyncCounters(member.config.SyncRecordDirectory, member.config.Directory, "meta terms "+member.config.Directory); err == nil {
+			record.counters, record.isDurable = counters, member.config.SyncRecordDirectory != ""
 			return record, func() {
 				unmapCounters()
 				unmapTerms()
@@ -72,14 +76,24 @@ func encodeVote(state *raftpb.HardState) uint64 {
 	return 2*state.GetTerm() + min(state.GetVote(), 1)
 }
 
+// setCounter makes each change durable before the next, so a power loss leaves a state that a crash could.
+func (record progressRecord) setCounter(counters *node.SharedCounters, index int, value uint64) {
+	if counters[index].Swap(value) == value || !record.isDurable {
+		return
+	}
+	if err := counters.Flush(); err != nil {
+		panic(err) // As etcd does after a failed sync of its log.
+	}
+}
+
 // recordLog ignores zero arguments. The index precedes its term, so the disk reaches the record after a crash between them.
 func (record progressRecord) recordLog(end logPosition, vote uint64) {
 	if end.Index != 0 {
-		record.counters[logIndexCounter].Store(end.Index)
-		record.terms[logTermCounter].Store(end.Term)
+		record.setCounter(record.counters, logIndexCounter, end.Index)
+		record.setCounter(record.terms, logTermCounter, end.Term)
 	}
 	if vote != 0 {
-		record.terms[voteCounter].Store(vote)
+		record.setCounter(record.terms, voteCounter, vote)
 	}
 }
 
@@ -115,15 +129,15 @@ func (log trackedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) err
 
 // announceRun keeps the proof of the disk with current valid if the process crashes directly before or after it writes nextRunID.
 func (record progressRecord) announceRun(current identity, nextRunID uint64) {
-	record.counters[runIDCounter].Store(current.findRunID(current.Sequence))
-	record.counters[nextRunIDCounter].Store(nextRunID)
+	record.setCounter(record.counters, runIDCounter, current.findRunID(current.Sequence))
+	record.setCounter(record.counters, nextRunIDCounter, nextRunID)
 }
 
 // recordProgress runs until ctx ends. The disk was proved current, or the member has caught up with a leader.
 func (member *Member) recordProgress(ctx context.Context, record progressRecord) {
 	for err := error(nil); err == nil; err = concurrency.Sleep(ctx, concurrency.System, progressInterval) {
 		current := member.identity.getIdentity()
-		record.counters[sequenceCounter].Store(current.Sequence)
+		record.setCounter(record.counters, sequenceCounter, current.Sequence)
 		record.announceRun(current, 0)
 	}
 }

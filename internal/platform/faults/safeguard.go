@@ -65,6 +65,8 @@ const (
 	SuspectedOwnerRollback Safeguard = "suspected_owner_rollback"
 	// Without FrozenReplicaRetention, an obsolete frozen replica is deleted before its left neighbour has applied the merge.
 	FrozenReplicaRetention Safeguard = "frozen_replica_retention"
+	// Without SyncRecordFlush, a write is acknowledged before the record on the second device counts it.
+	SyncRecordFlush Safeguard = "sync_record_flush"
 	// ShardedGap: an insert into one shard of a gap validates all its shards.
 	ShardedGap Safeguard = "sharded_gap"
 	// These belong to the change of a table: the two conditions of a switch, the tombstones of a rewrite in

@@ -47,6 +47,8 @@ type Config struct {
 	Register func(context.Context, *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error)
 	// MapSyncRecord returns the store's record. It is zero if this machine has none.
 	MapSyncRecord func(clusterID string, storeID uint64) *SyncRecord
+	// FlushSyncRecord is set if the record is on a second device.
+	FlushSyncRecord func(*SyncRecord) error
 }
 
 // Identity is one process's hold on a registered disk. Its methods are safe for concurrent use,
@@ -94,7 +96,9 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	}
 	identity.replacedTables.Store(replacedTables)
 	identity.durableReplacedTables.Store(replacedTables)
-	config.WAL.ObserveSync = identity.recordSync
+	if config.WAL.ObserveSync = identity.recordSync; config.FlushSyncRecord != nil {
+		config.WAL.AfterSync = identity.flushSyncRecord
+	}
 	if identity.WAL, err = raftlog.OpenWAL(config.WAL); err != nil {
 		return nil, err
 	}
@@ -141,7 +145,7 @@ func (identity *Identity) takeOverDisk(ctx context.Context, previousProcessID ui
 	if identity.Proof.IsStateComplete {
 		identity.takeOverSyncRecord(previousProcessID)
 	}
-	if err := identity.recordTakeover(); err != nil {
+	if err := errors.Join(identity.flushSyncRecord(), identity.recordTakeover()); err != nil {
 		return err
 	}
 	if err := identity.writeSequence(identity.WAL.SyncDatabase, false); err != nil {
@@ -171,6 +175,13 @@ func (identity *Identity) EnableProofs() {
 func (identity *Identity) takeOverSyncRecord(previousProcessID uint64) {
 	identity.syncRecord.assignTo(identity.config.ProcessID, previousProcessID, identity.WAL.GetSyncCounts())
 	identity.ownsSyncRecord.Store(true)
+}
+
+func (identity *Identity) flushSyncRecord() error {
+	if identity.config.FlushSyncRecord == nil || !identity.ownsSyncRecord.Load() {
+		return nil
+	}
+	return identity.config.FlushSyncRecord(identity.syncRecord)
 }
 
 func (identity *Identity) recordSync(counts raftlog.SyncCounts) {

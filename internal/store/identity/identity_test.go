@@ -160,12 +160,12 @@ func TestSyncRecordOutlivesItsMapping(t *testing.T) {
 			require.NoError(t, syscall.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(mapped)), unsafe.Sizeof(*mapped))))
 		}
 		var err error
-		mapped, err = MapSyncRecord(directory, clusterID, storeID)
+		mapped, err = MapSyncRecord("", directory, clusterID, storeID)
 		require.NoError(t, err)
 		return mapped
 	}
 	mapRecord(1).assignTo(7, 0, raftlog.SyncCounts{FrameCount: 8, DatabaseSyncCount: 9})
-	_, err := MapSyncRecord(t.TempDir(), clusterID, 1)
+	_, err := MapSyncRecord("", t.TempDir(), clusterID, 1)
 	require.ErrorIs(t, err, syscall.EWOULDBLOCK, "a copy gets no proof while the original runs")
 	processID, counts := mapRecord(1).load()
 	require.Equal(t, [3]uint64{7, 8, 9}, [3]uint64{processID, counts.FrameCount, counts.DatabaseSyncCount})

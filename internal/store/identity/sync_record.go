@@ -41,8 +41,13 @@ func (record *SyncRecord) assignTo(processID, previousProcessID uint64, counts r
 // The constant overflows if a SyncRecord exceeds its shared memory.
 const _ = unsafe.Sizeof(node.SharedCounters{}) - unsafe.Sizeof(SyncRecord{})
 
-// MapSyncRecord is node.MapSharedCounters for a store's record, for the life of the process.
-func MapSyncRecord(dataDirectory, clusterID string, storeID uint64) (*SyncRecord, error) {
-	counters, _, err := node.MapSharedCounters(dataDirectory, fmt.Sprintf("%s %d", clusterID, storeID))
+// MapSyncRecord is node.MapSyncCounters for a store's record, for the life of the process.
+func MapSyncRecord(recordDirectory, dataDirectory, clusterID string, storeID uint64) (*SyncRecord, error) {
+	counters, _, err := node.MapSyncCounters(recordDirectory, dataDirectory, fmt.Sprintf("%s %d", clusterID, storeID))
 	return (*SyncRecord)(unsafe.Pointer(counters)), err
+}
+
+// Flush requires a result of MapSyncRecord.
+func (record *SyncRecord) Flush() error {
+	return (*node.SharedCounters)(unsafe.Pointer(record)).Flush()
 }

@@ -45,6 +45,8 @@ type WALConfig struct {
 	// ObserveSync, if set, is called after every sync, before that sync returns. The calls do not
 	// overlap, their counts never decrease, and they must not block.
 	ObserveSync func(SyncCounts)
+	// AfterSync, if set, follows ObserveSync as a part of the sync, and may block.
+	AfterSync func() error
 }
 
 // WAL is the write-ahead log that makes the ordinary appends of all logs of a store durable, with one
@@ -295,10 +297,17 @@ func (wal *WAL) SyncDatabase() error {
 		return err
 	}
 	wal.mutex.Lock()
-	defer wal.mutex.Unlock()
 	wal.syncCounts.DatabaseSyncCount = max(wal.syncCounts.DatabaseSyncCount, syncCount)
 	wal.reportSync()
-	return nil
+	wal.mutex.Unlock()
+	return wal.finishSync()
+}
+
+func (wal *WAL) finishSync() error {
+	if wal.config.AfterSync == nil || faults.IsDisabled(faults.SyncRecordFlush) {
+		return nil
+	}
+	return wal.config.AfterSync()
 }
 
 func (wal *WAL) writeRecord() (databaseSyncCount uint64, err error) {

@@ -47,7 +47,7 @@ func (wal *WAL) BeginSync() *PendingSync {
 func (pending *PendingSync) StartWrite(writer DurableWriter, finish func(isDurable bool)) (isStarted bool) {
 	active, length := pending.active, files.AlignUp(len(pending.frame))
 	endOffset := active.writtenBytes + length
-	if length == 0 || pending.retired != nil || endOffset > active.overwritableBytes || pending.needsZeroFill() || !faults.AdmitAsynchronousWrite() {
+	if length == 0 || pending.wal.config.AfterSync != nil || pending.retired != nil || endOffset > active.overwritableBytes || pending.needsZeroFill() || !faults.AdmitAsynchronousWrite() {
 		return false
 	}
 	writeFrameHeader(pending.frame, active.sequence)
@@ -97,7 +97,7 @@ func (pending *PendingSync) writeFrame() error {
 	}
 	active.overwritableBytes = overwritableBytes
 	pending.recordFrame()
-	return nil
+	return pending.wal.finishSync()
 }
 
 func (pending *PendingSync) recordFrame() {
