@@ -121,9 +121,9 @@ func (column *Column) AppendField(ctx context.Context, destination []byte, value
 		value = strings.TrimRight(text, " ")
 	}
 	if text, isText := value.(string); isText && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT {
-		// For a single-byte character set, the engine would compare the length with the UTF-8 bytes.
-		if textType := column.Type.(sql.StringType); textType.CharacterSet().MaxLength() == 1 && utf8.ValidString(text) &&
-			int64(utf8.RuneCountInString(text)) <= textType.MaxCharacterLength() {
+		// For a single-byte character set, the engine would compare the length with the UTF-8 bytes. For utf8mb4, it would only copy the text.
+		if textType := column.Type.(sql.StringType); (textType.CharacterSet() == sql.CharacterSet_utf8mb4 || textType.CharacterSet().MaxLength() == 1) &&
+			utf8.ValidString(text) && int64(utf8.RuneCountInString(text)) <= textType.MaxCharacterLength() {
 			return column.AppendConvertedField(ctx, destination, value)
 		}
 	}
