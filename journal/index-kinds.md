@@ -65,13 +65,37 @@ That probably also explains the earlier ingest of 9.9 s.
 
 Idle builds now defer the syncs of runs too. On the Xeon that gave 2.89 and 2.48 s against 2.89 and 3.25, and 42 instead of 63 bytes read per row. On the EPYC it should keep 3 of 11 GB off the disk (projected).
 
+## A second survey
+
+Idle Xeon, 20 million rows unless stated, one run each, before the changes below:
+
+| Table or index | CPU ns per row: workers; stores | Bytes read per row | What bounds it |
+|---|---|---|---|
+| Integers | 225; 90 | 9 | |
+| `--key-shards 16` | 235; 95 | 11 | |
+| Two descending columns | 260; 110 | 9 | |
+| `UNIQUE (customer_id, id)` | 275; 90 | 13 | The validation reads the index, in a sixth of the time. |
+| Three indexes | 550; 170 | 9 | |
+| `--row-bytes 300 --padding-columns 20`, 3 million | 270; 130 | 6 | |
+| `--row-bytes 120 --padding-columns 4`, 8 million | 240; 150 | **100** | A row of up to 128 bytes has no copy by column, so the scan reads all of it. |
+| `--state inserted`, 3 million | 270; **970** | 0 | Seven tenths of the scan are in Pebble's iterator. Only rows within the retention are affected. |
+| `--state aged`, 1.5 million | 350; 180 for the scan alone | | Skipping the deleted records of delta |
+
+| Change | Gain by itself |
+|---|---|
+| Adjacent unique entries are first compared in one word | Samples in the search for duplicates: 834 to 264, of 4,588 in the worker |
+| Kernels for `YEAR`, `MONTH` and `LEFT`, and for NULL integers, of which one had sent its block to the interpreter | Not measured by itself. The other kernels take 26 to 55 ns per row where the interpreter takes 1,050. |
+| Text that fits its column skips the engine's conversion | `BenchmarkAppendEntries/expression_interpreted`, best of 30: 796, 680 to 454, 564 ns |
+
 ## Not built
 
 | Option | Why |
 |---|---|
 | One region per column in narrow files | A scan would skip about a third of the bytes, but in more requests, and requests bound a live build. Point reads would need several. |
 | An index on an empty table in one schema version | A gateway can take a lease, write and release it between the check and the commit, and etcd cannot compare against a deleted key. A dozen serial commits remain. |
-| Claim the next subtask in the last checkpoint's transaction | It would halve the commits in etcd, each of which flushes three disks. This is the next thing to try. |
+| Claim the next subtask in the last checkpoint's transaction | It would halve the commits in etcd, but [their flushes do not matter](build-roofline.md#syncs), and an empty table has no subtask. |
+| Validate only the unique entries in delta | It would save a sixth of a unique build, but the merge's search would become a commit rule, also across checkpoints. |
+| A copy by column for rows of 32 to 128 bytes | It needs a new file format, and about 9% more space. Under traffic, this is the largest gap left beside UUIDs (projected). |
 
 ## The ETA
 
