@@ -51,6 +51,7 @@ func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Comm
 	flags.DurationVar(&options.BaselineDuration, "baseline-duration", options.BaselineDuration, "length of the latency baseline")
 	flags.Uint64Var(&options.RowLimit, "row-limit", options.RowLimit, "index_build_max_rows_per_second; 0 = none")
 	flags.StringArrayVar(&options.IndexDefinitions, "index", nil, "build this instead of idx_customer, such as 'UNIQUE (status, id)'; repeat it for several in one statement")
+	flags.StringVar(&options.Alteration, "alter", "", "build the index first, and time an ALTER TABLE with these clauses, such as 'MODIFY status INT UNSIGNED NOT NULL'")
 	flags.IntVar(&options.RewriteCount, "rewrites", 0, "update every row this often through SQL before the build")
 	flags.BoolVar(&options.IsRedated, "redate", false, "set created_at to NOW(6) in a tenth of the rows before the build")
 	flags.BoolVar(&options.IsCacheCold, "cold-cache", false, "restart the stores and evict their files from the page cache after the load")

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,6 +31,8 @@ import (
 var (
 	binaryPath       = flag.String("binary", "bin/rangefill", "rangefill binary")
 	postgresqlPath   = flag.String("postgresql", "", "directory with postgres, initdb and psql (default: from PATH, or installed into .tools by micromamba)")
+	alteration       = flag.String("alter", "", "compare an ALTER TABLE with these clauses with MySQL instead, such as 'MODIFY status INT UNSIGNED NOT NULL'")
+	mysqlPath        = flag.String("mysqld", cmp.Or(os.Getenv("RANGEFILL_MYSQLD"), "mysqld"), "MySQL 8.4 server, for -alter")
 	rowCount         = flag.Uint64("rows", 100_000_000, "number of rows")
 	keyKind          = flag.String("keys", string(workload.IntegerKeys), "integer, text or uuid, as in `rangefill bench`")
 	collationList    = flag.String("collations", "ai_ci", "PostgreSQL's collations of text keys, each with its own builds: ai_ci, an ICU collation that ignores accents and case as rangefill's default does, or others such as C")
@@ -56,6 +59,9 @@ func compareSystems(ctx context.Context) (err error) {
 	dataset := workload.Dataset{RowCount: *rowCount, Seed: *seed, Keys: workload.KeyKind(*keyKind)}
 	if err := dataset.Validate(); err != nil {
 		return err
+	}
+	if *alteration != "" {
+		return compareRewrites(ctx, dataset)
 	}
 	scenarios := strings.Split(*scenarioList, ",")
 	if *runCount < 1 || slices.ContainsFunc(scenarios, func(name string) bool { return name != "calm" && name != "live" }) {
@@ -114,7 +120,7 @@ func listCollations() (clauses []string) {
 
 func measureRangefill(ctx context.Context, scenario string) (report bench.Report, err error) {
 	command := exec.CommandContext(ctx, *binaryPath, "bench", "--json", "--scenario", scenario, "--keys", *keyKind, "--rows", fmt.Sprint(*rowCount), "--seed", fmt.Sprint(*seed),
-		"--write-rate", fmt.Sprint(*writeRate), "--read-rate", fmt.Sprint(*readRate), "--baseline-duration", baselineDuration.String())
+		"--write-rate", fmt.Sprint(*writeRate), "--read-rate", fmt.Sprint(*readRate), "--baseline-duration", baselineDuration.String(), "--alter", *alteration)
 	// On SIGINT the benchmark removes its cluster.
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := runCommand(command)

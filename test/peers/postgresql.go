@@ -210,12 +210,12 @@ func writeBinaryCopy(output io.Writer, dataset workload.Dataset) error {
 }
 
 // measureCPUSeconds sums the server process, its live children and its exited children.
-func (server *postgreSQL) measureCPUSeconds() float64 {
+func measureCPUSeconds(serverPID int) float64 {
 	const ticksPerSecond = 100
 	processes, _ := procfs.AllProcs() // start has checked that /proc exists.
 	var seconds float64
 	for _, process := range processes {
-		if statistics, err := process.Stat(); err == nil && (statistics.PID == server.process.Process.Pid || statistics.PPID == server.process.Process.Pid) {
+		if statistics, err := process.Stat(); err == nil && (statistics.PID == serverPID || statistics.PPID == serverPID) {
 			seconds += statistics.CPUTime() + float64(statistics.CUTime+statistics.CSTime)/ticksPerSecond
 		}
 	}
@@ -243,12 +243,12 @@ func (server *postgreSQL) measureBuild(ctx context.Context, dataset workload.Dat
 			return report, cmp.Or(traffic.Wait(), ctx.Err())
 		}
 	}
-	initialCPUSeconds, start := server.measureCPUSeconds(), time.Now()
+	initialCPUSeconds, start := measureCPUSeconds(server.process.Process.Pid), time.Now()
 	if err := server.executeStatements(ctx, "CREATE INDEX "+option+" idx_customer ON shop.orders (customer_id"+collation+", created_at)"); err != nil {
 		return report, err
 	}
 	end := time.Now()
-	report.BuildSeconds, report.BuildCPUSeconds = end.Sub(start).Seconds(), server.measureCPUSeconds()-initialCPUSeconds
+	report.BuildSeconds, report.BuildCPUSeconds = end.Sub(start).Seconds(), measureCPUSeconds(server.process.Process.Pid)-initialCPUSeconds
 	if isLive {
 		_ = concurrency.Sleep(groupContext, concurrency.System, warmUpDuration+*baselineDuration)
 		stopTraffic()

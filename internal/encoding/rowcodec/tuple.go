@@ -20,6 +20,13 @@ func (column *Column) swapMissingValue(field []byte) []byte {
 	return field
 }
 
+func (column *Column) getStoredField(field []byte) []byte {
+	if column.Descriptor.IsVirtual {
+		return nil
+	}
+	return column.swapMissingValue(field)
+}
+
 // ListStoredFields returns the fields of a row in the order and the form of its tuple. The result may be fields.
 func (table *Table) ListStoredFields(fields [][]byte) [][]byte {
 	if table.hasPlainTuples {
@@ -27,9 +34,7 @@ func (table *Table) ListStoredFields(fields [][]byte) [][]byte {
 	}
 	stored := make([][]byte, table.Descriptor.CountFields())
 	for columnIndex, column := range table.Columns {
-		if !column.Descriptor.IsVirtual {
-			stored[table.Descriptor.GetFieldIndex(columnIndex)] = column.swapMissingValue(fields[columnIndex])
-		}
+		stored[table.Descriptor.GetFieldIndex(columnIndex)] = column.getStoredField(fields[columnIndex])
 	}
 	return stored
 }
@@ -40,19 +45,18 @@ func (table *Table) MakeTuple(fields [][]byte) ([]byte, error) {
 	for _, field := range fields {
 		capacity += len(field)
 	}
-	return table.AppendTuple(make([]byte, 0, capacity), fields)
+	tuple := make([]byte, 0, capacity)
+	for _, field := range table.ListStoredFields(fields) {
+		tuple = keys.AppendField(tuple, field)
+	}
+	return tuple, table.checkTupleSize(len(tuple))
 }
 
-// AppendTuple appends the result of MakeTuple.
-func (table *Table) AppendTuple(destination []byte, fields [][]byte) ([]byte, error) {
-	start := len(destination)
-	for _, field := range table.ListStoredFields(fields) {
-		destination = keys.AppendField(destination, field)
+func (table *Table) checkTupleSize(sizeBytes int) error {
+	if sizeBytes > keys.MaxValueBytes {
+		return &SizeError{"row of table " + table.Descriptor.Name, sizeBytes, keys.MaxValueBytes}
 	}
-	if sizeBytes := len(destination) - start; sizeBytes > keys.MaxValueBytes {
-		return nil, &SizeError{"row of table " + table.Descriptor.Name, sizeBytes, keys.MaxValueBytes}
-	}
-	return destination, nil
+	return nil
 }
 
 // SplitTuple is the inverse of MakeTuple. It overwrites fields, and the result aliases tuple. A virtual column whose

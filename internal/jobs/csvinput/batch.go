@@ -28,10 +28,10 @@ type rowBatch struct {
 // addRow returns the size of the row's fields as one tuple.
 func (batch *rowBatch) addRow(schema *Schema, converter *rowConverter) (sizeBytes int, err error) {
 	tuple, storedFields := batch.tuple[:0], schema.codec.ListStoredFields(converter.fields)
-	for _, column := range schema.tupleColumns {
+	for _, column := range schema.TupleColumns {
 		tuple = keys.AppendField(tuple, storedFields[column])
 	}
-	if sizeBytes = len(tuple) + (1+wordBytes)*len(schema.wordColumns); sizeBytes > keys.MaxValueBytes {
+	if sizeBytes = len(tuple) + (1+wordBytes)*len(schema.WordColumns); sizeBytes > keys.MaxValueBytes {
 		return 0, &rowcodec.SizeError{Subject: "row of table " + schema.codec.Descriptor.Name, SizeBytes: sizeBytes, LimitBytes: keys.MaxValueBytes}
 	}
 	if len(tuple) > 0 {
@@ -39,7 +39,7 @@ func (batch *rowBatch) addRow(schema *Schema, converter *rowConverter) (sizeByte
 			batch.tuple = tuple
 		}
 	}
-	for _, column := range schema.tupleColumns {
+	for _, column := range schema.TupleColumns {
 		if schema.isKeyColumn[column] {
 			batch.rows.Fields[column].Append(converter.fields[column])
 		}
@@ -58,12 +58,12 @@ func (batch *rowBatch) flushRecords(schema *Schema, output Output) (errorLocatio
 	if batch.words.Len() == 0 {
 		return 0, nil
 	}
-	for position, column := range schema.wordColumns {
+	for position, column := range schema.WordColumns {
 		if schema.isKeyColumn[column] {
 			batch.extractWords(&batch.rows.Fields[column], position)
 		}
 	}
-	batch.extractWords(&batch.locations, len(schema.wordColumns))
+	batch.extractWords(&batch.locations, len(schema.WordColumns))
 	err = batch.appendRows(schema, output.GetRecords(0))
 	for position := 0; position < len(schema.indexes) && err == nil; position++ {
 		err = batch.appendEntries(schema.indexes[position], output.GetRecords(position+1))
@@ -93,17 +93,11 @@ func (batch *rowBatch) appendRows(schema *Schema, records *block.Vector) error {
 		return errors.New("a primary key is invalid")
 	}
 	joined.Reset()
-	if joined.AddVector(rowKeys, 0); len(schema.tupleColumns) > 0 {
+	if joined.AddVector(rowKeys, 0); len(schema.TupleColumns) > 0 {
 		joined.AddVector(&batch.tuples, 0)
 	}
 	joined.AddVector(&batch.words, 0)
-	batch.keyLengths.Reset()
-	lengths := batch.keyLengths.ExtendUniform(rowKeys.Len(), keyLengthBytes)
-	for row := range rowKeys.Len() {
-		binary.BigEndian.PutUint16(lengths[keyLengthBytes*row:], uint16(len(rowKeys.At(row))))
-	}
-	joined.AddVector(&batch.keyLengths, 0)
-	joined.AppendValues(records, rowKeys.Len(), math.MaxInt)
+	rowcodec.FinishRecords(records, joined, rowKeys, &batch.keyLengths)
 	return nil
 }
 

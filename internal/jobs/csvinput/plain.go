@@ -45,7 +45,7 @@ type plainParser struct {
 
 func newPlainParser(column *rowcodec.Column) plainParser {
 	wireType := column.Type.Type()
-	parser := plainParser{isWordColumn: isWordColumn(column), bitCount: integerBitCounts[wireType]}
+	parser := plainParser{isWordColumn: column.IsWord(), bitCount: integerBitCounts[wireType]}
 	switch decimal, isDecimal := column.Type.(sql.DecimalType); {
 	case parser.bitCount > 0 && sqltypes.IsSigned(wireType):
 		parser.kind = plainSigned

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/rowcodec"
 )
 
 const (
@@ -41,7 +42,7 @@ func (sample *sampleOutput) GetRecords(targetIndex int) *block.Vector {
 func (sample *sampleOutput) FinishRow(int) (isFull bool) {
 	record := sample.row.At(0)
 	tupleEnd := len(record) - sample.suffixBytes
-	omittedBytes := max(tupleEnd-len(getRowKey(record))-maxSampledTupleBytes, 0)
+	omittedBytes := max(tupleEnd-len(rowcodec.GetRecordKey(record))-maxSampledTupleBytes, 0)
 	sample.Records[0].Append(append(record[:tupleEnd-omittedBytes], record[tupleEnd:]...))
 	sample.OmittedBytes += uint64(omittedBytes)
 	sample.row.Reset()
@@ -51,7 +52,7 @@ func (sample *sampleOutput) FinishRow(int) (isFull bool) {
 // SampleRows converts the rows from start until they take storedBytes of the files or their records exceed maxBytes.
 // It stops at end and at a bad record. In an unseekable file it starts with the first row instead.
 func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, storedBytes float64, maxBytes int) (*RowSample, error) {
-	sample := &sampleOutput{RowSample: &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1)}, suffixBytes: encoder.schema.getSuffixBytes()}
+	sample := &sampleOutput{RowSample: &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1)}, suffixBytes: encoder.schema.GetSuffixBytes()}
 	encoder.chunkBytes = sampleChunkBytes
 	layout, err := encoder.input.getLayout(ctx, start.FileIndex)
 	if err == nil {

@@ -107,7 +107,7 @@ func newRowConverter(codec *rowcodec.Table, layout *layout) *rowConverter {
 	converter := &rowConverter{codec: codec, layout: layout, fields: make([][]byte, len(codec.Columns)), buffer: []byte{}}
 	converter.words = make([]byte, 0, wordBytes*len(codec.Columns))
 	for index, column := range codec.Columns {
-		if start := len(converter.words); isWordColumn(column) {
+		if start := len(converter.words); column.IsWord() {
 			converter.words = converter.words[:start+wordBytes]
 			converter.fields[index] = slices.Clip(converter.words[start:])
 		}

@@ -3,7 +3,6 @@ package tablechange
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -20,35 +19,21 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// The record of a row is its key, its tuple and the key's length. That of an index entry is the entry.
-const keyLengthBytes = 2
-
-func splitRowRecord(record []byte) (key, tuple []byte) {
-	tupleEnd := len(record) - keyLengthBytes
-	keyLength := binary.BigEndian.Uint16(record[tupleEnd:])
-	return record[:keyLength], record[keyLength:tupleEnd]
-}
-
 // recordEncoder implements pipeline.RowEncoder and sizing.RecordEncoder for the keys of pb.Table.ListNewKeys.
 type recordEncoder struct {
 	*rowcodec.BlockConverter
-	// rowCodec is nil unless the rows are rewritten.
-	rowCodec *rowcodec.Table
-	indexes  []*rowcodec.IndexEncoder
-
-	// columns and view.Keys describe the current rows in the target.
-	columns       []*block.Vector
+	// rows is nil unless the rows are rewritten.
+	rows    *rowcodec.RecordEncoder
+	indexes []*rowcodec.IndexEncoder
+	// view aliases the columns that one index needs.
 	view          block.Rows
-	rowKeys       block.Vector
-	fields        [][]byte
-	record        []byte
 	unusedRecords block.Vector
 }
 
 func newRecordEncoder(ctx context.Context, conversion *rowcodec.Conversion) *recordEncoder {
-	encoder := &recordEncoder{BlockConverter: conversion.NewBlockConverter(), fields: make([][]byte, len(conversion.Target.Columns))}
+	encoder := &recordEncoder{BlockConverter: conversion.NewBlockConverter()}
 	if conversion.Source.Descriptor.IsRewriting() {
-		encoder.rowCodec = conversion.Target
+		encoder.rows = conversion.Target.NewRecordEncoder()
 	}
 	for _, index := range conversion.NewIndexes {
 		encoder.indexes = append(encoder.indexes, index.WithMemoryLimit(ctx))
@@ -57,7 +42,7 @@ func newRecordEncoder(ctx context.Context, conversion *rowcodec.Conversion) *rec
 }
 
 func (encoder *recordEncoder) GetIndexCount() int {
-	if encoder.rowCodec != nil {
+	if encoder.rows != nil {
 		return 1 + len(encoder.indexes)
 	}
 	return len(encoder.indexes)
@@ -88,19 +73,18 @@ func (encoder *recordEncoder) AppendIndexEntries(position int, records *block.Ve
 }
 
 func (encoder *recordEncoder) appendRecords(rows *block.Rows, rowRecords, entryRecords *block.Vector, indexes []*rowcodec.IndexEncoder) (err error) {
-	if encoder.columns, err = encoder.ConvertRows(rows); err != nil {
-		return err
+	columns, err := encoder.ConvertRows(rows)
+	if encoder.view.Keys = rows.Keys; err == nil && encoder.rows != nil {
+		err = encoder.rows.AppendRecords(rowRecords, columns)
+		encoder.view.Keys = encoder.rows.RowKeys
 	}
-	if encoder.view.Keys = rows.Keys; encoder.rowCodec != nil {
-		if err := encoder.appendRowRecords(rowRecords, rows.Len()); err != nil {
-			return err
-		}
-		encoder.view.Keys = encoder.rowKeys
+	if err != nil {
+		return err
 	}
 	for _, index := range indexes {
 		encoder.view.Fields = encoder.view.Fields[:0]
 		for _, columnIndex := range index.GetColumnIndexes() {
-			encoder.view.Fields = append(encoder.view.Fields, *encoder.columns[columnIndex])
+			encoder.view.Fields = append(encoder.view.Fields, *columns[columnIndex])
 		}
 		if err := index.AppendEntries(entryRecords, &encoder.view); err != nil {
 			return err
@@ -109,31 +93,10 @@ func (encoder *recordEncoder) appendRecords(rows *block.Rows, rowRecords, entryR
 	return nil
 }
 
-// appendRowRecords also fills rowKeys.
-func (encoder *recordEncoder) appendRowRecords(records *block.Vector, rowCount int) error {
-	encoder.rowKeys.Reset()
-	for row := range rowCount {
-		for columnIndex, values := range encoder.columns {
-			encoder.fields[columnIndex] = values.At(row)
-		}
-		rowKey, err := encoder.rowCodec.AppendRowKey(encoder.record[:0], encoder.fields)
-		if err != nil {
-			return err
-		}
-		if encoder.record, err = encoder.rowCodec.AppendTuple(rowKey, encoder.fields); err != nil {
-			return err
-		}
-		encoder.record = binary.BigEndian.AppendUint16(encoder.record, uint16(len(rowKey)))
-		encoder.rowKeys.Append(rowKey)
-		records.Append(encoder.record)
-	}
-	return nil
-}
-
 // recordTarget implements pipeline.Target.
 type recordTarget struct {
 	conversion *rowcodec.Conversion
-	fields     [][]byte
+	rows       block.Rows
 }
 
 func (target *recordTarget) isRow(record []byte) bool {
@@ -142,7 +105,7 @@ func (target *recordTarget) isRow(record []byte) bool {
 
 func (target *recordTarget) GetKey(record []byte) []byte {
 	if target.isRow(record) {
-		record, _ = splitRowRecord(record)
+		return rowcodec.GetRecordKey(record)
 	}
 	return record
 }
@@ -151,13 +114,10 @@ func (target *recordTarget) WriteRecords(writer *segment.Writer, sorted *block.V
 	if sorted.Len() == 0 || !target.isRow(sorted.At(0)) {
 		return writer.AddKeys(sorted)
 	}
-	for position := 0; position < sorted.Len() && err == nil; position++ {
-		key, tuple := splitRowRecord(sorted.At(position))
-		if target.fields, err = keys.SplitTuple(target.fields[:0], tuple); err == nil {
-			err = writer.Add(key, target.fields)
-		}
+	if err := target.conversion.Target.MakeRecordLayout(0).DecodeRows(&target.rows, sorted); err != nil {
+		return err
 	}
-	return err
+	return writer.AddRows(&target.rows)
 }
 
 func (target *recordTarget) NewChecker() pipeline.Checker {
@@ -188,8 +148,12 @@ func (checker *rowKeyChecker) describeDuplicate(record []byte) (err error) {
 	codec := checker.target.conversion.Target
 	fields := make([][]byte, len(codec.Columns))
 	if checker.target.isRow(record) {
-		_, tuple := splitRowRecord(record)
-		fields, err = codec.SplitTuple(fields, tuple)
+		var records block.Vector
+		var rows block.Rows
+		records.Append(record)
+		if err = codec.MakeRecordLayout(0).DecodeRows(&rows, &records); err == nil {
+			fields, err = codec.SplitTuple(fields, rows.AppendTuple(nil, 0))
+		}
 	}
 	for _, index := range checker.target.conversion.NewIndexes {
 		if index.Descriptor.KeyspaceId == keys.GetKeyspaceID(record) {

@@ -75,6 +75,8 @@ type Options struct {
 	Mix         workload.Mix
 	// IndexDefinitions, such as "UNIQUE (status, id)", replace the standard index.
 	IndexDefinitions []string
+	// Alteration, unless empty, holds the clauses of an ALTER TABLE that is timed instead. The indexes are built first.
+	Alteration string
 	// Cluster.Directory is the parent of the temporary cluster directory. Empty = the system's.
 	Cluster                        localcluster.Config
 	WriteRate, ReadRate, ChurnRate float64
@@ -214,6 +216,11 @@ func (run *run) logEvent(format string, arguments ...any) {
 func (run *run) measureScenario(ctx context.Context) error {
 	if err := run.loadTable(ctx); err != nil {
 		return err
+	}
+	if run.Alteration != "" {
+		if err := run.buildUntimed(ctx); err != nil {
+			return err
+		}
 	}
 	stopTraffic, stopChurn := func() {}, func() {}
 	if run.Scenario.includesScenario(Live) {

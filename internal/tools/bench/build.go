@@ -8,6 +8,7 @@ import (
 
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/tools/workload"
 )
 
 const (
@@ -29,20 +30,24 @@ func (run *run) buildIndex(ctx context.Context, injector *injector) (build inter
 		return build, err
 	}
 	defer injector.recovering.Wait()
-	run.logEvent("%s", run.formatStatement())
+	statement := run.formatStatement()
+	if run.Alteration != "" {
+		statement = "ALTER TABLE " + workload.QualifiedTableName + " " + run.Alteration
+	}
+	run.logEvent("%s", statement)
 	run.usage = newUsageTracker(run.cluster)
 	initialChurnCount := run.churnOperationCount.Load()
 	build.start = time.Now()
 	monitor := &monitor{run: run, injector: injector, buildStart: build.start, phase: "plan", phaseStart: build.start}
 	runContext := ctx
 	stopMonitor := run.startTask(ctx, func(ctx context.Context) error { return monitor.pollJob(ctx, runContext) })
-	_, err = database.ExecContext(ctx, run.formatStatement())
+	_, err = database.ExecContext(ctx, statement)
 	build.end = time.Now()
 	usage := run.usage.measureUsage()
 	churnCount := run.churnOperationCount.Load() - initialChurnCount
 	stopMonitor()
 	if err != nil {
-		err = fmt.Errorf("CREATE INDEX: %w", err)
+		err = fmt.Errorf("%s: %w", statement, err)
 		run.fail(err)
 		return build, err
 	}
@@ -51,7 +56,7 @@ func (run *run) buildIndex(ctx context.Context, injector *injector) (build inter
 		return build, err
 	}
 	if job == nil {
-		return build, errors.New("CREATE INDEX returned, but there is no job")
+		return build, errors.New("the statement returned, but there is no job")
 	}
 	monitor.recordPhase("", build.end)
 	monitor.recordPoint(job, usage, build.end)
@@ -63,9 +68,22 @@ func (run *run) buildIndex(ctx context.Context, injector *injector) (build inter
 	return build, nil
 }
 
+func (run *run) buildUntimed(ctx context.Context) error {
+	database, err := run.cluster.OpenDatabase()
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	_, err = database.ExecContext(ctx, run.formatStatement())
+	return err
+}
+
 // getJob returns nil until the build has been submitted.
 func (run *run) getJob(ctx context.Context) (*queue.JobStatus, error) {
 	jobs, err := run.client.Jobs.ListStatuses(ctx)
+	if run.Alteration != "" {
+		jobs = jobs[min(len(jobs), 1):]
+	}
 	if len(jobs) == 0 {
 		return nil, err
 	}
