@@ -205,8 +205,11 @@ func checkClusterRoundTrip(t *testing.T, fixture backupFixture) {
 	directory, url := makeCollection(t)
 	emptyName := runForJSON[backupReport](fixture.commandRunner, "backup", "create", "--to", url).Name
 	fixture.execute(exampleStatements...)
+	fixture.execute("CREATE TABLE unused.changed (id INT PRIMARY KEY, gone INT)", "INSERT INTO unused.changed VALUES (1, 1)",
+		"ALTER TABLE unused.changed DROP gone, ADD a INT DEFAULT 5 FIRST, ADD v INT AS (a + 1), ADD INDEX (v, a)", "INSERT INTO unused.changed (id, a) VALUES (2, NULL)")
 	name := runForJSON[backupReport](fixture.commandRunner, "backup", "create", "--to", url).Name
-	queries := append(slices.Clone(exampleQueries), "SHOW CREATE TABLE example.events", "SHOW CREATE TABLE example.nothing", "SHOW FULL COLUMNS FROM example.items")
+	queries := append(slices.Clone(exampleQueries), "SELECT * FROM unused.changed FORCE INDEX (v)", "SELECT * FROM unused.changed FORCE INDEX (PRIMARY)",
+		"SHOW CREATE TABLE example.events", "SHOW CREATE TABLE example.nothing", "SHOW FULL COLUMNS FROM example.items")
 	expected := fixture.describeQueries(queries)
 	if *newFixtureDirectory != "" {
 		require.NoError(t, os.CopyFS(*newFixtureDirectory, os.DirFS(directory)))

@@ -63,6 +63,9 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 	if err == nil {
 		err = leader.catalog.RepeatIndexDrops(ctx, isDroppedByID)
 	}
+	if err == nil {
+		err = leader.catalog.MarkUnknownFields(ctx)
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

@@ -91,14 +91,14 @@ func (world *world) rewriteTable(ctx context.Context) error {
 	}
 	switch kind := final.Failure.GetKind(); {
 	case next.Change != nil || (next.HashDefinition() == table.HashDefinition()) != (final.Failure != nil):
-		return fmt.Errorf("job %d ended with failure=%v and the table %v", jobID, final.Failure, next.Table)
+		return fmt.Errorf("job %d ended with failure=%v and the table %v", jobID, final.Failure.GetMessage(), next.Table)
 	case final.Failure == nil && !isCancelled:
 		world.statistics.RewriteCount++
 	case kind == pb.FailureKind_FAILURE_KIND_CANCELLED, kind == pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE && world.wasDiskFull,
 		kind == pb.FailureKind_FAILURE_KIND_DUPLICATE_KEY && world.rewritten.mayHaveDuplicateCodes:
 		world.statistics.RewriteRollbackCount++
 	default:
-		return fmt.Errorf("job %d ended with failure=%v after is_cancelled=%t", jobID, final.Failure, isCancelled)
+		return fmt.Errorf("job %d ended with failure=%v after is_cancelled=%t", jobID, final.Failure.GetMessage(), isCancelled)
 	}
 	return nil
 }

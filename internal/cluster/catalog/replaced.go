@@ -66,16 +66,23 @@ func (AcceptingCluster) PersistPosition(context.Context, *pb.PersistPositionRequ
 	return nil
 }
 
-// needsReplacement is false after a switch that current lacks, because its columns may not be those of the new rows.
+func hasNewerRows(current *pb.Table, replaced *pb.ReplacedTable) bool {
+	return replaced.TableId == current.TableId && replaced.KeyspaceId > current.KeyspaceId
+}
+
+// needsReplacement is false after a switch whose target current lacks, because its columns may not be those of the new rows.
 func needsReplacement(current *pb.Table, replaced *pb.ReplacedTable) bool {
-	return replaced.TableId == current.TableId && replaced.KeyspaceId > current.KeyspaceId && replaced.SwitchTimestamp == current.SwitchTimestamp
+	return hasNewerRows(current, replaced) && (replaced.SwitchTimestamp == current.SwitchTimestamp || replaced.KeyspaceId == current.Change.GetTarget().GetKeyspaceId())
 }
 
 func applyReplacement(current *pb.Table, replaced *pb.ReplacedTable) *pb.Table {
 	next := current.CloneVT()
+	if next.ResetFields(); replaced.KeyspaceId == current.Change.GetTarget().GetKeyspaceId() {
+		// The rewrite has finished since, so its rollback would drop the only copy of the rows.
+		next = Switch{Change: current.Change}.makeVersion(current)
+	}
 	next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
-	next.ResetFields()
-	next.Change, next.SequenceId = nil, 0
+	next.Change, next.SequenceId, next.SwitchTimestamp = nil, 0, replaced.SwitchTimestamp
 	unmatched := slices.Clone(replaced.Indexes)
 	isDroppedByID := map[uint32]bool{}
 	next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {

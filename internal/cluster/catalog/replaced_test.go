@@ -18,3 +18,15 @@ func TestRepeatedReplacementKeepsRenamedIndexes(t *testing.T) {
 	}}
 	require.Equal(t, []uint32{5, 6, 7}, listKeyspaceIDs(applyReplacement(restored, replaced)))
 }
+
+func TestOldCopyAdoptsOnlyRowsWhoseColumnsItKnows(t *testing.T) {
+	current := &pb.Table{TableId: 1, KeyspaceId: 1, Columns: []*pb.Column{{Name: "old"}}}
+	replaced := &pb.ReplacedTable{TableId: 1, KeyspaceId: 2, SwitchTimestamp: 9}
+	require.False(t, needsReplacement(current, replaced))
+
+	current.Change = &pb.TableChange{Target: &pb.Table{TableId: 1, KeyspaceId: 2, Columns: []*pb.Column{{Name: "new", MissingValue: []byte("x")}}}}
+	require.True(t, needsReplacement(current, replaced))
+	next := applyReplacement(current, replaced)
+	require.Nil(t, next.Change)
+	require.True(t, next.Columns[0].EqualVT(current.Change.Target.Columns[0]))
+}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
@@ -47,7 +48,7 @@ func (catalog *Catalog) CompareWithStores(ctx context.Context, isDroppedByID map
 		for _, keyspaceID := range slices.Concat(listKeyspaceIDs(table.Table), listKeyspaceIDs(next)) {
 			delete(unlisted, keyspaceID)
 		}
-		if isDroppedByID[next.KeyspaceId] {
+		if isDroppedByID[next.KeyspaceId] || slices.ContainsFunc(replacedTables, func(replaced *pb.ReplacedTable) bool { return hasNewerRows(next, replaced) }) {
 			differences.DroppedTables = append(differences.DroppedTables, table.GetQualifiedName())
 			continue
 		}
@@ -75,6 +76,21 @@ func (catalog *Catalog) RepeatIndexDrops(ctx context.Context, isDroppedByID map[
 		}
 		err := catalog.updateMarks(ctx, table.TableId, func(next *pb.Table) { removeDroppedIndexes(next, isDroppedByID) })
 		if err != nil && !errors.Is(err, ErrTableNotFound) {
+			return err
+		}
+	}
+	return err
+}
+
+// MarkUnknownFields keeps a new column from showing the values of one that was added after the copy was taken.
+func (catalog *Catalog) MarkUnknownFields(ctx context.Context) error {
+	// Delete with clusterversion.Previous.
+	if isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.TableChanges); !isEnabled {
+		return err
+	}
+	tables, err := catalog.ListTables(ctx, "")
+	for _, table := range tables {
+		if err := catalog.updateMarks(ctx, table.TableId, func(next *pb.Table) { next.MayHaveUnknownFields = true }); err != nil && !errors.Is(err, ErrTableNotFound) {
 			return err
 		}
 	}

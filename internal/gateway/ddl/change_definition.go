@@ -144,7 +144,8 @@ func chooseMethod(table *pb.Table, tableChange *pb.TableChange, alteration sqlpa
 		reason = fmt.Sprintf("column %s gets new values", rewrittenColumn.Name)
 	case !conversion.KeepsKey(conversion.Source.PrimaryKey, conversion.Target.PrimaryKey) || target.ShardCount != table.ShardCount:
 		reason = "the rows get new keys"
-	case alteration.ForcesRewrite || alteration.Algorithm == "COPY" || target.CountFields()-len(target.Columns) > maxDroppedFieldCount:
+	case alteration.ForcesRewrite || alteration.Algorithm == "COPY" || target.CountFields()-len(target.Columns) > maxDroppedFieldCount,
+		table.MayHaveUnknownFields && target.CountFields() > table.CountFields():
 		reason = "the table is rebuilt"
 	}
 	isRewrite := reason != ""

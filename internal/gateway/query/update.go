@@ -118,7 +118,8 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
 	switch keyword, isDefault := syntax.(*ast.Default); {
 	case changed.table.GetSchema().Descriptor.Columns[index].IsGenerated():
-		if !isDefault || keyword.ColName != "" {
+		// mariadb-dump writes the values of generated columns.
+		if (!isDefault || keyword.ColName != "") && !scalar.IsRestoringDump(planner.ctx) {
 			checkError(sqlerror.GeneratedValueAssigned.New("The value specified for generated column '%s' in table '%s' is not allowed.", assigned.Name, changed.table.Name()))
 		}
 		// Package sqltable computes the value.

@@ -77,7 +77,7 @@ func (table *Table) GetFieldIndex(columnIndex int) int {
 
 // ResetFields removes the history of the columns, for a new keyspace of rows.
 func (table *Table) ResetFields() {
-	table.FieldCount = 0
+	table.FieldCount, table.MayHaveUnknownFields = 0, false
 	for _, column := range table.Columns {
 		column.FieldIndex, column.MissingValue = 0, nil
 	}

@@ -817,6 +817,8 @@ type Table struct {
 	MinAutoIncrement uint64 `protobuf:"varint,54,opt,name=min_auto_increment,json=minAutoIncrement,proto3" json:"min_auto_increment,omitempty"`
 	// Set while a job prepares the switch to another definition.
 	Change *TableChange `protobuf:"bytes,55,opt,name=change,proto3" json:"change,omitempty"`
+	// Set after an old copy of meta was accepted, whose field_count may be too low.
+	MayHaveUnknownFields bool `protobuf:"varint,56,opt,name=may_have_unknown_fields,json=mayHaveUnknownFields,proto3" json:"may_have_unknown_fields,omitempty"`
 	// How long snapshots stay readable, also after a drop. 0 = the cluster's retention, which ends with a drop.
 	RetentionSeconds uint32 `protobuf:"varint,60,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1033,6 +1035,13 @@ func (x *Table) GetChange() *TableChange {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *Table) GetMayHaveUnknownFields() bool {
+	if x != nil {
+		return x.MayHaveUnknownFields
+	}
+	return false
 }
 
 func (x *Table) GetRetentionSeconds() uint32 {
@@ -1304,7 +1313,7 @@ const file_schema_proto_rawDesc = "" +
 	"\bis_write\x18\x02 \x01(\bR\aisWrite\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12,\n" +
-	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\xe5\b\n" +
+	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\x9c\t\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -1338,7 +1347,8 @@ const file_schema_proto_rawDesc = "" +
 	"\vsequence_id\x185 \x01(\x04R\n" +
 	"sequenceId\x12,\n" +
 	"\x12min_auto_increment\x186 \x01(\x04R\x10minAutoIncrement\x12.\n" +
-	"\x06change\x187 \x01(\v2\x16.rangefill.TableChangeR\x06change\x12+\n" +
+	"\x06change\x187 \x01(\v2\x16.rangefill.TableChangeR\x06change\x125\n" +
+	"\x17may_have_unknown_fields\x188 \x01(\bR\x14mayHaveUnknownFields\x12+\n" +
 	"\x11retention_seconds\x18< \x01(\rR\x10retentionSecondsJ\x04\b\r\x10\x0e\"\xcf\x01\n" +
 	"\vTableChange\x12(\n" +
 	"\x06target\x18\x01 \x01(\v2\x10.rangefill.TableR\x06target\x121\n" +

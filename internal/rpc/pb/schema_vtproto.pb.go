@@ -196,6 +196,7 @@ func (m *Table) CloneVT() *Table {
 	r.SequenceId = m.SequenceId
 	r.MinAutoIncrement = m.MinAutoIncrement
 	r.Change = m.Change.CloneVT()
+	r.MayHaveUnknownFields = m.MayHaveUnknownFields
 	r.RetentionSeconds = m.RetentionSeconds
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Column, len(rhs))
@@ -719,6 +720,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if !this.Change.EqualVT(that.Change) {
+		return false
+	}
+	if this.MayHaveUnknownFields != that.MayHaveUnknownFields {
 		return false
 	}
 	if this.RetentionSeconds != that.RetentionSeconds {
@@ -1384,6 +1388,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.MayHaveUnknownFields {
+		i--
+		if m.MayHaveUnknownFields {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Change != nil {
 		size, err := m.Change.MarshalToSizedBufferVT(dAtA[:i])
@@ -2097,6 +2113,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.Change != nil {
 		l = m.Change.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayHaveUnknownFields {
+		n += 3
 	}
 	if m.RetentionSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionSeconds))
@@ -4197,6 +4216,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveUnknownFields", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveUnknownFields = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSeconds", wireType)

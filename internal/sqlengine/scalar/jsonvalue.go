@@ -287,7 +287,7 @@ func (state *evaluation) convertToDocument(value any, from *operand) any {
 		}
 	}
 	document, err := parseJSON(state.ctx, []byte(text), false, maxJSONDepth)
-	if err != nil && from.isAssigned && isRestoringDump(state.ctx) {
+	if err != nil && from.isAssigned && IsRestoringDump(state.ctx) {
 		document, err = parseJSON(state.ctx, []byte(text), false, unlimitedJSONDepth)
 	}
 	if err != nil {

@@ -19,7 +19,7 @@ func listMembers(valueType sql.Type) []string {
 // It also rejects a member outside the character set, unless that comes from a dump.
 func CheckMembers(ctx *sql.Context, column *sql.Column) error {
 	for _, member := range listMembers(column.Type) {
-		if collation := describeType(column.Type).collation; collation != sql.Collation_binary && restrictText(collation, member) != member && !isRestoringDump(ctx) {
+		if collation := describeType(column.Type).collation; collation != sql.Collation_binary && restrictText(collation, member) != member && !IsRestoringDump(ctx) {
 			return sqlerror.NewNotSupported("the member %.64q in the %s column %s; use utf8mb4", member, collation.CharacterSet(), column.Name)
 		}
 	}

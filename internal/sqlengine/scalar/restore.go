@@ -14,8 +14,8 @@ import (
 
 // Release 22dcf4d stored some values that an assignment rejects or changes. The restore of a dump keeps them.
 
-// isRestoringDump recognizes the settings at the start of a dump.
-func isRestoringDump(ctx *sql.Context) bool {
+// IsRestoringDump recognizes the settings at the start of a dump.
+func IsRestoringDump(ctx *sql.Context) bool {
 	_, savedZone, _ := ctx.GetUserVariable(ctx, "old_time_zone")
 	return hasDumpMode(ctx) && savedZone != nil
 }
@@ -29,9 +29,9 @@ func hasDumpMode(ctx *sql.Context) bool {
 // It returns nil for any other text, and outside of a restore.
 func readRestoredValue(ctx *sql.Context, text string, column *operand) any {
 	switch {
-	case column.kind == kindText && restrictText(column.collation, text) != text && isRestoringDump(ctx):
+	case column.kind == kindText && restrictText(column.collation, text) != text && IsRestoringDump(ctx):
 		return selectValue[any](utf8.ValidString(text) && int64(utf8.RuneCountInString(text)) <= column.valueType.(sql.StringType).MaxCharacterLength(), text, nil)
-	case column.kind.hasDate() && strings.HasPrefix(text, "0000-") && !types.IsTimestampType(column.valueType) && isRestoringDump(ctx):
+	case column.kind.hasDate() && strings.HasPrefix(text, "0000-") && !types.IsTimestampType(column.valueType) && IsRestoringDump(ctx):
 		instant, err := time.Parse(selectValue(column.kind == kindDate, time.DateOnly, time.DateTime), text)
 		return selectValue[any](err == nil, instant.Round(getResolution(column.scale)), nil)
 	}
@@ -44,7 +44,7 @@ func BindRestoredInfinity(ctx *sql.Context, tree ast.Expr, columnType sql.Type) 
 	if !isSigned || columnType != types.Float64 {
 		return nil
 	}
-	if name, isName := signed.Expr.(*ast.ColName); !isName || name.Name.String() != "Inf" || !isRestoringDump(ctx) {
+	if name, isName := signed.Expr.(*ast.ColName); !isName || name.Name.String() != "Inf" || !IsRestoringDump(ctx) {
 		return nil
 	}
 	return expression.NewLiteral(math.Inf(selectValue(signed.Operator == ast.UMinusStr, -1, 1)), types.Float64)
