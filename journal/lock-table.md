@@ -32,11 +32,14 @@ the primary key back before it reports a failure.
 and prewrites a lock record that conflicts with every version from s on. The row therefore has the value that was read from s until the commit. A writer that has read the row before that commit
 conflicts with the record. All other keys keep the timestamps of their reads. No write was sent under the earlier start timestamp, so s still names one commit. The mode `COMMITTING` only keeps holders from failing each other.
 
+**Foreign keys need nothing more** (`shared_row_record`). A child's insert shares its parent, and the parent's deletion scans the children at or after its own read. A child that commits before that read is in the scan,
+and any later one has left a record that fails the deletion. The cost is that the children of one parent commit one at a time.
+
 **Early expiry** now applies to commits of every size, and survives the extension of their locks. It equals a timeout, on which no guarantee depends.
 
 **Liveness.** A transaction that has sent a prewrite waits for no row lock, so the two kinds of wait form no cycle together. Only a new wait closes a cycle, and the store answers it at once, so that its gateway searches (`deadlock_detection`).
 It searches again every 500 ms. Edges are read at different times, so a wait that has just timed out can cause a needless victim.
 Without the check of prewrites (`locked_row_rejection`), a holder fails without a fault.
 
-The simulation's scenarios `lock_waits`, `lost_row_locks` and `interactive_transactions` fail without each of the four named safeguards.
+The simulation's scenarios `lock_waits`, `lost_row_locks`, `foreign_keys` and `interactive_transactions` cover the five named safeguards: one fails without each.
 `TestInterleavedTransactions` and the scripts in `lost_locks` relied on the expiry after 250 ms. They now run unchanged on stores that lose every lock at once.

@@ -66,6 +66,8 @@ type Workload struct {
 	// Each gateway has SessionCount sessions, which wait for a mean of StatementInterval between transactions.
 	SessionCount      int
 	StatementInterval time.Duration
+	// EnforcesForeignKey replaces all other transactions.
+	EnforcesForeignKey bool
 	// The probabilities per transaction. A stalled one stays open, or holds its locks, for up to two leases.
 	HotRowProbability, LargeTransactionProbability, StallProbability, InteractiveProbability float64
 	LockingProbability, DuplicateCodeProbability                                             float64
@@ -178,7 +180,7 @@ type Statistics struct {
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
-	LockingCommitCount, DeadlockCount                                                 int
+	LockingCommitCount, DeadlockCount, ReferenceCheckCount                            int
 	InteractiveCommitCount, GapCheckCount, RedoCount                                  int
 	ConfirmedReadCount, StagedCheckCount, ExpiredStagedCheckCount                     int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int

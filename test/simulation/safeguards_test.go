@@ -56,6 +56,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.LockedRowRejection:       "lock_waits",
 		faults.SharedRowCheck:           "lost_row_locks",
 		faults.PassedRowCheck:           "interactive_transactions",
+		faults.SharedRowRecord:          "foreign_keys",
 		faults.SnapshotRowConflict:      "interactive_transactions",
 		faults.GapValidation:            "interactive_transactions",
 		faults.ShardedGap:               "sharded_keys",

@@ -74,6 +74,8 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		return err
 	}
 	switch choice := world.random.IntN(23); {
+	case world.config.EnforcesForeignKey:
+		gateway.runForeignKeyTransaction(ctx)
 	case world.isReadOnly && world.areFaultsActive:
 		_ = gateway.runExplicit(ctx, readRandomRows)
 	case world.drawChance(world.config.HotRowProbability):

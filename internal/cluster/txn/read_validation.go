@@ -66,6 +66,9 @@ func (transaction *Transaction) GetReadSetBytes() int {
 		if transaction.interactive != nil {
 			sizeBytes += len(transaction.interactive.snapshotRows.byKeyHash) * snapshotRowBytes
 		}
+		if transaction.locks != nil {
+			sizeBytes += len(transaction.locks.rows) * readOverheadBytes
+		}
 		return sizeBytes
 	}
 	return transaction.reads.sizeBytes

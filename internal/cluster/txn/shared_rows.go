@@ -24,7 +24,7 @@ const sharedReadTimestamp = math.MaxUint64
 // ShareRows follows the read of rowKeys from View. The commit then fails unless the existence and the fields fieldIndexes (nil
 // for all) of those rows are unchanged. So does that of every writer that has read one of them before this commit.
 // LockRows with IsShared should precede the read, so that such a writer waits instead.
-func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte, fieldIndexes []int) error {
+func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte, fieldIndexes []int) (err error) {
 	if len(rowKeys) == 0 {
 		return nil
 	}
@@ -33,9 +33,15 @@ func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte,
 	}
 	record := &ReadRecord{timestamp: transaction.getStatementTimestamp(), FieldIndexes: fieldIndexes}
 	for _, key := range rowKeys {
-		if err := transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: sharedReadTimestamp}); err != nil {
-			return err
+		if faults.IsDisabled(faults.SharedRowRecord) {
+			break
 		}
+		if err = transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: sharedReadTimestamp}); err != nil {
+			break
+		}
+	}
+	// After an error, the buffer may keep some of the locks.
+	for _, key := range rowKeys {
 		if transaction.sharedRows.addClaim(key, fieldIndexes) {
 			record.rowKeys = append(record.rowKeys, bytes.Clone(key))
 		}
@@ -43,7 +49,7 @@ func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte,
 	if record.rowKeys = sortDistinctKeys(record.rowKeys); len(record.rowKeys) > 0 {
 		transaction.sharedRows.records = append(transaction.sharedRows.records, record)
 	}
-	return nil
+	return err
 }
 
 // sharedRows are the reads of ShareRows. As in MySQL, a rollback to a savepoint keeps them.

@@ -44,9 +44,11 @@ func (locks *rowLocks) expireOwners() (isEmpty bool) {
 // expireOwner removes an owner whose gateway has failed, and answers a request that has waited for too long or at a former leader.
 func (locks *rowLocks) expireOwner(ownerID uint64, owner *lockOwner) {
 	call := owner.call
-	isSilent, isLeader := call.session.connection.MeasureSilence() >= maxHolderSilence, call.session.service.ranges.IsLeader(call.request.Header.RangeId)
+	isSilent, isLeader := call.session.connection.MeasureSilence() >= maxHolderSilence-rowSweepInterval, call.session.service.ranges.IsLeader(call.request.Header.RangeId)
 	locks.mutex.Lock()
 	defer locks.finishChange()
+	// After a pause of this store, the answer may be waiting in the socket until the next sweep.
+	isSilent, owner.wasSilent = isSilent && owner.wasSilent, isSilent
 	now, leaseDuration := locks.runtime.GetUptime(), time.Duration(call.request.RowHoldMilliseconds)*time.Millisecond
 	switch {
 	case locks.owners[ownerID] != owner:

@@ -23,6 +23,8 @@ type lockOwner struct {
 	isPending bool
 	// isVictim fails the next request, which repeats a wait that has been aborted.
 	isVictim bool
+	// wasSilent is the result of the last sweep.
+	wasSilent bool
 	// callUptime is the arrival of call, and renewalUptime the start of the owner's lease.
 	callUptime, renewalUptime time.Duration
 }
