@@ -27,6 +27,8 @@ var protocolTests = map[string]func(*fixture){
 	"login_collation":       testLoginCollation,
 	"write_results":         testWriteResults,
 	"patched_rows":          testPatchedRows,
+	"queue_workers":         testQueueWorkers,
+	"hot_row_lock_timeout":  testHotRowLockTimeout,
 	"autocommit_for_update": testAutocommitForUpdate,
 	"cursors":               testCursors,
 	"wire_commands":         testWireCommands,

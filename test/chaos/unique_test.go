@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"testing"
 	"time"
 
@@ -154,7 +155,9 @@ func TestUniqueIndexAfterCrashBetweenIngestAndCheckpoint(t *testing.T) {
 func TestConcurrentInsertsOfOneValueDuringUniqueBuild(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
-	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+	// The stores lose every row lock, so that only the commit keeps the second insert out.
+	environment := []string{fmt.Sprintf("%s=%s,%s", faults.DisabledSafeguardsVariable, faults.RowLocks, os.Getenv(faults.DisabledSafeguardsVariable))}
+	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1, environment: environment})
 	sessions := []*history.Session{cluster.openSession(0, false), cluster.openSession(1, false)}
 	cluster.executeAll(sessions[0], "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)", "INSERT INTO shop.pairs VALUES (0, 0)")
 	worker := cluster.controllers["worker-1"]

@@ -31,5 +31,5 @@ func (client *Client) TagExpiry(expiryTimestamp uint64) uint64 {
 
 func (client *Client) isOwnerSuspected(lock *pb.Lock) bool {
 	owners, tag := client.lockOwners.Load(), lock.ExpiryTimestamp&keys.MaxCounter
-	return owners != nil && tag != 0 && client.Gate.IsEnabled(clusterversion.EarlyLockExpiry) && (*owners).IsOwnerSuspected(tag)
+	return lock.IsOwnerSuspected || owners != nil && tag != 0 && client.Gate.IsEnabled(clusterversion.EarlyLockExpiry) && (*owners).IsOwnerSuspected(tag)
 }

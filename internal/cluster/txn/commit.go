@@ -124,7 +124,7 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 	keyCount := writes.Len()
 	commit := &committer{
 		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, unlockedKeyCount: keyCount, gaps: transaction.latestReads.selectGaps(writes),
-		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount),
+		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount), areLockable: make([]bool, 0, keyCount),
 	}
 	writes.Ascend(func(buffered write) bool {
 		if buffered.isRow {

@@ -134,6 +134,7 @@ func (transaction *Transaction) lockFirstRange(ctx context.Context, request kvcl
 			if err := transaction.checkHotRow(request.Keys[0]); err != nil {
 				return rest, err
 			}
+			client.queues.expireWaiters(request.Keys[0])
 		}
 		waitDuration := client.runtime.GetUptime() - startUptime
 		if waitDuration >= transaction.retry.getLockTimeout() {

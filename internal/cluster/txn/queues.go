@@ -23,9 +23,11 @@ type grant struct {
 }
 
 type keyWaiter struct {
-	sequence uint64
-	granted  concurrency.Event
-	grant    grant
+	sequence       uint64
+	deadlineUptime time.Duration
+	isExpired      bool
+	granted        concurrency.Event
+	grant          grant
 }
 
 type keyQueue struct {
@@ -61,7 +63,7 @@ func (set *keyQueues) acquireKey(ctx context.Context, plan RetryPlan) (grant, er
 		set.mutex.Unlock()
 		return grant{}, nil
 	}
-	waiter := &keyWaiter{sequence: plan.sequence, granted: set.runtime.NewEvent()}
+	waiter := &keyWaiter{sequence: plan.sequence, deadlineUptime: set.runtime.GetUptime() + plan.getLockTimeout(), granted: set.runtime.NewEvent()}
 	position, _ := slices.BinarySearchFunc(queue.waiters, plan.sequence, func(other *keyWaiter, sequence uint64) int {
 		return cmp.Compare(other.sequence, sequence)
 	})
@@ -74,13 +76,12 @@ func (set *keyQueues) acquireKey(ctx context.Context, plan RetryPlan) (grant, er
 	if isStalled {
 		defer concurrency.BeginWait(ctx)()
 	}
-	waitContext, cancel := set.runtime.WithTimeout(ctx, plan.getLockTimeout())
-	defer cancel()
-	err := waiter.granted.Wait(waitContext)
-	if err != nil && ctx.Err() == nil {
-		err = plan.makeTimeoutError()
-	}
+	err := waiter.granted.Wait(ctx)
 	set.mutex.Lock()
+	if waiter.isExpired {
+		set.mutex.Unlock()
+		return grant{}, plan.makeTimeoutError()
+	}
 	if waiter.grant.group != nil {
 		// A group depends on this member even if ctx has ended.
 		set.mutex.Unlock()
@@ -96,6 +97,20 @@ func (set *keyQueues) acquireKey(ctx context.Context, plan RetryPlan) (grant, er
 		set.releaseKeys([][]byte{key}, nil)
 	}
 	return waiter.grant, err
+}
+
+// expireWaiters is called while the holder of key, if any, waits for its row lock. That saves each waiter a timer.
+func (set *keyQueues) expireWaiters(key []byte) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if queue, now := set.queues[string(key)], set.runtime.GetUptime(); queue != nil {
+		queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter *keyWaiter) bool {
+			if waiter.isExpired = now >= waiter.deadlineUptime; waiter.isExpired {
+				waiter.granted.Set()
+			}
+			return waiter.isExpired
+		})
+	}
 }
 
 // releaseKeys gives each key to its next waiter. row, if not nil, describes the only key.

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -316,6 +317,9 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return result, err
+		case errors.Is(err, errFailedRemotely) && time.Since(startTime) >= session.settings.lockTimeout:
+			// A local attempt would wait as long again.
+			return result, txn.ErrLockTimeout
 		case errors.Is(err, errFailedRemotely):
 			isLocal = true
 		case sqltable.IsRetryable(err) && (attempt < minRetryCount || time.Since(startTime) < retryTimeout):

@@ -1399,8 +1399,10 @@ type Lock struct {
 	StartTimestamp uint64                 `protobuf:"varint,3,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	// Another transaction may roll this one back once the oracle has passed the primary lock's value.
 	ExpiryTimestamp uint64 `protobuf:"varint,4,opt,name=expiry_timestamp,json=expiryTimestamp,proto3" json:"expiry_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The store has ended the transaction's row locks, because its gateway has failed.
+	IsOwnerSuspected bool `protobuf:"varint,5,opt,name=is_owner_suspected,json=isOwnerSuspected,proto3" json:"is_owner_suspected,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
@@ -1459,6 +1461,13 @@ func (x *Lock) GetExpiryTimestamp() uint64 {
 		return x.ExpiryTimestamp
 	}
 	return 0
+}
+
+func (x *Lock) GetIsOwnerSuspected() bool {
+	if x != nil {
+		return x.IsOwnerSuspected
+	}
+	return false
 }
 
 // PrewriteRequest locks all of its mutations or none.
@@ -2140,13 +2149,14 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12conflict_timestamp\x18\x05 \x01(\x04R\x11conflictTimestamp\x12\x1c\n" +
 	"\n" +
 	"is_new_row\x18\x06 \x01(\bR\bisNewRow\x12'\n" +
-	"\x0fignores_segment\x18\a \x01(\bR\x0eignoresSegment\"\x8d\x01\n" +
+	"\x0fignores_segment\x18\a \x01(\bR\x0eignoresSegment\"\xbb\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\"\xa0\x03\n" +
+	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\x12,\n" +
+	"\x12is_owner_suspected\x18\x05 \x01(\bR\x10isOwnerSuspected\"\xa0\x03\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +

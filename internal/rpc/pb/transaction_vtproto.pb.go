@@ -488,6 +488,7 @@ func (m *Lock) CloneVT() *Lock {
 	r := new(Lock)
 	r.StartTimestamp = m.StartTimestamp
 	r.ExpiryTimestamp = m.ExpiryTimestamp
+	r.IsOwnerSuspected = m.IsOwnerSuspected
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1539,6 +1540,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if this.ExpiryTimestamp != that.ExpiryTimestamp {
+		return false
+	}
+	if this.IsOwnerSuspected != that.IsOwnerSuspected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3064,6 +3068,16 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOwnerSuspected {
+		i--
+		if m.IsOwnerSuspected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ExpiryTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryTimestamp))
 		i--
@@ -4111,6 +4125,9 @@ func (m *Lock) SizeVT() (n int) {
 	}
 	if m.ExpiryTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryTimestamp))
+	}
+	if m.IsOwnerSuspected {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7285,6 +7302,26 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOwnerSuspected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOwnerSuspected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,6 +104,7 @@ func (call *kvCall) completeOnWorker(blocked *pb.KVResponse) {
 // finishCall queues the response, and releases the rows that the request has committed or staged.
 func (call *kvCall) finishCall(response *pb.KVResponse, err error) {
 	service := call.session.service
+	service.rows.markSuspectedLocks(response.GetLocks())
 	hasWaiter := service.rows.endWrite(call, response)
 	if hasWaiter && err == nil {
 		response.IsQueued = true

@@ -17,7 +17,8 @@ const (
 	maxRowWaitDuration = 500 * time.Millisecond
 	rowSweepInterval   = 50 * time.Millisecond
 	// An owner that blocks another loses its locks once its gateway has left a ping unanswered for maxHolderSilence.
-	maxHolderSilence = 400 * time.Millisecond
+	maxHolderSilence  = 400 * time.Millisecond
+	maxSuspectedCount = 1024
 )
 
 func (locks *rowLocks) renewLeases(ownerIDs []uint64) {
@@ -53,6 +54,9 @@ func (locks *rowLocks) expireOwner(ownerID uint64, owner *lockOwner) {
 	switch {
 	case locks.owners[ownerID] != owner:
 	case call.ctx.Err() != nil, !owner.isPending && now-owner.renewalUptime >= leaseDuration, isSilent && len(locks.table.ListWaiters(ownerID)) > 0:
+		if suspected := locks.suspectedTimestamps; owner.startTimestamp != 0 {
+			locks.suspectedTimestamps = append(suspected[max(len(suspected)+1-maxSuspectedCount, 0):], owner.startTimestamp)
+		}
 		locks.table.ReleaseOwner(ownerID)
 		locks.releaseKeys(ownerID, nil)
 	case isSilent && locks.table.IsWaiting(ownerID):
@@ -64,6 +68,18 @@ func (locks *rowLocks) expireOwner(ownerID uint64, owner *lockOwner) {
 		locks.decideCall(owner, nil)
 	case now-owner.callUptime >= maxRowWaitDuration:
 		locks.decideCall(owner, &pb.KVResponse{IsQueued: true})
+	}
+}
+
+// markSuspectedLocks saves the successor of an expired owner a second timeout, for the locks of that owner's prewrites.
+func (locks *rowLocks) markSuspectedLocks(prewrittenLocks []*pb.Lock) {
+	if len(prewrittenLocks) == 0 {
+		return
+	}
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
+	for _, lock := range prewrittenLocks {
+		lock.IsOwnerSuspected = slices.Contains(locks.suspectedTimestamps, lock.StartTimestamp)
 	}
 }
 

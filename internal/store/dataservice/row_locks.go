@@ -25,6 +25,8 @@ type lockOwner struct {
 	isVictim bool
 	// wasSilent is the result of the last sweep.
 	wasSilent bool
+	// startTimestamp is that of the last prewrite, or 0.
+	startTimestamp uint64
 	// callUptime is the arrival of call, and renewalUptime the start of the owner's lease.
 	callUptime, renewalUptime time.Duration
 }
@@ -37,6 +39,8 @@ type rowLocks struct {
 	mutex   sync.Mutex
 	table   *locktable.Table
 	owners  map[uint64]*lockOwner
+	// suspectedTimestamps has the startTimestamp of the last owners that have expired.
+	suspectedTimestamps []uint64
 	// decisions are carried out by finishChange, without the mutex.
 	decisions []lockDecision
 }
@@ -97,6 +101,9 @@ func (locks *rowLocks) acquireLocks(call *kvCall) {
 	}
 	now, previous := locks.runtime.GetUptime(), locks.owners[ownerID]
 	owner := &lockOwner{call: call, isPending: true, callUptime: now}
+	if previous != nil {
+		owner.startTimestamp = previous.startTimestamp
+	}
 	if locks.owners[ownerID] = owner; previous != nil && previous.isVictim {
 		locks.decideCall(owner, &pb.KVResponse{IsLockRefused: true})
 		return
@@ -161,6 +168,9 @@ func (locks *rowLocks) beginWrite(call *kvCall) error {
 	defer locks.finishChange()
 	if !locks.table.BeginWrite(call.request.RowLockOwner, writtenKeys) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_ROW_LOCKED, "an owner other than row_lock_owner=%d has locked one of key_count=%d keys", call.request.RowLockOwner, len(writtenKeys))
+	}
+	if owner := locks.owners[call.request.RowLockOwner]; owner != nil {
+		owner.startTimestamp = call.request.GetPrewrite().GetStartTimestamp()
 	}
 	call.writtenKeys = writtenKeys
 	return nil

@@ -46,3 +46,25 @@ func TestWaitForRowLockEndsAfterFault(t *testing.T) {
 		})
 	}
 }
+
+func TestPrewriteOfExpiredOwnerIsSuspected(t *testing.T) {
+	store, key := startStores(t)[0], makeRowKey(1)
+	store.runBackgroundWork()
+	client := store.kv.Connect(t)
+	sendRequest := func(request *pb.KVRequest) *pb.KVResponse {
+		response := new(pb.KVResponse)
+		request.Header = testHeader
+		require.NoError(t, client.Send(request))
+		require.NoError(t, client.Receive(response))
+		require.Nil(t, response.Error)
+		return response
+	}
+	read := &pb.KVRequest_Get{Get: &pb.GetRequest{Timestamp: 1 << 62, Keys: [][]byte{key}}}
+	sendRequest(&pb.KVRequest{Request: read, RowLockOwner: 1, RowHoldMilliseconds: 3_600_000})
+	sendRequest(&pb.KVRequest{RowLockOwner: 1, ChecksRowLocks: true, Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
+		StartTimestamp: 1 << 60, PrimaryKey: key, ExpiryTimestamp: 1 << 61, Mutations: []*pb.Mutation{{Key: key, Operation: pb.Operation_OPERATION_DELETE}},
+	}}})
+	require.False(t, sendRequest(&pb.KVRequest{Request: read}).Locks[0].IsOwnerSuspected)
+	sendRequest(&pb.KVRequest{Request: read, RowLockOwner: 1, RowHoldMilliseconds: 1})
+	waitUntil(t, func() bool { return sendRequest(&pb.KVRequest{Request: read}).Locks[0].IsOwnerSuspected })
+}
