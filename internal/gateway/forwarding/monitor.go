@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	probeInterval = 50 * time.Millisecond
+	probeInterval         = 50 * time.Millisecond
+	recoveryProbeInterval = 500 * time.Millisecond
 	// ownerTimeoutFactor lengthens the timeout, because a wrong suspicion aborts a transaction.
 	ownerTimeoutFactor = 2
 	// A suspicion ends after maxSuspicionDuration. The locks of a failed gateway have then expired, so
@@ -58,6 +59,17 @@ func (router *Router) isUnresponsive(addressHash uint64) bool {
 	return slices.ContainsFunc(*router.peers.Load(), func(sender *peer) bool {
 		return sender.hashSeed == addressHash && sender.monitor.checkOverdue(sender.connection)
 	})
+}
+
+// probeSuspects notices a recovery without waiting for the peer's next lock. Its next failure would otherwise count as the same one.
+func (router *Router) probeSuspects(ctx context.Context) {
+	for concurrency.Sleep(ctx, concurrency.System, recoveryProbeInterval) == nil {
+		for _, suspect := range *router.peers.Load() {
+			if suspect.monitor.suspicionTime.Load() != nil {
+				suspect.monitor.checkOverdue(suspect.connection)
+			}
+		}
+	}
 }
 
 // checkOverdue also starts a probe, unless one is running or has just ended.

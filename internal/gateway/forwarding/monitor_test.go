@@ -3,12 +3,16 @@ package forwarding
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
 )
 
 // delayedConnection ends every call with err after delay.
@@ -47,4 +51,23 @@ func TestOwnerIsSuspectedOnceAndBriefly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSecondFailureOfOwnerIsSuspectedAgain(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	defer server.Stop()
+	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), func(time.Duration) bool { return true }})
+	go func() { _ = server.Serve(listener) }()
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	router, owner := new(Router), &peer{connection: connection}
+	router.peers.Store(&[]*peer{owner})
+	owner.monitor.suspicionTime.Store(new(time.Now().Add(-maxSuspicionDuration)))
+	go router.probeSuspects(t.Context())
+	require.Eventually(t, func() bool { return owner.monitor.suspicionTime.Load() == nil }, time.Minute, time.Millisecond)
+	server.Stop()
+	require.Eventually(t, func() bool { return router.IsOwnerSuspected(makeOwnerTag(0)) }, time.Minute, time.Millisecond)
 }

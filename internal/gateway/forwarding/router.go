@@ -87,6 +87,7 @@ func NewRouter(environment *node.Environment, transactions *txn.Client) *Router 
 // Run follows the list of gateways until ctx ends, and then closes the connections.
 func (router *Router) Run(ctx context.Context) {
 	defer router.pool.Close()
+	go router.probeSuspects(ctx)
 	node.WatchRecords(ctx, concurrency.System, router.environment.Meta.KV, router.updatePeers)
 }
 
