@@ -141,6 +141,7 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 	transport := services.Transport.(polledTransport)
 	if transport.Poller != nil {
 		defer transport.Poller.Close()
+		go monitorPacketLoss(ctx, transport.Poller.TakeSegmentCounts, services.Manager.SetPacketLoss)
 	}
 	if err := services.growMemTables(); err != nil {
 		return fmt.Errorf("allocate the memtables: %w", err)

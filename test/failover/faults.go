@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"rangefill/internal/cluster/node"
@@ -55,6 +59,7 @@ var actions = map[string]action{
 	"freeze": func(_ context.Context, cluster *cluster, nodeName string) error {
 		return cluster.freezeNode(nodeName, *faultDuration)
 	},
+	"drop": dropPackets,
 	"throttle": func(_ context.Context, cluster *cluster, nodeName string) (err error) {
 		for startTime := time.Now(); err == nil && time.Since(startTime) < *faultDuration; time.Sleep(throttledRunDuration) {
 			err = cluster.freezeNode(nodeName, throttledPauseDuration)
@@ -89,6 +94,37 @@ func (cluster *cluster) freezeNode(nodeName string, duration time.Duration) erro
 	err := cluster.PauseNode(nodeName)
 	time.Sleep(duration)
 	return errors.Join(err, cluster.ResumeNode(nodeName))
+}
+
+// enterNetworkNamespace restarts the program in a new one, so that dropPackets changes no rule of the host. It requires root.
+func enterNetworkNamespace() error {
+	const variableName = "FAILOVER_HAS_NETWORK_NAMESPACE"
+	path, err := exec.LookPath("unshare")
+	if err != nil || os.Getenv(variableName) != "" {
+		return err
+	}
+	return syscall.Exec(path, append([]string{path, "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}, os.Args...), append(os.Environ(), variableName+"=1"))
+}
+
+// dropPackets affects both directions of the connections that the node has accepted.
+func dropPackets(ctx context.Context, cluster *cluster, nodeName string) error {
+	victim, err := cluster.GetNode(nodeName)
+	if err != nil {
+		return err
+	}
+	runNft := func(script string) error {
+		if output, err := exec.CommandContext(ctx, "nft", script).CombinedOutput(); err != nil {
+			return fmt.Errorf("nft %s: %w: %s", script, err, output)
+		}
+		return nil
+	}
+	_, port, _ := net.SplitHostPort(victim.Address)
+	if err := runNft(fmt.Sprintf("table inet loss%[1]s { chain input { type filter hook input priority 0; "+
+		"tcp sport %[1]s numgen random mod 100 < %[2]d drop; tcp dport %[1]s numgen random mod 100 < %[2]d drop; }; }", port, *dropPercent)); err != nil {
+		return err
+	}
+	time.Sleep(*faultDuration)
+	return runNft("delete table inet loss" + port)
 }
 
 func (cluster *cluster) findNode(ctx context.Context, description string, isSelected func(admin.NodeStatus) bool) (localcluster.Node, error) {

@@ -4,7 +4,7 @@
 //	go run -tags gms_pure_go ./test/failover -binary bin/rangefill -share 0.75 -faults freeze:store,kill:meta -runs 5
 //
 // A fault is ACTION:TARGET. The actions are kill (SIGKILL), freeze (SIGSTOP), stop (SIGTERM), restart (SIGTERM and an
-// immediate start), throttle (running a fifth of the time) and none. The targets are store (the leader of the
+// immediate start), throttle (running a fifth of the time), drop (lost packets) and none. The targets are store (the leader of the
 // range that receives all inserts), meta (its leader), gateway, zone (that of the meta leader, and the owner) and all.
 package main
 
@@ -34,6 +34,7 @@ var (
 	rowCount         = flag.Uint64("rows", 2_000_000, "number of loaded rows")
 	rangeCount       = flag.Int("ranges", 200, "number of ranges of the table")
 	storeCount       = flag.Int("stores", 9, "number of stores, in three zones")
+	dropPercent      = flag.Uint("drop-percent", 10, "share of the packets that the action drop loses")
 	shouldBuild      = flag.Bool("build", false, "start an index build just before each fault")
 	isVerbose        = flag.Bool("v", false, "print the latencies of every window")
 )
@@ -46,6 +47,11 @@ func main() {
 }
 
 func measureFaults(ctx context.Context) (err error) {
+	if strings.Contains(*faultNames, "drop:") {
+		if err := enterNetworkNamespace(); err != nil {
+			return err
+		}
+	}
 	var faults []fault
 	for name := range strings.SplitSeq(*faultNames, ",") {
 		parsed, err := parseFault(name)

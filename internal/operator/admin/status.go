@@ -102,7 +102,7 @@ func (store *StoreStatus) GetProblem() string {
 	case store != nil && store.IsDiskFull:
 		return "disk full"
 	case store != nil && store.IsDiskSlow:
-		return "disk or CPU slow"
+		return "disk, CPU or network slow"
 	}
 	return ""
 }

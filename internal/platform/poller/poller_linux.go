@@ -36,6 +36,8 @@ type Poller struct {
 	runners        sync.WaitGroup
 	// stopped is closed once no handler can run.
 	stopped chan struct{}
+	// sockets has a *Socket for each running reader.
+	sockets sync.Map
 
 	mutex    sync.Mutex
 	handlers map[int32]handler

@@ -26,6 +26,8 @@ type Socket struct {
 	// descriptorMutex is read-locked by the system calls that bypass file.
 	descriptorMutex sync.RWMutex
 
+	// These are the kernel's counters at the last TakeSegmentCounts. They wrap around.
+	sentCount, retransmittedCount uint32
 	// suspend ends a turn of the reader.
 	suspend func(struct{}) bool
 }
@@ -52,6 +54,8 @@ func (poller *Poller) AdoptSocket(connection *net.TCPConn) (*Socket, error) {
 // read may block only in the socket's Read. onDrained, which may be nil, follows each of its turns.
 func (socket *Socket) RunReader(read, onDrained func()) {
 	defer socket.releaseDescriptor()
+	socket.poller.sockets.Store(socket, nil)
+	defer socket.poller.sockets.Delete(socket)
 	resume, cancel := iter.Pull(func(suspend func(struct{}) bool) {
 		socket.suspend = suspend
 		read()
@@ -142,4 +146,20 @@ func (socket *Socket) Close() error {
 	socket.descriptorMutex.RLock()
 	defer socket.descriptorMutex.RUnlock()
 	return os.NewSyscallError("shutdown", unix.Shutdown(socket.descriptor, unix.SHUT_RDWR))
+}
+
+// TakeSegmentCounts returns the TCP segments of the open sockets since the last call, which must have returned.
+func (poller *Poller) TakeSegmentCounts() (sentCount, retransmittedCount uint32) {
+	for key := range poller.sockets.Range {
+		socket := key.(*Socket)
+		socket.descriptorMutex.RLock()
+		current, err := unix.GetsockoptTCPInfo(socket.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		socket.descriptorMutex.RUnlock()
+		if err == nil {
+			sentCount += current.Data_segs_out - socket.sentCount
+			retransmittedCount += current.Total_retrans - socket.retransmittedCount
+			socket.sentCount, socket.retransmittedCount = current.Data_segs_out, current.Total_retrans
+		}
+	}
+	return sentCount, retransmittedCount
 }

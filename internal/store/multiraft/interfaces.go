@@ -71,6 +71,8 @@ type StoreStatus struct {
 	IsDiskExhausted atomic.Bool
 	IsDiskStalled   atomic.Bool
 	IsSlow          atomic.Bool
+	// RetransmittedPerMillion is an input: the share of the store's TCP segments that were sent again.
+	RetransmittedPerMillion atomic.Uint64
 	// WasActive is set by every request and log entry.
 	WasActive   atomic.Bool
 	LeaderCount atomic.Int64

@@ -1,7 +1,7 @@
 package multiraft
 
 // A leader answers a write only after its own sync, whereas a slow follower delays nobody. A store whose
-// disk or process is much slower than its peers' therefore hands its leaders over. See journal/slow-disks.md.
+// disk, process or network is much slower than its peers' therefore hands its leaders over. See journal/slow-disks.md.
 
 import (
 	"log/slog"
@@ -43,10 +43,11 @@ func (speed *storeSpeed) isMuchSlowerThan(other *peer) bool {
 	return speed.latencyMicroseconds >= max(minSlowMicroseconds, failuredetector.SlownessFactor*other.syncMicroseconds)
 }
 
-func (speed *storeSpeed) updateLatencies() (isPausing bool) {
+// updateLatencies counts each percent of lost packets as 10 ms.
+func (speed *storeSpeed) updateLatencies(retransmittedPerMillion uint64) (isPausing bool) {
 	samples, delays := speed.syncMicroseconds, speed.tickDelays.ComputeSummary()
 	slices.Sort(samples[:])
-	speed.latencyMicroseconds = max(samples[syncSampleCount/2], uint64(delays.Median.Microseconds()))
+	speed.latencyMicroseconds = max(samples[syncSampleCount/2], uint64(delays.Median.Microseconds()), retransmittedPerMillion)
 	speed.reportedMicroseconds = max(speed.latencyMicroseconds, uint64(delays.Repeated.Microseconds()))
 	if delays.IsPausing() {
 		speed.latencyMicroseconds = speed.reportedMicroseconds
@@ -56,7 +57,7 @@ func (speed *storeSpeed) updateLatencies() (isPausing bool) {
 
 func (core *Core) detectSlowStore() {
 	speed := &core.speed
-	if speed.slowTickCount++; speed.updateLatencies() {
+	if speed.slowTickCount++; speed.updateLatencies(core.Status.RetransmittedPerMillion.Load()) {
 		speed.slowTickCount += slowStoreTicks
 	}
 	peerCount, fasterCount := 0, 0
@@ -74,7 +75,7 @@ func (core *Core) detectSlowStore() {
 	if wasSlow := core.Status.IsSlow.Swap(isSlow); wasSlow || !isSlow {
 		return
 	}
-	core.config.Logger.Warn("the disk or the CPU is much slower than those of other stores; the store hands over its leaders",
+	core.config.Logger.Warn("the disk, the CPU or the network is much slower than those of other stores; the store hands over its leaders",
 		slog.Uint64("latency_microseconds", speed.latencyMicroseconds), slog.Duration("pause_duration", speed.tickDelays.ComputeSummary().Repeated))
 	for _, replica := range core.ListReplicas() {
 		if replica.IsLeader() {

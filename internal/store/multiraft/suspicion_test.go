@@ -110,3 +110,17 @@ func TestLeaderHandsOverOnlyIfItAlonePausesRepeatedly(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderHandsOverOnlyIfItAloneLosesPackets(t *testing.T) {
+	for peerLoss, isHandedOver := range map[uint64]bool{1000: true, 20_000: false} {
+		cluster := startLedRange(t)
+		for _, store := range cluster.stores {
+			store.core.Status.RetransmittedPerMillion.Store(peerLoss)
+		}
+		cluster.runTicks(1)
+		require.True(t, cluster.tryWrite())
+		cluster.getStore(1).core.Status.RetransmittedPerMillion.Store(50_000)
+		cluster.runTicks(slowStoreTicks + 2)
+		require.Equal(t, isHandedOver, !cluster.getStore(1).getReplica().IsLeader())
+	}
+}

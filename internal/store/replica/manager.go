@@ -256,6 +256,11 @@ func (manager *Manager) SetDiskExhausted(isExhausted bool) {
 	manager.status.IsDiskExhausted.Store(isExhausted)
 }
 
+// SetPacketLoss makes the store hand its leaders over if share is much higher than its peers'.
+func (manager *Manager) SetPacketLoss(share float64) {
+	manager.status.RetransmittedPerMillion.Store(uint64(share * 1e6))
+}
+
 // TakeActivityFlag reports whether the store has had a request or a log entry since the last call.
 func (manager *Manager) TakeActivityFlag() bool {
 	return manager.status.WasActive.Swap(false)
