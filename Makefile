@@ -31,12 +31,8 @@ MODEL_TEST := EngineMatchesReference
 
 .PHONY: build demo test lint test-unit test-process test-deterministic test-models test-race chaos simulate bench-peers bench-plans generate clean
 
-# The profile saves about 5% of the CPU time per statement. Tests and the demo omit it, so that they share compiled packages.
-PROFILE := cmd/rangefill/cpu.pprof
-demo test-process: PROFILE := off
-
 build:
-	$(BUILD) -pgo $(PROFILE) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
+	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
 
 demo: build
 	bin/rangefill demo
