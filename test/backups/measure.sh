@@ -19,7 +19,7 @@ run_client() {
   address=$("$binary" cluster status --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["sql_addresses"][0])')
   "$1" -h 127.0.0.1 -P "${address##*:}" -u root -p"$(cat "$RANGEFILL_DIR/certs/root.password")" "${@:2}"
 }
-run_traffic() { echo "$1: $("$binary" workload run --rate "${RATE:-10000}" --duration "${DURATION:-10s}" 2>&1 | tail -n 1)"; }
+run_traffic() { echo "$1: $("$binary" workload run --rate "${RATE:-7000}" --duration "${DURATION:-10s}" 2>&1 | tail -n 1)"; }
 
 "$binary" cluster start >/dev/null
 "$binary" workload init --rows "$row_count" >/dev/null
