@@ -13,7 +13,7 @@ time_step() {
   local TIMEFORMAT="$1_seconds=%R"
   { time "${@:2}" 2>"$directory/errors" || { cat "$directory/errors" && false; }; } 2>&1
 }
-get_digest() { "$binary" sql -e 'SELECT COUNT(*), SUM(amount_cents + status) FROM shop.orders WHERE customer_id < 1000'; }
+get_digest() { "$binary" sql -e "SELECT COUNT(*), SUM(amount_cents + status) FROM shop.orders WHERE id > $((row_count * 98 / 100))"; }
 run_client() {
   local address
   address=$("$binary" cluster status --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["sql_addresses"][0])')
