@@ -169,6 +169,7 @@ var (
 		"SELECT * FROM example.items ORDER BY id", "SELECT * FROM example.log ORDER BY line", "SELECT * FROM example.events ORDER BY id", "SELECT * FROM example.nothing",
 		"SELECT id FROM example.items FORCE INDEX (by_name) WHERE name = 'apfel'", "SELECT note FROM example.events WHERE id = -4",
 		"SELECT table_name, index_name FROM information_schema.statistics WHERE table_schema = 'example' ORDER BY 1, 2",
+		"SELECT * FROM unused.changed FORCE INDEX (v) ORDER BY id", "SELECT * FROM unused.changed FORCE INDEX (PRIMARY) ORDER BY id",
 		"SELECT default_collation_name FROM information_schema.schemata WHERE schema_name = 'unused'",
 	}
 	exampleRemoval = []string{"DROP DATABASE example", "DROP DATABASE unused", "DROP USER reader"}
@@ -208,8 +209,7 @@ func checkClusterRoundTrip(t *testing.T, fixture backupFixture) {
 	fixture.execute("CREATE TABLE unused.changed (id INT PRIMARY KEY, gone INT)", "INSERT INTO unused.changed VALUES (1, 1)",
 		"ALTER TABLE unused.changed DROP gone, ADD a INT DEFAULT 5 FIRST, ADD v INT AS (a + 1), ADD INDEX (v, a)", "INSERT INTO unused.changed (id, a) VALUES (2, NULL)")
 	name := runForJSON[backupReport](fixture.commandRunner, "backup", "create", "--to", url).Name
-	queries := append(slices.Clone(exampleQueries), "SELECT * FROM unused.changed FORCE INDEX (v)", "SELECT * FROM unused.changed FORCE INDEX (PRIMARY)",
-		"SHOW CREATE TABLE example.events", "SHOW CREATE TABLE example.nothing", "SHOW FULL COLUMNS FROM example.items")
+	queries := append(slices.Clone(exampleQueries), "SHOW CREATE TABLE example.events", "SHOW CREATE TABLE example.nothing", "SHOW FULL COLUMNS FROM example.items")
 	expected := fixture.describeQueries(queries)
 	if *newFixtureDirectory != "" {
 		require.NoError(t, os.CopyFS(*newFixtureDirectory, os.DirFS(directory)))
@@ -363,7 +363,7 @@ func checkDropDuringBackup(t *testing.T, fixture backupFixture) {
 	_, url := makeCollection(t)
 	expected := fixture.queryLines(ordersDigest + "shop.orders")
 	wait := fixture.startSlowJob("backup", "create", "--to", url)
-	fixture.execute("UPDATE shop.orders SET status = 9 ORDER BY id DESC LIMIT 5000", "DROP DATABASE shop")
+	fixture.execute("UPDATE shop.orders SET status = 9 ORDER BY id DESC LIMIT 5000", "ALTER TABLE shop.orders DROP status", "DROP DATABASE shop")
 	fixture.waitForSafePoint()
 	fixture.setRowLimit("0")
 	wait(0)

@@ -36,7 +36,6 @@ func needsHistory(current, next *pb.Table) bool {
 	expected.UnverifiedIndexes, expected.IsVerificationTracked = next.UnverifiedIndexes, next.IsVerificationTracked
 	expected.Locks, expected.IsOffline, expected.RetentionSeconds = next.Locks, next.IsOffline, next.RetentionSeconds
 	expected.Change, expected.IsPaused = next.Change, next.IsPaused
-	expected.Change, expected.IsPaused = next.Change, next.IsPaused
 	return !expected.EqualVT(next)
 }
 
