@@ -31,6 +31,12 @@ a build of 15 million rows under `--rate 700`, write p99 was 39 and 40 ms agains
 Sockets between nodes use raw system calls (`internal/rpc/socket.go`), which do not wake the monitor. That
 was not measured apart from the frames.
 
+**Wrong guess: that the slack delays only timers.** Before a thread steals the goroutine that a running one has just made ready, it sleeps for 3 us (`runqgrab`), and so for up to 1 ms.
+That delays each hand-over from a busy goroutine, such as a scan's from the poller to a worker. On 10 cores of a busy Intel Xeon virtual machine at 4,000 statements/s, with the slack alternating in one
+cluster, a scan of ten rows had a p50 of 2.38 ms, and 1.93 with 50 us on all threads but the monitor (measured, 12 windows each). The CPU time rose by 2%.
+
+A thread now restores its own slack at every 16th frame of a connection. Doing that once at the start would not last, because the monitor itself starts threads, which inherit its slack.
+
 ## Thread counts on 32 cores
 
 One quiet 32-core AMD EPYC virtual machine, commit 3ab245a, 2 million rows in 500 ranges and

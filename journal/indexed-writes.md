@@ -24,7 +24,7 @@ AMD EPYC virtual machine, in three alternating runs. The figures are the write p
 | A, and the commit timestamp requested beside the locks | 2.52, 2.30, 2.33 | 3.98, 3.64, 3.46 | 3.86, 3.79, 3.82 | 1.58, 1.64 |
 | B: parallel commit | 2.33, 2.57, 2.40 | 3.29, 3.43, 3.07 | 3.43, 3.29, 3.13 | 1.33, 1.30 |
 
-A is the default, and also serves the commits that B does not stage. The third row is an upper bound from a three-line experiment that is unsafe: a read of the index can pass that timestamp
+B is the default, and A serves the commits that B does not stage. The third row is an upper bound from a three-line experiment that is unsafe: a read of the index can pass that timestamp
 before the lock arrives. Leaders would have to report their newest read. Two rounds cannot reach the target in any case.
 
 ## What B costs elsewhere
@@ -45,16 +45,50 @@ A and B are one binary, which also has other changes since 3983302.
 | Read p99 during it | 7.2, 6.5, 6.4 | 6.5, 5.8, 5.8 | 24.6, 7.8, 12.4 |
 | Read p99 after it | 4.7, 4.2, 4.0 | 5.1, 4.0, 6.5 | 5.5, 5.5, 5.0 |
 
-B missed the latency guard in all three builds, A in none and 3983302 in two, so **B is off by default** (`rangefill gateway --parallel-commits`). It also misses the target of 1.25, and reads
-slow down by a fifth in the same windows, so the rest is probably the 40% more CPU per statement. The cause of the tail is not established. My guess is that a reader of a staged row waits
-for the index's range, which is ingesting, and then for up to 2 ms until the gateway sends the commit. Sending it at once could not be measured, because the host was busy.
+B missed the latency guard in all three builds, A in none and 3983302 in two, so B was at first off by default. I guessed that a reader of a staged row waits for the index's
+range, and then for up to 2 ms until the gateway sends the commit.
+
+## Measured again
+
+The same command and kind of host, with the disk scheduler, and with one binary whose switches select the design. The hypervisor starved the second and third builds of the first round, which took 7 and 9 s.
+That round is omitted; in it, A took 3.50 s at a write p99 of 26.9 ms, and all three missed the guard.
+
+| Two rounds | A | B | B, sending the commit at once |
+|---|---|---|---|
+| Build (s) | 3.04, 2.60 | 2.11, 2.05 | 3.45, 2.36 |
+| Write p50 during it (ms) | 6.10, 4.95 | 4.48, 3.82 | 4.18, 4.31 |
+| Write p99 during it | 24.6, 13.4 | 13.0, 11.8 | 20.5, 14.6 |
+| Write p99 after it | 11.3, 10.2 | 9.0, 7.4 | 18.1, 9.3 |
+| Read p99 during it | 8.1, 6.6 | 8.6, 6.7 | 13.7, 7.8 |
+| Guard held | No, yes | Yes, no | Yes, no |
+
+**The guess was wrong, and the tail did not recur.** Sending the commit at once gains nothing. Of B's slowest 1% of statements, 2 to 8% were reads and under a fifth used the four hottest rows, and they
+occurred in every phase. B's one miss, by 0.4 ms, has a lower p99 than A's success: the guard is relative to the latency after the build, which B lowers. Whether the disk scheduler removed the
+earlier 65 ms or the host had caused them is not known. B is now the default, without a switch.
+
+## Entries without a Raft round before the answer
+
+**C** commits the row alone. The gateway collects the entries for 20 ms, and then sends them together as versions, without locks. The prototype has no durable list of unsent entries and no drain, so it
+bounds the gain. The designs alternate every second in one cluster with the index public, on the AMD host at 7,000 statements/s. Each figure is the median of three windows; a third cluster was starved.
+
+| | CPU time per statement (us) | Write p50 (ms) | Write p99 | Read p50 |
+|---|---|---|---|---|
+| Entries discarded | 808, 781 | 2.63, 2.42 | 6.4, 5.2 | 1.33, 1.22 |
+| A | 993, 984 | 4.28, 4.42 | 10.6, 11.2 | 1.46, 1.45 |
+| B | 1,041, 989 | 3.47, 3.56 | 10.0, 10.7 | 1.63, 1.58 |
+| C | 848, 843 | 2.70, 2.74 | 6.6, 7.1 | 1.36, 1.32 |
+
+C would meet the target, at 1.03 and 1.13, but **only while nobody reads the index**. A reader at r needs every entry up to r, and only the gateways and the table's ranges know which are unsent. It would have to ask them
+all, or wait for a watermark that one dead gateway stops. For the build alone, C needs that durable list, another schema state, and a sweep of all the table's ranges before the index is public.
+Applications would then pay B's latency anyway, from the end of the build on. So C was not kept. It is the next step if builds of minutes need more room within the guard.
+
+B's remaining cost is mostly load. An update that changes no entry slows from 2.6 to 3.2 ms beside indexed writes, while an indexed insert takes 3.5. The store that leads the table's last range is the
+busiest, which led to [open batches](open-batches.md).
 
 ## Designs that were not built
 
-
 | Option | Reason |
 |---|---|
-| Ship the entries of an index that is not public from the row's log entry | It helps only during the build, and needs a drain and a catch-up after a gateway's death. B covers that time too. |
 | Let the index's leader acknowledge a lock from memory | After a failover together with a gateway's death, as when a zone fails, the new leader must search every range of the table. |
 | Let the index's replicas acknowledge before their sync | Every power loss would need a verification of all indexes. |
 | Stage a unique guard too | A forced commit could then add a duplicate. |

@@ -128,6 +128,31 @@ The disks allow at most 4x and 10x. These runs end before any range splits or co
 failed. Stores logged 49 stalled syncs, 32 of them on three stores. The probable cause is that a closed loop gathers its connections at the slowest range, whose
 backlog then exceeds the 2 s after which a store counts its disk as stalled. With 400 connections there were 7. A [window of bytes](slow-disks.md#all-disks-are-slow) now bounds that backlog.
 
+## Ten minutes
+
+```sh
+STORES=30 SHARDS=30 STORE_CORES=10 DISK_KB_PER_SECOND=600 DURATION_SECONDS=600 test/scale/append.sh BINARY STATEMENTS '-window 60s -connections 200 -payload-bytes 3300'
+```
+
+Measured with c8e8d15f on 16 busy cores of the Intel machine, one run each, with the files on tmpfs. Small rows used 400 connections and 0.2 MB/s. The limit of 0.6 MB/s keeps 30 stores'
+files within a few GB. A store used at most 4% of a core, so only the disk limit was in effect. No insert failed.
+
+| Inserts/s: mean; first minute; last five | Unsharded, 30 stores | 12 stores and shards | 30 stores and shards |
+|---|---|---|---|
+| 20 bytes | 534; 958; 452 | 1,934; 2,922; 1,755 (3.6x) | 3,771; 5,757; 3,242 (**7.1x**) |
+| 3,300 bytes | 19; 62; 9 | 107; 222; 79 (5.8x) | 292; 581; 233 (**16x**) |
+| Slowest insert, small; large (s) | 8; 81 | 12; 37 | 9; 26 |
+
+The target of 5x holds, and 2.5 times the stores take 2.0 and 2.7 times the inserts. Two cautions apply:
+
+- **The short runs overstated the rate,** by a factor of 1.8 for small rows and 2.5 for large ones. It falls in the third minute, about when memtables and log files first fill.
+- **16x exceeds the 10x that the disks allow,** so the unsharded range did worse than its disks' bandwidth explains. A flush of 16 MB takes 27 s at this limit, and a store stops serving after a
+  sync of 2 s. The sharded run logged 54 such stalls in five minutes. All three replicas of a single range probably flush together. On a real disk that flush takes 0.1 s.
+
+**The question for separate machines.** No range split in these runs. At a real disk's bandwidth, does the ratio stay above 5x while the last ranges split, move
+and compact into base? That writes hundreds of GB, which this host lacks. `append-machines.sh measure N` answers it in 40 minutes. Twelve stores with 20 MB/s each are the smallest
+useful cluster, and should reach 3x of their possible 4x. The target itself needs 30.
+
 ## Not built
 
 - `ALTER TABLE ... PARTITION BY` needs an online rewrite. Until then, `CREATE TABLE ... LIKE` accepts the clause, which MySQL does not.

@@ -10,7 +10,7 @@ rolled acknowledged rows back, and `DROP INDEX` changed a row within an open sna
 Only the locks in the index could then tell whether the row was committed. Once they are lost, either guess is wrong for some history.
 
 **Fix.** Gateways no longer stage. They lock the entries, and then commit the row in one log entry. Recovery of staged locks stays,
-because data of format 3 can hold them. Tests create such locks with `Client.EnableStaging`, or by removing the safeguard `commit_record`.
+because data of format 3 can hold them. Tests create such locks by removing the safeguard `commit_record`.
 
 A related stall had another cause. `SERIALIZABLE` transactions, and those whose first key is an entry, locked the row together with its
 entries, and kept extending that lock while the index was unavailable. They now lock the primary key last, as large transactions did.
@@ -21,7 +21,7 @@ ranges only narrows the window.
 **Cost.** A write that changes an index takes two Raft rounds instead of one. The entry on the parallel commit measured a write p50 of
 5.2 ms against 3.8 ms; that was not measured again. A `SERIALIZABLE` commit of several keys takes one more round.
 
-**Later.** [Forced commits](../indexed-writes.md) removed the dependence on the index.
+**Later.** [Forced commits](../indexed-writes.md) removed the dependence on the index, and gateways stage again by default.
 
 **Tests.** `TestOutcomeDoesNotDependOnIndex`. `TestParallelCommit`, test/chaos/parallel_commit_test.go and four scenarios of the simulation
 still run with staging.
