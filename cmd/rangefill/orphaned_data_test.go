@@ -70,3 +70,21 @@ func TestAcceptedOldMetaKeepsImportThatHasPublishedSince(t *testing.T) {
 	require.True(t, record.Exists())
 	require.Contains(t, cluster.run("sql", "-e", "SELECT SUM(value) FROM d.imported"), "7008")
 }
+
+func TestAcceptedOldMetaKeepsRewriteThatHasSwitchedSince(t *testing.T) {
+	cluster := startRecoveryCluster(t)
+	cluster.run("sql", "-e", "CREATE TABLE d.changed (value CHAR(1)); INSERT INTO d.changed VALUES ('7')"+strings.Repeat(", ('7')", 999)+"; SET GLOBAL index_build_max_rows_per_second = 1")
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "sql", "--dir", cluster.Directory, "-e", "ALTER TABLE d.changed MODIFY value INT")
+	require.NoError(t, command.Start())
+	waitUntil(t, "the scan", func() bool { return strings.Contains(cluster.run("job", "list"), "scan") })
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+	restoreOld := cluster.copyDirectories(node.RoleMeta)
+	cluster.run("cluster", "start")
+	cluster.run("sql", "-e", "SET GLOBAL index_build_max_rows_per_second = 0; ALTER TABLE d.changed ADD forgotten INT; INSERT INTO d.changed VALUES (8, 1)")
+	restoreOld()
+	cluster.startUntilRefused("rangefill cluster accept-old-meta")
+	cluster.run("cluster", "accept-old-meta")
+	cluster.run("sql", "-e", "SET GLOBAL index_build_max_rows_per_second = 0; ALTER TABLE d.changed ADD later INT")
+	require.Contains(t, cluster.run("sql", "-e", "SELECT CONCAT(SUM(value), '/', COUNT(later)) FROM d.changed"), "7008/0")
+}

@@ -118,9 +118,12 @@ func (session *sqlSession) changeRow(parent context.Context, rowID int) {
 	ctx, transaction := sql.NewContext(parent, sql.WithSession(session)), session.cluster.NewTransaction(isAutocommit, nil)
 	defer transaction.Rollback()
 	table, err := session.openTable(ctx, transaction, true)
-	if err == nil && !isAutocommit && table.GetSchema().Descriptor.Change.GetState() == pb.IndexState_INDEX_STATE_VALIDATING && world.drawFault(switchStallProbability) {
-		// The next statement uses the same version, perhaps after the pause of a switch.
+	if err == nil && !isAutocommit && table.GetSchema().Descriptor.Change.GetState() != pb.IndexState_INDEX_STATE_WRITE_ONLY && world.drawFault(switchStallProbability) {
+		// The next statement uses the same version, perhaps after the pause of a switch, or after a write of its row under a newer one.
 		_ = session.gateway.sleep(ctx, world.drawDuration(0, 2*time.Second))
+		if table.GetSchema().Descriptor.Change == nil {
+			session.changeRow(parent, rowID)
+		}
 		minVersions = model.acknowledgedVersions
 		if err = transaction.BeginStatement(ctx); err == nil {
 			table, err = session.openTable(ctx, transaction, true)
