@@ -51,6 +51,8 @@ type Workload struct {
 	RunsImports bool
 	// RunsRewrites rewrites a second table continuously, while package sqltable reads and writes it.
 	RunsRewrites bool
+	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
+	SwitchStallProbability float64
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.
 	RunsBackups bool
 	// The share of those transactions, and of their writers that then stay open for over a lease.

@@ -118,7 +118,7 @@ func (session *sqlSession) changeRow(parent context.Context, rowID int) {
 	ctx, transaction := sql.NewContext(parent, sql.WithSession(session)), session.cluster.NewTransaction(isAutocommit, nil)
 	defer transaction.Rollback()
 	table, err := session.openTable(ctx, transaction, true)
-	if err == nil && !isAutocommit && table.GetSchema().Descriptor.Change.GetState() != pb.IndexState_INDEX_STATE_WRITE_ONLY && world.drawFault(switchStallProbability) {
+	if err == nil && !isAutocommit && table.GetSchema().Descriptor.Change.GetState() != pb.IndexState_INDEX_STATE_WRITE_ONLY && world.drawFault(world.config.SwitchStallProbability) {
 		// The next statement uses the same version, perhaps after the pause of a switch, or after a write of its row under a newer one.
 		_ = session.gateway.sleep(ctx, world.drawDuration(0, 2*time.Second))
 		if table.GetSchema().Descriptor.Change == nil {
@@ -177,7 +177,7 @@ func (session *sqlSession) writeRow(ctx *sql.Context, table *sqltable.Table, row
 	world, model := session.gateway.world, &session.gateway.world.rewritten
 	model.lastValue++
 	values, acceptRow := sql.Row{int64(rowID), int64(rowID), model.lastValue}, func(*sql.Context) error { return nil }
-	if table.GetSchema().Descriptor.Change != nil && world.drawFault(world.config.DuplicateCodeProbability) {
+	if table.GetSchema().Descriptor.Change.GetState() >= pb.IndexState_INDEX_STATE_WRITE_ONLY && world.drawFault(world.config.DuplicateCodeProbability) {
 		values[rewrittenCode], model.mayHaveDuplicateCodes = int64(world.random.IntN(rewrittenRowCount)), true
 	}
 	switch {

@@ -15,10 +15,9 @@ const (
 	rewrittenTableName     = "rewritten"
 	rewrittenKeyspaceCount = 3
 	// Each row has one writer, which is one of the sessions of a gateway.
-	rewriteSessionCount    = 3
-	rowsPerWriter          = 4
-	rewrittenRowCount      = gatewayCount * rewriteSessionCount * rowsPerWriter
-	switchStallProbability = 0.2
+	rewriteSessionCount = 3
+	rowsPerWriter       = 4
+	rewrittenRowCount   = gatewayCount * rewriteSessionCount * rowsPerWriter
 	// The columns. A row's code is usually its id.
 	rewrittenID, rewrittenCode, rewrittenValue = 0, 1, 2
 	absentValue                                = "absent"

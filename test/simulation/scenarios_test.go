@@ -88,15 +88,11 @@ var scenarios = map[string]scenario{
 			ChurnInterval: 300 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1, GatewayWeight: 2,
 			CommitFaultProbability: 0.02, LostResolveProbability: 0.3,
 		},
-		adjust: func(config *Config) {
-			config.RunsRewrites, config.BuildCount, config.SessionCount, config.FaultDuration, config.DuplicateCodeProbability = true, 0, 0, 20*time.Second, 0.05
-			config.StallProbability = 0.02
-			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
-		},
-		getCounts: func(total Statistics) []int {
-			return []int{total.RewriteCount, total.RewriteRollbackCount, total.CopiedWriteCount}
-		},
+		adjust:    makeRewriteAdjustment(0.05, 0.05),
+		getCounts: getRewriteCounts,
 	},
+	"rewrites_with_duplicates":   {adjust: makeRewriteAdjustment(0.3, 0), getCounts: getRewriteCounts},
+	"rewrites_with_slow_writers": {adjust: makeRewriteAdjustment(0, 0.3), getCounts: getRewriteCounts},
 	"backups": {
 		faults: Faults{
 			ChurnInterval: 500 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1,
@@ -404,4 +400,16 @@ func TestSimulationScenarios(t *testing.T) {
 			require.NotContains(t, scenario.getCounts(total), 0)
 		})
 	}
+}
+
+func makeRewriteAdjustment(duplicateProbability, stallProbability float64) func(*Config) {
+	return func(config *Config) {
+		config.RunsRewrites, config.BuildCount, config.SessionCount, config.RowCount, config.FaultDuration = true, 0, 0, 4, 10*time.Second
+		config.DuplicateCodeProbability, config.SwitchStallProbability, config.StallProbability = duplicateProbability, stallProbability, 0
+		config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+	}
+}
+
+func getRewriteCounts(total Statistics) []int {
+	return []int{total.RewriteCount, total.RewriteRollbackCount, total.CopiedWriteCount}
 }
