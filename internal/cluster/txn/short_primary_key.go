@@ -30,6 +30,7 @@ func (commit *committer) shortenPrimaryKey() {
 	}
 	commit.keys = slices.Insert(commit.keys, index, shortKey)
 	commit.mutations = slices.Insert(commit.mutations, index, &pb.Mutation{Operation: pb.Operation_OPERATION_LOCK, Key: shortKey})
+	commit.areLockable = slices.Insert(commit.areLockable, index, false)
 	commit.sendCounts = append(commit.sendCounts, 0)
 	commit.unlockedKeyCount++
 	commit.lastRowIndex++
