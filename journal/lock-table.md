@@ -28,7 +28,7 @@ A statement that then combines its own rows with stored ones [checks them](indep
 **A rejection proves nothing.** An earlier copy of the prewrite may have committed, or a later one may. `ROW_LOCKED` is therefore an error and not a conflict in the response, and the gateway rolls
 the primary key back before it reports a failure.
 
-**Shared locks** (`shared_row_check`). The holder has read the row at r. Before its first prewrite it takes a new start timestamp s, compares the row at r and s by confirmed reads,
+**Shared locks** (`shared_row_check`). The holder has read the row at r, which stands for each of its statements that did. Before its first prewrite it takes a new start timestamp s, compares the row at r and s by confirmed reads,
 and prewrites a lock record that conflicts with every version from s on. The row therefore has the value that was read from s until the commit. A writer that has read the row before that commit
 conflicts with the record. All other keys keep the timestamps of their reads. No write was sent under the earlier start timestamp, so s still names one commit. The mode `COMMITTING` only keeps holders from failing each other.
 

@@ -42,7 +42,7 @@ func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte,
 	}
 	// After an error, the buffer may keep some of the locks.
 	for _, key := range rowKeys {
-		if transaction.sharedRows.addClaim(key, fieldIndexes) {
+		if transaction.sharedRows.addClaim(key, record) {
 			record.rowKeys = append(record.rowKeys, bytes.Clone(key))
 		}
 	}
@@ -54,21 +54,22 @@ func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte,
 
 // sharedRows are the reads of ShareRows. As in MySQL, a rollback to a savepoint keeps them.
 type sharedRows struct {
-	records []*ReadRecord
-	// fieldIndexesByKey has the fields of each row's last record.
-	fieldIndexesByKey map[string][]int
-	sizeBytes         int
+	records         []*ReadRecord
+	lastRecordByKey map[string]*ReadRecord
+	sizeBytes       int
 }
 
-// addClaim returns false if a record already covers those fields of the row.
-func (rows *sharedRows) addClaim(key []byte, fieldIndexes []int) bool {
-	if claimed, isPresent := rows.fieldIndexesByKey[string(key)]; isPresent && (claimed == nil || fieldIndexes != nil && slices.Equal(claimed, fieldIndexes)) {
+// addClaim returns false if a record already covers the same fields of the row at the same timestamp. A read at another
+// timestamp needs its own: after a lost lock it may return another value, although the row has its first one again at the commit.
+func (rows *sharedRows) addClaim(key []byte, record *ReadRecord) bool {
+	if last := rows.lastRecordByKey[string(key)]; last != nil && last.timestamp == record.timestamp &&
+		(last.FieldIndexes == nil || record.FieldIndexes != nil && slices.Equal(last.FieldIndexes, record.FieldIndexes)) {
 		return false
 	}
-	if rows.fieldIndexesByKey == nil {
-		rows.fieldIndexesByKey = map[string][]int{}
+	if rows.lastRecordByKey == nil {
+		rows.lastRecordByKey = map[string]*ReadRecord{}
 	}
-	rows.fieldIndexesByKey[string(key)], rows.sizeBytes = fieldIndexes, rows.sizeBytes+2*len(key)+readOverheadBytes
+	rows.lastRecordByKey[string(key)], rows.sizeBytes = record, rows.sizeBytes+2*len(key)+readOverheadBytes
 	return true
 }
 
