@@ -79,6 +79,13 @@ func (histogram *Histogram) limitCount(maxCount float64) {
 	}
 }
 
+func (histogram *Histogram) removeSlowest(count float64) {
+	for bucket := bucketCount - 1; bucket >= 0 && count > 0; bucket-- {
+		removedCount := min(histogram[bucket], count)
+		histogram[bucket], count = histogram[bucket]-removedCount, count-removedCount
+	}
+}
+
 // countFrom returns the number of samples in the bucket of latency and above it.
 func (histogram *Histogram) countFrom(latency time.Duration) (total float64) {
 	for _, count := range histogram[findBucket(latency):] {

@@ -48,6 +48,10 @@ const (
 	excessRetention   = 0.95
 	// A probe of tailSampleCount statements weighs as much in the ratio of p99 to p90 as all earlier ones.
 	tailSampleCount = 2000
+	// A probe shows an unrelated delay, such as that of a saturated range, if at least minUnrelatedCount and
+	// minUnrelatedShare of its statements exceed the guard while most others are as fast as before.
+	minUnrelatedCount = 5
+	minUnrelatedShare = 1.5 * guardTailShare
 )
 
 // percentileTarget bounds the latency that tailShare of the statements exceed.
@@ -84,6 +88,8 @@ type latencyControl struct {
 	lowBudgetSamples     Histogram
 	lowBudgetWindowCount int
 	excess               [len(percentileTargets)]float64
+	// unrelatedShare is the share of the last probe's statements that had an unrelated delay.
+	unrelatedShare float64
 	// period holds the statements since the work started or a probe ended, at which the budgets were periodBudgets.
 	period        Histogram
 	periodBudgets [len(percentileTargets)]Budget
@@ -144,20 +150,49 @@ func (control *latencyControl) getGainShare() float64 {
 		max(math.Sqrt(fullGainWindowCount/float64(control.workWindowCount)), lateGainShare), 1)
 }
 
+// getAllowedIncrease returns the guard's margin relative to the baseline.
+func (control *latencyControl) getAllowedIncrease() float64 {
+	return max(guardRatio-1, guardAllowance.Seconds()/control.baselineSeconds[p99])
+}
+
+func (control *latencyControl) getGuardLimit() time.Duration {
+	return time.Duration(control.baselineSeconds[p99] * (1 + control.getAllowedIncrease()) * float64(time.Second))
+}
+
+// measureUnrelatedShare takes the samples of a probe.
+func (control *latencyControl) measureUnrelatedShare() float64 {
+	if !control.hasBaseline() || control.samples.getPercentile(0.5).Seconds() > control.baselineSeconds[p90] {
+		return 0
+	}
+	count, slowCount := control.samples.countFrom(0), control.samples.countFrom(control.getGuardLimit())
+	if slowCount < max(minUnrelatedCount, minUnrelatedShare*count) {
+		return 0
+	}
+	return slowCount / count
+}
+
+// removeUnrelated leaves the statements whose latency the work can affect. The factor covers the variation of unrelatedShare.
+func (control *latencyControl) removeUnrelated(samples *Histogram) {
+	const variationFactor = 2
+	if control.unrelatedShare > 0 {
+		samples.removeSlowest(min(variationFactor*control.unrelatedShare*samples.countFrom(0), samples.countFrom(control.getGuardLimit())))
+	}
+}
+
 // computeChange returns by how much samples change the logarithm of a percentile's budget.
 func (control *latencyControl) computeChange(percentile int, samples *Histogram) float64 {
 	target := percentileTargets[percentile]
 	// Each further reduction of a low budget costs more time and gains less latency, so the reserve shrinks.
 	// It also shrinks with the error of the baseline.
 	reserveShare := (1 - target.usedMarginShare) * min(float64(control.budgets[percentile]/InitialBudget), max(pooledProbeCount/float64(control.probeCount), 0.6), 1)
-	allowedIncrease := max(guardRatio-1, guardAllowance.Seconds()/control.baselineSeconds[p99])
-	limit := time.Duration(control.baselineSeconds[percentile] * math.Exp(control.excess[percentile]) * (1 + (1-reserveShare)*allowedIncrease) * float64(time.Second))
+	limit := time.Duration(control.baselineSeconds[percentile] * math.Exp(control.excess[percentile]) * (1 + (1-reserveShare)*control.getAllowedIncrease()) * float64(time.Second))
 	penalty := min(control.getGainShare()*maxGrowth/(target.tailShare*control.meanCount), maxPenalty)
 	return penalty * (target.tailShare*samples.countFrom(0) - samples.countFrom(limit))
 }
 
 // adjustBudget takes a window with work, and reports whether it lowered a budget.
 func (control *latencyControl) adjustBudget(window *Histogram, meanBudget Budget) (isLowered bool) {
+	control.removeUnrelated(window)
 	control.period.addHistogram(window)
 	control.workWindowCount++
 	control.measureExcess(window, meanBudget)
@@ -193,6 +228,9 @@ func (control *latencyControl) measureExcess(window *Histogram, meanBudget Budge
 // the work, and a baseline that followed those would permit ever more of them.
 func (control *latencyControl) finishProbe(isTrusted bool) {
 	const noiseFactor = 1.1
+	control.unrelatedShare = control.measureUnrelatedShare()
+	control.removeUnrelated(&control.samples)
+	control.removeUnrelated(&control.period)
 	count, baseline := control.samples.countFrom(0), &control.baselineSeconds
 	if count == 0 {
 		return

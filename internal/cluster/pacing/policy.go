@@ -15,10 +15,12 @@ const (
 	maxProbeWindowCount = 6
 	maxDelayWindowCount = 8
 	// The first probe follows firstProbeWindowCount windows of work, by when a build has its index maintained. The later ones take
-	// 1/probeIntervalFactor of the time. At MinBudget their interval is floorProbeWindowCount.
+	// 1/probeIntervalFactor of the time. At MinBudget, or below suspectBudgetShare of the budget's moving average, their interval
+	// is floorProbeWindowCount, since the latency may have another cause.
 	firstProbeWindowCount = 12
 	probeIntervalFactor   = 30
 	floorProbeWindowCount = 12
+	suspectBudgetShare    = 0.6
 	// The effects of work at a higher budget than this may outlast a probe.
 	maxTrustedBudget = InitialBudget / 2
 
@@ -110,7 +112,7 @@ func (state *policy) controlWork(latencies *[classCount]Histogram) {
 		}
 	}
 	state.workWindowCount++
-	if state.hasTraffic() && state.workWindowCount >= state.probeIntervalWindowCount || budget == MinBudget && state.workWindowCount >= floorProbeWindowCount {
+	if state.hasTraffic() && state.workWindowCount >= state.probeIntervalWindowCount || budget <= max(suspectBudgetShare*state.meanBudget, MinBudget) && state.workWindowCount >= floorProbeWindowCount {
 		state.probeWindowCount = 1
 		for index := range state.classes {
 			state.classes[index].samples = Histogram{}

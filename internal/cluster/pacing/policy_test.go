@@ -17,6 +17,8 @@ type loadModel struct {
 	// Latency is proportional to baselineP99 * (1 + sensitivity * budget).
 	baselineP99 time.Duration
 	sensitivity float64
+	// saturatedShare of the statements wait for a saturated range, whatever the budget.
+	saturatedShare float64
 }
 
 func newLoadModel(baselineP99 time.Duration, countPerWindow int, sensitivity float64) *loadModel {
@@ -32,6 +34,9 @@ func (model *loadModel) runWindows(windowCount int, hasWork bool) (meanBudget fl
 			factor := (1 + model.random.ExpFloat64()/exponentialP99) / 2
 			if hasWork {
 				factor *= 1 + model.sensitivity*float64(model.budget)
+			}
+			if model.saturatedShare > 0 && model.random.Float64() < model.saturatedShare {
+				factor = 10 + 10*model.random.Float64()
 			}
 			latencies[ClassWrite][findBucket(time.Duration(factor*float64(model.baselineP99)))]++
 		}
@@ -100,6 +105,20 @@ func TestStallsWithOtherCausesDoNotKeepTheBudgetLow(t *testing.T) {
 			budget, _ = model.runWindows(stall.intervalWindowCount, true)
 		}
 		require.Greater(t, budget, 1.0, "%+v", stall)
+	}
+}
+
+func TestSaturatedRangeDoesNotLowerTheBudget(t *testing.T) {
+	for _, saturatedShare := range []float64{0.03, 0.3} {
+		model := newLoadModel(10*time.Millisecond, 250, 1)
+		model.runWindows(100, false)
+		budgetBefore, _ := model.runWindows(100, true)
+		model.saturatedShare = saturatedShare
+		budgetDuring, _ := model.runWindows(100, true)
+		require.InEpsilon(t, budgetBefore, budgetDuring, 0.3, "saturated_share=%v", saturatedShare)
+		model.saturatedShare = 0
+		_, p99After := model.runWindows(100, true)
+		require.LessOrEqual(t, p99After, 15*time.Millisecond, "saturated_share=%v", saturatedShare)
 	}
 }
 
