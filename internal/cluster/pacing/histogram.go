@@ -102,6 +102,8 @@ func (histogram *Histogram) sumLatencies() (total time.Duration) {
 	return total
 }
 
+func (histogram *Histogram) getMedian() time.Duration { return histogram.getPercentile(0.5) }
+
 // GetP90 returns 0 for an empty histogram.
 func (histogram *Histogram) GetP90() time.Duration {
 	return histogram.getPercentile(percentileTargets[p90].tailShare)

@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -48,6 +49,10 @@ const (
 	excessRetention   = 0.95
 	// A probe of tailSampleCount statements weighs as much in the ratio of p99 to p90 as all earlier ones.
 	tailSampleCount = 2000
+	// A probe's median varies less than its p90. So the p90 is derived from it and from the earlier
+	// ratio of the two, as far as that differs from the probe's own by at most maxSpreadError.
+	spreadSampleCount = 1000
+	maxSpreadError    = 1.2
 	// A probe shows an unrelated delay, such as that of a saturated range, if at least minUnrelatedCount and
 	// minUnrelatedShare of its statements exceed the guard while most others are as fast as before.
 	minUnrelatedCount = 5
@@ -78,6 +83,8 @@ type latencyControl struct {
 	samples Histogram
 	// baselineSeconds is 0 while there is no baseline.
 	baselineSeconds [len(percentileTargets)]float64
+	// spread is the baseline's ratio of p90 to median, or 0.
+	spread float64
 	// trustedSeconds is the p90 of the baseline when a probe was last free to raise it.
 	trustedSeconds  float64
 	probeCount      int
@@ -142,6 +149,9 @@ func (control *latencyControl) learnBaseline(window *Histogram) {
 		control.baselineSeconds[percentile] = control.samples.getPercentile(target.tailShare).Seconds()
 	}
 	control.trustedSeconds = control.baselineSeconds[p90]
+	if control.hasBaseline() {
+		control.spread = control.baselineSeconds[p90] / control.samples.getMedian().Seconds()
+	}
 	control.setBudget(InitialBudget)
 }
 
@@ -161,7 +171,7 @@ func (control *latencyControl) getGuardLimit() time.Duration {
 
 // measureUnrelatedShare takes the samples of a probe.
 func (control *latencyControl) measureUnrelatedShare() float64 {
-	if !control.hasBaseline() || control.samples.getPercentile(0.5).Seconds() > control.baselineSeconds[p90] {
+	if !control.hasBaseline() || control.samples.getMedian().Seconds() > control.baselineSeconds[p90] {
 		return 0
 	}
 	count, slowCount := control.samples.countFrom(0), control.samples.countFrom(control.getGuardLimit())
@@ -236,8 +246,8 @@ func (control *latencyControl) finishProbe(isTrusted bool) {
 		return
 	}
 	previous := *baseline
-	probeSeconds := control.samples.getPercentile(percentileTargets[p90].tailShare).Seconds()
-	tailRatio := control.samples.GetP99().Seconds() / probeSeconds
+	probeSeconds := control.estimateProbeP90(count)
+	tailRatio := max(control.samples.GetP99().Seconds()/probeSeconds, 1)
 	if !control.hasBaseline() {
 		control.setBudget(InitialBudget)
 	}
@@ -258,6 +268,15 @@ func (control *latencyControl) finishProbe(isTrusted bool) {
 		control.budgets[percentile] = max(control.budgets[percentile], budget*Budget(math.Exp(min(control.computeChange(percentile, &control.period), 0))))
 	}
 	control.period, control.periodBudgets = Histogram{}, control.budgets
+}
+
+// estimateProbeP90 also updates spread.
+func (control *latencyControl) estimateProbeP90(sampleCount float64) (seconds float64) {
+	medianSeconds := control.samples.getMedian().Seconds()
+	spread := control.samples.GetP90().Seconds() / medianSeconds
+	earlierSpread := min(max(cmp.Or(control.spread, spread), spread/maxSpreadError), spread*maxSpreadError)
+	control.spread = interpolateGeometrically(earlierSpread, spread, sampleCount/(sampleCount+spreadSampleCount))
+	return medianSeconds * control.spread
 }
 
 func interpolateGeometrically(previous, sample, sampleWeight float64) float64 {
