@@ -121,6 +121,11 @@ func (control *latencyControl) setBudget(budget Budget) {
 	control.period, control.periodBudgets = Histogram{}, control.budgets
 }
 
+// capBudget is limitBudget without saving the growth.
+func (control *latencyControl) capBudget(budget Budget) {
+	control.budgets = [...]Budget{min(control.budgets[p90], budget), min(control.budgets[p99], budget)}
+}
+
 func (control *latencyControl) limitBudget(budget Budget) {
 	for percentile, current := range control.budgets {
 		if current > budget {

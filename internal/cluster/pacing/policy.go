@@ -110,6 +110,10 @@ func (state *policy) controlWork(latencies *[classCount]Histogram) {
 		if state.classes[index].limitBudget(maxBudgetLead * budget); state.isCautious {
 			state.classes[index].limitBudget(max(maxCautiousLead*state.meanBudget, InitialBudget))
 		}
+		// A build does not use its budget while it plans, so low latency then says nothing about a higher one.
+		if state.probeCount == 0 {
+			state.classes[index].capBudget(InitialBudget)
+		}
 	}
 	state.workWindowCount++
 	if state.hasTraffic() && state.workWindowCount >= state.probeIntervalWindowCount || budget <= max(suspectBudgetShare*state.meanBudget, MinBudget) && state.workWindowCount >= floorProbeWindowCount {

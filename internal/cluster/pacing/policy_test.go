@@ -122,6 +122,13 @@ func TestSaturatedRangeDoesNotLowerTheBudget(t *testing.T) {
 	}
 }
 
+func TestBudgetDoesNotGrowWhileABuildPlans(t *testing.T) {
+	model := newLoadModel(10*time.Millisecond, 250, 0)
+	model.runWindows(100, false)
+	model.runWindows(8, true)
+	require.Equal(t, InitialBudget, model.budget)
+}
+
 func TestLoadMayStartAndEndDuringWork(t *testing.T) {
 	model := newLoadModel(10*time.Millisecond, 0, 1)
 	model.runWindows(100, true)
