@@ -30,6 +30,9 @@ const (
 	// A percentile that does not limit the budget keeps its own at most maxBudgetLead times as high.
 	maxBudgetLead = 1.5
 
+	// Below fullReserveBudget, the work may use more of the guard's margin.
+	fullReserveBudget = InitialBudget / 4
+
 	// A class is idle below minActiveCount statements per window, averaged with rateRetention.
 	minActiveCount = 0.5
 	rateRetention  = 0.9
@@ -199,7 +202,7 @@ func (control *latencyControl) computeChange(percentile int, samples *Histogram)
 	target := percentileTargets[percentile]
 	// Each further reduction of a low budget costs more time and gains less latency, so the reserve shrinks.
 	// It also shrinks with the error of the baseline.
-	reserveShare := (1 - target.usedMarginShare) * min(float64(control.budgets[percentile]/InitialBudget), max(pooledProbeCount/float64(control.probeCount), 0.6), 1)
+	reserveShare := (1 - target.usedMarginShare) * min(float64(control.budgets[percentile]/fullReserveBudget), max(pooledProbeCount/float64(control.probeCount), 0.6), 1)
 	limit := time.Duration(control.baselineSeconds[percentile] * math.Exp(control.excess[percentile]) * (1 + (1-reserveShare)*control.getAllowedIncrease()) * float64(time.Second))
 	penalty := min(control.getGainShare()*maxGrowth/(target.tailShare*control.meanCount), maxPenalty)
 	return penalty * (target.tailShare*samples.countFrom(0) - samples.countFrom(limit))
