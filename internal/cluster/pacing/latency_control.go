@@ -33,6 +33,11 @@ const (
 	// Below fullReserveBudget, the work may use more of the guard's margin.
 	fullReserveBudget = InitialBudget / 4
 
+	// The p99 of few statements varies more. So below fullRateCount statements per window, the reserve
+	// grows with the cube root, by up to maxReserveFactor.
+	fullRateCount    = 200
+	maxReserveFactor = 2
+
 	// A class is idle below minActiveCount statements per window, averaged with rateRetention.
 	minActiveCount = 0.5
 	rateRetention  = 0.9
@@ -74,7 +79,7 @@ type percentileTarget struct {
 // of the p99. So the p90 normally sets the budget, and the p99 covers rare stalls.
 const p90, p99 = 0, 1
 
-var percentileTargets = [...]percentileTarget{p90: {tailShare: 0.1, usedMarginShare: 0.55}, p99: {tailShare: guardTailShare, usedMarginShare: 0.85}}
+var percentileTargets = [...]percentileTarget{p90: {tailShare: 0.1, usedMarginShare: 0.68}, p99: {tailShare: guardTailShare, usedMarginShare: 0.85}}
 
 // latencyControl has, for each percentile of one class, an integral controller on the number of
 // statements above the percentile's limit.
@@ -100,6 +105,8 @@ type latencyControl struct {
 	excess               [len(percentileTargets)]float64
 	// unrelatedShare is the share of the last probe's statements that had an unrelated delay.
 	unrelatedShare float64
+	// isCautious means that statements have queued in the clients during this work.
+	isCautious bool
 	// period holds the statements since the work started or a probe ended, at which the budgets were periodBudgets.
 	period        Histogram
 	periodBudgets [len(percentileTargets)]Budget
@@ -177,12 +184,12 @@ func (control *latencyControl) getGuardLimit() time.Duration {
 	return time.Duration(control.baselineSeconds[p99] * (1 + control.getAllowedIncrease()) * float64(time.Second))
 }
 
-// measureUnrelatedShare takes the samples of a probe.
-func (control *latencyControl) measureUnrelatedShare() float64 {
-	if !control.hasBaseline() || control.samples.getMedian().Seconds() > control.baselineSeconds[p90] {
+// measureOutlierShare returns the share of samples that exceed the guard while most are as fast as the baseline, or 0 if they are few.
+func (control *latencyControl) measureOutlierShare(samples *Histogram) float64 {
+	if !control.hasBaseline() || samples.getMedian().Seconds() > control.baselineSeconds[p90] {
 		return 0
 	}
-	count, slowCount := control.samples.countFrom(0), control.samples.countFrom(control.getGuardLimit())
+	count, slowCount := samples.countFrom(0), samples.countFrom(control.getGuardLimit())
 	if slowCount < max(minUnrelatedCount, minUnrelatedShare*count) {
 		return 0
 	}
@@ -197,12 +204,21 @@ func (control *latencyControl) removeUnrelated(samples *Histogram) {
 	}
 }
 
+// getReserveFactor scales the part of the guard's margin that the work leaves unused.
+func (control *latencyControl) getReserveFactor(budget Budget) float64 {
+	factor := min(max(math.Cbrt(fullRateCount/control.meanCount), 1), maxReserveFactor)
+	if control.isCautious {
+		factor = maxReserveFactor
+	}
+	// Each further reduction of a low budget costs more time and gains less latency, so the reserve shrinks.
+	// It also shrinks with the error of the baseline.
+	return factor * min(float64(budget/fullReserveBudget), max(pooledProbeCount/float64(control.probeCount), 0.6), 1)
+}
+
 // computeChange returns by how much samples change the logarithm of a percentile's budget.
 func (control *latencyControl) computeChange(percentile int, samples *Histogram) float64 {
 	target := percentileTargets[percentile]
-	// Each further reduction of a low budget costs more time and gains less latency, so the reserve shrinks.
-	// It also shrinks with the error of the baseline.
-	reserveShare := (1 - target.usedMarginShare) * min(float64(control.budgets[percentile]/fullReserveBudget), max(pooledProbeCount/float64(control.probeCount), 0.6), 1)
+	reserveShare := (1 - target.usedMarginShare) * control.getReserveFactor(control.budgets[percentile])
 	limit := time.Duration(control.baselineSeconds[percentile] * math.Exp(control.excess[percentile]) * (1 + (1-reserveShare)*control.getAllowedIncrease()) * float64(time.Second))
 	penalty := min(control.getGainShare()*maxGrowth/(target.tailShare*control.meanCount), maxPenalty)
 	return penalty * (target.tailShare*samples.countFrom(0) - samples.countFrom(limit))
@@ -246,7 +262,7 @@ func (control *latencyControl) measureExcess(window *Histogram, meanBudget Budge
 // the work, and a baseline that followed those would permit ever more of them.
 func (control *latencyControl) finishProbe(isTrusted bool) {
 	const noiseFactor = 1.1
-	control.unrelatedShare = control.measureUnrelatedShare()
+	control.unrelatedShare = control.measureOutlierShare(&control.samples)
 	control.removeUnrelated(&control.samples)
 	control.removeUnrelated(&control.period)
 	count, baseline := control.samples.countFrom(0), &control.baselineSeconds

@@ -15,12 +15,14 @@ const (
 	maxProbeWindowCount = 6
 	maxDelayWindowCount = 8
 	// The first probe follows firstProbeWindowCount windows of work, by when a build has its index maintained. The later ones take
-	// 1/probeIntervalFactor of the time. At MinBudget, or below suspectBudgetShare of the budget's moving average, their interval
-	// is floorProbeWindowCount, since the latency may have another cause.
+	// 1/probeIntervalFactor of the time. At MinBudget, or once outliers have taken the budget below suspectBudgetShare of its
+	// moving average, their interval is floorProbeWindowCount, since the latency may have another cause.
 	firstProbeWindowCount = 12
 	probeIntervalFactor   = 30
 	floorProbeWindowCount = 12
 	suspectBudgetShare    = 0.6
+	// Before the first probe, all workers start to scan at once, and the index's ranges elect their leaders.
+	maxUnprobedBudget = 0.75 * InitialBudget
 	// The effects of work at a higher budget than this may outlast a probe.
 	maxTrustedBudget = InitialBudget / 2
 
@@ -41,7 +43,6 @@ type policy struct {
 	backlog backlogControl
 	// meanBudget is the moving average of the budgets that classes have set.
 	meanBudget Budget
-	isCautious bool
 	// probeWindowCount is the number of the running probe's current window, or 0.
 	probeWindowCount, probeCount int
 	// workWindowCount counts the windows since the work started or a probe ended. isLimiting marks
@@ -72,9 +73,10 @@ func (state *policy) applyWindow(latencies *[classCount]Histogram, hasWork bool)
 			state.classes[index].learnBaseline(&latencies[index])
 		}
 	case hadBacklog:
-		state.meanBudget, state.workWindowCount, state.isCautious = max(resumedBudgetShare*state.meanBudget, MinBudget), 0, true
+		state.meanBudget, state.workWindowCount = max(resumedBudgetShare*state.meanBudget, MinBudget), 0
 		for index := range state.classes {
 			state.classes[index].setBudget(state.meanBudget)
+			state.classes[index].isCautious = true
 		}
 	case state.probeWindowCount > 0:
 		state.continueProbe(latencies)
@@ -107,22 +109,34 @@ func (state *policy) controlWork(latencies *[classCount]Histogram) {
 	budget := state.getBudget()
 	state.meanBudget += (budget - state.meanBudget) / baselineWindowCount
 	for index := range state.classes {
-		if state.classes[index].limitBudget(maxBudgetLead * budget); state.isCautious {
+		if state.classes[index].limitBudget(maxBudgetLead * budget); state.classes[index].isCautious {
 			state.classes[index].limitBudget(max(maxCautiousLead*state.meanBudget, InitialBudget))
 		}
 		// A build does not use its budget while it plans, so low latency then says nothing about a higher one.
 		if state.probeCount == 0 {
-			state.classes[index].capBudget(InitialBudget)
+			state.classes[index].capBudget(maxUnprobedBudget)
 		}
 	}
 	state.workWindowCount++
-	if state.hasTraffic() && state.workWindowCount >= state.probeIntervalWindowCount || budget <= max(suspectBudgetShare*state.meanBudget, MinBudget) && state.workWindowCount >= floorProbeWindowCount {
+	if state.isProbeDue(budget) {
 		state.probeWindowCount = 1
 		for index := range state.classes {
 			state.classes[index].samples = Histogram{}
 			state.isLimiting[index] = state.isLimiting[index] && state.classes[index].getBudget() == budget
 		}
 	}
+}
+
+func (state *policy) isProbeDue(budget Budget) bool {
+	if !state.hasTraffic() || state.workWindowCount < floorProbeWindowCount {
+		return false
+	}
+	for index := range state.classes {
+		if class := &state.classes[index]; budget < suspectBudgetShare*state.meanBudget && class.measureOutlierShare(&class.period) > 0 {
+			return true
+		}
+	}
+	return budget == MinBudget || state.workWindowCount >= state.probeIntervalWindowCount
 }
 
 func (state *policy) continueProbe(latencies *[classCount]Histogram) {

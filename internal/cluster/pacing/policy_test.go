@@ -126,7 +126,7 @@ func TestBudgetDoesNotGrowWhileABuildPlans(t *testing.T) {
 	model := newLoadModel(10*time.Millisecond, 250, 0)
 	model.runWindows(100, false)
 	model.runWindows(8, true)
-	require.Equal(t, InitialBudget, model.budget)
+	require.Equal(t, maxUnprobedBudget, model.budget)
 }
 
 func TestLoadMayStartAndEndDuringWork(t *testing.T) {
