@@ -68,3 +68,15 @@ As in MySQL's online changes, a duplicate that exists only for a moment can fail
 Working through this found a gap in the first draft: two colliding rows can share an index entry, and the one that leaves deletes it. A later update of the other restored the count but not the entry. Such changes now write all entries of a row each time.
 
 **Unique indexes** that follow from one of the table are neither searched nor validated, but their guards are written, because a transaction after the switch may have read before the last commit of the old definition.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| Simulation, 100 seeds | No violation in 241 rewrites, 101 rollbacks and 27,606 copied writes. |
+| The same without a safeguard | A lost row or a wrong index within 20 seeds, for each of the wait for leases, the pause key, the tombstones in `delete_only` and the count of rows. |
+| `TestRewritesUnderFaults` and `TestRewriteIsCancelledInEveryStep` with `-full` | Passed, with 4,237 and 3,703 committed transfers. |
+| `TestTableChanges -seed 100 -change-seed-count 12 -changes 40 -restarts` | 260 changes gave MySQL's rows and 209 its error. Three failed with another error than MySQL's, because several rows or clauses were wrong. One failed only here: MySQL rounds -0.25 to an unsigned 0. |
+| `TestTableChanges -type-pair-step 1`, 31 types to 31 | 8,275 values convert or fail as in MySQL. For 1,552 the pair is rejected, the value is an error where MySQL changes it silently, or the error number differs. |
+
+The first run over all pairs of types showed that MySQL's `ALTER TABLE` does not convert as its `INSERT` does: a number reaches `ENUM` and `JSON` as text, for example. The pairs with further rules of their own are rejected.

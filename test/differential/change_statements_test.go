@@ -14,7 +14,7 @@ type changeType struct{ name, literals string }
 var changeTypes = [][]changeType{
 	{
 		{"int", "5|0|1|2|-1|100|70000"}, {"bigint", "5|1|2|3|3000000000"}, {"tinyint", "1|2|5|-7"}, {"int unsigned", "0|1|5|200"},
-		{"decimal(12,2)", "1.50|2|5|-0.25"}, {"decimal(14,2)", "2.50|1|7"}, {"double", "0.5|5|2|-3.25"},
+		{"decimal(12,2)", "1.50|2|5|-0.75"}, {"decimal(14,2)", "2.50|1|7"}, {"double", "0.5|5|2|-3.25"},
 	},
 	{
 		{"varchar(8)", "''|'a'|'A'|'12'|'ä'|'abcdef'"}, {"varchar(36)", "'a'|'b'|'123e4567-e89b-12d3-a456-426614174000'"}, {"varchar(3)", "'b'|'a'|'5'"}, {"char(8)", "'a'|'B'|''"},

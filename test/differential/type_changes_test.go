@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -59,7 +60,7 @@ func checkTypeChanges(t *testing.T, reference *sql.DB) {
 				case err != nil:
 					return err
 				case isAdmitted:
-					if actual := convertLiteral(t, sourceType, targetType, literal); actual == expected {
+					if actual := convertLiteral(t, sourceType, targetType, literal); actual == expected || targetType == "double" && isSameDouble(actual, expected) {
 						equalCount.Add(1)
 					} else if actual == "error 1235" || isStricter(sourceType, targetType, literal, actual, expected) {
 						rejectedCount.Add(1)
@@ -77,6 +78,13 @@ func checkTypeChanges(t *testing.T, reference *sql.DB) {
 	require.NoError(t, group.Wait())
 	t.Logf("type changes: equal_count=%d rejected_count=%d", equalCount.Load(), rejectedCount.Load())
 	require.Greater(t, equalCount.Load(), 2*rejectedCount.Load())
+}
+
+// isSameDouble compares two quoted values, since MySQL's CONCAT uses an exponent for shorter numbers than a result does.
+func isSameDouble(actual, expected string) bool {
+	actualValue, actualErr := strconv.ParseFloat(strings.Trim(actual, `"`), 64)
+	expectedValue, expectedErr := strconv.ParseFloat(strings.Trim(expected, `"`), 64)
+	return actualErr == nil && expectedErr == nil && actualValue == expectedValue
 }
 
 // isStricter reports whether the cluster rejects a value that MySQL changes silently, or rejects a malformed number with another error.

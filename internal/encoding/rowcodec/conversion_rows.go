@@ -42,7 +42,7 @@ func chooseConversionText(source, target *Column) (string, error) {
 	switch {
 	case (isNumber || isTime) && targetKind == pb.ColumnKind_COLUMN_KIND_DATETIME, isTime && types.IsYear(target.Type),
 		isFraction && (targetKind == pb.ColumnKind_COLUMN_KIND_TIME || target.listMembers() != nil),
-		types.IsBit(source.Type) && target.width == 0, types.IsBit(target.Type) && (source.width == 0 || isTime):
+		types.IsBit(source.Type) && (target.width == 0 || targetKind == pb.ColumnKind_COLUMN_KIND_ENUM), types.IsBit(target.Type) && (source.width == 0 || isTime):
 		return "", sqlerror.NewNotSupported("changing column %s from %s to %s; add a column and fill it with UPDATE", source.Descriptor.Name, source.Descriptor.SqlType, target.Descriptor.SqlType)
 	case isNumber && (targetKind == pb.ColumnKind_COLUMN_KIND_JSON || targetKind == pb.ColumnKind_COLUMN_KIND_ENUM),
 		sourceKind == pb.ColumnKind_COLUMN_KIND_JSON && (target.isInteger() || targetKind == pb.ColumnKind_COLUMN_KIND_FLOAT):

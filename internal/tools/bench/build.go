@@ -8,7 +8,6 @@ import (
 
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/tools/workload"
 )
 
 const (
@@ -31,9 +30,6 @@ func (run *run) buildIndex(ctx context.Context, injector *injector) (build inter
 	}
 	defer injector.recovering.Wait()
 	statement := run.formatStatement()
-	if run.Alteration != "" {
-		statement = "ALTER TABLE " + workload.QualifiedTableName + " " + run.Alteration
-	}
 	run.logEvent("%s", statement)
 	run.usage = newUsageTracker(run.cluster)
 	initialChurnCount := run.churnOperationCount.Load()
@@ -55,7 +51,9 @@ func (run *run) buildIndex(ctx context.Context, injector *injector) (build inter
 	if err != nil {
 		return build, err
 	}
-	if job == nil {
+	if job == nil && run.Alteration != "" {
+		job = &queue.JobStatus{} // An instant change has no job.
+	} else if job == nil {
 		return build, errors.New("the statement returned, but there is no job")
 	}
 	monitor.recordPhase("", build.end)
@@ -74,7 +72,7 @@ func (run *run) buildUntimed(ctx context.Context) error {
 		return err
 	}
 	defer database.Close()
-	_, err = database.ExecContext(ctx, run.formatStatement())
+	_, err = database.ExecContext(ctx, run.formatIndexStatement())
 	return err
 }
 

@@ -30,6 +30,13 @@ func (options Options) getIndexNames() []string {
 
 // formatStatement returns the statement that is timed.
 func (options Options) formatStatement() string {
+	if options.Alteration != "" {
+		return "ALTER TABLE " + workload.QualifiedTableName + " " + options.Alteration
+	}
+	return options.formatIndexStatement()
+}
+
+func (options Options) formatIndexStatement() string {
 	if len(options.IndexDefinitions) == 0 {
 		return workload.CreateIndexStatement
 	}
