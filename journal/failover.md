@@ -138,11 +138,58 @@ Afterwards eight runs each, at 40% on the shared machine, took 57 to 274 ms for 
 | A designated successor | The follower with the longer log now campaigns at the first pre-vote that it rejects, which costs one round trip and no state. |
 | Hedged requests | Only the leader can serve one, so it would only find the new leader, which the retry does. |
 
+## At 75% of capacity
+
+6c9c0077 adds the [approval of forwarded commits](commit-approval.md) and the changes below. Measured on an otherwise idle 32-core AMD EPYC virtual machine, where four clusters ran at once, on eight cores each and one disk.
+Their capacities were 7,166 statements/s three times and 12,383 once. The flags were `-rows 1000000 -capacity 7166 -fault-duration 4s -settling-duration 1.5s`, and `-build` for two clusters. **No statement failed.**
+
+| Slowest statement (ms) | Six runs without a build | Six with a build | `CREATE INDEX` (s) |
+|---|---|---|---|
+| No fault | 119; 150; 80; 207; 44; 84 | | |
+| Store killed | 506; 316; 400; 316; 207; 321 | 528; 638; 401; 543; 386; 624 | 1.8 to 6.7 |
+| Store frozen | 568; 702; 868; 573; 547; 655 | 761; 997; 793; 770; 714; 794 | 4.2 to 6.5 |
+| Meta leader killed | 582; 827; 326; 380; 299; 258 | 670; 559; 637; 772; 648; 781 | 2.8 to 6.5 |
+| Meta leader frozen | 591; 590; 606; 466; 496; 515 | 863; 963; 694; 813; just over 1,000; 758 | 3.5 to 6.4 |
+| Gateway killed | 401; 411; 295; 448; 165; 183 | 673; 725; 576; 399; 726; 509 | 10.6 to 11.8 |
+| Gateway frozen | 608; 437; 432; 605; 168; 408 | 851; 1,030; 921; 1,236; 610; 1,191 | 4.8 to 8.9 |
+| Zone killed | 999; 1,159; 667; 648; 498; 572 | 741; 959; 713; 1,224; 1,064; 773 | 9.1 to 10.7 |
+| Zone frozen | 876; 825; 681; 838; 770; 940 | 987; 896; 1,142; 1,176; 864; 999 | 6.7 to 9.3 |
+| Store stopped | 337; 383; 231; 362; 163; 196 | | |
+| Meta leader stopped | 344; 262; 263; 282; 251; 254 | | |
+| Gateway stopped | 227; 409; 167; 233; 130; 199 | | |
+
+A gateway's second failure used to go unsuspected, because nothing probed it after its recovery. Suspects are now probed until they answer.
+
+## A build that loses a zone
+
+One run each of `-build -rows 10000000 -capacity 4000 -fault-duration 15s` on the shared machine, with the data in memory. Without a fault the build took 2.4 s. Times are seconds after the fault, from the logs.
+
+| Event | Killed | Frozen | Cause and change |
+|---|---|---|---|
+| New owner | 1.4 | 4.3 | A heartbeat that had reached the frozen meta node waited for its timeout of 4 s. A commit now ends 500 ms after its member is suspected. |
+| The second failed worker loses its claims | 2.6 | | The new owner counted its silence from zero. All workers now count everyone's while the owner is late. |
+| The backfill ends | 3.7 | 6.2 | |
+| The statement returns | 8.6 | 9.1 | The failed gateway's schema lease, of up to 10 s. Unchanged. |
+
+The owner's takeover had been taken for the main cost. With only a gateway killed, an index was public after 3.2 s, and its statement returned after 10.2 s.
+A paused gateway may use the old version until its lease ends, so only a shorter lease, or a fence at the stores, would remove that wait. It does not grow with the build.
+
+## Lost packets
+
+`-faults drop:store -rows 300000 -capacity 6000 -fault-duration 20s` drops 10% of the packets of one store's accepted connections. Two runs each on the shared machine; the last variant also shared its cores.
+
+| Evidence | Statements over 1 s | Slowest (s) | Result |
+|---|---|---|---|
+| None | 56,589; 58,741 | 6.3; 5.8 | The store is never silent for long enough. |
+| Three late echoes in 10 s from most peers | 16,925; 54,038 | 3.7; 5.3 | It fired in neither run, and after 5 s in a third at a lower rate. |
+| **The kernel's share of retransmitted segments** | 112; 457 | 1.7; 1.7 | It fired after 1.7 and 1.9 s. |
+
+The share enters the rule for slow stores as 10 ms per percent, so it needs 2%, and eight times the peers' figure. In one of those runs the store regained its leaders five times, because its moving average fell with its traffic.
+The share now halves in 17 s, and must last for two samples; that version was not measured.
+
 ## Open
 
-- **A statement that was forwarded to a failed gateway** has an unknown outcome, so its connection is closed, after 3.5 s if that gateway is frozen. Giving up sooner would turn short pauses into failures.
-  The sender could resolve the outcome if the home named its transaction and waited for an acknowledgement before each commit. That adds a round trip to a hot row's serial path, and is a new commit rule.
-- In a frozen zone, up to a few hundred more statements exceed 1 s and succeed. The cause was not traced.
-- **A build that loses a zone** verified, but took 9.7 s (killed) and 11.7 s (frozen) instead of 4.2 s, in one run each of `-build -rows 20000000 -capacity 4000 -fault-duration 25s`. The new owner needed 3 to 4.4 s.
-- A hung store disk still costs 2.7 s, and a meta leader that is cut only from its peers 1.5 s. Lost packets are not detected, and a returning zone's catch-up is not paced.
+- With a build, a frozen gateway delayed up to six statements by over 1 s. Planned stops miss 100 ms at this load, as half of the runs without a fault do; the meta leader's costs about 250 ms.
+- A hung store disk still costs 2.7 s, and a meta leader that is cut only from its peers 1.5 s. Meta nodes and gateways do not detect lost packets, and a returning zone's catch-up is not paced.
+- The simulation has no etcd, so only unit tests cover the order of meta recoveries. It covers early lock expiry in `suspected_gateways`, and the retention of frozen replicas in `merges_with_late_replicas`.
 - Nothing here was measured on several machines.
