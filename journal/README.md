@@ -108,6 +108,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [stale-epoch-retry](stale-epoch-retry.md): retrying a rejected ingest without backoff.
 - [index-verification](index-verification.md): comparing an index with its table in bounded memory.
 - [verification-job](verification-job.md): a sketch that fits in a checkpoint, and who holds the snapshot; replaces the buckets of the entry above.
+- [backups](backups.md): extents, increments by digest, and the publication of a restore.
 - [protected-timestamps](protected-timestamps.md): safe points per keyspace, delayed deletion and the catalog's history, for backups and `AS OF`.
 - [import-job](import-job.md): dividing CSV files among workers, uploads, and the safety of the publication.
 - [job-engine](job-engine.md): separating claims and checkpoints from the index build, and sorting rows with values.

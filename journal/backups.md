@@ -1,0 +1,46 @@
+# Backups and restores
+
+## Problem
+
+The only online backup was a SQL dump through one connection. [protected-timestamps](protected-timestamps.md) covers the snapshot.
+
+## Decisions
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What to copy | Rows from a scan at one timestamp, with whole descriptors | Replicas' files differ after compaction. Index entries would make an increment large, since the newest rows are everywhere in an index. |
+| What has changed | A SHA-256 of each extent's rows, cut at the previous backup's boundaries | Timestamps: compaction replaces them and removes deletions. Protecting the previous snapshot keeps a day of versions. |
+| Unit of a file | Many extents per file, one file per checkpoint | One file per extent costs a sync or a request for each 1% of every small table. |
+| Rows of a restore | Ingested directly, since they are sorted | The pipeline would write them twice more as runs. |
+| Indexes of a restore | One job per table, on the pipeline | A pipeline's layout assumes one record per row and target, so it cannot span tables. |
+| Publication | One transaction that also makes the job irreversible; more if there are over about 100 tables | etcd allows 1,024 operations. |
+| Cancellation against the manifest | A rollback in the last step deletes nothing | A deposed owner could write a manifest after the deletion. An irreversible last step could never end at an unwritable destination. |
+
+A data file's name holds the subtask, the fencing token and a counter, because the claims of one transaction share their token. The manifest is built only from checkpoints that tile every table.
+
+## Speed
+
+Measured once each, on 22 cores of a host with a load average of 50 to 60, with all data in tmpfs, by `test/backups/measure.sh BINARY ROWS METHOD`. The table has one index.
+These runs were not alternated, so they show only the order of magnitude.
+
+| Method | Rows | Backup | Restore |
+|---|---|---|---|
+| `dump` of 3983302 | 500,000 | 2.6 s | 26.6 s |
+| `backup` | 2 million | 0.5 s | 0.7 s |
+| `backup` | 30 million | 2.5 s, 248 MB | 4.0 s |
+
+After an update of the newest 1% of 30 million rows, the increment had 2.5 MB and took 2.5 s. `verify` took 1.1 s.
+Not measured: 100 million rows on a quiet host, and the latency guard (`guard` as METHOD). One attempt timed out, probably in the script's own check, which looked up half of the skewed table through the index.
+
+## Mistakes
+
+- Subtasks were sized by rows, as for a verification. 200,000 rows of 2.5 KB were then one subtask: 2.4 to 2.7 s, against 0.8 to 0.9 s when sized by bytes (measured three times each, 10 reserved cores, tmpfs).
+- Extents of 32 MiB and files of 16 MiB gave a worker a peak of 1,069 MB there. Sizing both by the slot gave 604 MB at the same speed.
+- The rows of an unfinished extent came on top of the next checkpoint's limit, which the simulation reported as a violation of G4.
+- `AS OF` opened its snapshot during binding. A prepared statement is bound without ever ending its transaction, so the reader hold stayed.
+
+## Limits
+
+A manifest takes about 115 bytes per extent. It passes through etcd and every worker's memory: 150 MB for 40 TB (projected). That size needs a second level.
