@@ -52,10 +52,10 @@ func testIdleTransactionIsRolledBack(fixture *fixture) {
 	require.Equal(fixture, "0", fixture.query("SELECT COUNT(*) FROM t"))
 }
 
-// testUnknownOutcomeClosesConnection kills a CREATE INDEX whose job goes on, so that no SQL error would be true.
+// testUnknownOutcomeClosesConnection kills a schema change that has taken effect, so that no SQL error would be true.
 func testUnknownOutcomeClosesConnection(fixture *fixture) {
-	const statement = "ALTER TABLE t RENAME INDEX before_kill TO after_kill"
-	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT, KEY before_kill (v))", "BEGIN", "INSERT INTO t VALUES (1, 1)")
+	const statement = "RENAME TABLE t TO after_kill"
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT)", "BEGIN", "INSERT INTO t VALUES (1, 1)")
 	pool := fixture.openPool(0)
 	var client errgroup.Group
 	client.Go(func() error {
@@ -63,9 +63,10 @@ func testUnknownOutcomeClosesConnection(fixture *fixture) {
 		return err
 	})
 	// The statement has published its change, and waits for the open transaction.
-	waitUntil(fixture, func() bool { return fixture.query("SHOW INDEX FROM t WHERE Key_name = 'after_kill'") != "" })
-	fixture.execute("KILL QUERY "+fixture.findConnection(statement), "ROLLBACK")
+	waitUntil(fixture, func() bool { return fixture.query("SHOW TABLES LIKE 'after_kill'") != "" })
+	fixture.execute("KILL QUERY " + fixture.findConnection(statement))
 	require.ErrorIs(fixture, client.Wait(), mysql.ErrInvalidConn)
+	fixture.execute("ROLLBACK")
 }
 
 func TestLargeSortFailsWithoutHarmToTheGateway(t *testing.T) {
