@@ -53,6 +53,12 @@ type replayStatement struct {
 	text      string
 	arguments []any
 	response  string
+	// minRevision and maxRevision bound the tenant's latest revision while a transaction ran the statement.
+	minRevision, maxRevision int
+}
+
+func (statement replayStatement) isPlainRead() bool {
+	return strings.HasPrefix(statement.text, "SELECT") && !strings.Contains(statement.text, " FOR ")
 }
 
 func makeStatement(text string, arguments ...any) replayStatement {

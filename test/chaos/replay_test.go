@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,7 +34,7 @@ var tenantIsolationLevels = [tenantCount]string{repeatableRead, repeatableRead, 
 // replayRequest is a transaction or an autocommit statement, with the responses that its client received.
 type replayRequest struct {
 	id int64
-	// revision is the number of the tenant's commits that the request saw.
+	// revision is the number of the tenant's commits in the request's first snapshot.
 	revision   int
 	statements []replayStatement
 	outcome    history.Outcome
@@ -44,15 +43,23 @@ type replayRequest struct {
 type tenantRecord struct {
 	mutex    sync.Mutex
 	requests []replayRequest
-	// acknowledgedCount is a lower bound of the revision of every later request.
-	acknowledgedCount atomic.Int64
+	// minRevision is a lower bound of the revision of every later request.
+	minRevision atomic.Int64
+	// maxRevision is the revision once every COMMIT that has been sent succeeds.
+	maxRevision atomic.Int64
+}
+
+func (record *tenantRecord) raiseMaxRevision(revision int) {
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
+	record.maxRevision.Store(max(record.maxRevision.Load(), int64(revision)))
 }
 
 func (record *tenantRecord) addRequest(request *replayRequest) {
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	if record.requests = append(record.requests, *request); request.outcome == history.Succeeded {
-		record.acknowledgedCount.Add(1)
+		record.minRevision.Store(max(record.minRevision.Load(), int64(request.revision)+1))
 	}
 }
 
@@ -84,6 +91,7 @@ func runReplaySeed(t *testing.T, seed uint64) {
 	defer session.Close()
 	reference, workload := &replayConnection{Session: session}, &replayWorkload{cluster: cluster}
 	workload.loadTickets(session)
+	cluster.executeAll(session, duplicateColumnChange)
 	workload.loadTickets(cluster.openSession(0, false))
 	cluster.runCommand("range", "split", "--table", "support.tickets", "--count", "10")
 
@@ -110,10 +118,11 @@ func runReplaySeed(t *testing.T, seed uint64) {
 
 	counts := map[string]int{"builds": buildCount, "cursors": int(workload.cursorCount.Load())}
 	for tenantNumber := range tenantCount {
-		workload.replayTenant(reference, tenantNumber, counts)
+		workload.replayTenant(&tenantReference{cluster: cluster, connection: reference, tenantNumber: tenantNumber}, counts)
 	}
 	t.Logf("counts=%v", counts)
 	require.Positive(t, counts["cursors"])
+	require.Positive(t, counts["statements_across_revisions"])
 	require.Equal(t, 2, cluster.checkReplicas("support.tickets").IndexCount)
 	cluster.checkNoResidue()
 }
@@ -195,7 +204,7 @@ func (workload *replayWorkload) allocateTenant() (tenantNumber int) {
 // runAutocommit moves to another tenant after a write with an unknown outcome, which may still commit.
 func (workload *replayWorkload) runAutocommit(ctx context.Context, connection *replayConnection, generator *ticketGenerator) (err error) {
 	record, statement := &workload.tenants[generator.tenantNumber], generator.drawQuery()
-	request := &replayRequest{revision: int(record.acknowledgedCount.Load()), outcome: history.Failed}
+	request := &replayRequest{revision: int(record.minRevision.Load()), outcome: history.Failed}
 	if generator.IntN(3) > 0 {
 		statement, request.outcome = generator.drawWrite(), history.Succeeded
 	}
@@ -214,7 +223,7 @@ func (workload *replayWorkload) runAutocommit(ctx context.Context, connection *r
 func (workload *replayWorkload) runTransaction(ctx context.Context, connection *replayConnection, generator *ticketGenerator) (err error) {
 	generator.tenantNumber = generator.IntN(sharedTenantCount)
 	record, isWriter := &workload.tenants[generator.tenantNumber], generator.IntN(4) > 0
-	request, minRevision := &replayRequest{id: workload.lastRequestID.Add(1), outcome: history.Failed}, int(record.acknowledgedCount.Load())
+	request, minRevision := &replayRequest{id: workload.lastRequestID.Add(1), outcome: history.Failed}, int(record.minRevision.Load())
 	sendStatement := func(statement replayStatement) (response string) {
 		if err == nil {
 			response, err = connection.getResponse(ctx, statement)
@@ -222,7 +231,9 @@ func (workload *replayWorkload) runTransaction(ctx context.Context, connection *
 		return response
 	}
 	recordStatement := func(statement replayStatement) {
+		statement.minRevision = max(request.revision, int(record.minRevision.Load()))
 		if statement.response = sendStatement(statement); err == nil {
+			statement.maxRevision = int(record.maxRevision.Load())
 			request.statements = append(request.statements, statement)
 		}
 	}
@@ -253,7 +264,9 @@ func (workload *replayWorkload) runTransaction(ctx context.Context, connection *
 			recordStatement(makeStatement([]string{"SAVEPOINT latest", "ROLLBACK TO latest"}[choice%2]))
 		default:
 			query, queryIndex := generator.drawCursorQuery(), len(request.statements)
+			query.minRevision = max(request.revision, int(record.minRevision.Load()))
 			if query.response, err = connection.readCursor(ctx, query.text, func() error {
+				query.maxRevision = int(record.maxRevision.Load())
 				recordStatement(generator.drawWrite())
 				return err
 			}); err == nil {
@@ -272,6 +285,7 @@ func (workload *replayWorkload) runTransaction(ctx context.Context, connection *
 	if sendStatement(makeStatement("INSERT INTO commits VALUES (?, ?)", generator.tenantNumber, request.id)); err != nil {
 		return err
 	}
+	record.raiseMaxRevision(request.revision + 1)
 	if sendStatement(makeStatement("COMMIT")); err == nil {
 		request.outcome = history.Succeeded
 	} else if history.GetErrorNumber(err) == 0 {
@@ -295,14 +309,10 @@ func (workload *replayWorkload) readFinalState(generator ticketGenerator) (rows 
 	return rows, committedIDs
 }
 
-func (workload *replayWorkload) replayTenant(reference *replayConnection, tenantNumber int, counts map[string]int) {
-	t, generator := workload.cluster.t, ticketGenerator{tenantNumber: tenantNumber}
+func (workload *replayWorkload) replayTenant(reference *tenantReference, counts map[string]int) {
+	t, tenantNumber, getExpected := workload.cluster.t, reference.tenantNumber, reference.getResponse
+	generator := ticketGenerator{tenantNumber: tenantNumber}
 	finalRows, committedIDs := workload.readFinalState(generator)
-	getExpected := func(statement replayStatement) string {
-		response, err := reference.getResponse(workload.cluster.ctx, statement)
-		require.NoError(t, err, statement.text)
-		return response
-	}
 	// countCommits returns 1 if the request committed, and otherwise 0.
 	countCommits := func(request replayRequest) int {
 		isListed := slices.Contains(committedIDs, fmt.Sprint(request.id))
@@ -321,6 +331,14 @@ func (workload *replayWorkload) replayTenant(reference *replayConnection, tenant
 		}
 		return cmp.Compare(countCommits(left), countCommits(right))
 	})
+	var overlappingRequests []replayRequest
+	readsLatestCommits := tenantNumber < sharedTenantCount && tenantIsolationLevels[tenantNumber] != serializable
+	recordRevision := func() {
+		if readsLatestCommits && len(reference.rowsByRevision) == revision {
+			reference.rowsByRevision = append(reference.rowsByRevision, reference.readRows())
+		}
+	}
+	recordRevision()
 	for _, request := range requests {
 		require.Equal(t, revision, request.revision, "tenant=%d request_id=%d: the commits have no serial order", tenantNumber, request.id)
 		counts[fmt.Sprint(request.outcome)]++
@@ -330,19 +348,23 @@ func (workload *replayWorkload) replayTenant(reference *replayConnection, tenant
 			}
 			break
 		}
-		if tenantIsolationLevels[tenantNumber] == readCommitted && countCommits(request) == 0 {
-			continue // Its statements may have seen later revisions.
+		if readsLatestCommits && countCommits(request) == 0 && slices.ContainsFunc(request.statements, func(statement replayStatement) bool { return statement.maxRevision > revision }) {
+			overlappingRequests = append(overlappingRequests, request)
+			continue
 		}
 		getExpected(makeStatement("BEGIN"))
-		var transcript strings.Builder
-		for _, statement := range request.statements {
-			fmt.Fprintf(&transcript, "\n%s %.40q", statement.text, statement.arguments)
-			require.Equal(t, getExpected(statement), statement.response, "tenant=%d revision=%d outcome=%v:%s", tenantNumber, revision, request.outcome, &transcript)
+		for index, statement := range request.statements {
+			require.Equal(t, getExpected(statement), statement.response, "tenant=%d revision=%d outcome=%v:%s", tenantNumber, revision, request.outcome, formatTranscript(request.statements[:index+1]))
 			counts["statements"]++
 		}
 		getExpected(makeStatement([]string{"ROLLBACK", "COMMIT"}[countCommits(request)]))
 		revision += countCommits(request)
+		recordRevision()
 	}
 	require.Equal(t, getExpected(generator.makeFullQuery()), finalRows, "tenant=%d: final rows", tenantNumber)
 	require.True(t, tenantNumber >= sharedTenantCount || revision > 0 && revision == len(committedIDs), "tenant=%d revision=%d commit_count=%d", tenantNumber, revision, len(committedIDs))
+	for _, request := range overlappingRequests {
+		reference.replayAcrossRevisions(request)
+		counts["statements_across_revisions"] += len(request.statements)
+	}
 }
