@@ -93,8 +93,8 @@ func (transaction *Transaction) confirmSharedRows(ctx context.Context, writes *b
 		buffered.readTimestamp = transaction.identity.timestamp
 		writes.ReplaceOrInsert(buffered)
 	}
-	if _, err := transaction.acquireLocks(ctx, request); errors.Is(err, ErrLockTimeout) {
-		// The transaction has ended, which only a conflict tells the client.
+	if _, err := transaction.acquireLocks(ctx, request); errors.Is(err, ErrLockTimeout) && !transaction.isRetryable {
+		// The transaction has ended, which only a conflict tells the client. An autocommit statement would retry that, and wait again.
 		return &ConflictError{Reason: err.Error()}
 	} else if err != nil {
 		return err

@@ -65,6 +65,8 @@ type Transaction struct {
 	// retry is nil in the first attempt.
 	retry       *txn.RetryPlan
 	lockTimeout time.Duration
+	// startTimeoutError keeps a retry from waiting for its row locks again: the planner discards errors, and calls Start several times.
+	startTimeoutError error
 	// started is nil until Start.
 	started    *txn.Transaction
 	tables     []leasedTable
@@ -137,10 +139,14 @@ func (transaction *Transaction) HasWrites() bool {
 
 // Start takes the snapshot unless there is one.
 func (transaction *Transaction) Start(ctx context.Context) (_ *txn.Transaction, err error) {
-	if transaction.started != nil {
-		return transaction.started, nil
+	if transaction.started != nil || transaction.startTimeoutError != nil {
+		return transaction.started, transaction.startTimeoutError
 	}
-	defer func() { transaction.SetLockTimeout(transaction.lockTimeout) }()
+	defer func() {
+		if transaction.SetLockTimeout(transaction.lockTimeout); errors.Is(err, txn.ErrLockTimeout) {
+			transaction.startTimeoutError = err
+		}
+	}()
 	transaction.hasUsedTable = true
 	client := transaction.cluster.Transactions
 	isRetryable := transaction.isAutocommit && transaction.statement != nil && transaction.statement.IsWrite

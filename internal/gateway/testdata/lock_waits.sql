@@ -54,7 +54,12 @@ SELECT id FROM t WHERE id = 1 FOR UPDATE => 1
 b> SELECT @@innodb_lock_wait_timeout => 50
 b> SET innodb_lock_wait_timeout = 1
 b> UPDATE t SET v = 5 WHERE id = 1 => error 1205
+b> INSERT INTO t (id) SELECT id + 100 FROM t WHERE id = 1 FOR SHARE => error 1205
+-- The statement waits for the timeout only once.
+b> SET innodb_lock_wait_timeout = 3, @start_time = NOW(6)
 b> UPDATE t SET v = 5 => error 1205
+b> SELECT TIMESTAMPDIFF(SECOND, @start_time, NOW(6)) < 6 => 1
+b> SET innodb_lock_wait_timeout = 1
 b> BEGIN
 b> UPDATE t SET v = 5 WHERE id = 2
 b> UPDATE t SET v = 5 WHERE id = 1 ~> 1205.*Lock wait timeout exceeded
