@@ -98,9 +98,18 @@ With uniform keys on 10 reserved cores and a shared disk, `oltp_read_write` went
 `go test ./test/differential -interleavings 100` sends two or three interleaved transactions to MySQL 8.4 too. Of the statements that MySQL did not block,
 13,508 had its answer, 35 statements or commits got 1213, and none differed. It found that InnoDB ends its snapshot at a rollback to a savepoint that precedes every use of a table.
 
-## Open: the replay test's model
+## The replay test's model
 
-`TestReplayOnMySQLUnderFaults` fails with `-full`. It replays an uncommitted `REPEATABLE READ` transaction at its snapshot's revision, but writes and locking reads now see later ones.
-In a diagnostic run of seeds 1 to 3, 65,946 statements had MySQL's answer, and 23 differed, all in such transactions (measured). Of those, 17 were writes or locking reads, and each had
-MySQL's answer at a later revision. The other 6 were plain reads after a write of the same transaction, and were not examined.
-Skipping those transactions would weaken the test. It needs a revision for each statement, and the transaction's own writes applied over it.
+`TestReplayOnMySQLUnderFaults` replayed an uncommitted `REPEATABLE READ` transaction at its snapshot's revision, but writes and locking reads see later ones. In seeds 1 to 3,
+23 of 65,969 statements differed (measured): 17 writes or locking reads, and 6 plain reads after a write. The test was wrong. A plain read shows the transaction's own row, which derives from a later revision.
+
+| Option | Verdict |
+|---|---|
+| Skip those transactions | It weakens the test. |
+| Interleave two connections on MySQL | Not built. Its gap locks would block commits that succeed here, as would the locks that a fault has lost here. |
+| Replay the whole transaction at one later revision | It explained only the 17. |
+| **Replay each statement on one revision plus the earlier writes** | Chosen. |
+
+The clients bound each statement's revision by the commits acknowledged before it and sent before its end. A response rarely identifies the revision, so the test keeps every set of writes that explains the responses so far.
+Plain reads under `REPEATABLE READ` get only the snapshot. A statement that names the key of an earlier write or locking read may go back to that one's revision.
+Committed and `SERIALIZABLE` transactions, and those that overlap no commit, are replayed as before. Uncommitted `READ COMMITTED` ones, which were skipped, are now checked too.
