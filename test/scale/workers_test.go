@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/worker"
@@ -89,6 +90,10 @@ func BenchmarkJobQueue(b *testing.B) {
 			operations = append(operations, queue.PutNewSubtask(job.Id, index+1, &pb.Subtask{Kind: pb.SubtaskKind_SUBTASK_KIND_SCAN, Span: span}))
 		}
 		fmt.Printf("without coordination, the scan would take %s\n", subtasksPerSlot*checkpointsPerSubtask*checkpointDuration)
+		startUsages := map[string]processUsage{}
+		for _, member := range cluster.GetNodes(node.RoleMeta) {
+			startUsages[member.Name] = cluster.getUsage(member.Name)
+		}
 		cluster.measurePhase("scan", func() {
 			for batch := range slices.Chunk(append(operations, queue.MakeJobOperations(job)...), 100) {
 				_, err := cluster.client.KV.Commit(b.Context(), nil, batch...)
@@ -96,6 +101,10 @@ func BenchmarkJobQueue(b *testing.B) {
 			}
 			checkpoints.Wait()
 		})
+		for name, start := range startUsages {
+			usage := cluster.getUsage(name)
+			fmt.Printf("%s used %.1f CPU seconds and wrote %d MB\n", name, usage.CPUTime()-start.CPUTime(), (usage.WChar-start.WChar)/1e6)
+		}
 		families, err := prometheus.DefaultGatherer.Gather()
 		require.NoError(b, err)
 		for _, family := range families {
