@@ -18,7 +18,7 @@ import (
 type shuffleLevel struct{ partitionWidth, mergeWidth int }
 
 // BenchmarkShuffle encodes and merges 4 partitions of a large build, in one level or several. Its keys are sorted beforehand.
-// The shapes are those of 12 billion rows, and of 100 billion with a combine, without one, and with coarse partitions first.
+// The shapes are those of 12 billion rows, and of 100 billion with a narrow combine, a wide one, none, and with coarse partitions first.
 func BenchmarkShuffle(b *testing.B) {
 	const partitionCount, runRowCount, rowsPerCustomer = 4, 2_400_000, 100
 	for _, shape := range []struct {
@@ -26,7 +26,8 @@ func BenchmarkShuffle(b *testing.B) {
 		levels                  []shuffleLevel
 	}{
 		{5000, 558, []shuffleLevel{{1, 5000}}},
-		{41_700, 73, []shuffleLevel{{1, 3}, {1, 13_900}}},
+		{41_700, 73, []shuffleLevel{{1, 5}, {1, 8340}}},
+		{41_700, 73, []shuffleLevel{{1, 128}, {1, 326}}},
 		{41_700, 73, []shuffleLevel{{1, 41_700}}},
 		{41_700, 73, []shuffleLevel{{partitionCount, 128}, {1, 326}}},
 	} {
