@@ -238,6 +238,9 @@ func (fakes *fakeStores) ChangeReplicas(_ context.Context, request *pb.ChangeRep
 func (fakes *fakeStores) TransferLeader(_ context.Context, request *pb.TransferLeaderRequest) (*pb.AdminResponse, error) {
 	fakes.mutex.Lock()
 	defer fakes.mutex.Unlock()
+	if fakes.stores[request.TargetStoreId].isDead {
+		return &pb.AdminResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d is dead", request.TargetStoreId)}, nil
+	}
 	index := int(request.Header.RangeId - fakes.ranges[0].rangeID)
 	fakes.ranges[index].setLeader(request.TargetStoreId)
 	fakes.queueReports(index)
