@@ -40,9 +40,9 @@ func makeScanKey(number uint64) []byte {
 }
 
 // fakeScan commits the records of a scan, and sleeps in place of its work.
-type fakeScan struct{ checkpoints *sync.WaitGroup }
+type fakeScan struct{}
 
-func (scan fakeScan) RunSubtask(ctx context.Context, task *worker.Execution) error {
+func (fakeScan) RunSubtask(ctx context.Context, task *worker.Execution) error {
 	for {
 		if err := concurrency.Sleep(ctx, task.Runtime, checkpointDuration*time.Duration(90+task.Runtime.Uint64()%21)/100); err != nil {
 			return err
@@ -54,9 +54,6 @@ func (scan fakeScan) RunSubtask(ctx context.Context, task *worker.Execution) err
 		err := task.CommitCheckpoint(ctx, worker.Checkpoint{
 			NextKey: run.Span.EndKey, RowCount: 2_400_000, Operations: []metakv.Operation{metakv.Put(queue.MakeRunKey(task.Job.Id, name), queue.Encode(run))},
 		})
-		if slices.Equal(task.Subtask.NextKey, run.Span.EndKey) {
-			scan.checkpoints.Done()
-		}
 		if err != nil {
 			return err
 		}
@@ -68,16 +65,17 @@ func BenchmarkJobQueue(b *testing.B) {
 	for b.Loop() {
 		cluster, logger, subtaskCount := startMetaCluster(b), slog.New(slog.DiscardHandler), uint64(*workerCount*slotCount*subtasksPerSlot)
 		job := &pb.Job{Id: 1, State: pb.JobState_JOB_STATE_RUNNING, SubtaskCount: subtaskCount, Plan: &pb.JobPlan{}}
-		var registrations, checkpoints sync.WaitGroup
+		var registrations sync.WaitGroup
+		var mirror *queue.Mirror
 		registrations.Add(*workerCount)
-		checkpoints.Add(int(subtaskCount) * checkpointsPerSubtask)
 		for index := range *workerCount {
 			meta := clustertest.ConnectMeta(b, cluster.Cluster)
 			lease, err := meta.KV.GrantLease(b.Context(), time.Hour)
 			require.NoError(b, err)
+			mirror = queue.NewMirror(concurrency.System, meta.KV, logger)
 			config := worker.Config{
-				Kinds: map[pb.JobKind]worker.Kind{job.Kind: fakeScan{&checkpoints}}, Runtime: concurrency.System, Metadata: meta.KV, Logger: logger,
-				Mirror: queue.NewMirror(concurrency.System, meta.KV, logger), PollBudget: meta.PollBudget, LimitCPU: func(float64) int { return 1 },
+				Kinds: map[pb.JobKind]worker.Kind{job.Kind: fakeScan{}}, Runtime: concurrency.System, Metadata: meta.KV, Logger: logger,
+				Mirror: mirror, PollBudget: meta.PollBudget, LimitCPU: func(float64) int { return 1 },
 				Registration: &pb.WorkerRegistration{Name: "fake-" + strconv.Itoa(index), SlotCount: slotCount}, OnRegistered: registrations.Done,
 			}
 			go config.Mirror.Run(b.Context())
@@ -99,7 +97,13 @@ func BenchmarkJobQueue(b *testing.B) {
 				_, err := cluster.client.KV.Commit(b.Context(), nil, batch...)
 				require.NoError(b, err)
 			}
-			checkpoints.Wait()
+			waitUntil(func() (isDone bool) {
+				mirror.ReadState(func(state *queue.State) {
+					current := state.GetJob(job.Id)
+					isDone = current != nil && !current.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN)
+				})
+				return isDone
+			})
 		})
 		for name, start := range startUsages {
 			usage := cluster.getUsage(name)
