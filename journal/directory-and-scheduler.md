@@ -49,4 +49,4 @@ makes the same check against the stores that are not lost.
 A leader that was resumed after a pause reported every store as dead before it noticed that it had been
 replaced. The liveness check now ignores silence during a gap in its own ticks.
 
-The rule for lost stores was replaced in [last-copy](last-copy.md), and the refill in [meta-failover](meta-failover.md).
+The rule for lost stores was replaced in [last-copy](last-copy.md), the refill in [meta-failover](meta-failover.md), and the full passes in [thousand-stores](thousand-stores.md).
