@@ -2,6 +2,8 @@ package txn_test
 
 import (
 	"context"
+	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -51,6 +53,38 @@ func TestLostTableDroppedDuringSweepDoesNotStopCollection(t *testing.T) {
 			entry, err := metadata.Get(ctx, key)
 			require.NoError(t, err)
 			require.Equal(t, isExpected, entry.Exists(), key)
+		}
+	})
+}
+
+// manyRangesTransport has one range per value of a key's first two bytes, and no locks.
+type manyRangesTransport struct {
+	emptyDirectoryTransport
+	probedRangeIDs []uint64
+}
+
+func (*manyRangesTransport) LookupRanges(_ context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	prefix := make([]byte, keys.PrefixLength+2)
+	copy(prefix, request.Span.StartKey)
+	span := &pb.Span{StartKey: request.Span.StartKey, EndKey: keys.MakePrefixEnd(prefix)}
+	descriptor := &pb.RangeDescriptor{RangeId: uint64(binary.BigEndian.Uint16(prefix[keys.PrefixLength:])), Span: span, Replicas: []*pb.Replica{{StoreId: 1}}}
+	return &pb.LookupRangesResponse{Ranges: []*pb.RangeReport{{Route: &pb.RangeRoute{Range: descriptor}}}}, nil
+}
+
+func (transport *manyRangesTransport) ProbeLocks(_ context.Context, _ uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	for _, header := range request.Ranges {
+		transport.probedRangeIDs = append(transport.probedRangeIDs, header.RangeId)
+	}
+	return &pb.ProbeLocksResponse{AreLockFree: slices.Repeat([]bool{true}, len(request.Ranges))}, nil
+}
+
+func TestSweepOfSeveralPagesProbesEveryRangeOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := new(manyRangesTransport)
+		require.NoError(t, txn.ResolveKeyspaceLocks(t.Context(), kvclient.New(concurrency.System, transport), 7))
+		require.Equal(t, 1<<16, len(transport.probedRangeIDs))
+		for index, rangeID := range transport.probedRangeIDs {
+			require.EqualValues(t, index, rangeID)
 		}
 	})
 }
