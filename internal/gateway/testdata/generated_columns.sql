@@ -22,5 +22,14 @@ ALTER TABLE t ADD x DOUBLE AS (RAND()) => error 3763
 -- A value that does not fit fails only the statements that read it.
 ALTER TABLE t ADD x TINYINT AS (a * 40)
 SELECT x FROM t => error 1264
+ALTER TABLE t ADD INDEX (x) => error 1071
 DELETE FROM t WHERE id = 1
 SELECT x FROM t => NULL | 120
+-- A condition, without and with the parentheses that mysqldump prints.
+CREATE TABLE conditions (id INT PRIMARY KEY, a INT, p INT AS (a > 0) STORED, q INT GENERATED ALWAYS AS ((a IS NULL)) VIRTUAL, KEY (q))
+INSERT INTO conditions (id, a) VALUES (1, 2), (2, NULL), (3, -1)
+ALTER TABLE conditions ADD r INT AS (a IN (1, 2)) STORED, ADD s INT AS (NOT p AND a BETWEEN -1 AND 1), ADD INDEX (r)
+SELECT * FROM conditions => 1,2,1,0,1,0 | 2,NULL,NULL,1,NULL,NULL | 3,-1,0,0,0,1
+ALTER TABLE conditions MODIFY q INT AS (CAST(a AS CHAR) LIKE '-%')
+SELECT id FROM conditions FORCE INDEX (q) WHERE q = 1 => 3
+CREATE TABLE copied_conditions LIKE conditions

@@ -22,8 +22,10 @@ func parseWithFunctionSpellings(ctx context.Context, statement *Statement) (ast.
 	return ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
 }
 
-// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM and CAST that the grammar lacks. It adds no nesting level.
+// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM and CAST that the grammar lacks.
+// It adds a nesting level only to a generation expression, where the grammar requires parentheses around a condition.
 func rewriteFunctionSpellings(source *source) {
+	definesColumns := source.matchesAt(0, "CREATE|ALTER", "TABLE") && source.countMatches("SELECT") == 0
 	// delimiters has, for each open parenthesis, the token indexes of itself and of its commas, FROM and FOR.
 	var delimiters [][]int
 	for index := range source.tokens {
@@ -32,6 +34,10 @@ func rewriteFunctionSpellings(source *source) {
 			delimiters = append(delimiters, []int{index})
 		case text == ")" && last >= 0:
 			rewriteSubstring(source, delimiters[last][0], delimiters[last][1:])
+			if definesColumns && source.matchesAt(delimiters[last][0]-1, "AS") {
+				source.replaceTokens(delimiters[last][0], 1, "((")
+				source.replaceTokens(index, 1, "))")
+			}
 			delimiters = delimiters[:last]
 		case last >= 0 && (text == "," || source.matchesAt(index, "FROM|FOR")):
 			delimiters[last] = append(delimiters[last], index)
