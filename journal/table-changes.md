@@ -39,7 +39,7 @@ publication has falsified its condition, and a later grant fails its own. Neithe
 | The switching process dies or pauses | The same, without any recovery step. Its late publication applies only if no lease was granted. |
 | The reply to the publication is lost | It is resolved as for any version, by the activation timestamp. A job's final record is in the same transaction. |
 | A commit arrives after its gateway has released the lease | Its timestamp precedes the switch. Its locks in the new keyspaces name a primary key in the old one, which is only *retired*: garbage collection resolves all locks before it deletes it. |
-| A transaction that has only read | It keeps the old definition at its snapshot, and moves to the new one when it writes. After a rewrite its recorded rows have other keys, so every row of the table then counts as read, which preserves the conflict of a lost update. |
+| A transaction that has only read | It keeps the old definition at its snapshot, and the garbage collector keeps the retired keyspaces while a reader hold precedes the switch. The first version deleted them at once, which failed a dump. The transaction moves to the new one when it writes. After a rewrite its recorded rows have other keys, so every row of the table then counts as read, which preserves the conflict of a lost update. |
 | A snapshot from before the validation first touches the table after the switch | Error 1213, since its rows may be missing or invalid. The job waits up to 5 s for such snapshots. |
 | An operator accepts a loss | Running changes are cancelled. An old copy of meta does not adopt the keyspaces of a table that was switched since, because it would decode them with other columns. If it shows that rewrite as unfinished, the recovery repeats the switch. The first version rolled it back, which would have dropped the only copy of the rows. |
 

@@ -20,6 +20,7 @@ func init() {
 	protocolTests["changes_fail_no_write"] = testTableChangesFailNoWrite
 	protocolTests["constraint_precedes_validation"] = testConstraintIsEnforcedBeforeValidation
 	protocolTests["concurrent_table_changes"] = testConcurrentTableChangesAllApply
+	protocolTests["snapshot_outlasts_rewrite"] = testSnapshotOutlastsRewrite
 	protocolTests["tools_on_changed_table"] = testToolsReadChangedTable
 }
 
@@ -94,6 +95,20 @@ func testConcurrentTableChangesAllApply(fixture *fixture) {
 	require.Equal(fixture, "4,5,3", fixture.query("SELECT a, b, w FROM t FORCE INDEX (by_v) WHERE v = 2"))
 	require.Equal(fixture, "2", fixture.query("SELECT v FROM t FORCE INDEX (by_w) WHERE w = '3'"))
 	require.NotContains(fixture, fixture.query("SHOW CREATE TABLE t"), "`old`")
+}
+
+func testSnapshotOutlastsRewrite(fixture *fixture) {
+	// The garbage collector looks for retired keyspaces every 500 ms.
+	const collectionDelay = 2 * time.Second
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT, KEY (v))", "INSERT INTO t VALUES (1, 2)")
+	fixture.querySession("b", "BEGIN")
+	require.Equal(fixture, "1,2", fixture.querySession("b", "SELECT * FROM t"))
+	fixture.execute("ALTER TABLE t MODIFY v DECIMAL(9, 1)", "UPDATE t SET v = 3")
+	time.Sleep(collectionDelay)
+	require.Equal(fixture, "1,2", fixture.querySession("b", "SELECT * FROM t"))
+	require.Equal(fixture, "1", fixture.querySession("b", "SELECT id FROM t WHERE v = 2"))
+	fixture.querySession("b", "COMMIT")
+	require.Equal(fixture, "1,3.0", fixture.querySession("b", "SELECT * FROM t"))
 }
 
 func testToolsReadChangedTable(fixture *fixture) {

@@ -180,10 +180,14 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 		pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(record.Key, record.ModRevision))
 		pending.operations = append(pending.operations, metakv.AdoptKeyspace(keyspaceID)...)
 	}
+	isSwitch := next != nil && next.SwitchTimestamp != current.GetSwitchTimestamp()
+	if isSwitch && slices.ContainsFunc(currentIDs, func(keyspaceID uint32) bool { return !slices.Contains(nextIDs, keyspaceID) }) {
+		pending.operations = append(pending.operations, txn.KeepRetiredForReaders(timestamp))
+	}
 	for position, keyspaceID := range currentIDs {
 		switch {
 		case slices.Contains(nextIDs, keyspaceID):
-		case next != nil && next.SwitchTimestamp != current.SwitchTimestamp:
+		case isSwitch:
 			if err := catalog.addRetirement(ctx, pending, current, position, timestamp); err != nil {
 				return err
 			}

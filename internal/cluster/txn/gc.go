@@ -98,8 +98,10 @@ type garbageCollector struct {
 	metadata  metakv.Store
 	retention time.Duration
 	history   History
-	// protectedRetirements holds the retired keyspaces that the last collection has kept for a protection, by their etcd keys.
+	// protectedRetirements holds the retired keyspaces that the last collection has kept for a protection or for readers, by their etcd keys.
 	protectedRetirements map[string]uint32
+	// keptTimestamps are the retirement timestamps that it has kept for readers, ascending.
+	keptTimestamps []uint64
 	// isKeyLost and lossConfirmationDelay are as in GarbageCollectorOptions.
 	isKeyLost             func(key []byte) bool
 	lossConfirmationDelay time.Duration
@@ -111,7 +113,7 @@ func (collector *garbageCollector) waitForWork(ctx context.Context, interval tim
 	waitContext, cancel := runtime.WithTimeout(ctx, interval)
 	defer cancel()
 	for concurrency.Sleep(waitContext, runtime, minCollectionInterval) == nil {
-		if retired, _, err := collector.metadata.List(waitContext, RetiredKeyspacePrefix); err == nil && slices.ContainsFunc(retired, collector.isDeletable) {
+		if retired, _, err := collector.metadata.List(waitContext, RetiredKeyspacePrefix); err == nil && slices.ContainsFunc(retired, collector.isDeletable) || collector.haveReadersEnded(waitContext) {
 			break
 		}
 	}
@@ -160,6 +162,9 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err != nil {
 		return 0, err
 	}
+	if err := collector.updateKeptTimestamps(ctx, holds); err != nil {
+		return 0, err
+	}
 	protected, err := collector.readProtections(ctx, currentTimestamp)
 	if err != nil {
 		return 0, err
@@ -172,7 +177,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 			return 0, err
 		}
 		sweep.maxTimestamp = max(sweep.maxTimestamp, retirementTimestamps[index])
-		if protected.getOldest(keyspaceID) < retirementTimestamps[index] && !faults.IsDisabled(faults.DelayedDeletion) {
+		if protected.getOldest(keyspaceID) < retirementTimestamps[index] && !faults.IsDisabled(faults.DelayedDeletion) || slices.Contains(collector.keptTimestamps, retirementTimestamps[index]) {
 			collector.protectedRetirements[entry.Key] = keyspaceID
 		} else {
 			sweep.retiredIDs = append(sweep.retiredIDs, keyspaceID)

@@ -7,10 +7,43 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
+
+// keptRetirementPrefix holds the retirement timestamps whose keyspaces stay until no reader hold is older.
+const keptRetirementPrefix = "gc/kept-retirements/"
+
+// KeepRetiredForReaders returns the operation that delays the deletion of the keyspaces retired at timestamp until the older snapshots have ended.
+// No answer depends on it: a read of a deleted keyspace fails.
+func KeepRetiredForReaders(timestamp uint64) metakv.Operation {
+	return metakv.Put(fmt.Sprintf("%s%020d", keptRetirementPrefix, timestamp), metakv.EncodeNumber(timestamp))
+}
+
+// updateKeptTimestamps sets keptTimestamps to those above one of holds, and deletes the records of the others.
+func (collector *garbageCollector) updateKeptTimestamps(ctx context.Context, holds []uint64) error {
+	entries, timestamps, err := listNumbers(ctx, collector.metadata, keptRetirementPrefix)
+	collector.keptTimestamps = nil
+	for index, timestamp := range timestamps {
+		if len(holds) > 0 && slices.Min(holds) < timestamp {
+			collector.keptTimestamps = append(collector.keptTimestamps, timestamp)
+		} else if _, err := collector.metadata.Commit(ctx, nil, metakv.Delete(entries[index].Key)); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// haveReadersEnded reports whether the oldest of keptTimestamps is no longer needed.
+func (collector *garbageCollector) haveReadersEnded(ctx context.Context) bool {
+	if len(collector.keptTimestamps) == 0 {
+		return false
+	}
+	isRead, err := HasSnapshotBefore(ctx, collector.metadata, collector.keptTimestamps[0])
+	return err == nil && !isRead
+}
 
 func (sweep *lockSweep) isRetired(keyspaceID uint32) bool {
 	_, isFound := slices.BinarySearch(sweep.retiredIDs, keyspaceID)
