@@ -27,10 +27,10 @@ func (catalog *Catalog) RenameTables(ctx context.Context, renames []Rename) erro
 			return err
 		}
 	}
-	timestamp, err := catalog.cluster.GetTimestamp(ctx)
+	pending.activationTimestamp, err = catalog.cluster.GetTimestamp(ctx)
 	for position := 1; position < len(renames) && err == nil; position++ {
 		nextVersions[position].Version = pausedVersions[position].Version + 1
-		err = catalog.addVersion(ctx, &pending, pausedVersions[position].Table, nextVersions[position], timestamp)
+		err = catalog.addVersion(ctx, &pending, pausedVersions[position].Table, nextVersions[position], pending.activationTimestamp)
 	}
 	if err == nil {
 		_, err = catalog.commitSwitch(ctx, pausedVersions[0], nextVersions[0], pending)

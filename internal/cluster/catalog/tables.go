@@ -160,6 +160,8 @@ type change struct {
 	operations []metakv.Operation
 	// precedesSwitch marks a version with the definition of its predecessor, which may be paused.
 	precedesSwitch bool
+	// activationTimestamp is shared by all versions of the transaction, so that a snapshot has all or none of them. 0 = not yet issued.
+	activationTimestamp uint64
 }
 
 // addKeyspaceChanges adopts the keyspaces that only next has and drops those that only current has.
@@ -222,10 +224,12 @@ func (catalog *Catalog) addVersion(ctx context.Context, pending *change, current
 
 // commitVersion writes next, with a new activation timestamp, in place of current (nil for a new
 // table). It fails with ErrConflict. The error also wraps txn.ErrOutcomeUnknown if next may have been written.
-func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (Table, error) {
-	activationTimestamp, err := catalog.cluster.GetTimestamp(ctx)
+func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (_ Table, err error) {
+	if pending.activationTimestamp == 0 {
+		pending.activationTimestamp, err = catalog.cluster.GetTimestamp(ctx)
+	}
 	if err == nil {
-		err = catalog.addVersion(ctx, &pending, current, next, activationTimestamp)
+		err = catalog.addVersion(ctx, &pending, current, next, pending.activationTimestamp)
 	}
 	if err != nil {
 		return Table{}, err
