@@ -38,6 +38,8 @@ func checkPastReads(t *testing.T, fixture backupFixture) {
 	require.Equal(t, original, fixture.queryLines("SELECT * FROM orders"+past+"ORDER BY id"))
 	require.Equal(t, original[1:], fixture.queryLines("SELECT * FROM orders"+past+"FORCE INDEX (dropped) WHERE status >= 20"))
 	require.Equal(t, []string{"1|10"}, fixture.queryLines("SELECT * FROM orders AS OF ? WHERE id = ?", instant, 1))
+	require.Equal(t, []string{"1|10"}, fixture.queryLines("SELECT * FROM orders AS OF TIMESTAMP ? WHERE id = ?", instant, 1))
+	require.Equal(t, []string{"1|11"}, fixture.queryLines("SELECT * FROM orders AS OF TIMESTAMP NOW(6) - INTERVAL 1 MICROSECOND WHERE id = 1"))
 	require.Equal(t, []string{"2|20"}, fixture.queryLines("SELECT * FROM orders"+past+"WHERE id = ?", 2))
 	require.Equal(t, []string{"1|11"}, fixture.queryLines("SELECT * FROM orders"+afterBuild+"FORCE INDEX (added) WHERE status = 11"))
 	require.Equal(t, []string{"11|10|11"}, fixture.queryLines("SELECT a.status, b.status, c.status FROM orders a JOIN orders"+past+"b USING (id) JOIN orders AS OF NOW(6) c USING (id)"))

@@ -192,6 +192,9 @@ func rewriteClause(source *source, index int) error {
 		!source.matchesAt(index+3, "(|USING") && !source.matchesAt(index+3, "KEY|INDEX", "(|USING"):
 		// The name of a key takes precedence over that of its constraint.
 		source.replaceTokens(index, 2, " ")
+	case source.matchesAt(index, "AS", "OF", "TIMESTAMP") && !source.isString(index+3) && !source.matchesAt(index+3, "("):
+		// Before a string or a parenthesis, the keyword is part of the expression.
+		source.replaceTokens(index+2, 1, " ")
 	case source.matchesAt(index, "FOR", "SHARE"):
 		source.rewriteForShare(index)
 	case source.matchesAt(index-1, "IS", "UNKNOWN"), source.matchesAt(index-2, "IS", "NOT", "UNKNOWN"):
