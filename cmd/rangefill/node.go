@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -33,9 +34,8 @@ func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRol
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
-		// A missing directory probably means that its device is not mounted.
-		if directory := config.SyncRecordDirectory; directory != "" && unix.Access(directory+"/.", unix.W_OK) != nil {
-			return newUsageError("--sync-record-dir=%s is not a writable directory", directory)
+		if err := checkSyncRecordDirectory(config.SyncRecordDirectory, config.DataDirectory); err != nil {
+			return err
 		}
 		environment, err := node.Start(ctx, config)
 		if err != nil {
@@ -61,4 +61,26 @@ func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRol
 		return nil
 	}
 	return command
+}
+
+// checkSyncRecordDirectory accepts an empty recordDirectory.
+func checkSyncRecordDirectory(recordDirectory, dataDirectory string) error {
+	if recordDirectory == "" {
+		return nil
+	}
+	ancestor, err := filepath.Abs(recordDirectory)
+	if err == nil {
+		ancestor, err = filepath.EvalSymlinks(ancestor)
+	}
+	// A missing directory probably means that its device is not mounted.
+	if err != nil || unix.Access(ancestor+"/.", unix.W_OK) != nil {
+		return newUsageError("--sync-record-dir=%s is not a writable directory", recordDirectory)
+	}
+	// A data directory that does not exist yet contains nothing.
+	for dataInfo, _ := os.Stat(dataDirectory); ancestor != "/"; ancestor = filepath.Dir(ancestor) {
+		if ancestorInfo, _ := os.Stat(ancestor); os.SameFile(ancestorInfo, dataInfo) {
+			return newUsageError("--sync-record-dir=%s is inside --data-dir=%s, so a restored copy would count as current; use a second device", recordDirectory, dataDirectory)
+		}
+	}
+	return nil
 }
