@@ -156,10 +156,8 @@ func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
 	require.Equal(t, []string{"110"}, amounts)
 }
 
-// The gateway dies after its acknowledgement, together with two of the index's three stores.
-func TestRowOutlivesItsGatewayAndIndex(t *testing.T) {
-	requireFullRun(t)
-	t.Parallel()
+// startClusterWithUndecidedCommit kills a gateway after it has acknowledged the amount 110, together with two of the index's three stores.
+func startClusterWithUndecidedCommit(t *testing.T) (_ *testCluster, restorePower func()) {
 	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
 	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
@@ -170,8 +168,13 @@ func TestRowOutlivesItsGatewayAndIndex(t *testing.T) {
 	cluster.obtainLowWaterMarks(session)
 	require.Greater(t, gateway.getPointStatistics()[stagingPoint].VisitCount, previousCount, "no update used a parallel commit")
 	gateway.kill(false)()
-	restorePower := cutPower(cluster.getControllers(node.RoleStore)[3:])
+	return cluster, cutPower(cluster.getControllers(node.RoleStore)[3:])
+}
 
+func TestRowOutlivesItsGatewayAndIndex(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster, restorePower := startClusterWithUndecidedCommit(t)
 	requireAmount := func(key string) {
 		startTime := time.Now()
 		amounts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.pairs FORCE INDEX ("+key+") WHERE amount > 0")
