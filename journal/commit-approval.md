@@ -45,3 +45,16 @@ Giving up is now safe at any time, so a sender does so once a probe is 250 ms ov
 
 The home now depends on its senders. If one is frozen, the group fails after the same 250 ms, that sender's statements end, and the others retry. A sender that is only slow delays each group that it joins.
 An interrupted statement still approves, because otherwise every client's timeout would fail a whole group.
+
+## Cost
+
+`test/statements -rows 1 -kind update -connections 400` through four gateways, with an index. Three alternating runs of 4 s on ten cores of a shared 32-core virtual machine with a load average of about 100.
+
+| | Before | 66cdf2af |
+|---|---|---|
+| Closed loop, statements/s | 7,258; 5,028; 5,231 | 5,915; 2,594; 4,567 |
+| At 1,700/s: p50 (ms) | 4.3; 5.2; 5.6 | 6.8; 13; 18 |
+| At 1,700/s: p99 (ms) | 19; 21; 54 | 48; 313; 297 |
+
+In two further pairs, the gateways' CPU time was equal and there were 17% and 44% fewer commits. Each group now waits for its slowest sender, which is probably worst on such a busy host; an idle one was not measured.
+An indexed hot row also gets no parallel commit. Two improvements were not built: taking the start timestamp with the group's read, so that the approval always overlaps the oracle's round trip, and resolving a staged commit as a reader does.

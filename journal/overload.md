@@ -65,6 +65,24 @@ statements wait. Deriving that interval from the age of the running statements g
 The capacity is measured for 3 s on a cold cluster, and so is probably too low. `timeouts` has hardly gained. Its clients open about 3,000 connections per second, which
 the nodes' two cores must accept and close. Six seconds after the overload, its p99 was normal in one run of six.
 
+## Lost connections
+
+The scenario `overload` offers three times the capacity for 15 s, from 16,000 connections with a timeout of 1 s. The nodes have five cores and the client five others, on a shared 32-core virtual machine with a load average of 35 to 120.
+
+**Cause.** The first wave of timeouts closes thousands of connections before the gateways react. A login costs about 2 ms of CPU time, so they admit only 80 per second in total, and every other client redials each second.
+Timeouts thus rose to 13,000 per second. In a gateway's profile, statements had 30%, the watchdog's polling of sockets 12%, closing and accepting 15%, and the login queue's linear removal 7%.
+
+| Variant, one figure per run | Capacity per second | Mean goodput over capacity | Timeouts in the last second |
+|---|---|---|---|
+| 66cdf2af | 9,376; 3,574; 9,974 | 52; 77; 57% | 12,130; 722; 13,023 |
+| A: reject on arrival, and wait for a twelfth of the timeout; logins every 4 ms | 7,646 | 18% | 13,777 |
+| B: A, but logins every 50 ms, which wait without a session or polling; react after 150 ms | 9,725 | 89% | 3,441 |
+| B with a fixed limit of 200 ms on the wait (`--max-queue-delay` of ecaa1336) | 8,760 | 78% | 3,136 |
+| **B in 6c9c0077**, alternating with the last two runs of 66cdf2af | 7,909; 8,261 | 58; 45% | 5,705; 7,144 |
+
+In A, logins took 70% of a gateway. The fixed limit lost as many connections as B, so it was removed. **These runs show no gain in goodput, and the target of 90% is missed.** Timeouts are about halved at a similar capacity.
+The last row also has parallel commits and another lock table, and it is not known whether they or the host's other load explain its distance from B. The p99 was not normal 2 s after the overload, when thousands of logins were still due.
+
 ## Wrong guesses
 
 - The first target was 100 ms, with at least 16 slots. On a host whose disk was merely slow, the limit then throttled 7,000
