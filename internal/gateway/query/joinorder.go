@@ -141,7 +141,7 @@ func (planner *planner) orderSources(group *joinGroup, rowLimit int64, owner *bl
 			}
 		}
 		// The wider search costs about this much.
-		if sourceCount := float64(len(search.estimates)); best.cost < maxFirstSourceCount*maxBeamWidth*math.Pow(sourceCount, 3) {
+		if sourceCount := float64(len(search.estimates)); best.cost < maxFirstSourceCount*maxBeamWidth*sourceCount*sourceCount*sourceCount {
 			break
 		}
 	}
