@@ -174,6 +174,9 @@ One run each of `-build -rows 10000000 -capacity 4000 -fault-duration 15s` on th
 The owner's takeover had been taken for the main cost. With only a gateway killed, an index was public after 3.2 s, and its statement returned after 10.2 s.
 A paused gateway may use the old version until its lease ends, so only a shorter lease, or a fence at the stores, would remove that wait. It does not grow with the build.
 
+With both changes and 30 million rows, builds took 6.8 and 6.5 s without a fault, 9.6 and 14.6 s with a zone killed, and 12.1 and 15.3 s with one frozen: **1.4 to 2.4x**. The new owner came after 1.3 to 7.4 s.
+By reading, the late ones are due to the rule that a busy worker revokes no lease, and to a limit that an earlier trial had doubled. When the zone returned after 16 s, the write p99 reached 490 to 740 ms.
+
 ## Lost packets
 
 `-faults drop:store -rows 300000 -capacity 6000 -fault-duration 20s` drops 10% of the packets of one store's accepted connections. Two runs each on the shared machine; the last variant also shared its cores.
