@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"context"
-	"slices"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
@@ -13,33 +12,13 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// The first merges of a job start together, and the disks would be idle until they end. So their first files
-// have staggerStepCount different sizes, if their input has minStaggeredBytes.
-const (
-	staggerStepCount  = 7
-	minStaggeredBytes = 2 << 20
-)
-
 // runIngest merges the subtask's partitions from all runs into the base of their keyspace.
 func (task *execution) runIngest(ctx context.Context) error {
 	runs := task.getRuns()
 	if !queue.AreRunsTiling(runs, task.Job.SourceSpan) {
 		return worker.ErrInputChanged
 	}
-	merge := task.newMerge(runs, ingestOutput{task})
-	if !task.hasIngestCheckpoint() {
-		merge.firstCheckpointShare = float64(1+task.Subtask.Id%staggerStepCount) / staggerStepCount
-	}
-	return merge.runMerge(ctx)
-}
-
-// hasIngestCheckpoint reports whether any subtask of the job has ingested an entry.
-func (task *execution) hasIngestCheckpoint() (hasCheckpoint bool) {
-	task.Mirror.ReadState(func(state *queue.State) {
-		job := state.GetJob(task.Job.Id)
-		hasCheckpoint = job == nil || slices.ContainsFunc(job.GetSubtasks(), func(subtask queue.Subtask) bool { return subtask.Record.Counters.GetIngestedEntryCount() > 0 })
-	})
-	return hasCheckpoint
+	return task.newMerge(runs, ingestOutput{task}).runMerge(ctx)
 }
 
 // getRuns returns the job's current runs in row key order.

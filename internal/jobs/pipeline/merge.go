@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
@@ -43,9 +42,6 @@ type merge struct {
 	// prefetched[i] may hold the slice of files[i] for the window that is being opened.
 	prefetched []extent
 	memory     *prefetchMemory
-
-	// firstCheckpointShare, unless it is 0, is the share of a large window after which the next checkpoint ends.
-	firstCheckpointShare float64
 
 	window  window
 	checker Checker
@@ -120,10 +116,7 @@ func (merge *merge) commitNextEntries(ctx context.Context) (err error) {
 // needed. Every entry below nextKey has then been added or committed.
 func (merge *merge) fillOutput(ctx context.Context) (nextKey []byte, entryCount uint64, err error) {
 	window, entryLimit := &merge.window, merge.Job.Plan.CheckpointRowLimit
-	if merge.firstCheckpointShare > 0 && window.bufferBytes >= minStaggeredBytes {
-		entryLimit = uint64(math.Ceil(merge.firstCheckpointShare * float64(min(entryLimit, window.expected.RowCount))))
-	}
-	nextKey, merge.firstCheckpointShare = merge.Subtask.NextKey, 0
+	nextKey = merge.Subtask.NextKey
 	// The batch size in bytes stays small for long keys too.
 	batchEntryCount := max(merge.getMemoryLimit()/8*merge.entriesPerRow/max(merge.Job.Plan.EntryBytesPerRow, 1), 1)
 	var grantedCount uint64
