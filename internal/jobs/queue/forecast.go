@@ -25,7 +25,7 @@ const (
 	ingestCPUFactor     = 0.75
 	unsyncedScanSeconds = 15
 	// validateCostFactor is relative to an ingest.
-	validateCostFactor = 0.3
+	validateCostFactor = 0.45
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
 	// the prediction from the previous phase.
 	predictionWeight = 0.08
