@@ -112,3 +112,39 @@ The first fault test passed under churn that never touched the import, because n
 
 **Large rows.** 30 rows of 15 MB took 1,817 MiB in a worker with a budget of 384 MiB when all slots could hold one, and 388 MiB with the limit on such subtasks
 (`test/knownbugs/import_of_large_rows_exceeds_memory.py`). Both took about 15 s.
+
+## Conversion by column
+
+Workers still spent half of their CPU time in the conversion, and a seventh in splitting sorted rows into columns.
+
+| Change | Gain by itself |
+|---|---|
+| Keys, records and segment columns are built one column at a time. Fields of 8 bytes that cannot be NULL lose their length, which brings this table's record within the 64 bytes of the vector loops (f1749805). | Workers on the busy Xeon: 42 to 26 CPU seconds, one run each. `BenchmarkEncodeRows`, best of 8: 632, 651 to 363, 314 ns. |
+| One vector pass finds delimiters, quotes and line breaks, and digits are parsed a word at a time (7e621d9f) | With a quoted text, that benchmark fell from 0.8 to 0.44 of the original time. No measurable gain without quotes. |
+| [Upload connections](upload-connections.md) | 2.38, 2.18, 2.33 s without them, against the first row below |
+| Keyspaces are sealed together, and the sample binds no SQL expression | About 0.03 s (projected) |
+| **Removed:** the first merges write files of seven sizes, so that the disks start earlier (c7f641e0) | 2.32, 2.22, 2.33 s without it. **Wrong guess:** it was expected to save 0.1 s. |
+
+On the idle 32-core EPYC, with the same command, alternating:
+
+| Variant | 3983302, s | 3f65ca11, s |
+|---|---|---|
+| Default | 7.26, 5.55, 5.70 | 2.33, 2.07, 2.32 |
+| 1 worker; 4 workers | | 3.08; 2.28 |
+| S3 | | 4.13 |
+
+An earlier comparison, with only the first two changes, gave 6.47, 5.65, 5.46 against 2.27, 2.43, 2.43 s. There, twice the slots took 2.38, 2.38, 2.43 s with twice the memory
+and 2.33, 2.53, 2.68 s without, one run copy 2.22, 2.28, 2.33 s, and S3 4.09, 3.99, 3.79 s.
+
+**The target of 3x is missed at 2.5x.** The command, the survey and the plan take 0.3 s, and the publication 0.1. The scan takes 0.85 s and is bound by the CPU, with a flat profile.
+The ingest takes 0.95 s, of which the disk needs 0.8 for three replicas of about 23 nearly random bytes per row (projected). 1.9 s would need a scan of half the CPU time, or a second disk.
+
+| Not built | Why |
+|---|---|
+| Compute the entries in the merge of the rows, which waits for the disk | It would save about 0.25 s (projected), but a lost run of entries would have another source. |
+| Fault in new buffers with `MADV_POPULATE_WRITE` | 0.50 instead of 0.68 ns per byte, or 1% of the CPU time |
+
+**S3.** Most of the extra time is the test server's. rclone hashes an object at its first request, which takes 1.7 s and is outside the figures of this section. It also evicts what it has served from the page cache, so
+the survey and the scan each read the file from the disk: they took 1.15 and 1.6 s. That the survey reads all input a second time is a cost of this design. Its requests now end with its subtask.
+
+Two earlier imports had taken 5 s longer. That recurred neither in the 24 imports above nor in 75 small ones on an overloaded host, and its cause is unknown.

@@ -87,6 +87,17 @@ Idle Xeon, 20 million rows unless stated, one run each, before the changes below
 | Kernels for `YEAR`, `MONTH` and `LEFT`, and for NULL integers, of which one had sent its block to the interpreter | Not measured by itself. The other kernels take 26 to 55 ns per row where the interpreter takes 1,050. |
 | Text that fits its column skips the engine's conversion | `BenchmarkAppendEntries/expression_interpreted`, best of 30: 796, 680 to 454, 564 ns |
 
+On the idle EPYC at 3f65ca11, with `--scenario live`, one run each:
+
+| Index | Seconds | Plan; scan; ingest; validation | Bytes read; written per row | Guard |
+|---|---|---|---|---|
+| Integers | 5.82 | 0.32; 2.37; 3.00 | 16; 29 | Held |
+| `UNIQUE (customer_id, id)` | 6.28 | 0.38; 2.12; 2.52; 1.19 | 22; 25 | Held |
+| `--keys text` | 11.20 | 0.32; 5.35; 5.49 | 31; 52 | Held |
+| `--keys uuid` | **41.58** | 0.48; 23.83; 17.14 | 131; 127 | **Missed** |
+
+UUID keys take 7 times as long, where their bytes explain 4. Their runs probably exceed the 512 MiB per store and the 15 s for which they stay off the disk, and this host was also contended during that run.
+
 ## Not built
 
 | Option | Why |

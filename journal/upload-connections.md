@@ -42,4 +42,5 @@ Two clusters of 3 stores and 1 worker built and dropped the index of `rangefill 
 | gRPC | 2.42, 2.09, 1.83, 1.77 | 5.14, 4.72, 4.32, 4.00 |
 | Upload connections | 1.97, 1.74, 1.58, 1.50 | 4.77, 4.51, 3.94, 3.96 |
 
-With hundreds of stores, nearly every upload needs a handshake. That was not measured.
+An [import](import-job.md#conversion-by-column) on an idle 32-core AMD EPYC host took 32, 30 and 30 CPU seconds instead of 34, 32 and 33. The effect on the latency of statements was not measured.
+With hundreds of stores, nearly every upload needs a handshake, which was not measured either.
