@@ -17,7 +17,6 @@ import (
 
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/poller"
-	"rangefill/internal/platform/threads"
 )
 
 const (
@@ -38,8 +37,6 @@ const (
 	frameReadBytes    = 4 << 10
 	// maxLazyDelay is the longest wait of a lazy frame for another one.
 	maxLazyDelay = 2 * time.Millisecond
-	// The runtime may start a thread with relaxed timers at any time. Every thread that serves requests soon writes a frame.
-	writesPerTimerSlackReset = 16
 )
 
 // ErrBacklogFull means that a message was dropped because the peer reads too slowly.
@@ -71,7 +68,6 @@ type FrameConn struct {
 	pending, spare []byte
 	// writingBytes is the size of the frames that the writer took from pending.
 	writingBytes int
-	writeCount   uint
 	// isWriting means that one goroutine owns the socket, and that it writes pending if isFlushDue.
 	isWriting, isFlushDue bool
 	lazyTimer, monitor    *time.Timer
@@ -211,9 +207,6 @@ func (connection *FrameConn) consumePending(write func(plaintext []byte) error) 
 	plaintext := connection.pending
 	connection.pending, connection.spare, connection.writingBytes, connection.isFlushDue = connection.spare, nil, len(plaintext), false
 	connection.startMonitor()
-	if connection.writeCount++; connection.writeCount%writesPerTimerSlackReset == 0 {
-		threads.RestoreTimerSlack()
-	}
 	connection.mutex.Unlock()
 	if err := write(plaintext); err != nil {
 		connection.Close(err)

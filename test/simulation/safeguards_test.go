@@ -87,7 +87,6 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ForcedCommitSweep:        "forced_commits",
 		faults.MinReadTimestamp:         "forced_commits",
 		faults.KnownCommitTimestamp:     "slow_and_large_transactions",
-		faults.OpenBatchWait:            "churn",
 		faults.SpareRemoval:             "slow_and_large_transactions",
 
 		faults.RepeatedCommitConflict: "paused_parallel_commits",

@@ -94,8 +94,6 @@ const (
 	HistoricalIndexes  Safeguard = "historical_indexes"
 	// Without KnownCommitTimestamp, a read treats a committed lock as a version at its start timestamp.
 	KnownCommitTimestamp Safeguard = "known_commit_timestamp"
-	// Without OpenBatchWait, a read does not wait for the publication of the commands that its leader has answered.
-	OpenBatchWait Safeguard = "open_batch_wait"
 	// Without SpareRemoval, several transactions take the same spare timestamp.
 	SpareRemoval Safeguard = "spare_removal"
 	// Without RepeatedCommitConflict, the repetition of a stalled parallel commit conflicts only from its new start timestamp on.

@@ -31,9 +31,6 @@ type ApplyTask struct {
 	Proposals []*Request
 	// IsUrgent means that a client may be waiting, and IsShort that the commands are few and small.
 	IsUrgent, IsShort bool
-	// KeepsBatchOpen asks the executor to publish nothing, and to continue its batch in the replica's
-	// next task, which may have no entries. An executor that publishes anyway clears it.
-	KeepsBatchOpen bool
 }
 
 // GetCommand returns the command of the entry at position, or nil if it is empty.
@@ -51,17 +48,10 @@ func (task *ApplyTask) GetCommand(position int) (*pb.RaftCommand, error) {
 func (task *ApplyTask) Finish(damage error) {
 	applier := &task.Replica.applier
 	if damage != nil {
-		applier.blockApply(applier.endBatch(task.Entries), task.Proposals, damage)
+		applier.blockApply(task.Entries, task.Proposals, damage)
 		return
 	}
-	if task.KeepsBatchOpen {
-		applier.keepBatch(task)
-		return
-	}
-	appliedCount := 0
-	if len(task.Entries) > 0 {
-		appliedCount = int(task.Applied.Index + 1 - task.Entries[0].GetIndex())
-	}
+	appliedCount := int(task.Applied.Index - task.Replica.applied.Index)
 	if appliedCount < len(task.Entries) {
 		requests := &task.Replica.requests
 		proposals := slices.Concat(task.Proposals[min(appliedCount, len(task.Proposals)):], requests.proposals)
@@ -69,7 +59,7 @@ func (task *ApplyTask) Finish(damage error) {
 		applier.committedEntries, applier.isApplyDue = slices.Concat(task.Entries[appliedCount:], applier.committedEntries), true
 	}
 	task.Replica.applied, applier.isReportDue = task.Applied, true
-	applier.acknowledgeApply(applier.endBatch(task.Entries[:appliedCount]))
+	applier.acknowledgeApply(task.Entries[:appliedCount])
 	applier.markIdle()
 }
 
@@ -81,9 +71,8 @@ type applier struct {
 	idleCallbacks    []func()
 	// requiredIndex must be applied before a snapshot may replace the replica.
 	requiredIndex uint64
-	// isBusy gives one task outside the event loop, or the open batch, exclusive write access to the state machine.
+	// isBusy gives one task outside the event loop exclusive write access to the state machine.
 	isBusy bool
-	open   *openBatch
 	// isBlocked means that the log holds a merge whose right replica is missing, or a command that
 	// needs damaged data.
 	isBlocked bool
@@ -103,7 +92,6 @@ func (applier *applier) runWhenIdle(callback func()) {
 		return
 	}
 	applier.idleCallbacks = append(applier.idleCallbacks, callback)
-	applier.replica.markDirty()
 }
 
 func (applier *applier) markIdle() {
@@ -122,7 +110,7 @@ func (applier *applier) applyCommittedEntries() {
 	if applier.isApplyPausedForRepair() || applier.deferApply() {
 		return
 	}
-	for len(applier.committedEntries) > 0 && (!applier.isBusy || applier.hasIdleBatch()) && applier.replica.isActive() {
+	for len(applier.committedEntries) > 0 && !applier.isBusy && applier.replica.isActive() {
 		candidates := applier.committedEntries[:min(len(applier.committedEntries), maxEntriesPerApply)]
 		dataCount := slices.IndexFunc(candidates, func(entry *raftpb.Entry) bool {
 			return raftcommand.GetClass(entry.GetType(), entry.Data) == raftcommand.ClassAdmin
@@ -132,7 +120,7 @@ func (applier *applier) applyCommittedEntries() {
 		}
 		if dataCount > 0 {
 			applier.startDataApply(applier.takeCommittedEntries(dataCount))
-		} else if applier.isBusy || !applier.replica.changes.applyAdminEntry() {
+		} else if !applier.replica.changes.applyAdminEntry() {
 			return
 		}
 	}
@@ -148,24 +136,17 @@ func (applier *applier) addCommittedEntries(entries []*raftpb.Entry) {
 // commit then share one batch.
 func (applier *applier) deferApply() bool {
 	replica := applier.replica
-	if len(applier.committedEntries) == 0 && applier.open == nil {
+	if len(applier.committedEntries) == 0 {
 		applier.isApplyDue = false
 	}
 	if applier.isApplyDue || replica.IsLeader() || replica.requests.hasRequests() || len(applier.committedEntries) > maxDeferredEntryCount {
 		return false
 	}
-	if len(applier.committedEntries) > 0 {
-		applier.scheduleApply(applyDeferralTicks)
+	if core := replica.core; len(applier.committedEntries) > 0 && !applier.isDeferred {
+		due := &core.deferredApplies[core.tick%applyDeferralTicks]
+		*due, applier.isDeferred = append(*due, replica), true
 	}
 	return true
-}
-
-// scheduleApply sets isApplyDue after tickCount ticks, unless that is already scheduled.
-func (applier *applier) scheduleApply(tickCount uint64) {
-	if core := applier.replica.core; !applier.isDeferred {
-		due := &core.deferredApplies[(core.tick+tickCount)%applyDeferralTicks]
-		*due, applier.isDeferred = append(*due, applier.replica), true
-	}
 }
 
 func (core *Core) startDeferredApplies() {
@@ -210,7 +191,6 @@ func (applier *applier) startDataApply(entries []*raftpb.Entry) {
 			task.Proposals[position] = replica.requests.takeProposal(entry.GetTerm(), raftcommand.GetProposalID(entry.Data))
 		}
 	}
-	applier.continueBatch(task)
 	applier.isBusy = true
 	replica.core.driver.StartApply(task)
 }

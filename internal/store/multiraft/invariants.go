@@ -58,12 +58,8 @@ func (replica *Replica) assertInvariants() {
 }
 
 func (replica *Replica) assertFollowsAppliedIndex(entry *raftpb.Entry) {
-	expectedIndex := replica.applied.Index + 1
-	if open := replica.applier.open; open != nil {
-		expectedIndex = open.applied.Index + 1
-	}
-	if entry.GetIndex() != expectedIndex {
-		replica.failInvariant("applying entry_index=%d (expected %d)", entry.GetIndex(), expectedIndex)
+	if entry.GetIndex() != replica.applied.Index+1 {
+		replica.failInvariant("applying entry_index=%d (expected %d)", entry.GetIndex(), replica.applied.Index+1)
 	}
 }
 

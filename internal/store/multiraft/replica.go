@@ -191,7 +191,6 @@ func (replica *Replica) processPendingWork() {
 		}
 		replica.requests.advanceRequests()
 		if !replica.hasRaftOutput() {
-			replica.applier.publishDueBatch()
 			replica.recovery.dropSatisfiedStatuses()
 			replica.replication.truncateLog()
 			replica.assertInvariants()

@@ -172,7 +172,7 @@ func (queue *requestQueue) advanceRequests() {
 		case !isReady:
 			return false
 		case pending.Mode == ReadFromPresumedLeader:
-			queue.startUnconfirmedRead(pending)
+			pending.finishRequest(Result{})
 		case pending.Command == nil:
 			reads = append(reads, pending)
 		default:
@@ -187,7 +187,7 @@ func (queue *requestQueue) advanceRequests() {
 		queue.startReadRound(reads)
 	}
 	queue.readRounds = slices.DeleteFunc(queue.readRounds, func(round *readRound) bool {
-		if round.index == 0 || round.index > queue.replica.applier.getReadableIndex() {
+		if round.index == 0 || round.index > queue.replica.applied.Index {
 			return false
 		}
 		for _, read := range round.reads {

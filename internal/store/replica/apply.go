@@ -39,53 +39,16 @@ func (manager *Manager) runApplyTask(task *multiraft.ApplyTask) {
 	}
 }
 
-// applyRun is the batch of one task, or of several with multiraft.ApplyTask.KeepsBatchOpen and their successor.
-type applyRun struct {
-	batch  *pebble.Batch
-	endRun func() error
-}
-
-func (run applyRun) close() { _, _ = run.endRun(), run.batch.Close() }
-
-// openRuns holds the runs between their tasks.
-type openRuns struct {
-	mutex sync.Mutex
-	runs  map[*multiraft.Replica]applyRun
-}
-
-// acquireRun returns the replica's open run, or a new one.
-func (manager *Manager) acquireRun(task *multiraft.ApplyTask) applyRun {
-	manager.open.mutex.Lock()
-	run, isOpen := manager.open.runs[task.Replica]
-	delete(manager.open.runs, task.Replica)
-	manager.open.mutex.Unlock()
-	if isOpen {
-		return run
-	}
-	run = applyRun{batch: manager.config.DB.NewIndexedBatch(), endRun: func() error { return nil }}
-	if len(task.Entries) > 1 || task.KeepsBatchOpen {
-		run.endRun = sync.OnceValue(manager.config.StateMachine.BeginRun(run.batch))
-	}
-	return run
-}
-
 // applyDataEntries applies a prefix of the entries, and returns their results unless task.Proposals is nil.
 func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft.Result, error) {
-	run := manager.acquireRun(task)
-	results, err := manager.continueRun(run, task)
-	if err != nil || !task.KeepsBatchOpen {
-		run.close()
-		return results, err
-	}
-	manager.open.mutex.Lock()
-	defer manager.open.mutex.Unlock()
-	manager.open.runs[task.Replica] = run
-	return results, nil
-}
-
-func (manager *Manager) continueRun(run applyRun, task *multiraft.ApplyTask) ([]multiraft.Result, error) {
 	applied, proposals := &task.Applied, task.Proposals
-	batch := run.batch
+	batch := manager.config.DB.NewIndexedBatch()
+	defer func() { _ = batch.Close() }()
+	endRun := func() error { return nil }
+	if len(task.Entries) > 1 {
+		endRun = sync.OnceValue(manager.config.StateMachine.BeginRun(batch))
+		defer func() { _ = endRun() }()
+	}
 	results := make([]multiraft.Result, len(proposals))
 	writeState := applied.WriteProgress
 	for position, entry := range task.Entries {
@@ -108,14 +71,11 @@ func (manager *Manager) continueRun(run applyRun, task *multiraft.ApplyTask) ([]
 		}
 		applied.Index, applied.Term = entry.GetIndex(), entry.GetTerm()
 		if batch.Len() >= maxApplyBatchBytes {
-			results, task.KeepsBatchOpen = results[:min(len(results), position+1)], false
+			results = results[:min(len(results), position+1)]
 			break
 		}
 	}
-	if task.KeepsBatchOpen {
-		return results, nil
-	}
-	if err := errors.Join(run.endRun(), writeState(batch)); err != nil {
+	if err := errors.Join(endRun(), writeState(batch)); err != nil {
 		return nil, err
 	}
 	return results, commitAndPublish(task.Replica, batch, *applied)

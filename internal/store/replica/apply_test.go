@@ -52,36 +52,6 @@ func TestApplyBatchIsLimitedByBytes(t *testing.T) {
 	require.False(t, isLimitExceeded.Load())
 }
 
-func TestAnsweredCommandsArePublishedOnDemand(t *testing.T) {
-	cluster, key := startCluster(t, 1, func(config *Config) { config.TickInterval = testTimeout }), makeKey(1)
-	manager := cluster.getProcess(1).manager
-	descriptor := &pb.RangeDescriptor{
-		RangeId: 1, Span: &pb.Span{StartKey: key, EndKey: makeKey(2)}, Epoch: 1, NextReplicaId: 2, Replicas: []*pb.Replica{{StoreId: 1, ReplicaId: 1}},
-	}
-	require.Nil(t, AdminServer{Manager: manager}.createRanges(t.Context(), &pb.CreateRangesRequest{StoreId: 1, Routes: []*pb.RangeRoute{{Range: descriptor, LeaderStoreId: 1}}}))
-	countUnpublished := func() uint64 {
-		status := cluster.getStatus(1, key)
-		return status.Log.CommitIndex - status.Applied.Index
-	}
-	for _, mode := range []ReadMode{ReadFromLeader, ReadFromPresumedLeader} {
-		cluster.incrementCounter(key)
-		expectedCount := cluster.incrementCounter(key)
-		require.Positive(t, countUnpublished())
-		actualCount, err := cluster.tryRead(key, mode)
-		require.NoError(t, err)
-		require.Equal(t, expectedCount, actualCount)
-	}
-	cluster.incrementCounter(key)
-	require.NoError(t, manager.RewriteLocally(t.Context(), 1, func(_ *pebble.Batch, state *pb.RangeState) (*pb.RangeState, error) { return state, nil }))
-	require.Zero(t, countUnpublished())
-
-	expectedCount := cluster.incrementCounter(key)
-	require.Positive(t, countUnpublished())
-	cluster.crashStore(1)
-	cluster.startStore(1)
-	cluster.requireCounter(key, expectedCount)
-}
-
 // A garbage collection continues while the epoch and the RewriteId are those of its view.
 func TestSnapshotChangesRewriteID(t *testing.T) {
 	const sharedRewriteID = 42

@@ -102,7 +102,6 @@ type Manager struct {
 	snapshots        snapshotStreams
 	pins             statePins
 	reports          reportQueue
-	open             openRuns
 	// pendingBatchCount is the number of received batches that the event loop has not handled.
 	pendingBatchCount atomic.Int64
 	// quorumSnapshotCount counts the incoming snapshots with is_needed_for_quorum.
@@ -117,7 +116,6 @@ func Open(config Config) (*Manager, error) {
 	manager := &Manager{
 		config:  config,
 		storage: &storage{Batch: config.DB.NewBatch(), db: config.DB, wal: config.WAL, stateMachine: config.StateMachine, isDatabaseDamaged: config.IsDatabaseDamaged},
-		open:    openRuns{runs: map[*multiraft.Replica]applyRun{}},
 		pins:    statePins{counts: map[*pb.RangeState]int{}},
 		reports: reportQueue{isRouteChanged: map[*multiraft.Replica]bool{}, urgent: config.Runtime.NewSignal()},
 	}
@@ -143,9 +141,6 @@ func Open(config Config) (*Manager, error) {
 // Run serves until ctx ends, and then returns nil, or until a local failure, which it returns.
 func (manager *Manager) Run(ctx context.Context) error {
 	err := manager.runUntilStopped(ctx)
-	for _, run := range manager.open.runs {
-		run.close() // A restart applies its entries again.
-	}
 	_ = manager.storage.Close()
 	manager.config.WAL.Close()
 	return err
