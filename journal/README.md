@@ -55,7 +55,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [client-confirmation](client-confirmation.md): reads and timestamps in two hops instead of four.
 - [lost-writes](lost-writes.md): a borrowed timestamp, rows changed in place and generated ids, and why the chaos suite missed them.
 - [indexed-writes](indexed-writes.md): fewer steps per indexed write, and a parallel commit whose rows outlive their index.
-- [open-batches](open-batches.md): a leader answers from a batch that it publishes on demand.
+- [open-batches](open-batches.md): answering from a batch that is published on demand, which gained too little.
 - [latest-reads](latest-reads.md): writes and locking reads see the latest commits, and validation replaces gap locks.
 - [independent-test-of-new-rules](independent-test-of-new-rules.md): what reading, directed faults and histories found in these and other new rules.
 - [lock-table](lock-table.md): row locks that wait, deadlock detection and shared locks, in place of reservations.

@@ -35,7 +35,9 @@ was not measured apart from the frames.
 That delays each hand-over from a busy goroutine, such as a scan's from the poller to a worker. On 10 cores of a busy Intel Xeon virtual machine at 4,000 statements/s, with the slack alternating in one
 cluster, a scan of ten rows had a p50 of 2.38 ms, and 1.93 with 50 us on all threads but the monitor (measured, 12 windows each). The CPU time rose by 2%.
 
-A thread now restores its own slack at every 16th frame of a connection. Doing that once at the start would not last, because the monitor itself starts threads, which inherit its slack.
+In af634b29, a thread restored its own slack at every 16th frame of a connection. Doing that once would not last, because the monitor itself starts threads, which inherit its slack.
+On the quiet AMD host that scan then took 1.80, 1.92 and 1.75 ms instead of 2.39, 2.42 and 2.53. **It was removed all the same.** A sleeping thief also suppresses further wakeups, so the gateways' CPU time rose by 10%.
+With 400 writers of one row, their context switches per statement rose from 1.0 to 1.5. Precise timers only while a gateway has little load might keep both gains, and were not tried.
 
 ## Thread counts on 32 cores
 

@@ -85,6 +85,28 @@ Applications would then pay B's latency anyway, from the end of the build on. So
 B's remaining cost is mostly load. An update that changes no entry slows from 2.6 to 3.2 ms beside indexed writes, while an indexed insert takes 3.5. The store that leads the table's last range is the
 busiest, which led to [open batches](open-batches.md).
 
+## Against 3983302
+
+Three alternating runs on the quiet AMD host. The new binary still had [three changes that were then removed](statement-cpu.md#a-second-attempt), which together lowered the indexed p50 by 5%.
+
+| | 3983302 | B |
+|---|---|---|
+| `index-write-cost.sh`: write p50 before the build (ms) | 2.12, 2.17, 2.23 | 2.49, 2.49, 2.33 |
+| During it | 4.53, 4.44, 4.71 | 2.89, 3.04, 2.78 |
+| After it | 4.48, 4.71, 4.81 | 2.81, 3.01, 2.78 |
+| Write p99 after it | 11.1, 11.9, 11.5 | 8.4, 9.6, 8.1 |
+| `scenarios.sh saturation`: skewed updates/s | 23,209, 21,725, 23,293 | 26,193, 24,839, 26,634 |
+| Ascending inserts/s | 19,654, 17,957, 19,377 | 27,494, 26,247, 28,633 |
+| One row, 400 connections | 21,390, 23,086, 26,068 | 19,004, 17,318, 19,700 |
+| One row, 4 connections | 1,719, 1,912, 2,176 | 1,877, 1,588, 1,934 |
+| `bench --scenario live`: build (s); write p99 during and after it | | 2.88; 12.0, 7.9. 2.13; 10.2, 8.1. 2.48; 13.1, 8.4 |
+
+The ratios are 1.16 to 1.22, but **the target does not count as met**: the window before the build was 14% slower than in 3983302, for an unknown reason. Against the plain writes of 3983302 the ratio is 1.3, and
+1.36 without those three changes. In a steady state, the same binary took 2.2 ms with its entries discarded. Two of the three builds missed the guard, by 0.1 and 0.5 ms.
+
+**One row with 400 writers lost 18%.** Those updates change no entry, so B is not involved. On the busy Intel host, the gateways spent 255 us on each in 3983302, 238 in c8e8d15f, 275 now, and 294 with the precise timers
+(means of four runs). The rest probably comes from the approval of forwarded commits and from the lock table, which were not measured apart.
+
 ## Designs that were not built
 
 | Option | Reason |

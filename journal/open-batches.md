@@ -23,3 +23,9 @@ No clock is involved; the tick affects only how long memory is held.
 - **Nothing else writes the range meanwhile,** so the batch's iterator cannot become stale.
 
 Estimates read the published state, and so lag by up to a tick at the leader. They already lag by four at a follower.
+
+## Result
+
+**Built in 57838c51 and removed again.** Applies on that goroutine fell from 14.5% to 9% of the stores' CPU time, but part of that only moved to the workers. On a busy Intel host, the write p50 fell by 5% in two
+series. On the quiet AMD host, three clusters gave 2.76, 2.90 and 2.74 ms with it and 2.96, 2.73 and 2.80 without ([measured](statement-cpu.md#a-second-attempt)). That does not justify a second state between applied and published.
+The simulation's scenarios passed with it, and seed 1 of `churn` failed without the safeguard.

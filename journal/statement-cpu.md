@@ -94,11 +94,38 @@ all dependencies, which took 6 CPU-minutes.
 Wrong guess: that commit notifications and their replies were still sent. [They were not](raft-coalescing.md), and messages and syncs
 were already batched across ranges. At these rates a batch has about one element, and only a delay would enlarge it.
 
+## A second attempt
+
+Switches alternated within one cluster on the quiet AMD host, with 2 million rows, the index public, parallel commits and 7,000 statements/s. Each figure is one cluster's median window. Clusters that
+should be equal differ by about 5%.
+
+| Change by itself; three windows of 0.8 s | CPU time (us) | Write p50 (ms) | Verdict |
+|---|---|---|---|
+| None | 1,041, 989 | 3.47, 3.56 | |
+| No index entries at all | 808, 781 | 2.63, 2.42 | Even free entries would not reach 0.6x. |
+| [Entries shipped after the answer](indexed-writes.md#entries-without-a-raft-round-before-the-answer) | 848, 843 | 2.70, 2.74 | Unsafe for a public index |
+| Point reads without a timestamp | 999, 1,005 | 3.26, 3.66 | Reads gain 0.2 ms. Unsafe: only the timestamp proves the schema lease without a clock. |
+| The lazy follower gets one merged append per 24 ms | 982, 976 | 3.48, 3.33 | It would replace a slow follower later, and lose more elections. |
+| One thread per gateway | 906, 971 | 3.51, 3.91 | That thread is 85% busy. |
+| All applies and reads on workers | 1,136, 1,126 | 3.86, 3.88 | Worse |
+| Profile-guided optimization, in separate clusters | 1,009, 922 | 3.52, 3.16 | 3% and 7%. Testing that binary would take 7 more CPU-minutes, so 2c9694aa was reverted. |
+
+On the Intel host, delaying a store's polls to 300 and 600 us apart saved 2% and 6%, and raised the read p50 by 15% and 44%. Yielding before a gateway's socket write cost 2%, and applying commits in groups of eight saved 1 to 2%.
+
+| Each row adds to the one above; seven windows of 0.6 s | CPU time (us) | Write p50 (ms) | Read p50 |
+|---|---|---|---|
+| **None, which is what was kept** | 934, 933, 962 | 2.96, 2.96, 2.93 | 1.37, 1.37, 1.34 |
+| [Open batches](open-batches.md) (57838c51) | 936, 926, 992 | 2.82, 2.96, 3.00 | 1.31, 1.33, 1.36 |
+| [Precise timers](go-runtime.md#the-monitor-thread) (af634b29) | 998, 960, 1,009 | 2.92, 2.74, 2.82 | 1.32, 1.23, 1.29 |
+| A busy poller's waits as raw calls (8d64bf32) | 947, 965, 1,042 | 2.76, 2.90, 2.74 | 1.28, 1.33, 1.24 |
+
+I had landed all three after gains of about 5% each in latency on the busy host. That repeated the mistake of the huge pages.
+
 ## What remains
 
 Projected from the profiles, local changes are each worth about 1% of the total or less: Pebble's snapshot per read, Raft's clone of
-each entry, the gateway's reads of empty sockets, the `eventfd` read per sync. The target needs fewer wakeups per statement, and so other
-protocols: index entries without a Raft round of their own, which are half of all proposals, and point reads without a timestamp.
+each entry, the gateway's reads of empty sockets, the `eventfd` read per sync.
+Wrong guess: that entries without a Raft round and reads without a timestamp would reach the target. Together they would give about 0.8x (projected).
 
 ## Hot rows
 
