@@ -80,3 +80,25 @@ Working through this found a gap in the first draft: two colliding rows can shar
 | `TestTableChanges -type-pair-step 1`, 31 types to 31 | 8,275 values convert or fail as in MySQL. For 1,552 the pair is rejected, the value is an error where MySQL changes it silently, or the error number differs. |
 
 The first run over all pairs of types showed that MySQL's `ALTER TABLE` does not convert as its `INSERT` does: a number reaches `ENUM` and `JSON` as text, for example. The pairs with further rules of their own are rejected.
+
+## Speed
+
+Measured once each with `rangefill bench --scenario live --rows N --write-rate W --read-rate 0.4W --alter CLAUSE`: the whole cluster and its clients on 10 hardware threads of a Xeon whose other 22 and whose disk were overloaded.
+The table has one index, which is rebuilt too. No statement failed in the runs that finished, and each verified the index. `MODIFY` is `MODIFY status INT UNSIGNED NOT NULL`, since `INT` to `BIGINT` needs no rewrite here.
+
+| Clause | Rows | Writes/s | Seconds | Longest statement, ms |
+|---|---|---|---|---|
+| `ADD COLUMN flag INT NOT NULL DEFAULT 7` | 10M | 1,000 | 0.07 | 148 |
+| `MODIFY` | 3M | 1,000 | 5.1 | 132 |
+| `MODIFY` | 20M | 1,000 | 27.8 | 127 |
+| `MODIFY`, `--scenario calm` | 10M | 0 | 2.8 | |
+| `PARTITION BY KEY (id) PARTITIONS 8` | 10M | 1,000 | 15.1 | 930 |
+| `MODIFY` | 10M | 5,000 | 19.9 | 1,653 |
+| `ADD COLUMN` | 10M | 5,000 | unfinished after 15 | |
+| `PARTITION BY` | 10M | 5,000 | unfinished after 41 | |
+| `MODIFY` in MySQL 8.4, from `test/peers -alter` | 3M | 0 | 49.4 | blocks writes |
+
+5,000 writes/s saturated these threads: the p99 without any change was 207 ms. The unfinished `ADD COLUMN`, and another that took 38 s, probably repeated the switch because writers outlasted its pause. Attempts are not logged, so that is unconfirmed.
+
+At 3M rows the rewrite ran at 9.7 times MySQL's rate, but MySQL ran minutes earlier, when the host was busier. 100M rows are not measured; the projection from 20M is 140 s on these threads.
+This measures both: `make bench-peers PEER_FLAGS="-alter 'MODIFY status INT UNSIGNED NOT NULL'"`.
