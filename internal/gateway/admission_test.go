@@ -67,7 +67,7 @@ func TestWaitsAreLimitedOnlyWhileClientsTimeOut(t *testing.T) {
 	queue.recordAbandonment(minAbandonmentSpan, clientTimeout)
 	queue.handleTick(clientTimeout/waitLimitDivisor, 0)
 	require.Empty(t, waiting[0].result)
-	queue.handleTick(clientTimeout*3/4, 0)
+	queue.handleTick(clientTimeout/waitLimitDivisor+time.Millisecond, 0)
 	require.ErrorIs(t, waiting[0].waitForSlot(t.Context()), errOverloaded)
 
 	late := queue.addTicket(clientTimeout)

@@ -53,6 +53,7 @@ var protocolTests = map[string]func(*fixture){
 	"multi_statements":      testMultiStatements,
 	"stock_client":          testStockClient,
 	"commit_release":        testCommitRelease,
+	"rejected_ddl":          testRejectedSchemaChanges,
 }
 
 func testLogins(fixture *fixture) {
@@ -294,11 +295,28 @@ func testLoginCollation(fixture *fixture) {
 
 func testCommitRelease(fixture *fixture) {
 	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)")
-	session := fixture.getSession("b")
-	for _, statement := range []string{"BEGIN", "INSERT INTO t VALUES (1)", "COMMIT NO RELEASE", "BEGIN", "INSERT INTO t VALUES (2)", "COMMIT WORK RELEASE"} {
-		_, err := session.ExecContext(fixture.Context(), statement)
-		require.NoError(fixture, err, statement)
+	for sessionName, statements := range map[string][]string{
+		"b": {"BEGIN", "INSERT INTO t VALUES (1)", "COMMIT NO RELEASE", "BEGIN", "INSERT INTO t VALUES (2)", "COMMIT WORK RELEASE"},
+		"c": {"BEGIN", "INSERT INTO t VALUES (3)", "ROLLBACK RELEASE"},
+	} {
+		session := fixture.getSession(sessionName)
+		for _, statement := range statements {
+			_, err := session.ExecContext(fixture.Context(), statement)
+			require.NoError(fixture, err, statement)
+		}
+		require.Error(fixture, session.PingContext(fixture.Context()))
 	}
-	require.Error(fixture, session.PingContext(fixture.Context()))
 	assert.Equal(fixture, "1 | 2", fixture.query("SELECT id FROM t"))
+}
+
+// testRejectedSchemaChanges covers a documented difference: MySQL 8.4 executes both statements, and so commits before each.
+func testRejectedSchemaChanges(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)", "BEGIN", "INSERT INTO t VALUES (1)")
+	_, err := queryText(fixture.Context(), fixture.getSession("a"), "ALTER TABLE t ORDER BY id")
+	require.EqualValues(fixture, 1235, sqlclient.GetErrorNumber(err))
+	fixture.execute("ROLLBACK", "BEGIN", "INSERT INTO t VALUES (2)")
+	_, err = queryText(fixture.Context(), fixture.getSession("a"), "CREATE TABLE u AS SELECT ? AS id", 1)
+	require.Error(fixture, err)
+	fixture.execute("INSERT INTO t VALUES (3)", "ROLLBACK")
+	assert.Equal(fixture, "1", fixture.query("SELECT id FROM t"))
 }

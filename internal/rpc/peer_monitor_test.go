@@ -28,6 +28,13 @@ func TestMonitorSuspectsPeerOnlyWhileItIsPaused(t *testing.T) {
 
 func TestFailoverLeavesSuspectedMemberAndIgnoresRedirectToIt(t *testing.T) {
 	t.Parallel()
+	for _, gracePeriod := range []time.Duration{0, time.Millisecond} {
+		t.Run(gracePeriod.String(), func(t *testing.T) { testSuspectedMember(t, gracePeriod) })
+	}
+}
+
+func testSuspectedMember(t *testing.T, gracePeriod time.Duration) {
+	t.Parallel()
 	credentials := createCredentials(t)
 	leader, pool := startServer(t, credentials, nil), rpc.NewPool(credentials)
 	defer pool.Close()
@@ -36,7 +43,7 @@ func TestFailoverLeavesSuspectedMemberAndIgnoresRedirectToIt(t *testing.T) {
 	leader.isPaused.Store(true)
 	var addresses []string
 	require.NoError(t, failover.CallWithGracePeriod(t.Context(), time.Hour, time.Hour, func(uninterruptedContext context.Context, _ *grpc.ClientConn) error {
-		require.NoError(t, failover.CallWithGracePeriod(t.Context(), time.Minute, time.Millisecond, func(ctx context.Context, connection *grpc.ClientConn) error {
+		require.NoError(t, failover.CallWithGracePeriod(t.Context(), time.Minute, gracePeriod, func(ctx context.Context, connection *grpc.ClientConn) error {
 			failover.ProbeMember(leaderAddress)
 			switch addresses = append(addresses, rpc.GetAddress(connection)); len(addresses) {
 			case 1:

@@ -79,7 +79,7 @@ func (model *model) planOperations() []*operation {
 // applyUntilConverged applies operations until there are none, and returns the number of moves.
 func (model *model) applyUntilConverged(t require.TestingT) (moveCount int) {
 	hasCycleChangedRanges := false
-	for range 10_000 {
+	for passCount, cycleCount := 0, 0; passCount < 10_000 && cycleCount < 1000; passCount++ {
 		model.now = model.now.Add(time.Minute)
 		operations := model.planOperations()
 		if hasCycleChangedRanges = hasCycleChangedRanges || len(operations) > 0; model.selector.isAtStartOfCycle() {
@@ -87,6 +87,7 @@ func (model *model) applyUntilConverged(t require.TestingT) (moveCount int) {
 				return moveCount
 			}
 			hasCycleChangedRanges = false
+			cycleCount++
 		}
 		for _, operation := range operations {
 			route := operation.route.CloneVT()

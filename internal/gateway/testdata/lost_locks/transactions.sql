@@ -4,9 +4,18 @@ INSERT INTO t VALUES (1, 0), (2, 0)
 -- A failed commit ends the transaction, and is not repeated by the next statement.
 BEGIN
 UPDATE t SET v = 1 WHERE id = 1
+SELECT v FROM t FORCE INDEX (by_v) WHERE v > 0 => 1
 b> UPDATE t SET v = 2 WHERE id = 1
-SELECT v FROM t FORCE INDEX (by_v) WHERE v > 0 => error 1213
+COMMIT => error 1213
 SELECT v FROM t WHERE id = 1 => 2
+INSERT INTO t VALUES (3, 0)
+b> SELECT COUNT(*) FROM t => 3
+
+-- So does a statement that finds the conflict.
+BEGIN
+UPDATE t SET v = 1 WHERE id = 3
+b> DELETE FROM t WHERE id = 3
+SELECT v FROM t FORCE INDEX (by_v) WHERE v > 0 => error 1213
 INSERT INTO t VALUES (3, 0)
 b> SELECT COUNT(*) FROM t => 3
 
