@@ -104,6 +104,8 @@ Three alternating runs on the quiet AMD host. The new binary still had [three ch
 The ratios are 1.16 to 1.22, but **the target does not count as met**: the window before the build was 14% slower than in 3983302, for an unknown reason. Against the plain writes of 3983302 the ratio is 1.3, and
 1.36 without those three changes. In a steady state, the same binary took 2.2 ms with its entries discarded. Two of the three builds missed the guard, by 0.1 and 0.5 ms.
 
+After the removal, plain writes were no slower on 10 cores of the Intel host, whose disk was busy: a p50 of 2.40, 2.42 and 2.59 ms at 5,000 statements/s, against 2.47, 2.62 and 6.22 for 3983302, alternately.
+
 **One row with 400 writers lost 18%.** Those updates change no entry, so B is not involved. On the busy Intel host, the gateways spent 255 us on each in 3983302, 238 in c8e8d15f, 275 now, and 294 with the precise timers
 (means of four runs). The rest probably comes from the approval of forwarded commits and from the lock table, which were not measured apart.
 
