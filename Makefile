@@ -64,7 +64,7 @@ test-deterministic:
 test-models:
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) ./test/simulation
-	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -timeout 30m -run Safeguard ./test/simulation
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -parallel 8 -run Safeguard ./test/simulation
 
 test-process: build $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	@RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -p 1 $(PROCESS_TESTS)

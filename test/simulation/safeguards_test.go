@@ -3,6 +3,9 @@
 package simulation
 
 import (
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,10 +95,28 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.RepeatedCommitConflict: "paused_parallel_commits",
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {
+			if os.Getenv(childVariable) == "" {
+				runInChildProcess(t)
+				return
+			}
 			defer faults.DisableSafeguard(safeguard)()
 			_, violations := runSeeds(1, maxSeedCount, scenarios[scenarioName].runSeed)
 			require.NotEmpty(t, violations)
 			t.Logf("%.300s", violations[0])
 		})
 	}
+}
+
+const childVariable = "RANGEFILL_SAFEGUARD_CHILD"
+
+// runInChildProcess lets tests run in parallel, although a safeguard is disabled for a whole process.
+// Most fail on an early seed, so more threads would only run seeds that are not needed.
+func runInChildProcess(t *testing.T) {
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
+	command.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=2")
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+	require.Contains(t, string(output), "--- PASS: "+t.Name())
 }
