@@ -101,6 +101,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [index-kinds](index-kinds.md): the cost of expression, unique, text and UUID indexes, unencoded sort batches, and larger partitions.
 - [forwarded-uploads](forwarded-uploads.md): a worker sends a file once, and its store forwards the copies.
 - [build-roofline](build-roofline.md): the entropy of an entry, what occupies the disk, and what overlapping the phases could gain.
+- [uuid-and-narrow-rows](uuid-and-narrow-rows.md): why UUID keys load the disk 6 times as much, and what a copy by column gains and costs for narrow rows.
 - [upload-connections](upload-connections.md): large files bypass gRPC, and where the stores' CPU time goes.
 - [build-forecast](build-forecast.md): predicting the ingest from the CPU and from the disks' write rate.
 - [run-copies](run-copies.md): one unsynced copy of a run against two synced ones, and the roofline of an idle build.

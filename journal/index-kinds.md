@@ -96,7 +96,7 @@ On the idle EPYC at 3f65ca11, with `--scenario live`, one run each:
 | `--keys text` | 11.20 | 0.32; 5.35; 5.49 | 31; 52 | Held |
 | `--keys uuid` | **41.58** | 0.48; 23.83; 17.14 | 131; 127 | **Missed** |
 
-UUID keys take 7 times as long, where their bytes explain 4. Their runs probably exceed the 512 MiB per store and the 15 s for which they stay off the disk, and this host was also contended during that run.
+UUID keys take 7 times as long, where their bytes explain 4. Their runs [exceed](uuid-and-narrow-rows.md#runs-reach-the-disk) the 512 MiB per store and the 15 s for which they stay off the disk, and this host was also contended during that run.
 
 ## Not built
 
@@ -106,7 +106,7 @@ UUID keys take 7 times as long, where their bytes explain 4. Their runs probably
 | An index on an empty table in one schema version | A gateway can take a lease, write and release it between the check and the commit, and etcd cannot compare against a deleted key. A dozen serial commits remain. |
 | Claim the next subtask in the last checkpoint's transaction | It would halve the commits in etcd, but [their flushes do not matter](build-roofline.md#syncs), and an empty table has no subtask. |
 | Validate only the unique entries in delta | It would save a sixth of a unique build, but the merge's search would become a commit rule, also across checkpoints. |
-| A copy by column for rows of 32 to 128 bytes | It needs a new file format, and about 9% more space. Under traffic, this is the largest gap left beside UUIDs (projected). |
+| A copy by column for rows of 32 to 128 bytes | It needs a new file format and about 9% more space, or [47% in the present one](uuid-and-narrow-rows.md#narrow-rows). Under traffic, this is the largest gap left beside UUIDs (projected). |
 
 ## The ETA
 
