@@ -5,6 +5,7 @@ package simulation
 import (
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 // TestSimulationFailsWithoutSafeguard shows that each safeguard is needed, and that the simulation would
 // notice its loss: a scenario that passes in TestSimulationScenarios violates a guarantee without it.
 func TestSimulationFailsWithoutSafeguard(t *testing.T) {
-	const maxSeedCount = 2000
+	const earlySeedCount, maxSeedCount = 16, 2000
 	for safeguard, scenarioName := range map[faults.Safeguard]string{
 		faults.EpochCheck:               "churn",
 		faults.Fence:                    "zombies",
@@ -100,7 +101,13 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 				return
 			}
 			defer faults.DisableSafeguard(safeguard)()
-			_, violations := runSeeds(1, maxSeedCount, scenarios[scenarioName].runSeed)
+			// Most fail on an early seed, so more threads would only run seeds that are not needed.
+			setThreadCount(2)
+			_, violations := runSeeds(1, earlySeedCount, scenarios[scenarioName].runSeed)
+			if len(violations) == 0 {
+				setThreadCount(min(runtime.NumCPU(), 12))
+				_, violations = runSeeds(1+earlySeedCount, maxSeedCount-earlySeedCount, scenarios[scenarioName].runSeed)
+			}
 			require.NotEmpty(t, violations)
 			t.Logf("%.300s", violations[0])
 		})
@@ -110,11 +117,10 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 const childVariable = "RANGEFILL_SAFEGUARD_CHILD"
 
 // runInChildProcess lets tests run in parallel, although a safeguard is disabled for a whole process.
-// Most fail on an early seed, so more threads would only run seeds that are not needed.
 func runInChildProcess(t *testing.T) {
 	t.Parallel()
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
-	command.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=2")
+	command.Env = append(os.Environ(), childVariable+"=1")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
 	require.NoError(t, err)

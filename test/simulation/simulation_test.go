@@ -34,10 +34,16 @@ func TestMain(m *testing.M) {
 	// The catalog logs through the default logger.
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	debug.SetGCPercent(300)
-	// Pooled objects keep finished runs alive for one more collection, so the heap would grow geometrically.
-	debug.SetMemoryLimit(1<<30 + int64(runtime.GOMAXPROCS(0))*(384<<20))
+	setThreadCount(runtime.GOMAXPROCS(0))
 	debug.SetTraceback("all")
 	os.Exit(m.Run())
+}
+
+// setThreadCount sets the number of seeds that run at once.
+func setThreadCount(threadCount int) {
+	runtime.GOMAXPROCS(threadCount)
+	// Pooled objects keep finished runs alive for one more collection, so the heap would grow geometrically.
+	debug.SetMemoryLimit(1<<30 + int64(threadCount)*(384<<20))
 }
 
 // runSeeds runs consecutive seeds on all cores, and returns their violations in the order of the seeds.
