@@ -187,3 +187,23 @@ func TestBackupEdgeCases(t *testing.T) {
 	require.Equal(t, []string{"151|151|1"}, lines)
 	cluster.checkNoResidue()
 }
+
+// The rewrite moves the counter to another key between the backup's snapshot and its read of the counters.
+func TestBackupKeepsCounterOfRewrittenTable(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1})
+	session, url := cluster.openSession(0, false), objectstore.MakeFileURL(t.TempDir())
+	cluster.executeAll(session, "CREATE TABLE shop.tickets (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO shop.tickets VALUES (), (), ()", "DELETE FROM shop.tickets WHERE id > 1")
+	waitForPause := cluster.armTrigger(faults.Trigger{Point: "owner.after_backup_snapshot", Action: faults.ActionPause}, cluster.getControllers(node.RoleWorker)...)
+	wait := cluster.startCommand("backup", "create", "--to", url)
+	waitForPause()
+	cluster.executeAll(session, "ALTER TABLE shop.tickets FORCE")
+	cluster.setTriggers(node.RoleWorker)
+	require.NoError(t, wait())
+	cluster.runCommand("backup", "restore", "--from", url, "--table", "shop.tickets", "--as", "shop.restored")
+	cluster.executeAll(session, "INSERT INTO shop.restored VALUES ()")
+	repeatedIDs, err := session.QueryLines(cluster.makeStepContext(), "SELECT id FROM shop.restored WHERE id IN (2, 3)")
+	require.NoError(t, err)
+	require.Empty(t, repeatedIDs)
+}

@@ -10,6 +10,7 @@ import (
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -21,13 +22,13 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 		return nil, err
 	}
 	tables, err := driver.Catalog.ListTablesAt(ctx, manifest.Timestamp)
-	if err != nil {
+	if err = cmp.Or(err, faults.Reach(ctx, "owner.after_backup_snapshot")); err != nil {
 		return nil, err
 	}
 	if manifest.Databases, err = driver.Catalog.ListDatabases(ctx); err != nil {
 		return nil, err
 	}
-	counters, _, err := driver.Metadata.List(ctx, metakv.SequencePrefix)
+	counters, err := listCounters(ctx, driver, tables)
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +51,30 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 	version, err := clusterversion.ReadVersion(ctx, driver.Metadata)
 	manifest.Accounts, manifest.ClusterVersion = selectEntries(accounts, metakv.AccountsKey), uint32(version)
 	return manifest, err
+}
+
+// listCounters fails with catalog.ErrConflict if a schema change may have deleted the AUTO_INCREMENT counter of one of tables.
+func listCounters(ctx context.Context, driver *owner.Driver, tables []*pb.Table) ([]metakv.Entry, error) {
+	counters, _, listErr := driver.Metadata.List(ctx, metakv.SequencePrefix)
+	timestamp, err := driver.KV.GetTimestamp(ctx)
+	if err = cmp.Or(listErr, err); err != nil {
+		return nil, err
+	}
+	laterTables, err := driver.Catalog.ListTablesAt(ctx, timestamp)
+	if err != nil {
+		return nil, err
+	}
+	sequenceIDsByKeyspace := map[uint32]uint64{}
+	for _, table := range laterTables {
+		sequenceIDsByKeyspace[table.KeyspaceId] = table.SequenceId
+	}
+	for _, table := range tables {
+		sequenceID, exists := sequenceIDsByKeyspace[table.KeyspaceId]
+		if (!exists || sequenceID != table.SequenceId) && slices.ContainsFunc(table.Columns, (*pb.Column).GetIsAutoIncrement) {
+			return nil, catalog.ErrConflict
+		}
+	}
+	return counters, nil
 }
 
 // selectEntries returns those of the sorted entries that have the prefix and a value.
