@@ -233,11 +233,17 @@ func (round *backupRound) readBackup(ctx context.Context) (timestamp uint64, tab
 	return manifest.GetTimestamp(), tables, err
 }
 
+// checkPastStates also reads before the rename, because a read under a former name uses no index.
 func (round *backupRound) checkPastStates(ctx context.Context) error {
+	readErr := round.checkRandomStates(ctx)
 	table, err := round.world.tables.GetTable(ctx, databaseName, retainedTableName)
-	if err == nil {
+	if err = cmp.Or(readErr, err); err == nil {
 		_, err = round.world.tables.RenameTable(ctx, table, databaseName, renamedTableName)
 	}
+	return cmp.Or(err, round.checkRandomStates(ctx))
+}
+
+func (round *backupRound) checkRandomStates(ctx context.Context) (err error) {
 	for range 4 {
 		state := drawElement(round.world.scheduler, round.states[2:])
 		err = cmp.Or(err, round.checkTableAt(ctx, retainedTableName, state.maxTimestamp, state.tables[retainedTableName]))
