@@ -15,6 +15,7 @@ All counts are measured, one run each. The scripts that are not named were tempo
 | `--sync-record-dir` could be inside `--data-dir`, where every copy contains its own proof. | Reading | Rejected. Another directory on the same device is still accepted. |
 | `AS OF TIMESTAMP ?` was a syntax error, because the keyword was parsed as the prefix of a literal. | Use | Accepted |
 | A generated column such as `AS (a > 0)` was a syntax error. | Comparison with MySQL | Accepted. `generated_columns.sql` |
+| The scenario `backups` could not fail without `historical_indexes`: it read only under a former name, which uses no index. The search still passed at seed 475, where clock jumps of 61 minutes had rightly ended a retention of 60. | A slow search | It also reads before the rename, and fails at seed 2. Its retention is 24 hours. |
 | A forced commit fails a backup. | Its author | Open; see below |
 
 Both wrong answers need a snapshot within a few round trips of a schema change, and each lies between two features that were written separately. None of the runs under load found them.

@@ -29,6 +29,8 @@ const (
 	firstTableName, retainedTableName, droppedTableName = "first", "retained", "dropped"
 	renamedTableName, restoredTableName                 = "renamed", "restored"
 	counterRowCount                                     = 6
+	// retainedSeconds exceeds the sum of the clock jumps of a run.
+	retainedSeconds = 24 * 3600
 )
 
 // counterRows holds the value of each row of a table, or 0 if the row is absent.
@@ -62,7 +64,7 @@ func (gateway *gateway) runBackups(ctx context.Context) {
 func (round *backupRound) runRound(ctx context.Context) error {
 	for _, step := range []func() error{
 		func() error { return round.createTable(ctx, firstTableName, 0) },
-		func() error { return round.createTable(ctx, retainedTableName, 3600) },
+		func() error { return round.createTable(ctx, retainedTableName, retainedSeconds) },
 		func() error { return round.createTable(ctx, droppedTableName, 0) },
 		func() error { return round.backUpDuring(ctx, round.buildIndex) },
 		func() error { return round.backUpDuring(ctx, round.dropTable) },
