@@ -89,9 +89,9 @@ bytes and CPU time per row, or workers on another host.
 | Rejected | Why |
 |---|---|
 | Requests of 512 KiB with pauses, instead of smaller ones | The [disk's figures](bulk-isolation.md#the-disk) promised a quarter less delay per byte. Builds took 4.7, 4.8 and 4.9 s at a p99 of 14.2, 12.5 and 11.9, against 4.6, 4.9 and 4.8 s at 11.4, 11.4 and 10.4. |
-| A probe whenever the budget has fallen by 40% | A short build made three or four, and took 5.3 to 9.9 s where the old controller took 4.7 to 5.1. It now also needs statements above the guard. |
+| A probe whenever the budget has fallen by 40% | A short build made three or four, and took 4.8 and 5.8 s, or 5.3 to 9.9 s with the pauses above, where the old controller took 4.7 to 5.1. It now also needs statements above the guard. |
 | No reduction before the first probe | 5% more budget in the model, but a sensitive load held the guard in 16 of 40 seeds. |
-| A linear CPU budget | Not built. The square changes the loop's gain, not its equilibrium. The recorded budgets show that low probes caused the slow ingests. |
+| A linear CPU budget | Not built. The square changes the loop's gain, not its equilibrium. The recorded budgets suggest that low probes caused the slow ingests. |
 | Exempting undisturbed stores from the cluster's budget | Not built. A build must read and write on every store, so it ends with the slowest one. Only ignoring the unrelated latency makes it shorter. |
 
 Stalls of all statements that recur every second still hold the model's budget near 0.1 for tens of seconds, as before, because a probe either misses them or takes them for a new baseline.
