@@ -95,3 +95,44 @@ bytes and CPU time per row, or workers on another host.
 | Exempting undisturbed stores from the cluster's budget | Not built. A build must read and write on every store, so it ends with the slowest one. Only ignoring the unrelated latency makes it shorter. |
 
 Stalls of all statements that recur every second still hold the model's budget near 0.1 for tens of seconds, as before, because a probe either misses them or takes them for a new baseline.
+
+## Result
+
+The unchanged benchmark on one machine, in this order. Every index was verified and every statement served. A p99 is followed by its baseline, and by its value before the statement.
+
+| Version and load | Seconds (ingest) | Read p99 | Write p99 | Guard |
+|---|---|---|---|---|
+| 3983302 | 8.33 (2.23) | 8.2; 4.8 | 22.7; 11.8 | Missed |
+| b282896 | 7.05 (4.04) | 6.6; 4.6; 2.8 | 11.1; 8.5; 5.4 | Held |
+| b282896, 500 writes/s | 6.27 (3.25) | 4.6; 2.3; 2.0 | 10.1; 4.7; 4.9 | Missed |
+| b282896, churn | 5.57 (3.50) | 7.7; 7.4; 3.7 | 14.8; 15.9; 6.4 | Held |
+| b282896 | 4.69 (2.53) | 5.8; 4.4; 2.8 | 10.5; 8.3; 5.1 | Held |
+| 3983302 | 6.45 (3.01) | 6.5; 4.7 | 15.9; 11.1 | Held |
+| b282896 | 4.68 (2.41) | 6.9; 4.6; 3.1 | 11.2; 8.0; 5.6 | Held |
+| b282896, 21,000 writes/s | 9.84 (5.34) | 32.2; 14.1; 7.5 | 68.5; 29.4; 12.5 | Missed |
+| b282896 | 6.05 (3.08) | 6.3; 4.8; 3.2 | 10.5; 8.3; 6.5 | Held |
+| 3983302 | 5.90 (2.69) | 6.5; 4.9 | 17.0; 11.3 | Missed |
+| PostgreSQL 18.6, contended | 66.46 | 201; 0.8 | 201; 1.7 | |
+| b282896, contended | 9.59 | 8.4; 5.7 | 19.6; 10.0 | Missed |
+| 3983302, contended | 11.37 (6.42) | 8.4; 5.7 | 23.6; 13.7 | Missed |
+| b282896 | 5.91 (3.36) | 7.2; 4.7; 3.6 | 15.1; 8.9; 6.5 | Missed |
+| b282896, 500 writes/s | 5.46 (3.24) | 5.4; 2.3; 2.1 | 10.1; 5.1; 4.4 | Missed |
+| b282896, churn | 9.16 (6.81) | 8.0; 6.8; 3.8 | 17.0; 14.1; 6.7 | Held |
+| b282896, 21,000 writes/s | 14.25 (8.35) | 19.4; 13.7; 8.9 | 36.6; 26.9; 18.6 | Held |
+| b282896 | 4.69 (2.49) | 6.2; 4.6; 2.8 | 10.7; 7.8; 5.0 | Held |
+| b282896, 500 writes/s | 4.85 (2.57) | 5.3; 2.3; 2.2 | 11.1; 4.6; 5.0 | Missed |
+
+The capacity was about 30,700 writes/s, from one `workload run --rate 90000 --duration 5s` with the index public.
+
+The median time is 0.80 times that of 3983302, against 0.84 before, which is within the noise. The guard is now stricter, since one-round commits lowered the baseline from 10.9 to 8.3.
+The final controller was not compared with the previous one on the same code.
+
+**Wrong guess: a larger reserve holds the guard at 500 writes/s.** It did in the model, which scales all latencies alike. On the cluster a build lengthens mostly the tail, and
+25 slow writes break the guard. In each of the three runs, one of the first two quarters of a second had a p99 of 15 to 27, before the controller can react.
+
+Still untried:
+
+- Pacing the plan, which samples the table and creates the index's ranges at once.
+- Applying the larger reserve to the p99 itself, and saving less of its growth, when statements are few.
+- Encoded sort batches while paced (`KeepsRawBatches`), for about 20 instead of 84 bytes of memory traffic per row (projected).
+- Fewer timestamp requests. Waits for the meta leader were part of most of the slowest intervals of 40 ms.
