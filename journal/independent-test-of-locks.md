@@ -10,6 +10,7 @@ Each fix has a test that fails without it.
 | Rule | Find | Found by | State |
 |---|---|---|---|
 | [Shared locks](lock-table.md) | A lost update. The commit compared only the first `FOR SHARE` of a row. After a lost lock, a second one returned 5 instead of 0, the row went back to 0, and a write computed from the 5 committed. | Reading | Fixed |
+| | [Write skew](lock-table.md#safety-argument): a lost shared lock does not exclude a `FOR UPDATE` that leaves the row unchanged. Pausing the gateway reproduces it; 3983302 returns 1213. | One history | Open |
 | Lock table | A commit with a shortened primary key panicked, for example an insert of 5,000 keys of 300 bytes. An existing test failed too. | Reading | Fixed |
 | | An autocommit write waited for twice its lock timeout, because the planner discarded the first error. With `FOR SHARE` it retried for two minutes. | Timing 12 kinds of blocked statement | Fixed |
 | | `KILL QUERY` does not end the wait of an autocommit write with `FOR SHARE`. Its first attempt waits inside the commit, until the lock timeout. | Interrupting 4 kinds | Open |
@@ -41,6 +42,7 @@ duplicated requests and the loss of unsynced writes.
 | 24e728e8 | 28 column changes, 10 backups; zones; an old disk | 69 | 20,946 | 0 |
 | 0bf54ea8 | 21 column changes, 7 backups; two stores and two gateways fail together | 10 | 8,874 | 0 |
 | e14f152b | 32 column changes, 7 backups; no row locks; sharded keys; 2 s for leases and retention | 72 | 15,016 | 0 |
+| 96a8b071 | 42 column changes, 14 backups; a store and a meta node lose their disks | 73 | 23,099 | 1, the write skew |
 
 The fifth run logged only 2 forced commits. One more backup failed there, as documented. The checker needed two corrections: it took overlapping holders of a shared lock for a violation,
 and the new job state `succeeded` for an unfinished one. It still rejects all 19 planted violations.
@@ -54,7 +56,7 @@ The histories cannot show the lost update above, because their rows only grow an
 | [Commit approval](commit-approval.md) | The home of a hot row was stopped, stalled or given an error 30 times, at three steps of a commit. 99,008 increments, 41,237 of them forwarded, returned each value once. No client got an error. |
 | [Scans pass committed locks](indexed-writes.md#scans-pass-committed-locks); [open batches](open-batches.md), since removed | 22,968 forward, reverse, index and counting scans right after 2,871 staged inserts, patches and deletions matched a model, at a new and at the previous snapshot. Damage during an open batch was only read. |
 | Moved rows | No transfer of the histories matched a moved row twice or missed it. |
-| Waits | 16 contended workloads committed about 33,000 transactions without an error. A deadlock of 8 transactions had one victim within 10 ms. With `SKIP LOCKED`, 12 workers claimed each of 2,000 jobs once. |
+| Waits, on one gateway | 16 contended workloads committed about 33,000 transactions without an error. A deadlock of 8 transactions had one victim within 10 ms. With `SKIP LOCKED`, 12 workers claimed each of 2,000 jobs once. |
 
 ## The replay on MySQL
 
