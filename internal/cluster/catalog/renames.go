@@ -16,14 +16,15 @@ type Rename struct {
 
 // RenameTables renames distinct tables in one switch, so they may take each other's names. It fails
 // with ErrConflict as SwitchTable does, with ErrDatabaseNotFound or with ErrTableExists.
-func (catalog *Catalog) RenameTables(ctx context.Context, renames []Rename) error {
+func (catalog *Catalog) RenameTables(ctx context.Context, renames []Rename, pause *Pause) error {
 	pending, nextVersions, err := catalog.prepareNames(ctx, renames)
 	if err != nil {
 		return err
 	}
 	pausedVersions := make([]Table, len(renames))
 	for position, rename := range renames {
-		if pausedVersions[position], err = catalog.pauseTable(ctx, &pending, rename.Table); err != nil {
+		if pausedVersions[position], err = catalog.pauseTable(ctx, &pending, rename.Table, pause); err != nil {
+			catalog.cancelPauses(ctx, pausedVersions...)
 			return err
 		}
 	}
@@ -33,7 +34,7 @@ func (catalog *Catalog) RenameTables(ctx context.Context, renames []Rename) erro
 		err = catalog.addVersion(ctx, &pending, pausedVersions[position].Table, nextVersions[position], pending.activationTimestamp)
 	}
 	if err == nil {
-		_, err = catalog.commitSwitch(ctx, pausedVersions[0], nextVersions[0], pending)
+		_, err = catalog.commitSwitch(ctx, pausedVersions[0], nextVersions[0], pending, pause)
 	}
 	return err
 }

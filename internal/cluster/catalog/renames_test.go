@@ -18,7 +18,7 @@ func TestEverySnapshotHasAllOrNoRenames(t *testing.T) {
 			require.NoError(t, err)
 		}
 		firstTimestamp := fixture.getTimestamp()
-		require.NoError(t, fixture.RenameTables(fixture.ctx, renames))
+		require.NoError(t, fixture.RenameTables(fixture.ctx, renames, new(Pause)))
 		for timestamp := fixture.getTimestamp(); timestamp >= firstTimestamp; timestamp-- {
 			tables, err := fixture.ListTablesAt(fixture.ctx, timestamp)
 			require.NoError(t, err)

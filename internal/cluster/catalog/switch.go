@@ -12,7 +12,6 @@ import (
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -21,10 +20,8 @@ import (
 // A switch publishes a version that never overlaps with its predecessor, so the two may differ in any way.
 // journal/table-changes.md has the safety argument.
 const (
-	// pausePrefix has a key for each paused version on which no lease has been granted.
+	// pausePrefix has a key for each paused version on which no lease has been granted. Its value is the pause's timeout in milliseconds.
 	pausePrefix = "lease-pauses/"
-	// pauseDuration limits how long a switch delays a statement. Safety does not depend on it.
-	pauseDuration = 750 * time.Millisecond
 	// switchRetryDelay limits the share of the time in which a table with long transactions is paused.
 	switchRetryDelay = 3 * time.Second
 )
@@ -50,9 +47,10 @@ func (catalog *Catalog) republishTable(ctx context.Context, current Table, isPau
 }
 
 // pauseTable returns the paused successor of prepared once no older lease is valid. It adds the conditions under which that has never been leased.
-func (catalog *Catalog) pauseTable(ctx context.Context, pending *change, prepared Table) (Table, error) {
+func (catalog *Catalog) pauseTable(ctx context.Context, pending *change, prepared Table, pause *Pause) (Table, error) {
 	pauseKey := makeIDKey(pausePrefix, prepared.TableId)
-	paused, err := catalog.republishTable(ctx, prepared, true, change{conditions: slices.Clone(pending.conditions), operations: []metakv.Operation{metakv.Put(pauseKey, nil)}})
+	putPauseKey := metakv.Put(pauseKey, metakv.EncodeNumber(uint64(pause.getTimeout().Milliseconds())))
+	paused, err := catalog.republishTable(ctx, prepared, true, change{conditions: slices.Clone(pending.conditions), operations: []metakv.Operation{putPauseKey}})
 	if err != nil {
 		return Table{}, err
 	}
@@ -61,16 +59,19 @@ func (catalog *Catalog) pauseTable(ctx context.Context, pending *change, prepare
 		pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(pauseKey, paused.Revision))
 	}
 	if !faults.IsDisabled(faults.SwitchLeaseWait) {
+		startUptime := catalog.runtime.GetUptime()
 		err = catalog.WaitForOlderLeases(ctx, paused.TableId, paused.Version)
+		pending.leaseWaitDuration += catalog.runtime.GetUptime() - startUptime
 	}
 	return paused, cmp.Or(err, faults.Reach(ctx, "catalog.while_paused"))
 }
 
 // commitSwitch is commitVersion after pauseTable.
-func (catalog *Catalog) commitSwitch(ctx context.Context, paused Table, next *pb.Table, pending change) (Table, error) {
+func (catalog *Catalog) commitSwitch(ctx context.Context, paused Table, next *pb.Table, pending change, pause *Pause) (Table, error) {
 	next.Version, next.IsPaused = paused.Version+1, false
 	published, err := catalog.commitVersion(ctx, paused.Table, next, pending)
 	if isUnappliedConflict(err) {
+		pause.recordFailure(paused, pending.leaseWaitDuration)
 		_ = concurrency.Sleep(ctx, catalog.runtime, switchRetryDelay)
 	}
 	return published, err
@@ -78,10 +79,11 @@ func (catalog *Catalog) commitSwitch(ctx context.Context, paused Table, next *pb
 
 // SwitchTable replaces the result of PrepareSwitch with the target of a change.
 // It fails with ErrConflict if the table has another version, or if a transaction has outlasted the pause.
-func (catalog *Catalog) SwitchTable(ctx context.Context, prepared Table, tableSwitch Switch) (Table, error) {
+func (catalog *Catalog) SwitchTable(ctx context.Context, prepared Table, tableSwitch Switch, pause *Pause) (Table, error) {
 	pending := change{conditions: slices.Clone(tableSwitch.Conditions), operations: slices.Clone(tableSwitch.Operations)}
-	paused, err := catalog.pauseTable(ctx, &pending, prepared)
+	paused, err := catalog.pauseTable(ctx, &pending, prepared, pause)
 	if err != nil {
+		catalog.cancelPauses(ctx, paused)
 		return Table{}, err
 	}
 	next := tableSwitch.makeVersion(paused.Table)
@@ -91,7 +93,7 @@ func (catalog *Catalog) SwitchTable(ctx context.Context, prepared Table, tableSw
 	if err != nil {
 		return Table{}, err
 	}
-	return catalog.commitSwitch(ctx, paused, next, pending)
+	return catalog.commitSwitch(ctx, paused, next, pending, pause)
 }
 
 // Switch is the last step of a table's change.
@@ -134,20 +136,4 @@ func copyVersionState(definition, source *pb.Table) *pb.Table {
 func (table Table) HashDefinition() uint64 {
 	encoded, _ := copyVersionState(table.Table, &pb.Table{}).MarshalVT() // A Table always encodes.
 	return xxh3.Hash(encoded)
-}
-
-// waitForSwitch delays a lease on a paused version. It reports whether the version may have been replaced meanwhile.
-func (manager *LeaseManager) waitForSwitch(ctx context.Context, table Table) (isReplaced bool, err error) {
-	if !table.IsPaused {
-		return false, nil
-	}
-	timestamp, err := manager.catalog.cluster.GetTimestamp(ctx)
-	remaining := pauseDuration - keys.GetWallTime(timestamp).Sub(keys.GetWallTime(table.ActivationTimestamp))
-	if err != nil || remaining <= 0 {
-		return false, err
-	}
-	manager.catalog.waitForChange(ctx, makeIDKey(tablePrefix, table.TableId), table.Revision, remaining)
-	// The oracle's clock may stand still, so only a new version repeats the wait.
-	entry, err := manager.catalog.store.Get(ctx, makeIDKey(tablePrefix, table.TableId))
-	return entry.ModRevision != table.Revision, err
 }

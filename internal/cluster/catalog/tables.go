@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
@@ -160,6 +161,8 @@ type change struct {
 	operations []metakv.Operation
 	// precedesSwitch marks a version with the definition of its predecessor, which may be paused.
 	precedesSwitch bool
+	// leaseWaitDuration is how long a switch has waited for the leases below its paused versions.
+	leaseWaitDuration time.Duration
 	// activationTimestamp is shared by all versions of the transaction, so that a snapshot has all or none of them. 0 = not yet issued.
 	activationTimestamp uint64
 }

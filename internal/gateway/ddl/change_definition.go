@@ -45,6 +45,7 @@ func (change *Change) repeatAttempts(ctx *sql.Context, attempt func() error) err
 
 // changeDefinition runs an ALTER TABLE that changes more than indexes. All its clauses take effect in one switch.
 func (change *Change) changeDefinition(ctx *sql.Context, statement *sqlparse.Statement) error {
+	var pause catalog.Pause
 	return change.repeatAttempts(ctx, func() error {
 		ctx.ClearWarnings()
 		table, err := change.waitForJobs(ctx, statement.Tree.(*ast.AlterTable).Table, ast.AuthType_ALTER,
@@ -70,7 +71,7 @@ func (change *Change) changeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 			return change.runChangeJob(ctx, table, tableChange)
 		}
 		if table, err = change.prepareSwitch(ctx, table); err == nil {
-			_, err = change.Catalog.SwitchTable(ctx, table, catalog.Switch{Change: tableChange})
+			_, err = change.Catalog.SwitchTable(ctx, table, catalog.Switch{Change: tableChange}, &pause)
 		}
 		return err
 	})

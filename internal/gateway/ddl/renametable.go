@@ -49,6 +49,7 @@ func (change *Change) renameTables(ctx *sql.Context, statement *ast.DDL) error {
 	if err := change.RequireFeature(ctx, clusterversion.TableChanges); err != nil {
 		return err
 	}
+	var pause catalog.Pause
 	return change.repeatAttempts(ctx, func() (err error) {
 		var renames []catalog.Rename
 		for position := 0; position < len(statement.FromTables) && err == nil; position++ {
@@ -60,7 +61,7 @@ func (change *Change) renameTables(ctx *sql.Context, statement *ast.DDL) error {
 		if err != nil {
 			return err
 		}
-		return change.Catalog.RenameTables(ctx, renames)
+		return change.Catalog.RenameTables(ctx, renames, &pause)
 	})
 }
 

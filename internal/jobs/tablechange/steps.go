@@ -3,7 +3,6 @@ package tablechange
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 
 	"rangefill/internal/cluster/catalog"
@@ -139,8 +138,21 @@ func startSwitch(ctx context.Context, driver *owner.Driver) error {
 	return driver.WriteJob(ctx, next, nil)
 }
 
-// switchTable makes one attempt, which fails if a transaction outlasts the pause.
+// switchTable repeats the switch while transactions outlast its pause.
 func switchTable(ctx context.Context, driver *owner.Driver) error {
+	var pause catalog.Pause
+	for {
+		failureCount := pause.FailureCount
+		if err := attemptSwitch(ctx, driver, &pause); pause.FailureCount == failureCount {
+			return err
+		}
+		if err := driver.SetWaitReason(ctx, pause.DescribeFailure()); err != nil {
+			return err
+		}
+	}
+}
+
+func attemptSwitch(ctx context.Context, driver *owner.Driver, pause *catalog.Pause) error {
 	table, err := getChangingTable(ctx, driver)
 	if err != nil {
 		return err
@@ -155,6 +167,10 @@ func switchTable(ctx context.Context, driver *owner.Driver) error {
 		return schemachange.MakeOutdatedFailure(driver.Job)
 	}
 	conversion, err := newConversion(table.Table)
+	if err == nil && pause.FailureCount > 0 {
+		// The wait for older leases may have replaced the reason.
+		err = driver.SetWaitReason(ctx, pause.DescribeFailure())
+	}
 	if err != nil {
 		return err
 	}
@@ -167,12 +183,8 @@ func switchTable(ctx context.Context, driver *owner.Driver) error {
 	if table.IsRewriting() || conversion.MayRejectRows() {
 		tableSwitch.MinRowTimestamp = final.ReadableTimestamp
 	}
-	err = driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
+	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
 		tableSwitch.Conditions, tableSwitch.Operations = conditions, operations
-		return driver.Catalog.SwitchTable(ctx, table, tableSwitch)
+		return driver.Catalog.SwitchTable(ctx, table, tableSwitch, pause)
 	})
-	if errors.Is(err, catalog.ErrConflict) {
-		return errors.Join(err, driver.SetWaitReason(ctx, "the switch needs a moment without a long transaction on the table"))
-	}
-	return err
 }

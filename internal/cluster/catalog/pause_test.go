@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// startOverlappingWriters runs staggered transactions on shop.orders. stopWriters returns the longest wait for a lease.
+func (fixture *fixture) startOverlappingWriters(transactionDuration time.Duration) (stopWriters func() time.Duration) {
+	const writerCount = 4
+	ctx, cancel := context.WithCancel(fixture.ctx)
+	var writers sync.WaitGroup
+	var mutex sync.Mutex
+	var maxDelay time.Duration
+	for writerIndex := range time.Duration(writerCount) {
+		manager, _ := fixture.startGateway(false)
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				startTime := time.Now()
+				writer := fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true)
+				mutex.Lock()
+				maxDelay = max(maxDelay, time.Since(startTime))
+				mutex.Unlock()
+				time.Sleep(transactionDuration + writerIndex*time.Millisecond)
+				assert.NoError(fixture.t, writer.CheckTimestamp(fixture.getTimestamp()))
+				writer.Release()
+			}
+		})
+		time.Sleep(transactionDuration / writerCount)
+	}
+	return func() time.Duration {
+		cancel()
+		writers.Wait()
+		return maxDelay
+	}
+}
+
+func (fixture *fixture) prepareOrders() Table {
+	prepared, err := fixture.PrepareSwitch(fixture.ctx, fixture.readOrders())
+	require.NoError(fixture.t, err)
+	require.NoError(fixture.t, fixture.WaitForOlderLeases(fixture.ctx, prepared.TableId, prepared.Version))
+	return prepared
+}
+
+func (fixture *fixture) switchToSameDefinition(ctx context.Context, prepared Table, pause *Pause) error {
+	_, err := fixture.SwitchTable(ctx, prepared, Switch{Change: &pb.TableChange{Target: prepared.Table}}, pause)
+	return err
+}
+
+func TestPauseAdaptsToOverlappingWriters(t *testing.T) {
+	for _, testCase := range []struct {
+		transactionDuration, maxDelay time.Duration
+		expectedError                 error
+	}{
+		{1500 * time.Millisecond, 1600 * time.Millisecond, nil},
+		{3 * time.Second, 3100 * time.Millisecond, nil},
+		{9 * time.Second, 9100 * time.Millisecond, nil},
+		{time.Minute, minPauseTimeout + time.Millisecond, ErrConflict},
+	} {
+		t.Run(testCase.transactionDuration.String(), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, fixture *fixture) {
+				stopWriters := fixture.startOverlappingWriters(testCase.transactionDuration)
+				var pause Pause
+				firstError := fixture.switchToSameDefinition(fixture.ctx, fixture.prepareOrders(), &pause)
+				secondError := fixture.switchToSameDefinition(fixture.ctx, fixture.prepareOrders(), &pause)
+				require.LessOrEqual(t, stopWriters(), testCase.maxDelay)
+				require.ErrorIs(t, firstError, ErrConflict)
+				require.ErrorIs(t, secondError, testCase.expectedError)
+			})
+		})
+	}
+}
+
+func TestCancelledSwitchEndsItsPause(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		manager, _ := fixture.startGateway(false)
+		prepared := fixture.prepareOrders()
+		defer fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true).Release()
+		ctx, cancel := context.WithTimeout(fixture.ctx, time.Second)
+		defer cancel()
+		startTime, result := time.Now(), make(chan error, 1)
+		go func() {
+			result <- fixture.switchToSameDefinition(ctx, prepared, &Pause{leaseWaitDuration: maxPauseTimeout})
+		}()
+		time.Sleep(100 * time.Millisecond)
+		fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true).Release()
+		require.WithinRange(t, time.Now(), startTime.Add(time.Second), startTime.Add(time.Second+minPauseTimeout))
+		require.ErrorIs(t, <-result, context.DeadlineExceeded)
+	})
+}
