@@ -125,7 +125,9 @@ type LeaseManager struct {
 	// leases holds the leases that are not superseded.
 	leases map[tableName]*Lease
 	// loadingNames holds the names for which a grant or an urgent renewal is in progress.
-	loadingNames  map[tableName]bool
+	loadingNames map[tableName]bool
+	// pausedNames holds those of loadingNames whose version is paused.
+	pausedNames   map[tableName]bool
 	deletionCount int
 	isStopped     bool
 }
@@ -137,7 +139,7 @@ func NewLeaseManager(catalog *Catalog, ttl time.Duration) *LeaseManager {
 	}
 	manager := &LeaseManager{
 		catalog: catalog, ttl: ttl, condition: concurrency.NewCondition(catalog.runtime),
-		leases: map[tableName]*Lease{}, loadingNames: map[tableName]bool{},
+		leases: map[tableName]*Lease{}, loadingNames: map[tableName]bool{}, pausedNames: map[tableName]bool{},
 	}
 	manager.mirror = metakv.NewMirror(catalog.runtime, catalog.store, catalogPrefix, manager.handleChanges)
 	return manager
@@ -201,27 +203,33 @@ func (manager *LeaseManager) GetTable(ctx context.Context, database, table strin
 	return manager.catalog.GetTable(ctx, database, table)
 }
 
-// acquireLease adds a reference to a lease that covers startTimestamp. It waits while a bulk load has the table
+// acquireLease adds a reference to a lease that covers access.ReadTimestamp. It waits while a bulk load has the table
 // offline, and fails with ErrTableNotFound.
-func (manager *LeaseManager) acquireLease(ctx context.Context, name tableName, startTimestamp uint64) (*Lease, error) {
+func (manager *LeaseManager) acquireLease(ctx context.Context, access Access) (*Lease, error) {
+	name := makeTableName(access.Database, access.Table)
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
 	for {
 		lease := manager.leases[name]
-		if lease != nil && !lease.isRenewalSkipped && startTimestamp < lease.expiryTimestamp.Load() {
+		if lease != nil && !lease.isRenewalSkipped && access.ReadTimestamp < lease.expiryTimestamp.Load() {
 			lease.referenceCount++
 			lease.idleRenewalCount = 0
 			return lease, nil
 		}
 		var err error
-		if manager.loadingNames[name] {
-			err = manager.condition.WaitUntil(ctx, func() bool { return !manager.loadingNames[name] })
-		} else {
+		isRejected := func() bool { return access.MayHoldRowLocks && manager.pausedNames[name] }
+		switch {
+		case isRejected():
+			err = &pausedError{name}
+		case manager.loadingNames[name]:
+			err = manager.condition.WaitUntil(ctx, func() bool { return !manager.loadingNames[name] || isRejected() })
+		default:
 			manager.loadingNames[name] = true
 			manager.condition.Unlock()
-			err = manager.loadLease(ctx, name, lease)
+			err = manager.loadLease(ctx, name, lease, access.MayHoldRowLocks)
 			manager.condition.Lock()
 			delete(manager.loadingNames, name)
+			delete(manager.pausedNames, name)
 			manager.condition.Broadcast()
 		}
 		if err != nil {
@@ -232,7 +240,7 @@ func (manager *LeaseManager) acquireLease(ctx context.Context, name tableName, s
 
 // loadLease renews expired, or if it is nil requests a lease on the table's current version. It may
 // return nil without a lease, and is then called again.
-func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expired *Lease) error {
+func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expired *Lease, mayHoldRowLocks bool) error {
 	if expired != nil {
 		return manager.extendLease(ctx, expired)
 	}
@@ -244,7 +252,10 @@ func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expi
 		_, err = manager.catalog.WaitUntilOnline(ctx, table.TableId)
 		return err
 	}
-	if isReplaced, err := manager.waitForSwitch(ctx, table); isReplaced || err != nil {
+	if table.IsPaused && mayHoldRowLocks {
+		return &pausedError{name}
+	}
+	if isReplaced, err := manager.waitForSwitch(ctx, name, table); isReplaced || err != nil {
 		return err
 	}
 	lease, err := manager.newLease(ctx, table)

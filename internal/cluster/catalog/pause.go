@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -56,11 +57,34 @@ func (catalog *Catalog) cancelPauses(ctx context.Context, pausedVersions ...Tabl
 	}
 }
 
+// pausedError rejects an Access with MayHoldRowLocks.
+type pausedError struct{ name tableName }
+
+func (err *pausedError) Error() string {
+	return fmt.Sprintf("%v: %s.%s is paused for a switch", ErrSchemaChanged, err.name.database, err.name.table)
+}
+
+func (*pausedError) Unwrap() error { return ErrSchemaChanged }
+
+// WaitForPause returns once the pause that failed a statement with cause has ended, or at once for any other cause.
+func (manager *LeaseManager) WaitForPause(ctx context.Context, cause error) {
+	if paused, isPaused := errors.AsType[*pausedError](cause); isPaused {
+		// The statement's next attempt reports an error that persists.
+		if lease, err := manager.acquireLease(ctx, Access{Database: paused.name.database, Table: paused.name.table}); err == nil {
+			lease.Release()
+		}
+	}
+}
+
 // waitForSwitch delays a lease on a paused version. It reports whether the version may have been replaced meanwhile.
-func (manager *LeaseManager) waitForSwitch(ctx context.Context, table Table) (isReplaced bool, err error) {
+func (manager *LeaseManager) waitForSwitch(ctx context.Context, name tableName, table Table) (isReplaced bool, err error) {
 	if !table.IsPaused {
 		return false, nil
 	}
+	manager.condition.Lock()
+	manager.pausedNames[name] = true
+	manager.condition.Broadcast()
+	manager.condition.Unlock()
 	catalog, tableKey := manager.catalog, makeIDKey(tablePrefix, table.TableId)
 	timestamp, err := catalog.cluster.GetTimestamp(ctx)
 	if err != nil {

@@ -95,3 +95,32 @@ func TestCancelledSwitchEndsItsPause(t *testing.T) {
 		require.ErrorIs(t, <-result, context.DeadlineExceeded)
 	})
 }
+
+func TestRetryWaitsForPauseWithoutRowLocks(t *testing.T) {
+	for name, hasWaitingReader := range map[string]bool{"first request": false, "behind a reader": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, fixture *fixture) {
+				manager, _ := fixture.startGateway(false)
+				prepared, result := fixture.prepareOrders(), make(chan error, 1)
+				olderWriter := fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true)
+				go func() { result <- fixture.switchToSameDefinition(fixture.ctx, prepared, new(Pause)) }()
+				time.Sleep(100 * time.Millisecond)
+				if hasWaitingReader {
+					go func() { fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), false).Release() }()
+					time.Sleep(100 * time.Millisecond)
+				}
+				var retry Reference
+				access := Access{Database: "shop", Table: "orders", ReadTimestamp: fixture.getTimestamp(), IsPinning: true, IsRetryable: true, MayHoldRowLocks: true}
+				err := manager.UpdateReference(fixture.ctx, &retry, access)
+				// The older writer needs a row that the retry unlocks only now.
+				time.AfterFunc(100*time.Millisecond, olderWriter.Release)
+				require.ErrorIs(t, err, ErrSchemaChanged)
+				manager.WaitForPause(fixture.ctx, err)
+				access.ReadTimestamp = fixture.getTimestamp()
+				require.NoError(t, manager.UpdateReference(fixture.ctx, &retry, access))
+				retry.Release()
+				require.NoError(t, <-result)
+			})
+		})
+	}
+}

@@ -18,6 +18,9 @@ type Access struct {
 	IsPinning bool
 	// IsRetryable means that the transaction is this one statement, which runs again after ErrSchemaChanged.
 	IsRetryable bool
+	// MayHoldRowLocks marks the retry of such a statement, which locks rows before its leases. Older writers may
+	// wait for those, so it fails with ErrSchemaChanged during a pause, and calls WaitForPause after its rollback.
+	MayHoldRowLocks bool
 	// ConnectionID names the transaction to an operator.
 	ConnectionID uint32
 }
@@ -50,7 +53,7 @@ func (manager *LeaseManager) UpdateReference(ctx context.Context, reference *Ref
 		}
 	}
 	for {
-		lease, err := manager.acquireLease(ctx, makeTableName(access.Database, access.Table), access.ReadTimestamp)
+		lease, err := manager.acquireLease(ctx, access)
 		if err != nil {
 			return err
 		}

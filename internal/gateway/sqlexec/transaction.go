@@ -335,6 +335,7 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		if err := session.waitForUnlock(ctx, err, startTime.Add(retryTimeout)); err != nil {
 			return result, err
 		}
+		session.executor.cluster.Leases.WaitForPause(ctx, err)
 		retryCount.Inc()
 	}
 }
