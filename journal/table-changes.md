@@ -27,7 +27,7 @@ because replicas compact at different times. The digests of `SERIALIZABLE` reads
 | **A pause that ends by itself** | Chosen, for every change. It delays statements briefly where states would not, but no two definitions are ever in use together. |
 
 1. The table is published again unchanged, and the older leases are awaited. Gateways [retain](index-changes-and-transactions.md) those for open writers, so nothing fails and nothing is delayed.
-2. It is published as *paused*, together with a *pause key*. Gateways delay a lease on that version for up to 750 ms. Granting one deletes the key in the same etcd transaction.
+2. It is published as *paused*, together with a *pause key*. Gateways delay a lease on that version until the [timeout](#starvation-of-the-switch) in that key. Granting one deletes the key in the same etcd transaction.
 3. Once the older leases have ended, the target is published on the condition that the paused version is current and the key is untouched.
 
 **No transaction commits under the old definition after the switch has taken its timestamps.** Versions before the paused one are covered by the wait. A lease on the paused version that was granted before the
@@ -42,6 +42,34 @@ publication has falsified its condition, and a later grant fails its own. Neithe
 | A transaction that has only read | It keeps the old definition at its snapshot, and the garbage collector keeps the retired keyspaces while a reader hold precedes the switch. The first version deleted them at once, which failed a dump. The transaction moves to the new one when it writes. After a rewrite its recorded rows have other keys, so every row of the table then counts as read, which preserves the conflict of a lost update. |
 | A snapshot from before the validation first touches the table after the switch | Error 1213, since its rows may be missing or invalid. The job waits up to 5 s for such snapshots. |
 | An operator accepts a loss | Running changes are cancelled. An old copy of meta does not adopt the keyspaces of a table that was switched since, because it would decode them with other columns. If it shows that rewrite as unfinished, the recovery repeats the switch. The first version rolled it back, which would have dropped the only copy of the rows. |
+
+## Starvation of the switch
+
+The first version always paused for 750 ms. It starved for two reasons, and neither fix changes a condition of the publication.
+
+**Long writers.** If write transactions of over 750 ms overlap, every attempt fails. The timeout is now twice the last attempt's wait for leases, from 750 ms to 10 s.
+After a wait of over 10 s it is 750 ms again, since a longer pause would stop the table and fail too. A cancelled switch deletes its pause key, which ends the pause within 750 ms.
+
+**A cycle of waits.** On a saturated cluster that fix alone made things worse: pauses of 0.75, 1.9, 4.9 and 10 s gave waits of 0.9, 2.4, 5.1 and 10.3 s.
+The retry of an autocommit statement locks its rows, or takes over a commit group, before it requests its lease. A goroutine dump showed older writers in `finishWrites`, where they wait for their group's next member.
+Such a retry now fails with `ErrSchemaChanged`, as it would after the switch anyway, and waits for the end of the pause after its rollback.
+
+Measured on real processes, on a 32-thread Xeon whose load from other work varied between about 60 and 110. Each figure is one run.
+
+| Traffic | Change | Fixed pause | Adaptive pause | Both fixes |
+|---|---|---|---|---|
+| 8 clients with transactions of 1 to 3 s | `ADD COLUMN` | unfinished after 50 s | 11.6 s | not timed |
+| The same | `MODIFY` | unfinished after 50 s | 22.6 s | not timed |
+| 5,000 writes/s on 6 threads | `ADD COLUMN` | 44.6 s | 8.7 s; unfinished after 47 s | 5.7 and 1.3 s; 0.3 to 0.9 s in three runs that were not saturated |
+
+Under the long writers each change took two attempts, no statement failed, and the longest single-row update took 2.7 s. `TestTableChangesFinishUnderLongWriters` in `test/chaos` repeats that with 36 clients.
+The last row is `rangefill bench --scenario live --rows 300000 --ranges 20 --stores 3 --workers 1 --baseline-duration 3s --alter 'ADD COLUMN flag INT NOT NULL DEFAULT 7'`; with both fixes the first attempt succeeded each time.
+
+| Still open | Design, not built |
+|---|---|
+| Writers of over 10 s that always overlap | An unlimited pause, as in MySQL, would stop the table for as long. Changes that both versions can share, such as a nullable column, need no pause. |
+| An explicit transaction that is delayed while it holds a row of another table, or a lease on a later table of one `RENAME`, can still close a cycle | Admit it under the older lease while that is retained. That changes which transactions pin a lease, so it needs its own argument. |
+| The pause delays readers too | A lease that cannot be pinned could leave the pause key in place. |
 
 ## The job
 
@@ -98,7 +126,7 @@ The table has one index, which is rebuilt too. No statement failed in the runs t
 | `PARTITION BY` | 10M | 5,000 | unfinished after 41 | |
 | `MODIFY` in MySQL 8.4, from `test/peers -alter` | 3M | 0 | 49.4 | blocks writes |
 
-5,000 writes/s saturated these threads: the p99 without any change was 207 ms. The unfinished `ADD COLUMN`, and another that took 38 s, probably repeated the switch because writers outlasted its pause. Attempts are not logged, so that is unconfirmed.
+5,000 writes/s saturated these threads: the p99 without any change was 207 ms. The unfinished `ADD COLUMN`, and another that took 38 s, precede the fixes for [starvation](#starvation-of-the-switch), as do all these runs.
 
 At 3M rows the rewrite ran at 9.7 times MySQL's rate, but MySQL ran minutes earlier, when the host was busier. 100M rows are not measured; the projection from 20M is 140 s on these threads.
 This measures both: `make bench-peers PEER_FLAGS="-alter 'MODIFY status INT UNSIGNED NOT NULL'"`.

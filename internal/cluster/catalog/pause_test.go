@@ -19,7 +19,7 @@ func (fixture *fixture) startOverlappingWriters(transactionDuration time.Duratio
 	var writers sync.WaitGroup
 	var mutex sync.Mutex
 	var maxDelay time.Duration
-	for writerIndex := range time.Duration(writerCount) {
+	for writerIndex := range writerCount {
 		manager, _ := fixture.startGateway(false)
 		writers.Go(func() {
 			for ctx.Err() == nil {
@@ -28,7 +28,7 @@ func (fixture *fixture) startOverlappingWriters(transactionDuration time.Duratio
 				mutex.Lock()
 				maxDelay = max(maxDelay, time.Since(startTime))
 				mutex.Unlock()
-				time.Sleep(transactionDuration + writerIndex*time.Millisecond)
+				time.Sleep(transactionDuration + time.Duration(writerIndex)*time.Millisecond)
 				assert.NoError(fixture.t, writer.CheckTimestamp(fixture.getTimestamp()))
 				writer.Release()
 			}
