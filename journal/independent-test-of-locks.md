@@ -43,6 +43,8 @@ duplicated requests and the loss of unsynced writes.
 | 0bf54ea8 | 21 column changes, 7 backups; two stores and two gateways fail together | 10 | 8,874 | 0 |
 | e14f152b | 32 column changes, 7 backups; no row locks; sharded keys; 2 s for leases and retention | 72 | 15,016 | 0 |
 | 96a8b071 | 42 column changes, 14 backups; a store and a meta node lose their disks | 73 | 23,099 | 1, the write skew |
+| d05abc07 | 40 column changes, 12 backups | 56 | 22,106 | 0 |
+| cd5fe5c3 | 32 column changes, 7 backups | 35 | 12,468 | 0 |
 
 The fifth run logged only 2 forced commits. One more backup failed there, as documented. The checker needed two corrections: it took overlapping holders of a shared lock for a violation,
 and the new job state `succeeded` for an unfinished one. It still rejects all 19 planted violations.
@@ -56,7 +58,7 @@ The histories cannot show the lost update above, because their rows only grow an
 | [Commit approval](commit-approval.md) | The home of a hot row was stopped, stalled or given an error 30 times, at three steps of a commit. 99,008 increments, 41,237 of them forwarded, returned each value once. No client got an error. |
 | [Scans pass committed locks](indexed-writes.md#scans-pass-committed-locks); [open batches](open-batches.md), since removed | 22,968 forward, reverse, index and counting scans right after 2,871 staged inserts, patches and deletions matched a model, at a new and at the previous snapshot. Damage during an open batch was only read. |
 | Moved rows | No transfer of the histories matched a moved row twice or missed it. |
-| Waits, on one gateway | 16 contended workloads committed about 33,000 transactions without an error. A deadlock of 8 transactions had one victim within 10 ms. With `SKIP LOCKED`, 12 workers claimed each of 2,000 jobs once. |
+| Waits | 16 contended workloads committed about 33,000 transactions on one gateway and 22,000 on three, without an error. On one, a deadlock of 8 transactions had one victim within 10 ms. With `SKIP LOCKED`, 12 workers claimed each of 2,000 jobs once. |
 
 ## The replay on MySQL
 
