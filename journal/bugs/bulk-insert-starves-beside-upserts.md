@@ -15,4 +15,4 @@ beside upserts of its newest keys (`growing_copy_starves_beside_upserts`, fixed 
 
 **Cost.** Upserts of those rows wait for the retry.
 
-**Test.** `TestReservations/large_insert`.
+**Test.** `TestRowLocks`. [The lock table](../lock-table.md) has replaced this fix and its test.

@@ -35,4 +35,4 @@ A time above 10 s means that the statement ended only after the load.
 **Cost.** Overlapping large statements commit up to a third less often. Small writers wait their turn: beside the first workload they made 287 statements instead of 938,
 and in the second 12 of 86 transactions got 1213 instead of none. A leader keeps the reserved keys in memory. A paused gateway holds its rows for 3 s. The fix caused [four regressions](reservations-block-writers.md).
 
-**Test.** `TestReservations`.
+**Test.** `TestRowLocks`. [The lock table](../lock-table.md) has replaced this fix and its test.

@@ -10,6 +10,6 @@ The first whole-range attempt therefore usually lost, and `escalateRetry` then e
 
 **Fix.** The reservation ends after the second whole-range loss. The slowest `UPDATE` of each of three runs took 5.5, 3.4 and 3.1 s.
 
-**Test.** `TestReservations/second_whole_range_attempt`.
+**Test.** `TestRowLocks`. [The lock table](../lock-table.md) has replaced this fix and its test.
 
 **Cost.** A statement that always loses to inserts blocks its ranges for one more attempt per backoff round. An unrelated write waited at most 2.9 s in one run.

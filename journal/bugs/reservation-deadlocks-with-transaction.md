@@ -32,5 +32,5 @@ The table has the commits in 10 s, with the errors 1213 in parentheses. It is on
 **Cost.** While transactions keep passing, the retry and the other writers of its rows wait up to 250 ms, as in the third mix.
 A transaction that holds one of its rows for longer can get 1213, as it can from a first attempt. The protocol has three more fields.
 
-**Test.** `TestReservations/lock_holder_passes_waiting_reservation` and `active_reservation_requests_no_row_lock`.
+**Test.** `reservation_deadlocks_with_transaction`. [The lock table](../lock-table.md) has replaced this fix and its test.
 The script `reservation_deadlocks_with_transaction` had no stall, with 2,707 commits.

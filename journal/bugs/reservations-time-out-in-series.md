@@ -8,4 +8,4 @@
 
 **Cost.** In that mix, 320 of 1,846 transactions got 1213. In `reservation_deadlocks_with_transaction`, 19 of 2,307 did.
 
-**Test.** `TestQueuedReservationsShareTheirWaitForRowLocks`.
+**Test.** None: [the lock table](../lock-table.md) has no such timeout.
