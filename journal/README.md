@@ -137,6 +137,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [promise-audit](promise-audit.md): every promise, how it was checked, and the result.
 - [simplification](simplification.md): what a review of the design removed and left, and a check of first use.
 - [strict-checks](strict-checks.md): loosened checks that were restored, and those that were wrong.
+- [audit-of-edited-tests](audit-of-edited-tests.md): the same for the tests that changed with the lock table, and a run of the long forms.
 
 ## Bugs
 
