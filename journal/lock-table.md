@@ -32,8 +32,10 @@ the primary key back before it reports a failure.
 and prewrites a lock record that conflicts with every version from s on. The row therefore has the value that was read from s until the commit. A writer that has read the row before that commit
 conflicts with the record. All other keys keep the timestamps of their reads. No write was sent under the earlier start timestamp, so s still names one commit. The mode `COMMITTING` only keeps holders from failing each other.
 
-**Open: that protects the row's value, but not the exclusion.** If the shared lock is lost, another transaction can lock the row exclusively, change only other rows, and commit between r and s.
+**That protects the row's value, but not the exclusion.** If the shared lock is lost, another transaction can lock the row exclusively, change only other rows, and commit between r and s.
 Its lock record looks like that of a shared holder, so both commit. In 3983302 the first one got 1213. A fix must tell the two records apart, by a new kind of record or by a second lock record on a key derived from the row's.
+Until then SQL's `FOR SHARE` has the rule of 3983302 again: its record conflicts with every record after its read, so the second of two holders gets 1213.
+`ShareRows` remains for foreign keys, which need only the value.
 
 **Foreign keys need nothing more** (`shared_row_record`). A child's insert shares its parent, and the parent's deletion scans the children at or after its own read. A child that commits before that read is in the scan,
 and any later one has left a record that fails the deletion. The cost is that the children of one parent commit one at a time.

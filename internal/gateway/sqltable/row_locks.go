@@ -91,16 +91,14 @@ func (statement *Statement) lockMatchedRows(ctx context.Context) error {
 	return statement.lockRows(ctx, exclusiveKeys, txn.LockOptions{})
 }
 
-// bufferLocks makes the commit conflict with the writers of rows.
+// bufferLocks makes the commit conflict with every later write or lock record of rows. Shared locks are no exception,
+// since a record does not tell whether its lock was exclusive (journal/lock-table.md).
 func (statement *Statement) bufferLocks(ctx *sql.Context, rows lockedRows) error {
 	started := statement.transaction.started
 	for rowKeys := range slices.Chunk(rows.rowKeys, maxBatchSize) {
 		var err error
 		previousBytes := started.GetMemoryBytes()
-		if rows.options.IsShared {
-			err = started.ShareRows(ctx, rowKeys, nil)
-		}
-		for index := 0; index < len(rowKeys) && !rows.options.IsShared && err == nil; index++ {
+		for index := 0; index < len(rowKeys) && err == nil; index++ {
 			err = selectValue(statement.IsWrite, started.Lock, started.LockReadRow)(rowKeys[index])
 		}
 		if err == nil {

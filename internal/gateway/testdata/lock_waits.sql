@@ -106,15 +106,14 @@ SELECT id FROM other ORDER BY id FOR UPDATE SKIP LOCKED => 2
 COMMIT
 b> COMMIT
 
--- Shared locks exclude only writers, and their holders all commit.
+-- Shared locks exclude only writers.
 BEGIN
 SELECT v FROM t WHERE id = 1 FOR SHARE => 11
 INSERT INTO other VALUES (3, 0)
 b> BEGIN
 b> SELECT v FROM t WHERE id = 1 LOCK IN SHARE MODE => 11
-b> INSERT INTO other VALUES (4, 0)
-b> COMMIT
-b> INSERT INTO other SELECT 5, v FROM t WHERE id = 1 FOR SHARE
+b> ROLLBACK
+b> INSERT INTO other VALUES (4, 0), (5, 11)
 b> UPDATE t SET v = v * 2 WHERE id = 1 &
 UPDATE t SET v = v + 1 WHERE id = 1
 COMMIT

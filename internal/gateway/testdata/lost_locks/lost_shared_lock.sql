@@ -1,8 +1,7 @@
 CREATE TABLE t (id INT PRIMARY KEY, v INT)
 INSERT INTO t VALUES (0, 0), (1, 1), (2, 1)
 
--- This script is an expected failure: it asserts that the bug is present. The lock of row 0 should keep
--- the sum positive, so the last COMMIT should return error 1213.
+-- The lock of row 0 keeps the sum positive.
 BEGIN
 SELECT id FROM t WHERE id = 0 FOR SHARE => 0
 SELECT SUM(v) FROM t => 2
@@ -12,5 +11,5 @@ b> SELECT SUM(v) FROM t => 2
 b> UPDATE t SET v = 0 WHERE id = 2
 b> COMMIT
 UPDATE t SET v = 0 WHERE id = 1
-COMMIT
-SELECT SUM(v) FROM t => 0
+COMMIT => error 1213
+SELECT SUM(v) FROM t => 1
