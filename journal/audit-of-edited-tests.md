@@ -39,4 +39,4 @@ Both ran once with `-full` and seed 1, on 22 shared cores at a load average of 4
 
 **`lagging_replica_cannot_repair_peer` fails in its control, also on c8e8d15f.** It damages two stores at offsets that are fractions of a file's size. An import writes two files
 of 750 KB for its table, so the two stores' damage is 2.4 KB apart, within one block of 7.6 KB, and some rows have no intact copy. With the spacing that those fractions give
-in one file of 1.5 MB, 42,000 bytes, the script and its control passed. The script still has the fractions.
+in one file of 1.5 MB, 42,000 bytes, the script and its control passed. The script now has that spacing.

@@ -15,12 +15,12 @@ ROW_COUNT = 100_000
 TABLES = ["collected", "divided"]
 
 
-def damage_files(cluster, store_name, start_fraction):
-    """Damages the second half of each file, at more offsets than two copies can be combined from."""
+def damage_files(cluster, store_name, start_offset):
+    """Damages each file at more offsets than two copies can be combined from."""
     for path in cluster.list_segment_files(store_name):
         with path.open("r+b") as segment_file:
             for index in range(14):
-                segment_file.seek(int(path.stat().st_size * (start_fraction + index * 0.028)))
+                segment_file.seek(int(path.stat().st_size * 0.93) - start_offset - index * 42_000)
                 segment_file.write(bytes(8000))  # More than a block, so that keys are damaged too.
 
 
@@ -44,8 +44,8 @@ def reproduce_bug(cluster, is_control):
     queries = {table: f"SELECT COUNT(*), SUM(CRC32(CONCAT(id, token))) FROM d.{table}" for table in TABLES}
     expected = {table: str(root.run_sql(query)) for table, query in queries.items()}
     cluster.stop_nodes()
-    damage_files(cluster, "store-1", 0.55)
-    damage_files(cluster, "store-2", 0.564)
+    damage_files(cluster, "store-1", 21_000)
+    damage_files(cluster, "store-2", 0)
     shutil.rmtree(cluster.get_data_directory("store-3") / "store")
     cluster.try_start_nodes()
     is_consistent = wait_until(lambda: cluster.try_command("range", "check", timeout_seconds=10).returncode == 0, 90)
