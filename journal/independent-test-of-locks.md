@@ -10,7 +10,7 @@ Each fix has a test that fails without it.
 | Rule | Find | Found by | State |
 |---|---|---|---|
 | [Shared locks](lock-table.md) | A lost update. The commit compared only the first `FOR SHARE` of a row. After a lost lock, a second one returned 5 instead of 0, the row went back to 0, and a write computed from the 5 committed. | Reading | Fixed |
-| | [Write skew](lock-table.md#safety-argument): a lost shared lock does not exclude a `FOR UPDATE` that leaves the row unchanged. Pausing the gateway reproduces it; 3983302 returns 1213. | One history | Open |
+| | [Write skew](lock-table.md#safety-argument): a lost shared lock does not exclude a `FOR UPDATE` that leaves the row unchanged. Pausing the gateway reproduces it; 3983302 returns 1213. | One history | Fixed by the rule of 3983302 |
 | Lock table | A commit with a shortened primary key panicked, for example an insert of 5,000 keys of 300 bytes. An existing test failed too. | Reading | Fixed |
 | | An autocommit write waited for twice its lock timeout, because the planner discarded the first error. With `FOR SHARE` it retried for two minutes. | Timing 12 kinds of blocked statement | Fixed |
 | | `KILL QUERY` does not end the wait of an autocommit write with `FOR SHARE`. Its first attempt waits inside the commit, until the lock timeout. | Interrupting 4 kinds | Open |
@@ -43,6 +43,7 @@ duplicated requests and the loss of unsynced writes.
 | 0bf54ea8 | 21 column changes, 7 backups; two stores and two gateways fail together | 10 | 8,874 | 0 |
 | e14f152b | 32 column changes, 7 backups; no row locks; sharded keys; 2 s for leases and retention | 72 | 15,016 | 0 |
 | 96a8b071 | 42 column changes, 14 backups; a store and a meta node lose their disks | 73 | 23,099 | 1, the write skew |
+| 247d449e | The fix of that skew | 38 | 23,633 | 0 |
 | d05abc07 | 40 column changes, 12 backups | 56 | 22,106 | 0 |
 | cd5fe5c3 | 32 column changes, 7 backups | 35 | 12,468 | 0 |
 
