@@ -2,9 +2,29 @@
 
 Six limits had been computed for 100 billion rows, and none measured. The directory, the scheduler and the route cache were confirmed and
 changed, with a seventh that nobody had predicted: the creation of a keyspace. The watches, the placement and the shuffle cost something, and stay.
+None of it made a build over a million ranges faster.
 
 Unless stated, figures are measured on a 32-core Xeon virtual machine whose load average was 30 to 150 from other work. "Reserved" means 10 cores
 that ran nothing else, but shared memory and caches: one load took 69 s on them, and 185 s at a busier time. "Before" is c8e8d15f.
+
+## A build over a million ranges
+
+`rangefill bench --scenario live --rows 600000000 --ranges N --stores 60 --workers 12`, on a 32-core AMD EPYC virtual machine that ran nothing else. One run each.
+
+| Commit, ranges | Load (s) | Build; its plan (s) | Stores' CPU seconds | Write p99 during; after (ms) | Served | Largest process |
+|---|---|---|---|---|---|---|
+| 3983302, 1,000,000 | 287 | 74; 7.8 | 1,385 | 8,289; 2,207 | 100% | 4.0 GiB |
+| d05abc0, 1,000,000 | 440 | 96; 3.6 | 1,905 | 15,362; 9,066 | 94.5% | 1.3 GiB |
+| d05abc0, 1,000 | 33 | 67; 1.0 | 996 | 73; 15 | 100% | 0.4 GiB |
+
+The first two verified; the third was stopped during its verification. All miss the guard. The ratio of 1.44 meets the aim of 1.5 only because the build over 1,000 ranges is slow:
+an earlier pair of runs of 3983302, on another host, took 102 and 42 s.
+
+**d05abc0 may have regressed.** Its virtual CPUs waited 379 s for the host in that run, against 10 s for 3983302, so one pair cannot tell. It also has other changes, to commits, elections and pacing.
+
+Wrong guess: that the garbage collections of meta and the gateways caused the latency. The host is at its capacity: with the index public, the traffic alone takes 2.6 to 2.9 ms of the stores' CPU per
+statement, or about 19 cores, against 1.8 ms with 1,000 ranges. A store with 50,000 replicas, profiled during a build over 150,000 ranges, spent 15% of its CPU on one garbage collection and 3% on a check
+of its logs at every tick, which now runs less often. Each scanned range still costs a read index round.
 
 ## The meta leader
 
