@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -82,6 +84,7 @@ and created_at rises with jitter. The table must be absent or empty.`,
 func newWorkloadRunCommand() *cobra.Command {
 	var options workload.TrafficOptions
 	var rate, readShare float64
+	var samplePath string
 	command := makeClientCommand(&cobra.Command{
 		Use:   "run --rate N --duration D",
 		Short: "Send open-loop reads and writes to shop.orders",
@@ -99,7 +102,16 @@ loaded rows and the acknowledged writes. Failed operations are counted; a wrong 
 			return nil
 		},
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
-		return runWorkload(command, client, options)
+		if samplePath == "" {
+			return runWorkload(command, client, options)
+		}
+		file, err := os.Create(samplePath)
+		if err != nil {
+			return err
+		}
+		output := bufio.NewWriter(file)
+		options.OnSample = func(sample workload.Sample) { workload.WriteSample(output, sample) }
+		return errors.Join(runWorkload(command, client, options), output.Flush(), file.Close())
 	})
 	flags := command.Flags()
 	flags.Float64Var(&rate, "rate", 0, "operations per second, summed over all shards")
@@ -109,6 +121,7 @@ loaded rows and the acknowledged writes. Failed operations are counted; a wrong 
 	flags.DurationVar(&options.Window, "window", workload.DefaultWindow, "length of each reported interval")
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "connections for reads, and as many for writes (default: from the rate)")
 	flags.Var(&options.Shard, "shard", "send one part of the rate, such as 2/8")
+	flags.StringVar(&samplePath, "sample-file", "", "file for one line per operation: scheduled Unix ms, latency in us, is a write, was served")
 	addMixFlags(command, &options.Mix)
 	addSeedFlag(command, &options.Seed)
 	return addJSONFlag(command)

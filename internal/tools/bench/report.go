@@ -135,7 +135,7 @@ func (report *Report) addLatencies(samples *workload.SampleLog, build, baseline 
 	report.BuildP99Milliseconds, report.BaselineP99Milliseconds = report.BuildTraffic.P99Milliseconds, report.BaselineTraffic.P99Milliseconds
 	report.MaxStallMilliseconds = max(report.BuildTraffic.Reads.MaxMilliseconds, report.BuildTraffic.Writes.MaxMilliseconds)
 	report.ServedShare = report.BuildTraffic.ServedShare
-	report.IsGuardHeld = isWithinGuard(report.BuildTraffic.Reads, report.BaselineTraffic.Reads) && isWithinGuard(report.BuildTraffic.Writes, report.BaselineTraffic.Writes)
+	report.IsGuardHeld = IsWithinGuard(report.BuildTraffic.Reads, report.BaselineTraffic.Reads) && IsWithinGuard(report.BuildTraffic.Writes, report.BaselineTraffic.Writes)
 	step := interval{end: build.start}
 	for index := range report.Timeline {
 		point := &report.Timeline[index]
@@ -145,7 +145,8 @@ func (report *Report) addLatencies(samples *workload.SampleLog, build, baseline 
 	}
 }
 
-func isWithinGuard(build, baseline workload.LatencySummary) bool {
+// IsWithinGuard reports whether the p99 of build is within the latency guard of baseline.
+func IsWithinGuard(build, baseline workload.LatencySummary) bool {
 	const maxRatio, allowanceMilliseconds = 1.5, 4
 	return build.P99Milliseconds <= max(maxRatio*baseline.P99Milliseconds, baseline.P99Milliseconds+allowanceMilliseconds)
 }
