@@ -207,9 +207,11 @@ func checkClusterRoundTrip(t *testing.T, fixture backupFixture) {
 	emptyName := runForJSON[backupReport](fixture.commandRunner, "backup", "create", "--to", url).Name
 	fixture.execute(exampleStatements...)
 	fixture.execute("CREATE TABLE unused.changed (id INT PRIMARY KEY, gone INT)", "INSERT INTO unused.changed VALUES (1, 1)",
-		"ALTER TABLE unused.changed DROP gone, ADD a INT DEFAULT 5 FIRST, ADD v INT AS (a + 1), ADD INDEX (v, a)", "INSERT INTO unused.changed (id, a) VALUES (2, NULL)")
+		"ALTER TABLE unused.changed DROP gone, ADD a INT DEFAULT 5 FIRST, ADD v INT AS (a + 1), ADD INDEX (v, a)", "INSERT INTO unused.changed (id, a) VALUES (2, NULL)",
+		"CREATE VIEW unused.summary (total) AS SELECT SUM(id) FROM example.events")
 	name := runForJSON[backupReport](fixture.commandRunner, "backup", "create", "--to", url).Name
-	queries := append(slices.Clone(exampleQueries), "SHOW CREATE TABLE example.events", "SHOW CREATE TABLE example.nothing", "SHOW FULL COLUMNS FROM example.items")
+	queries := append(slices.Clone(exampleQueries), "SHOW CREATE TABLE example.events", "SHOW CREATE TABLE example.nothing", "SHOW FULL COLUMNS FROM example.items",
+		"SHOW CREATE VIEW unused.summary", "SELECT * FROM unused.summary")
 	expected := fixture.describeQueries(queries)
 	if *newFixtureDirectory != "" {
 		require.NoError(t, os.CopyFS(*newFixtureDirectory, os.DirFS(directory)))

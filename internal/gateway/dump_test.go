@@ -28,6 +28,7 @@ func TestDump(t *testing.T) {
 	t.Run("character_sets", func(t *testing.T) { testDumpInNarrowCharacterSet(newFixture(t, cluster, "character_sets")) })
 	t.Run("latin1", func(t *testing.T) { testLatin1DumpRequiresASCII(newFixture(t, cluster, "latin1_dump")) })
 	t.Run("shards", func(t *testing.T) { testDumpKeepsShards(newFixture(t, cluster, "shards")) })
+	t.Run("views", func(t *testing.T) { testDumpKeepsViews(newFixture(t, cluster, "views")) })
 	t.Run("round_trip", func(t *testing.T) {
 		for seed := *firstDumpSeed; seed < *firstDumpSeed+*dumpSeedCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -61,6 +62,20 @@ func testDumpKeepsShards(fixture *fixture) {
 	expected := describeTable()
 	fixture.runClientProgram("mariadb", fixture.runClientProgram("mariadb-dump", "", "--single-transaction", "--databases", fixture.database))
 	require.Equal(fixture, expected, describeTable())
+}
+
+func testDumpKeepsViews(fixture *fixture) {
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)",
+		"CREATE SQL SECURITY INVOKER VIEW second_view (id, note) AS SELECT *, '*/ é;' -- comment\nFROM t",
+		"CREATE VIEW first_view AS SELECT note, SUM(id) FROM second_view GROUP BY note", "ALTER TABLE t ADD later INT")
+	describeViews := func() string {
+		return fixture.query("SHOW CREATE VIEW first_view") + fixture.query("SHOW CREATE VIEW second_view") + fixture.query("SELECT * FROM first_view")
+	}
+	expected := describeViews()
+	for _, option := range []string{"--single-transaction", "--lock-tables"} {
+		fixture.runClientProgram("mariadb", fixture.runClientProgram("mariadb-dump", "", option, "--add-drop-database", "--databases", fixture.database))
+		require.Equal(fixture, expected, describeViews(), option)
+	}
 }
 
 func testDumpKeepsTypedValues(fixture *fixture) {

@@ -83,10 +83,11 @@ func (cluster versionedCluster) runRound(t *testing.T, round int) {
 	cluster.requireSuccess(t, "range check")
 }
 
-func (cluster versionedCluster) createShardedKeys(t *testing.T) (results []error) {
+func (cluster versionedCluster) createGatedObjects(t *testing.T) (results []error) {
 	for _, statement := range []string{
 		"CREATE TABLE app.sharded (id INT PRIMARY KEY) PARTITION BY KEY () PARTITIONS 2",
 		`CREATE INDEX sharded ON app.items (amount) SECONDARY_ENGINE_ATTRIBUTE '{"shards": 2}'`,
+		"CREATE VIEW app.amounts AS SELECT amount FROM app.items",
 	} {
 		_, err := clustertest.OpenDatabase(t, cluster.Cluster).ExecContext(t.Context(), statement)
 		results = append(results, err)
@@ -136,7 +137,7 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	restartNodes(current, "meta-1 meta-2 meta-3 store-1 store-2 worker-1")
 	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=6: gateway-1, store-3;")
 	restartNodes(current, "store-3 gateway-1")
-	for _, err := range current.createShardedKeys(t) {
+	for _, err := range current.createGatedObjects(t) {
 		require.ErrorContains(t, err, "finalize-upgrade")
 	}
 
@@ -152,7 +153,7 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 		return err == nil && string(ranges) != initialRanges
 	}, progressTimeout, pollInterval)
 	require.Contains(t, current.requireSuccess(t, "cluster finalize-upgrade"), "version is 6")
-	require.NoError(t, errors.Join(current.createShardedKeys(t)...))
+	require.NoError(t, errors.Join(current.createGatedObjects(t)...))
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		assert.Contains(collector, readFile(t, churnLog.Name()), "incompatible rangefill versions")
 	}, progressTimeout, pollInterval)

@@ -61,3 +61,6 @@ var GeneratedColumns = Feature{Name: "a generated column", MinVersion: 6}
 
 // LockTable covers pb.RowLockOptions, the renewal of row locks and the search for deadlocks.
 var LockTable = Feature{Name: "NOWAIT or SKIP LOCKED", MinVersion: 6}
+
+// Views is pb.View.
+var Views = Feature{Name: "a view", MinVersion: 6}

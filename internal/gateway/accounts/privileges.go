@@ -20,6 +20,7 @@ const DatabaseName = "mysql"
 var tablePrivileges = []sql.PrivilegeType{
 	sql.PrivilegeType_Select, sql.PrivilegeType_Insert, sql.PrivilegeType_Update, sql.PrivilegeType_Delete, sql.PrivilegeType_Create,
 	sql.PrivilegeType_Drop, sql.PrivilegeType_Alter, sql.PrivilegeType_Index, sql.PrivilegeType_References,
+	sql.PrivilegeType_CreateView, sql.PrivilegeType_ShowView,
 }
 
 // privilegesByAuthType lists what the statements that name their one target need on it.
@@ -27,7 +28,7 @@ var privilegesByAuthType = map[string][]sql.PrivilegeType{
 	ast.AuthType_ALTER: {sql.PrivilegeType_Alter}, ast.AuthType_CREATE: {sql.PrivilegeType_Create}, ast.AuthType_DROP: {sql.PrivilegeType_Drop},
 	ast.AuthType_INDEX: {sql.PrivilegeType_Index}, ast.AuthType_INSERT: {sql.PrivilegeType_Insert}, ast.AuthType_SELECT: {sql.PrivilegeType_Select},
 	ast.AuthType_LOCK: {sql.PrivilegeType_Select, sql.PrivilegeType_LockTables}, ast.AuthType_CREATE_USER: {sql.PrivilegeType_CreateUser},
-	ast.AuthType_REPLICATION_CLIENT: {sql.PrivilegeType_ReplicationClient},
+	ast.AuthType_REPLICATION_CLIENT: {sql.PrivilegeType_ReplicationClient}, ast.AuthType_CREATE_VIEW: {sql.PrivilegeType_CreateView},
 }
 
 // Session is implemented by the sql.Session of every context that this package receives.

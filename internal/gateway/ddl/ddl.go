@@ -18,6 +18,7 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -35,6 +36,8 @@ type Change struct {
 	// IsAwaitingJob is set while the statement only waits for a job, which would continue without it.
 	IsAwaitingJob *atomic.Bool
 	PlanStatement Planner
+	// BindView checks the query of a new view and its privileges, and completes the descriptor.
+	BindView func(*sql.Context, *pb.View) error
 	// RequireFeature fails unless the cluster version has a feature.
 	RequireFeature func(context.Context, clusterversion.Feature) error
 }
@@ -55,8 +58,14 @@ func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Sta
 	case *ast.DDL:
 		switch strings.ToLower(tree.Action) {
 		case ast.CreateStr:
+			if statement.View != nil {
+				return retryConflicts(func() error { return change.defineView(ctx, statement.View) })
+			}
 			return change.createTable(ctx, statement, tree)
 		case ast.DropStr:
+			if len(tree.FromViews) > 0 {
+				return retryConflicts(func() error { return change.dropViews(ctx, tree) })
+			}
 			return change.dropTables(ctx, tree)
 		case ast.RenameStr:
 			return change.renameTable(ctx, tree)

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,17 +63,27 @@ func (resolver Resolver) getAuthorizedTable(ctx *sql.Context, name ast.TableName
 
 // waitForDatabaseUnlock keeps DROP DATABASE from dropping some tables and then failing at a locked one.
 func (resolver Resolver) waitForDatabaseUnlock(ctx *sql.Context, database string) error {
-	if resolver.HeldLocks != nil {
-		return sqlerror.Code(mysql.ERLockOrActiveTransaction).New("Can't execute DROP DATABASE under LOCK TABLES")
+	if err := resolver.rejectUnderTableLocks("DROP DATABASE"); err != nil {
+		return err
 	}
 	_, err := resolver.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return resolver.Catalog.ListTables(ctx, database) })
 	return err
+}
+
+func (resolver Resolver) rejectUnderTableLocks(statementName string) error {
+	if resolver.HeldLocks != nil {
+		return sqlerror.Code(mysql.ERLockOrActiveTransaction).New("Can't execute %s under LOCK TABLES", statementName)
+	}
+	return nil
 }
 
 // getUnlockedTable returns a version whose table locks permit the session's access.
 func (resolver Resolver) getUnlockedTable(ctx *sql.Context, database, name string, isWrite bool) (catalog.Table, error) {
 	tables, err := resolver.listUnlockedTables(ctx, isWrite, func() ([]catalog.Table, error) {
 		table, err := resolver.Catalog.GetTableForChange(ctx, database, name)
+		if errors.Is(err, catalog.ErrTableNotFound) {
+			err = cmp.Or(resolver.rejectView(ctx, database, name), err)
+		}
 		return []catalog.Table{table}, err
 	})
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -39,6 +40,9 @@ type Binder interface {
 
 // PlanShow returns the plan of a SHOW statement, which the engine runs.
 func (planner *Planner) PlanShow(ctx *sql.Context, statement *sqlparse.Statement, names Binder) (sql.Node, *sql.QueryFlags, error) {
+	if node, isView, err := planner.PlanViewDefinition(ctx, statement.Tree); isView || err != nil {
+		return node, nil, err
+	}
 	statement, filter := detachShowFilter(statement)
 	node, flags, err := names.BindStatement(ctx, statement, filter == nil)
 	if err == nil {
@@ -53,7 +57,12 @@ func (planner *Planner) PlanShow(ctx *sql.Context, statement *sqlparse.Statement
 	node, _, err = transform.Node(ctx, node, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		switch node := node.(type) {
 		case *plan.ShowColumns:
+			if len(node.TargetSchema()) == 0 {
+				return nil, transform.SameTree, sqlerror.NewInvalidView(statement.Tree.(*ast.Show).Table.String())
+			}
 			return columnListing{node, planner}, transform.NewTree, nil
+		case *plan.ShowTables, *plan.ShowTableStatus:
+			return tableListing{node, planner}, transform.NewTree, nil
 		case *plan.ShowVariables:
 			return variableListing{node, planner, names}, transform.NewTree, nil
 		case *plan.ShowGrants:

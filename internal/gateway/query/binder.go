@@ -55,8 +55,9 @@ type planner struct {
 	quantifierCount int
 	subqueries      []*subquery
 	isMeasured      bool
-	// tables has each reference to a named table.
+	// tables has each reference to a named table or a view.
 	tables []*source
+	views  viewStack
 	// tableSlots has the slots of each table in a FROM clause, also of a derived one.
 	tableSlots []sql.ColSet
 	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
@@ -86,6 +87,10 @@ type planner struct {
 	memory sqlmemory.Reservation
 	// These count the calls of LAST_INSERT_ID with and without an argument.
 	insertIDWriteCount, insertIDReadCount int
+}
+
+func newPlanner(ctx *sql.Context, environment Environment, syntax ast.Statement) *planner {
+	return &planner{Environment: environment, ctx: ctx, syntax: syntax, mergedItems: map[slot]sql.Expression{}}
 }
 
 type bindError struct{ error }

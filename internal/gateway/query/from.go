@@ -175,19 +175,25 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 	panic(bindError{sqlerror.NewNotSupported("the table expression %s", ast.String(node))})
 }
 
-// bindNamedTable binds a stored table or a system table.
+// bindNamedTable binds a stored table, a system table or a view.
 func (planner *planner) bindNamedTable(syntax *ast.AliasedTableExpr, name string) *source {
 	planner.evaluateAsOf(syntax)
+	planner.views.qualifyTable(planner.ctx, syntax)
 	table := requireValue(planner.BindTable(planner.ctx, syntax))
-	created := &source{database: table.Database, name: name, table: table.Stored, tableName: table.Name, privileges: []sql.PrivilegeType{sql.PrivilegeType_Select}}
+	created := &source{name: name, table: table.Stored}
+	if table.View != nil {
+		created = planner.bindView(table.View, name)
+	}
+	created.database, created.tableName, created.privileges = table.Database, table.Name, []sql.PrivilegeType{sql.PrivilegeType_Select}
 	for _, description := range table.Columns {
 		added := planner.addColumn(*description)
 		setOrigin(added.Column, table.Name)
 		added.Source, created.columns = name, append(created.columns, added)
 	}
-	if table.Stored == nil {
+	if table.OpenRows != nil {
 		created.rows = &engineScan{name: name, openRows: table.OpenRows, firstSlot: created.columns[0].slot}
 	}
+	planner.views.fixColumns(created)
 	planner.tables = append(planner.tables, created)
 	return created
 }

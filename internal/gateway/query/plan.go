@@ -19,6 +19,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -28,6 +29,8 @@ type Environment interface {
 	// BindVariable resolves @name or @@name.
 	BindVariable(ctx *sql.Context, name *ast.ColName) (sql.Expression, error)
 	BindParameter(name string) (sql.Expression, error)
+	// BindInView calls bind with the account and the collation of view, and checks the accesses that it returns.
+	BindInView(view *pb.View, bind func() ([]Access, error)) error
 }
 
 // Table is a resolved table.
@@ -37,6 +40,8 @@ type Table struct {
 	// Stored is nil for a table that the SQL engine implements, whose rows OpenRows returns.
 	Stored   *sqltable.Table
 	OpenRows func(*sql.Context) (sql.RowIter, error)
+	// View, unless nil, replaces Columns, Stored and OpenRows.
+	View *pb.View
 }
 
 // Plan is a bound statement.
@@ -57,7 +62,7 @@ type Plan struct {
 // Bind resolves the names and types of a statement. It ignores INTO. The caller checks ListAccesses.
 func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *Plan, err error) {
 	defer recoverBindError(&err)
-	planner := &planner{Environment: environment, ctx: ctx, syntax: syntax, mergedItems: map[slot]sql.Expression{}}
+	planner := newPlanner(ctx, environment, syntax)
 	plan := &Plan{planner: planner}
 	switch syntax := syntax.(type) {
 	case ast.SelectStatement:
@@ -87,12 +92,16 @@ func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *P
 type Access struct {
 	sql.PrivilegeCheckSubject
 	Privileges []sql.PrivilegeType
+	// IsStored is false for a view and for a system table.
+	IsStored bool
 }
 
 // ListAccesses returns every reference to a table that the Environment has resolved.
-func (plan *Plan) ListAccesses() (accesses []Access) {
-	for _, table := range plan.planner.tables {
-		accesses = append(accesses, Access{sql.PrivilegeCheckSubject{Database: table.database, Table: table.tableName}, table.privileges})
+func (plan *Plan) ListAccesses() []Access { return listAccesses(plan.planner.tables) }
+
+func listAccesses(tables []*source) (accesses []Access) {
+	for _, table := range tables {
+		accesses = append(accesses, Access{sql.PrivilegeCheckSubject{Database: table.database, Table: table.tableName}, table.privileges, table.table != nil})
 	}
 	return accesses
 }

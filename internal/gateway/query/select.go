@@ -209,6 +209,7 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 		switch element := element.(type) {
 		case *ast.StarExpr:
 			columns := names.expandStar(element.TableName)
+			planner.views.recordExpansion(element, columns)
 			if planner.chargeNodes(len(columns)); len(block.items)+len(columns) > math.MaxUint16 {
 				checkError(sqlerror.TooManyColumns.New("Too many columns: a select list may have %d", math.MaxUint16))
 			}

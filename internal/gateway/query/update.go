@@ -44,6 +44,8 @@ type constraint struct {
 func newTarget(table *source, privileges ...sql.PrivilegeType) *target {
 	if table.table == nil && strings.EqualFold(table.database, "mysql") {
 		checkError(sqlerror.NewNotSupported("changing the tables of the mysql database; use CREATE USER and GRANT"))
+	} else if table.derived != nil && table.tableName != "" {
+		checkError(sqlerror.NewNotSupported("a write through the view %s; write to its table", table.tableName))
 	} else if table.table == nil {
 		checkError(sqlerror.NotUpdatable.New("The target table %s is not updatable", table.name))
 	}

@@ -27,6 +27,8 @@ type environment struct {
 	// parameters receives each result of BindParameter that has a value.
 	parameters         *[]*scalar.Parameter
 	keepsDeclaredTypes bool
+	// ignoresDefiners binds every view with the account of the session.
+	ignoresDefiners bool
 }
 
 // bindWithEngine has the engine bind a SELECT without clauses.
@@ -37,7 +39,7 @@ func (names environment) bindWithEngine(ctx *sql.Context, selected ast.SelectExp
 
 func (names environment) BindTable(ctx *sql.Context, syntax *ast.AliasedTableExpr) (bound query.Table, err error) {
 	analyzer := names.session.executor.engine.Analyzer
-	if bound, err = names.findTable(ctx, syntax); bound.Stored != nil || err != nil {
+	if bound, err = names.findTable(ctx, syntax); bound.Stored != nil || bound.View != nil || err != nil {
 		return bound, err
 	}
 	node, flags, err := names.bindWithEngine(ctx, &ast.StarExpr{}, syntax)
@@ -71,6 +73,8 @@ func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 	}
 	if bound.Stored, _ = table.(*sqltable.Table); bound.Stored != nil {
 		bound.Columns = table.Schema(ctx)
+	} else if view, isView := table.(*sqltable.StoredView); isView {
+		bound.View = view.Descriptor
 	}
 	return bound, err
 }
@@ -110,13 +114,11 @@ func (session *Session) bindQuery(ctx *sql.Context, tree ast.Statement, bindings
 	if names.keepsDeclaredTypes {
 		bound, err = query.Bind(ctx, names, tree)
 	}
+	if err == nil {
+		err = session.checkAccesses(bound.ListAccesses())
+	}
 	if err != nil {
 		return nil, err
-	}
-	for _, access := range bound.ListAccesses() {
-		if err := session.account.RequirePrivileges(access.PrivilegeCheckSubject, access.Privileges...); err != nil {
-			return nil, err
-		}
 	}
 	if selection, isQuery := tree.(ast.SelectStatement); isQuery && selection.GetInto() == nil && session.settings.selectLimit >= 0 {
 		bound.SetDefaultLimit(session.settings.selectLimit)
@@ -124,11 +126,24 @@ func (session *Session) bindQuery(ctx *sql.Context, tree ast.Statement, bindings
 	return bound, nil
 }
 
+// checkAccesses requires the privileges of each access, and also furtherPrivileges.
+func (session *Session) checkAccesses(accesses []query.Access, furtherPrivileges ...sql.PrivilegeType) error {
+	for _, access := range accesses {
+		if err := session.account.RequirePrivileges(access.PrivilegeCheckSubject, append(slices.Clip(access.Privileges), furtherPrivileges...)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // describeStatement returns the columns of a statement's result, if it has any.
 func (session *Session) describeStatement(ctx *sql.Context, statement *sqlparse.Statement) (sql.Schema, error) {
 	switch tree := statement.Tree.(type) {
 	case *ast.Show:
-		node, _, err := session.bindStatement(ctx, statement, nil)
+		node, isView, err := session.executor.showPlanner.PlanViewDefinition(ctx, tree)
+		if !isView && err == nil {
+			node, _, err = session.bindStatement(ctx, statement, nil)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -213,6 +228,13 @@ func selectIntoVariables(ctx *sql.Context, bound *query.Plan, variables ast.Vari
 
 func (session *Session) explainQuery(ctx *sql.Context, explain *ast.Explain, bindings Bindings, writer ResultWriter) error {
 	bound, err := session.bindQuery(ctx, explain.Statement, bindings)
+	if err == nil {
+		// A plan shows the tables inside its views.
+		indirect := slices.DeleteFunc(bound.ListAccesses(), func(access query.Access) bool { return len(access.Privileges) > 0 })
+		if session.checkAccesses(indirect, sql.PrivilegeType_Select) != nil {
+			return sqlerror.ViewNotExplainable.New("EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
+		}
+	}
 	if err == nil && explain.Analyze {
 		if bound.GetColumns() == nil {
 			return sqlerror.NewNotSupported("EXPLAIN ANALYZE of a write; analyze a SELECT with its WHERE clause")

@@ -46,7 +46,7 @@ func (session *Session) waitForStoreMajority(ctx *sql.Context) error {
 func (session *Session) newSchemaChange() *ddl.Change {
 	return &ddl.Change{
 		Resolver: session.newResolver(), Jobs: session.executor.jobs, RequireFeature: session.executor.cluster.RequireFeature,
-		ConnectionContext: session.process.parent, IsAwaitingJob: &session.process.isAwaitingBuild,
+		ConnectionContext: session.process.parent, IsAwaitingJob: &session.process.isAwaitingBuild, BindView: session.bindNewView,
 		PlanStatement: func(ctx *sql.Context, statement *sqlparse.Statement) (sql.Node, error) {
 			node, _, err := session.planStatement(ctx, statement, nil)
 			return node, err

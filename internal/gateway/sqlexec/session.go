@@ -46,7 +46,8 @@ type Session struct {
 	process  *process
 	settings settings
 	// account is the session's account as of the start of the running statement.
-	account *accounts.Account
+	account          *accounts.Account
+	isDescribingView bool
 
 	// transaction is nil unless a multi-statement transaction is open.
 	transaction *sqltable.Transaction

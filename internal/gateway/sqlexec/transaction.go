@@ -191,11 +191,16 @@ func (session *Session) resolveTableLocks(ctx *sql.Context, lock *ast.LockTables
 		if err != nil {
 			return nil, err
 		}
-		table, err := session.executor.cluster.Catalog.GetTable(ctx, database, name.Name.String())
+		tables, err := session.executor.cluster.Catalog.ListBaseTables(ctx, database, name.Name.String())
 		if err != nil {
 			return nil, err
 		}
-		isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || isWriteLock(request)
+		for _, table := range tables {
+			if err := session.account.RequirePrivileges(sql.PrivilegeCheckSubject{Database: table.Database, Table: table.Name}, sql.PrivilegeType_LockTables); err != nil {
+				return nil, err
+			}
+			isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || isWriteLock(request)
+		}
 	}
 	return isWriteByTableID, nil
 }

@@ -19,6 +19,8 @@ type Session interface {
 	// GetStatement returns the running statement.
 	GetStatement() *Statement
 	UsesInvisibleIndexes() bool
+	// DescribeView returns the columns of a view.
+	DescribeView(ctx *sql.Context, view *pb.View) (sql.Schema, error)
 }
 
 func getStatement(ctx *sql.Context) *Statement { return ctx.Session.(Session).GetStatement() }
@@ -91,6 +93,9 @@ func (database *database) GetTableNames(ctx *sql.Context) ([]string, error) {
 			statement.listedTables[[2]string{databaseName, table.Name}] = table
 			statement.listedNames[databaseName] = append(statement.listedNames[databaseName], table.Name)
 		}
+		if err := statement.listViews(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return slices.Clone(statement.listedNames[strings.ToLower(database.Name())]), nil
 }
@@ -142,7 +147,7 @@ func (database *database) getTable(ctx *sql.Context, name string, options sqlpar
 	schema, unreadable, err := statement.resolveTable(ctx, database.Name(), name, options)
 	switch {
 	case errors.Is(err, catalog.ErrTableNotFound):
-		return nil, false, nil
+		return database.getView(ctx, name, options)
 	case err != nil:
 		return nil, false, statement.recordError(err)
 	case options.IsIndexListing:

@@ -16,8 +16,12 @@ import (
 
 // newIndexListing returns the result of SHOW INDEX. The engine's own omits order and visibility.
 func newIndexListing(ctx *sql.Context, schema *Schema) sql.Table {
-	columns := MakeCaseInsensitive(new(plan.ShowIndexes).Schema(ctx), "Index_type", "Index_comment", "Expression")
+	columns := getIndexListingColumns(ctx)
 	return NewVirtualTable(schema.Descriptor.Database, schema.Descriptor.Name, columns, func(*sql.Context) ([]sql.Row, error) { return listKeyParts(schema), nil })
+}
+
+func getIndexListingColumns(ctx *sql.Context) sql.Schema {
+	return MakeCaseInsensitive(new(plan.ShowIndexes).Schema(ctx), "Index_type", "Index_comment", "Expression")
 }
 
 // MakeCaseInsensitive returns a copy of the columns of a SHOW whose text ignores letter case, except in exemptNames.

@@ -10,6 +10,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
@@ -48,7 +49,8 @@ type Statement struct {
 	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
 	// is leased only when its rows are used. It holds the listed versions by lowercase database and name.
 	listedTables map[[2]string]catalog.Table
-	// listedNames holds their names by the lowercase name of the database.
+	listedViews  map[[2]string]*pb.View
+	// listedNames holds the names of both by the lowercase name of the database.
 	listedNames map[string][]string
 
 	editors    []*editor

@@ -28,6 +28,10 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 	if manifest.Databases, err = driver.Catalog.ListDatabases(ctx); err != nil {
 		return nil, err
 	}
+	if manifest.Views, err = driver.Catalog.ListViews(ctx); err != nil {
+		return nil, err
+	}
+	manifest.Views = slices.DeleteFunc(manifest.Views, func(view *pb.View) bool { return !hasDatabase(manifest, view.Database) })
 	counters, err := listCounters(ctx, driver, tables)
 	if err != nil {
 		return nil, err
@@ -38,7 +42,7 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 			// The definition lacks an index of the snapshot, so the step takes another.
 			return nil, catalog.ErrConflict
 		}
-		if !slices.ContainsFunc(manifest.Databases, func(database *pb.Database) bool { return catalog.IsSameName(database.Name, table.Database) }) {
+		if !hasDatabase(manifest, table.Database) {
 			// The database has been dropped since the snapshot.
 			manifest.Databases = append(manifest.Databases, &pb.Database{Name: table.Database, Collation: table.Collation})
 		}
@@ -51,6 +55,10 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 	version, err := clusterversion.ReadVersion(ctx, driver.Metadata)
 	manifest.Accounts, manifest.ClusterVersion = selectEntries(accounts, metakv.AccountsKey), uint32(version)
 	return manifest, err
+}
+
+func hasDatabase(manifest *pb.BackupManifest, name string) bool {
+	return slices.ContainsFunc(manifest.Databases, func(database *pb.Database) bool { return catalog.IsSameName(database.Name, name) })
 }
 
 // listCounters fails with catalog.ErrConflict if a schema change may have deleted the AUTO_INCREMENT counter of one of tables.

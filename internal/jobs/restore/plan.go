@@ -60,6 +60,13 @@ func checkTargets(ctx context.Context, tables *catalog.Catalog, selection *pb.Ba
 	if requiresEmptyCluster && len(existing) > 0 {
 		return backupformat.NewFailure("the cluster is not empty: table %s exists; restore into a new cluster, or name one table with --table", existing[0].GetQualifiedName())
 	}
+	views, err := tables.ListViews(ctx)
+	if err != nil {
+		return err
+	}
+	if requiresEmptyCluster && len(views) > 0 {
+		return backupformat.NewFailure("the cluster is not empty: view %s.%s exists; restore into a new cluster, or name one table with --table", views[0].Database, views[0].Name)
+	}
 	databases, err := tables.ListDatabases(ctx)
 	if err != nil {
 		return err

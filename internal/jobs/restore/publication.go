@@ -35,6 +35,9 @@ func publishSelection(ctx context.Context, driver *owner.Driver, selection *pb.B
 		}
 		return err
 	}
+	if err := publishViews(ctx, driver, selection.Views); err != nil {
+		return err
+	}
 	hasOtherAccounts, err := publishAccounts(ctx, driver, selection.Accounts)
 	if err != nil {
 		return err
@@ -90,6 +93,20 @@ func publishTables(ctx context.Context, driver *owner.Driver, selection *pb.Back
 		return err
 	}
 	return driver.WriteJob(ctx, next, conditions, operations...)
+}
+
+// publishViews omits a view whose name is taken, as by an earlier attempt, or whose database has been dropped since.
+func publishViews(ctx context.Context, driver *owner.Driver, views []*pb.View) error {
+	for _, view := range views {
+		conditions, write, err := driver.Catalog.PrepareView(ctx, catalog.View{}, view)
+		if err == nil {
+			err = driver.WriteJob(ctx, driver.Job.CloneVT(), conditions, write)
+		}
+		if err != nil && !errors.Is(err, catalog.ErrTableExists) && !errors.Is(err, catalog.ErrDatabaseNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 // publishAccounts writes nothing if the cluster has an account that is not from an earlier attempt.

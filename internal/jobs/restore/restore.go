@@ -112,7 +112,7 @@ func readSelection(ctx context.Context, job *pb.Job) (*pb.BackupManifest, error)
 	if err != nil || source == nil {
 		return manifest, err
 	}
-	manifest.Accounts = nil
+	manifest.Accounts, manifest.Views = nil, nil
 	manifest.Databases = slices.DeleteFunc(manifest.Databases, func(database *pb.Database) bool { return !catalog.IsSameName(database.Name, source.Database) })
 	manifest.Tables = slices.DeleteFunc(manifest.Tables, func(table *pb.BackupTable) bool {
 		return !catalog.IsSameName(table.Definition.Database, source.Database) || !catalog.IsSameName(table.Definition.Name, source.Name)

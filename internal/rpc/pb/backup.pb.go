@@ -275,6 +275,7 @@ type BackupManifest struct {
 	Tables []*BackupTable `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	// The etcd keys of the accounts, without their common prefix.
 	Accounts      []*BackupEntry `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Views         []*View        `protobuf:"bytes,7,rep,name=views,proto3" json:"views,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +348,13 @@ func (x *BackupManifest) GetTables() []*BackupTable {
 func (x *BackupManifest) GetAccounts() []*BackupEntry {
 	if x != nil {
 		return x.Accounts
+	}
+	return nil
+}
+
+func (x *BackupManifest) GetViews() []*View {
+	if x != nil {
+		return x.Views
 	}
 	return nil
 }
@@ -961,14 +969,15 @@ const file_backup_proto_rawDesc = "" +
 	"\tkeyspaces\x18\x02 \x03(\v2\x1c.rangefill.KeyspaceSafePointR\tkeyspaces\"Z\n" +
 	"\vFormerTable\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12#\n" +
-	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\"\x93\x02\n" +
+	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\"\xba\x02\n" +
 	"\x0eBackupManifest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12#\n" +
 	"\rprevious_name\x18\x03 \x01(\tR\fpreviousName\x121\n" +
 	"\tdatabases\x18\x04 \x03(\v2\x13.rangefill.DatabaseR\tdatabases\x12.\n" +
 	"\x06tables\x18\x05 \x03(\v2\x16.rangefill.BackupTableR\x06tables\x122\n" +
-	"\baccounts\x18\x06 \x03(\v2\x16.rangefill.BackupEntryR\baccounts\"B\n" +
+	"\baccounts\x18\x06 \x03(\v2\x16.rangefill.BackupEntryR\baccounts\x12%\n" +
+	"\x05views\x18\a \x03(\v2\x0f.rangefill.ViewR\x05views\"B\n" +
 	"\vBackupEntry\x12\x1d\n" +
 	"\n" +
 	"key_suffix\x18\x01 \x01(\tR\tkeySuffix\x12\x14\n" +
@@ -1048,6 +1057,7 @@ var file_backup_proto_goTypes = []any{
 	(*RestoreIndexesDetails)(nil), // 12: rangefill.RestoreIndexesDetails
 	(*Table)(nil),                 // 13: rangefill.Table
 	(*Database)(nil),              // 14: rangefill.Database
+	(*View)(nil),                  // 15: rangefill.View
 }
 var file_backup_proto_depIdxs = []int32{
 	1,  // 0: rangefill.SafePoints.keyspaces:type_name -> rangefill.KeyspaceSafePoint
@@ -1055,18 +1065,19 @@ var file_backup_proto_depIdxs = []int32{
 	14, // 2: rangefill.BackupManifest.databases:type_name -> rangefill.Database
 	6,  // 3: rangefill.BackupManifest.tables:type_name -> rangefill.BackupTable
 	5,  // 4: rangefill.BackupManifest.accounts:type_name -> rangefill.BackupEntry
-	13, // 5: rangefill.BackupTable.definition:type_name -> rangefill.Table
-	5,  // 6: rangefill.BackupTable.counters:type_name -> rangefill.BackupEntry
-	7,  // 7: rangefill.BackupTable.extents:type_name -> rangefill.BackupExtent
-	7,  // 8: rangefill.BackupCheckpoint.extents:type_name -> rangefill.BackupExtent
-	10, // 9: rangefill.RestoreDetails.source_table:type_name -> rangefill.TableName
-	10, // 10: rangefill.RestoreDetails.target_table:type_name -> rangefill.TableName
-	13, // 11: rangefill.RestoreIndexesDetails.table:type_name -> rangefill.Table
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 5: rangefill.BackupManifest.views:type_name -> rangefill.View
+	13, // 6: rangefill.BackupTable.definition:type_name -> rangefill.Table
+	5,  // 7: rangefill.BackupTable.counters:type_name -> rangefill.BackupEntry
+	7,  // 8: rangefill.BackupTable.extents:type_name -> rangefill.BackupExtent
+	7,  // 9: rangefill.BackupCheckpoint.extents:type_name -> rangefill.BackupExtent
+	10, // 10: rangefill.RestoreDetails.source_table:type_name -> rangefill.TableName
+	10, // 11: rangefill.RestoreDetails.target_table:type_name -> rangefill.TableName
+	13, // 12: rangefill.RestoreIndexesDetails.table:type_name -> rangefill.Table
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

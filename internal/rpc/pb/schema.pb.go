@@ -1248,6 +1248,199 @@ func (x *Database) GetCollation() string {
 	return ""
 }
 
+// View is a stored query. It shares the names of its database with the tables.
+type View struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Database string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// A SELECT under the default sql_mode, with each * expanded. Its unqualified tables are in database.
+	Query string `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// Empty = the names of the select list.
+	ColumnNames []string `protobuf:"bytes,4,rep,name=column_names,json=columnNames,proto3" json:"column_names,omitempty"`
+	// The collation of the query's literals.
+	Collation string `protobuf:"bytes,5,opt,name=collation,proto3" json:"collation,omitempty"`
+	// UNDEFINED, MERGE or TEMPTABLE.
+	Algorithm   string `protobuf:"bytes,6,opt,name=algorithm,proto3" json:"algorithm,omitempty"`
+	DefinerUser string `protobuf:"bytes,7,opt,name=definer_user,json=definerUser,proto3" json:"definer_user,omitempty"`
+	DefinerHost string `protobuf:"bytes,8,opt,name=definer_host,json=definerHost,proto3" json:"definer_host,omitempty"`
+	// DEFINER or INVOKER: the account that needs the privileges of the query.
+	Security string        `protobuf:"bytes,9,opt,name=security,proto3" json:"security,omitempty"`
+	Sources  []*ViewSource `protobuf:"bytes,10,rep,name=sources,proto3" json:"sources,omitempty"`
+	// A random number that identifies the call that wrote the view.
+	WriteToken    uint64 `protobuf:"varint,11,opt,name=write_token,json=writeToken,proto3" json:"write_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View) Reset() {
+	*x = View{}
+	mi := &file_schema_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View) ProtoMessage() {}
+
+func (x *View) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View.ProtoReflect.Descriptor instead.
+func (*View) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *View) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *View) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *View) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *View) GetColumnNames() []string {
+	if x != nil {
+		return x.ColumnNames
+	}
+	return nil
+}
+
+func (x *View) GetCollation() string {
+	if x != nil {
+		return x.Collation
+	}
+	return ""
+}
+
+func (x *View) GetAlgorithm() string {
+	if x != nil {
+		return x.Algorithm
+	}
+	return ""
+}
+
+func (x *View) GetDefinerUser() string {
+	if x != nil {
+		return x.DefinerUser
+	}
+	return ""
+}
+
+func (x *View) GetDefinerHost() string {
+	if x != nil {
+		return x.DefinerHost
+	}
+	return ""
+}
+
+func (x *View) GetSecurity() string {
+	if x != nil {
+		return x.Security
+	}
+	return ""
+}
+
+func (x *View) GetSources() []*ViewSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *View) GetWriteToken() uint64 {
+	if x != nil {
+		return x.WriteToken
+	}
+	return 0
+}
+
+// ViewSource is a table or a view that a view's query names.
+type ViewSource struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Database string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Its columns when the view was defined. The query does not see later ones.
+	ColumnNames   []string `protobuf:"bytes,3,rep,name=column_names,json=columnNames,proto3" json:"column_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewSource) Reset() {
+	*x = ViewSource{}
+	mi := &file_schema_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewSource) ProtoMessage() {}
+
+func (x *ViewSource) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewSource.ProtoReflect.Descriptor instead.
+func (*ViewSource) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ViewSource) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *ViewSource) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ViewSource) GetColumnNames() []string {
+	if x != nil {
+		return x.ColumnNames
+	}
+	return nil
+}
+
 var File_schema_proto protoreflect.FileDescriptor
 
 const file_schema_proto_rawDesc = "" +
@@ -1364,7 +1557,26 @@ const file_schema_proto_rawDesc = "" +
 	"lacksValue\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tcollation\x18\x02 \x01(\tR\tcollation*\x96\x02\n" +
+	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xdf\x02\n" +
+	"\x04View\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05query\x18\x03 \x01(\tR\x05query\x12!\n" +
+	"\fcolumn_names\x18\x04 \x03(\tR\vcolumnNames\x12\x1c\n" +
+	"\tcollation\x18\x05 \x01(\tR\tcollation\x12\x1c\n" +
+	"\talgorithm\x18\x06 \x01(\tR\talgorithm\x12!\n" +
+	"\fdefiner_user\x18\a \x01(\tR\vdefinerUser\x12!\n" +
+	"\fdefiner_host\x18\b \x01(\tR\vdefinerHost\x12\x1a\n" +
+	"\bsecurity\x18\t \x01(\tR\bsecurity\x12/\n" +
+	"\asources\x18\n" +
+	" \x03(\v2\x15.rangefill.ViewSourceR\asources\x12\x1f\n" +
+	"\vwrite_token\x18\v \x01(\x04R\n" +
+	"writeToken\"_\n" +
+	"\n" +
+	"ViewSource\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\fcolumn_names\x18\x03 \x03(\tR\vcolumnNames*\x96\x02\n" +
 	"\n" +
 	"ColumnKind\x12\x1b\n" +
 	"\x17COLUMN_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -1403,7 +1615,7 @@ func file_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_schema_proto_goTypes = []any{
 	(ColumnKind)(0),         // 0: rangefill.ColumnKind
 	(IndexState)(0),         // 1: rangefill.IndexState
@@ -1418,6 +1630,8 @@ var file_schema_proto_goTypes = []any{
 	(*TableChange)(nil),     // 10: rangefill.TableChange
 	(*ColumnOrigin)(nil),    // 11: rangefill.ColumnOrigin
 	(*Database)(nil),        // 12: rangefill.Database
+	(*View)(nil),            // 13: rangefill.View
+	(*ViewSource)(nil),      // 14: rangefill.ViewSource
 }
 var file_schema_proto_depIdxs = []int32{
 	0,  // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
@@ -1435,11 +1649,12 @@ var file_schema_proto_depIdxs = []int32{
 	9,  // 12: rangefill.TableChange.target:type_name -> rangefill.Table
 	11, // 13: rangefill.TableChange.origins:type_name -> rangefill.ColumnOrigin
 	1,  // 14: rangefill.TableChange.state:type_name -> rangefill.IndexState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 15: rangefill.View.sources:type_name -> rangefill.ViewSource
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_schema_proto_init() }
@@ -1454,7 +1669,7 @@ func file_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schema_proto_rawDesc), len(file_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,11 @@ const (
 	NotUpdatable               Code = 1288
 	UnknownSavepoint           Code = 1305
 	Interrupted                Code = 1317
+	ViewNotExplainable         Code = 1345
+	WrongObjectType            Code = 1347
+	ViewVariable               Code = 1351
 	WrongColumnList            Code = 1353
+	InvalidView                Code = 1356
 	NoDefault                  Code = 1364
 	TooManyParameters          Code = 1390
 	EmptyKeyPart               Code = 1391
@@ -89,7 +93,9 @@ const (
 	DefinitionChanged          Code = 1412
 	NoOpenCursor               Code = 1421
 	StatementTooDeep           Code = 1436
+	NoSuchDefiner              Code = 1449
 	TooManyStatements          Code = 1461
+	ViewRecursion              Code = 1462
 	AutoIncrementFailed        Code = 1467
 	TooManyPartitions          Code = 1499
 	NoPartitions               Code = 1504
@@ -187,4 +193,9 @@ func (code Code) New(format string, arguments ...any) error {
 // NewNotSupported returns the error for a statement or clause that the gateway does not implement.
 func NewNotSupported(format string, arguments ...any) error {
 	return NotSupported.New("rangefill does not support %s", fmt.Sprintf(format, arguments...))
+}
+
+// NewInvalidView returns the error for a view whose query cannot be bound.
+func NewInvalidView(name string) error {
+	return InvalidView.New("View '%s' references invalid table(s) or column(s) or function(s) or definer/invoker of view lack rights to use them", name)
 }

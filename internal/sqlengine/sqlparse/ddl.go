@@ -18,8 +18,6 @@ var acceptedTableOptions = map[string][]string{
 
 func checkDDL(ddl *ast.DDL, source *source) error {
 	switch {
-	case ddl.ViewSpec != nil || len(ddl.FromViews) > 0:
-		return sqlerror.NewNotSupported("views")
 	case ddl.TriggerSpec != nil || ddl.ProcedureSpec != nil || ddl.EventSpec != nil:
 		return sqlerror.NewNotSupported("triggers, stored routines and events")
 	case ddl.Temporary:

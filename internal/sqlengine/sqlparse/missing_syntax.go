@@ -4,6 +4,7 @@ package sqlparse
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -49,10 +50,27 @@ func removeOptionalKeywords(source *source) {
 	switch _, start, end := source.findWrite(); {
 	case end > start:
 		source.replaceTokens(start, end-start, " ")
+	case source.matchesAt(0, "DROP", "VIEW") && source.matchesAt(len(source.tokens)-1, "RESTRICT|CASCADE"):
+		source.replaceTokens(len(source.tokens)-1, 1, " ")
 	case source.matchesAt(0, "REVOKE", "ALL", "PRIVILEGES", "ON"):
 		source.replaceTokens(2, 1, " ")
 	case source.matchesAt(0, "REVOKE", "IF", "EXISTS", "ALL", "PRIVILEGES", "ON"):
 		source.replaceTokens(4, 1, " ")
+	}
+}
+
+// removeOuterParentheses removes the parentheses around a whole query, and around one that only ORDER BY or LIMIT follows, if it has neither.
+func removeOuterParentheses(source *source) {
+	isOrdering := func(index int) bool { return source.matchesAt(index, "ORDER|LIMIT") }
+	for first, end := 0, len(source.tokens); source.getToken(first) == "(" && first+1 < end; first++ {
+		inner := source.listOuterTokens(first + 1)
+		last := inner[len(inner)-1]
+		if source.getToken(last) != ")" || last+1 < end && (!isOrdering(last+1) || slices.ContainsFunc(inner, isOrdering)) {
+			return
+		}
+		source.replaceTokens(first, 1, " ")
+		source.replaceTokens(last, 1, " ")
+		end = last
 	}
 }
 

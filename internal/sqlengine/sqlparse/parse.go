@@ -43,7 +43,9 @@ type Statement struct {
 	// These are AND CHAIN and RELEASE of a COMMIT or ROLLBACK, which Tree lacks.
 	ChainsTransaction, ReleasesConnection bool
 	// Partitioning is nil unless a CREATE TABLE or an ALTER TABLE has that clause, which Text and Tree lack.
-	Partitioning  *Partitioning
+	Partitioning *Partitioning
+	// View is nil except for CREATE VIEW and ALTER VIEW, whose Tree is an empty *ast.DDL.
+	View          *ViewDefinition
 	isForwardable bool
 	// spellingSource is nil unless rewriteFunctionSpellings has edited it to produce Text.
 	spellingSource *source
@@ -70,6 +72,11 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	}
 	source, remainder := scanFirstStatement(text, options)
 	statement = &Statement{ParserOptions: options, IsDumpQuery: strings.HasPrefix(text, "SELECT /*!40001 SQL_NO_CACHE */")}
+	if source.definesView() && complexityError == nil {
+		statement.Text, statement.Tree = source.text, &ast.DDL{Action: ast.CreateStr}
+		statement.View, err = parseViewDefinition(source, options)
+		return statement, remainder, err
+	}
 	optionCount, err := rewriteSource(ctx, source, statement)
 	if statement.Text = strings.TrimSpace(source.applyEdits()); err == nil && len(source.edits) > 0 {
 		err = checkComplexity(ctx, statement.Text, options)

@@ -65,6 +65,7 @@ func rewriteSource(ctx context.Context, source *source, statement *Statement) (o
 		source.replaceTokens(1, 1, "DATABASES")
 	}
 	removeOptionalKeywords(source)
+	removeOuterParentheses(source)
 	return 0, rewriteQuerySyntax(source)
 }
 

@@ -1,0 +1,156 @@
+package introspection
+
+// The engine lists a view as a table. These functions correct its rows, and show the definition.
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/gateway/accounts"
+	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
+)
+
+var viewDefinitionColumns = sql.Schema{
+	{Name: "View", Type: types.Text}, {Name: "Create View", Type: types.LongText},
+	{Name: "character_set_client", Type: types.Text}, {Name: "collation_connection", Type: types.Text},
+}
+
+// viewCharacterSet is that of every stored query.
+const viewCharacterSet = "utf8mb4"
+
+// PlanViewDefinition returns the plan of tree if that is SHOW CREATE VIEW, or SHOW CREATE TABLE of a view.
+func (planner *Planner) PlanViewDefinition(ctx *sql.Context, tree ast.Statement) (_ sql.Node, isView bool, _ error) {
+	show, isShow := tree.(*ast.Show)
+	requiresView := isShow && strings.EqualFold(show.Type, "create view")
+	if !requiresView && (!isShow || !strings.EqualFold(show.Type, ast.CreateTableStr)) {
+		return nil, false, nil
+	}
+	database, name := cmp.Or(show.Table.DbQualifier.String(), ctx.GetCurrentDatabase()), show.Table.Name.String()
+	if database == "" {
+		return nil, false, sql.ErrNoDatabaseSelected.New()
+	} else if err := cmp.Or(accounts.Authorizer{}.CheckDatabase(ctx, nil, database), accounts.Authorizer{}.CheckTable(ctx, nil, database, "", name)); err != nil {
+		return nil, false, err
+	}
+	table, _, err := planner.Analyzer.Catalog.Table(ctx, database, name)
+	stored, isView := table.(*sqltable.StoredView)
+	if !isView {
+		if err == nil && requiresView {
+			err = sqlerror.WrongObjectType.New("'%s.%s' is not VIEW", database, name)
+		}
+		return nil, false, err
+	}
+	view := stored.Descriptor
+	result := sqltable.NewVirtualTable("", "", viewDefinitionColumns, func(*sql.Context) ([]sql.Row, error) {
+		return []sql.Row{{view.Name, formatCreateView(view), viewCharacterSet, view.Collation}}, nil
+	})
+	return plan.NewResolvedTable(result, nil, nil), true, checkShowView(ctx, view)
+}
+
+func checkShowView(ctx *sql.Context, view *pb.View) error {
+	subject := sql.PrivilegeCheckSubject{Database: view.Database, Table: view.Name}
+	return accounts.GetAccount(ctx).RequirePrivileges(subject, sql.PrivilegeType_Select, sql.PrivilegeType_ShowView)
+}
+
+func formatCreateView(view *pb.View) string {
+	quote, columnList := sqlparse.QuoteIdentifier, ""
+	if len(view.ColumnNames) > 0 {
+		var quotedNames []string
+		for _, name := range view.ColumnNames {
+			quotedNames = append(quotedNames, quote(name))
+		}
+		columnList = " (" + strings.Join(quotedNames, ",") + ")"
+	}
+	return fmt.Sprintf("CREATE ALGORITHM=%s DEFINER=%s@%s SQL SECURITY %s VIEW %s%s AS %s",
+		view.Algorithm, quote(view.DefinerUser), quote(view.DefinerHost), view.Security, quote(view.Name), columnList, view.Query)
+}
+
+// correctViewRows corrects the rows of views in a listing of tables. getName returns the database and the name in a row.
+func correctViewRows(ctx *sql.Context, iterator sql.RowIter, fields sql.Schema, getName func(sql.Row) (database, name any)) (sql.RowIter, error) {
+	rows, err := sql.RowIterToRows(ctx, iterator)
+	for _, row := range rows {
+		if database, name := getName(row); sqltable.FindListedView(ctx, database.(string), name.(string)) == nil {
+			continue
+		}
+		for index := 1; index < len(row); index++ {
+			switch strings.ToLower(fields[index].Name) {
+			case "table_schema", "table_name", "create_time":
+			case "table_type", "table_comment", "comment":
+				row[index] = "VIEW"
+			default:
+				row[index] = nil
+			}
+		}
+	}
+	return sql.RowsToRowIter(rows...), err
+}
+
+// tableListing is SHOW TABLES or SHOW TABLE STATUS.
+type tableListing struct {
+	sql.Node
+	planner *Planner
+}
+
+// RowIter implements sql.ExecSourceRel.
+func (listing tableListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.RowIter, error) {
+	iterator, err := listing.planner.Analyzer.ExecBuilder.Build(ctx, listing.Node, outerRow)
+	if err != nil {
+		return nil, err
+	}
+	database := listing.Node.(sql.Databaser).Database().Name()
+	return correctViewRows(ctx, iterator, listing.Schema(ctx), func(row sql.Row) (any, any) { return database, row[0] })
+}
+
+// InformationSchema adds views to information_schema.
+type InformationSchema struct{ sql.Database }
+
+// GetTableInsensitive implements sql.Database.
+func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
+	table, isFound, err := database.Database.GetTableInsensitive(ctx, name)
+	switch listing, _ := table.(*information_schema.InformationSchemaTable); {
+	case listing == nil:
+	case listing.TableName == information_schema.ViewsTableName:
+		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: readViews}
+	case listing.TableName == information_schema.TablesTableName:
+		readRows := func(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error) {
+			iterator, err := listing.Reader(ctx, engineCatalog)
+			if err != nil {
+				return nil, err
+			}
+			return correctViewRows(ctx, iterator, listing.TableSchema, func(row sql.Row) (any, any) { return row[1], row[2] })
+		}
+		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: readRows}
+	}
+	return table, isFound, err
+}
+
+// readViews returns the rows of information_schema.views.
+func readViews(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error) {
+	var rows []sql.Row
+	account := accounts.GetAccount(ctx)
+	for _, database := range engineCatalog.AllDatabases(ctx) {
+		names, err := database.GetTableNames(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			view, text := sqltable.FindListedView(ctx, database.Name(), name), ""
+			if view == nil {
+				continue
+			} else if checkShowView(ctx, view) == nil || view.DefinerUser == account.User.User && view.DefinerHost == account.Host {
+				text = view.Query
+			}
+			rows = append(rows, sql.Row{"def", view.Database, name, text, "NONE", "NO", view.DefinerUser + "@" + view.DefinerHost, view.Security, viewCharacterSet, view.Collation})
+		}
+	}
+	return sql.RowsToRowIter(rows...), nil
+}

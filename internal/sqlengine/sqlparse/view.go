@@ -1,0 +1,165 @@
+package sqlparse
+
+// The parser lacks ALTER VIEW, lowercases the name of a view and does not keep the text of its query.
+
+import (
+	"slices"
+	"strings"
+
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+// ViewDefinition is CREATE [OR REPLACE] VIEW or ALTER VIEW. An omitted clause is empty.
+type ViewDefinition struct {
+	Name                     ast.TableName
+	MayReplace, IsAlteration bool
+	// Algorithm and Security are in uppercase.
+	Algorithm, Security string
+	// HasDefiner is also set for CURRENT_USER, which leaves DefinerUser empty.
+	HasDefiner               bool
+	DefinerUser, DefinerHost string
+	ColumnNames              []string
+	// Query has no comments, and is written for the default parser options.
+	Query            string
+	CallsCurrentUser bool
+}
+
+func (source *source) definesView() bool {
+	const clauses = "VIEW|ALGORITHM|DEFINER|SQL"
+	return (source.matchesAt(0, "CREATE|ALTER", clauses) || source.matchesAt(0, "CREATE", "OR", "REPLACE", clauses)) && source.countMatches("VIEW") > 0
+}
+
+// tokenReader consumes the tokens of a source in order.
+type tokenReader struct {
+	*source
+	index int
+	// err is the first syntax error.
+	err error
+}
+
+// acceptTokens consumes the next tokens if they match patterns.
+func (reader *tokenReader) acceptTokens(patterns ...string) bool {
+	isMatched := reader.matchesAt(reader.index, patterns...)
+	if isMatched {
+		reader.index += len(patterns)
+	}
+	return isMatched
+}
+
+func (reader *tokenReader) requireSyntax(isValid bool) {
+	if !isValid && reader.err == nil {
+		reader.err = sqlerror.Syntax.New("syntax error near '%.80s'", reader.getToken(reader.index))
+	}
+}
+
+// readName consumes a word or a quoted text.
+func (reader *tokenReader) readName() string {
+	text := reader.getToken(reader.index)
+	reader.requireSyntax(len(text) > 1 || text != "" && isWordCharacter(text[0]))
+	reader.index++
+	return reader.getName(reader.index - 1)
+}
+
+// readOption returns the uppercase last token of patterns, or "" if the next tokens do not match.
+func (reader *tokenReader) readOption(patterns ...string) string {
+	if !reader.acceptTokens(patterns...) {
+		return ""
+	}
+	return strings.ToUpper(reader.getToken(reader.index - 1))
+}
+
+func parseViewDefinition(source *source, options ast.ParserOptions) (*ViewDefinition, error) {
+	reader := &tokenReader{source: source, index: 1}
+	view := &ViewDefinition{IsAlteration: source.matchesAt(0, "ALTER")}
+	view.MayReplace = view.IsAlteration || reader.acceptTokens("OR", "REPLACE")
+	view.Algorithm = reader.readOption("ALGORITHM", "=", "UNDEFINED|MERGE|TEMPTABLE")
+	if view.HasDefiner = reader.acceptTokens("DEFINER", "="); view.HasDefiner && reader.acceptTokens("CURRENT_USER") {
+		reader.acceptTokens("(", ")")
+	} else if view.HasDefiner {
+		if view.DefinerUser, view.DefinerHost = reader.readName(), "%"; reader.acceptTokens("@") {
+			view.DefinerHost = reader.readName()
+		}
+	}
+	view.Security = reader.readOption("SQL", "SECURITY", "DEFINER|INVOKER")
+	reader.requireSyntax(reader.acceptTokens("VIEW"))
+	if view.Name.Name = ast.NewTableIdent(reader.readName()); reader.acceptTokens(".") {
+		view.Name = ast.TableName{DbQualifier: view.Name.Name, Name: ast.NewTableIdent(reader.readName())}
+	}
+	for separator := "("; reader.acceptTokens(separator); separator = "," {
+		view.ColumnNames = append(view.ColumnNames, reader.readName())
+	}
+	reader.requireSyntax((view.ColumnNames == nil || reader.acceptTokens(")")) && reader.acceptTokens("AS") && source.matchesAt(reader.index, "SELECT|WITH|TABLE|VALUES|("))
+	if reader.err != nil {
+		return nil, reader.err
+	}
+	source.tokens = source.tokens[reader.index:]
+	switch {
+	case source.matchesAt(len(source.tokens)-2, "CHECK", "OPTION"):
+		return nil, sqlerror.NewNotSupported("WITH CHECK OPTION; views are read-only")
+	case source.hasOperator("@") || source.hasOperator("?"):
+		return nil, sqlerror.ViewVariable.New("View's SELECT contains a variable or parameter")
+	case source.countMatches("AS", "OF")+source.countMatches("FOR", "SYSTEM_TIME|VERSION") > 0:
+		return nil, sqlerror.NewNotSupported("AS OF in a view")
+	case options.PipesAsConcat && source.hasOperator("||"):
+		return nil, sqlerror.NewNotSupported("|| in a view under PIPES_AS_CONCAT; use CONCAT")
+	}
+	view.Query, view.CallsCurrentUser = source.formatWithoutComments(), source.countMatches("CURRENT_USER") > 0
+	return view, nil
+}
+
+// formatWithoutComments returns the text of the tokens without comments, and with identifiers in backticks instead of double quotes.
+func (source *source) formatWithoutComments() string {
+	var joined strings.Builder
+	for index, current := range source.tokens {
+		if index > 0 {
+			separator := source.text[source.tokens[index-1].end:current.start]
+			if strings.TrimSpace(separator) != "" {
+				separator = " "
+			}
+			joined.WriteString(separator)
+		}
+		if text := source.getToken(index); text[0] == '"' && source.hasANSIQuotes {
+			joined.WriteString(QuoteIdentifier(source.getName(index)))
+		} else {
+			joined.WriteString(text)
+		}
+	}
+	return joined.String()
+}
+
+// ExpandStars returns text, of which tree is the syntax tree, with each * of a select list replaced by its entry in expansions, if it has one.
+func ExpandStars(text string, tree ast.Statement, expansions map[*ast.StarExpr][]string) (string, error) {
+	// Unlike ast.Walk, printing visits all nodes, in the order of the text.
+	var stars []*ast.StarExpr
+	var arguments ast.SelectExprs
+	ast.NewTrackedBuffer(func(buffer *ast.TrackedBuffer, node ast.SQLNode) {
+		if call, isCall := node.(*ast.FuncExpr); isCall {
+			arguments = call.Exprs
+		} else if star, isStar := node.(*ast.StarExpr); isStar && !slices.Contains(arguments, ast.SelectExpr(star)) {
+			stars = append(stars, star)
+		}
+		node.Format(buffer)
+	}).WriteNode(tree)
+	source, _ := scanFirstStatement(text, ast.ParserOptions{})
+	var indexes []int
+	for index := range source.tokens {
+		if source.getToken(index) == "*" && source.matchesAt(index+1, ",|FROM") {
+			indexes = append(indexes, index)
+		}
+	}
+	if source.edits = nil; len(indexes) != len(stars) {
+		return "", sqlerror.NewNotSupported("* in this view; list the columns")
+	}
+	for position, index := range indexes {
+		first := index
+		for source.getToken(first-1) == "." {
+			first -= 2
+		}
+		if columns := expansions[stars[position]]; columns != nil {
+			source.replaceTokens(first, index+1-first, strings.Join(columns, ", "))
+		}
+	}
+	return source.applyEdits(), nil
+}
