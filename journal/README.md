@@ -58,7 +58,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [open-batches](open-batches.md): answering from a batch that is published on demand, which gained too little.
 - [latest-reads](latest-reads.md): writes and locking reads see the latest commits, and validation replaces gap locks.
 - [independent-test-of-new-rules](independent-test-of-new-rules.md): what reading, directed faults and histories found in these and other new rules.
-- [lock-table](lock-table.md): row locks that wait, deadlock detection and shared locks, in place of reservations.
+- [lock-table](lock-table.md): row locks that wait and deadlock detection, in place of reservations.
+- [shared-locks](shared-locks.md): a replicated timestamp for each shared row, after two designs with lock records.
 - [independent-test-of-locks](independent-test-of-locks.md): a lost update and other finds in the lock table, and histories with backups and column changes.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [commit-approval](commit-approval.md): how a gateway finds the outcome of a write whose home has failed.

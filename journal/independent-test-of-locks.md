@@ -13,7 +13,7 @@ Each fix has a test that fails without it.
 | | [Write skew](lock-table.md#safety-argument): a lost shared lock does not exclude a `FOR UPDATE` that leaves the row unchanged. Pausing the gateway reproduces it; 3983302 returns 1213. | One history | Fixed by the rule of 3983302 |
 | Lock table | A commit with a shortened primary key panicked, for example an insert of 5,000 keys of 300 bytes. An existing test failed too. | Reading | Fixed |
 | | An autocommit write waited for twice its lock timeout, because the planner discarded the first error. With `FOR SHARE` it retried for two minutes. | Timing 12 kinds of blocked statement | Fixed |
-| | `KILL QUERY` does not end the wait of an autocommit write with `FOR SHARE`. Its first attempt waits inside the commit, until the lock timeout. | Interrupting 4 kinds | Open |
+| | `KILL QUERY` does not end the wait of an autocommit write with `FOR SHARE`. Its first attempt waits inside the commit, until the lock timeout. | Interrupting 4 kinds | Fixed: a commit no longer waits for a row lock |
 | [Table changes](table-changes.md) | A read-only snapshot got 1213 as soon as a rewrite had ended. | An error in the histories | Fixed |
 
 Comparing every `FOR SHARE` costs two reads per statement at the commit: 1.1 s after 10,000 statements on one row.

@@ -16,7 +16,6 @@ None of the rejected ones was built.
 | Autocommit writes | The first attempt takes no further lock. Its prewrite is rejected if a key is locked, and delays new locks until it has applied. | Locking first adds a round trip to every insert. A prewrite that waits could only fail afterwards, since its holder usually changes the row. |
 | Deadlocks | The waiter's gateway follows the wait-for graph backwards, through the stores that each waiter names | Wound-wait needs no messages, but aborts transactions that MySQL commits. A central detector is one more leader to fail over, and is told of every wait. |
 | Failed gateways | The stores' pings, and a lease that one message for each store renews | A time limit for each lock takes it from a live holder. |
-| Shared locks | Each holder commits a lock record, in turn | Validating the row at the commit timestamp needs no turn, but leaves no trace. A `DELETE` that has read the parent earlier, and has no lock or has lost it, would commit after the child. A new record that coexists with others would break [the layout](lock-layout.md), in which a lock is its key's newest version. |
 | Statements whose keys change in each attempt | Spans, open-ended on the side on which the keys have grown | Keeping the locks between attempts never covers the next new key. |
 
 ## Safety argument
@@ -28,18 +27,7 @@ A statement that then combines its own rows with stored ones [checks them](indep
 **A rejection proves nothing.** An earlier copy of the prewrite may have committed, or a later one may. `ROW_LOCKED` is therefore an error and not a conflict in the response, and the gateway rolls
 the primary key back before it reports a failure.
 
-**Shared locks** (`shared_row_check`). The holder has read the row at r, which stands for each of its statements that did. Before its first prewrite it takes a new start timestamp s, compares the row at r and s by confirmed reads,
-and prewrites a lock record that conflicts with every version from s on. The row therefore has the value that was read from s until the commit. A writer that has read the row before that commit
-conflicts with the record. All other keys keep the timestamps of their reads. No write was sent under the earlier start timestamp, so s still names one commit. The mode `COMMITTING` only keeps holders from failing each other.
-
-**That protects the row's value, but not the exclusion.** If the shared lock is lost, another transaction can lock the row exclusively, change only other rows, and commit between r and s.
-Its lock record looks like that of a shared holder, so both commit. In 3983302 the first one got 1213. A fix must tell the two records apart, by a new kind of record or by a second lock record on a key derived from the row's.
-Until then SQL's `FOR SHARE` has the rule of 3983302 again: its record conflicts with every record after its read, so the second of two holders gets 1213.
-In contended `FOR SHARE` workloads, 39 to 50% of the transactions now fail, against none with the comparison of values (measured).
-`ShareRows` remains for foreign keys, which need only the value.
-
-**Foreign keys need nothing more** (`shared_row_record`). A child's insert shares its parent, and the parent's deletion scans the children at or after its own read. A child that commits before that read is in the scan,
-and any later one has left a record that fails the deletion. The cost is that the children of one parent commit one at a time.
+[Shared locks](shared-locks.md) have their own rule.
 
 **Early expiry** now applies to commits of every size, and survives the extension of their locks. It equals a timeout, on which no guarantee depends.
 
@@ -47,7 +35,7 @@ and any later one has left a record that fails the deletion. The cost is that th
 It searches again every 500 ms. Edges are read at different times, so a wait that has just timed out can cause a needless victim.
 Without the check of prewrites (`locked_row_rejection`), a holder fails without a fault.
 
-The simulation's scenarios `lock_waits`, `lost_row_locks`, `foreign_keys` and `interactive_transactions` cover the five named safeguards: one fails without each.
+The simulation's scenarios `lock_waits` and `interactive_transactions` cover the three named safeguards: one fails without each.
 `TestInterleavedTransactions` and the scripts in `lost_locks` relied on the expiry after 250 ms. They now run unchanged on stores that lose every lock at once.
 
 ## Results

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/platform/concurrency"
 )
 
 const parentRowID = 3
@@ -21,6 +22,9 @@ func (gateway *gateway) runForeignKeyTransaction(ctx context.Context) {
 	if world.drawChance(0.5) {
 		err = gateway.runAutocommit(ctx, body)
 	} else {
+		if world.drawChance(0.3) {
+			change = (*transaction).deleteChildlessParent
+		}
 		attempt := &transaction{gateway: gateway, record: world.history.beginTransaction()}
 		if attempt.Transaction, err = gateway.transactions.BeginInteractive(ctx, attempt.checkLease); err == nil {
 			err = attempt.runAndCommit(ctx, body)
@@ -75,6 +79,47 @@ func (attempt *transaction) toggleParent(ctx context.Context) error {
 	return attempt.writeRow(ctx, parentRowID, parent, nil, true)
 }
 
+// deleteChildlessParent looks for the children one statement before the deletion.
+func (attempt *transaction) deleteChildlessParent(ctx context.Context) error {
+	childKeys, record := attempt.gateway.world.makeRowKeys(childRowIDs), new(txn.ReadRecord)
+	attempt.AddReadRecord(record)
+	record.AddRowKeys(childKeys...)
+	if tuples, err := attempt.BatchGet(ctx, childKeys); err != nil || slices.ContainsFunc(tuples, func(tuple []byte) bool { return tuple != nil }) {
+		return err
+	}
+	attempt.startOverlappingChild(ctx)
+	attempt.BeginStatement()
+	parent, err := attempt.readLockedRow(ctx, parentRowID, txn.LockOptions{})
+	if parent == nil {
+		return err
+	}
+	return attempt.writeRow(ctx, parentRowID, parent, nil, true)
+}
+
+// startOverlappingChild returns once toggleChild has its commit timestamp. It commits only after attempt has validated its reads.
+func (attempt *transaction) startOverlappingChild(ctx context.Context) {
+	gateway := attempt.gateway
+	hasTimestamp, mayCommit, hasEnded := gateway.NewEvent(), gateway.NewEvent(), gateway.NewEvent()
+	makeHandOver := func(reached, awaited concurrency.Event) func() {
+		return func() {
+			ctx, cancel := gateway.WithTimeout(ctx, maxStatementGap)
+			defer cancel()
+			reached.Set()
+			_ = awaited.Wait(ctx)
+		}
+	}
+	attempt.onCommitTimestamp = makeHandOver(mayCommit, hasEnded)
+	gateway.tasks.Go(func() {
+		_ = gateway.runAutocommit(ctx, func(child *transaction) error {
+			child.onCommitTimestamp = makeHandOver(hasTimestamp, mayCommit)
+			return child.toggleChild(ctx)
+		})
+		hasTimestamp.Set()
+		hasEnded.Set()
+	})
+	_ = hasTimestamp.Wait(ctx)
+}
+
 // toggleChild deletes a child, or inserts one if the parent exists.
 func (attempt *transaction) toggleChild(ctx context.Context) error {
 	world := attempt.gateway.world
@@ -89,7 +134,7 @@ func (attempt *transaction) toggleChild(ctx context.Context) error {
 	if parent, err := attempt.readLockedRow(ctx, parentRowID, txn.LockOptions{IsShared: true}); parent == nil {
 		return err
 	}
-	if err := attempt.ShareRows(ctx, world.makeRowKeys([]int{parentRowID}), []int{}); err != nil {
+	if err := attempt.ShareRows(ctx, world.makeRowKeys([]int{parentRowID})); err != nil {
 		return err
 	}
 	return attempt.writeRow(ctx, rowID, nil, world.drawRow(rowID, nil, attempt.record), true)

@@ -5,6 +5,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -41,8 +42,10 @@ type transaction struct {
 	record       *transactionRecord
 	// stallsInCommit makes the commit slow while it holds its locks.
 	stallsInCommit bool
-	// commitTimestamp is the last one that the commit has tried.
-	commitTimestamp uint64
+	// onCommitTimestamp, if set, runs between a commit timestamp and its first use.
+	onCommitTimestamp func()
+	// firstCommitTimestamp and commitTimestamp are the first and the last one that the commit has tried.
+	firstCommitTimestamp, commitTimestamp uint64
 }
 
 func (world *world) startGateway(node *nodeProcess) *gateway {
@@ -156,10 +159,13 @@ func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transac
 			if gateway.world.drawFault(gateway.world.config.ExpiredLeaseProbability) {
 				return catalog.ErrSchemaChanged
 			}
-			attempt.commitTimestamp = timestamp
+			attempt.firstCommitTimestamp, attempt.commitTimestamp = cmp.Or(attempt.firstCommitTimestamp, timestamp), timestamp
 			err := attempt.checkLease(timestamp)
 			if writes := attempt.record.writes; len(writes) == 1 && gateway.world.drawFault(overtakeProbability) {
 				gateway.overtakeCommit(ctx, writes[0].created.rowID)
+			}
+			if attempt.onCommitTimestamp != nil {
+				attempt.onCommitTimestamp()
 			}
 			if attempt.stallsInCommit {
 				attempt.stallsInCommit = false

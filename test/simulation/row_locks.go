@@ -22,13 +22,16 @@ func (gateway *gateway) runLockingTransaction(ctx context.Context) {
 	}
 	attempt.SetLockTimeout(lockTimeout)
 	// A transaction that omits its row locks behaves like one that loses each in a failover.
-	losesLocks, tuplesByRowID := world.drawChance(0.3), map[int][]byte{}
+	losesLocks, intervals := world.drawChance(0.3), []lockInterval{}
 	rowIDs := world.drawRowIDs(2 + world.random.IntN(2))
 	err = attempt.runAndCommit(ctx, func(*transaction) (err error) {
 		for _, rowID := range rowIDs {
-			if tuplesByRowID[rowID], err = attempt.lockRow(ctx, rowID, losesLocks); err != nil {
+			interval := lockInterval{rowID: rowID, isShared: world.drawChance(0.5)}
+			if interval.tuple, err = attempt.lockRow(ctx, rowID, txn.LockOptions{IsShared: interval.isShared}, losesLocks); err != nil {
 				return err
 			}
+			interval.readTimestamp = attempt.GetStartTimestamp()
+			intervals = append(intervals, interval)
 		}
 		return nil
 	})
@@ -39,17 +42,37 @@ func (gateway *gateway) runLockingTransaction(ctx context.Context) {
 		world.reportViolation("transaction %d has failed without a fault or a deadlock, although it held its row locks: %v", attempt.record.id, err)
 	case err == nil:
 		world.statistics.LockingCommitCount++
-		for _, rowID := range rowIDs {
-			attempt.checkRowIsUnchanged(ctx, rowID, tuplesByRowID[rowID], attempt.commitTimestamp)
+		for _, interval := range intervals {
+			interval.commitTimestamp = attempt.firstCommitTimestamp
+			world.addLockInterval(interval)
+			attempt.checkRowIsUnchanged(ctx, interval.rowID, interval.tuple, attempt.commitTimestamp)
 		}
 	}
 }
 
+// lockInterval is the time for which a transaction has relied on a row lock, whether or not it held it.
+type lockInterval struct {
+	rowID    int
+	isShared bool
+	tuple    []byte
+	// commitTimestamp is a lower bound, since a request with an earlier timestamp than the last may have committed.
+	readTimestamp, commitTimestamp uint64
+}
+
+func (world *world) addLockInterval(added lockInterval) {
+	for _, other := range world.lockIntervals {
+		if other.rowID == added.rowID && (!other.isShared || !added.isShared) && other.readTimestamp < added.commitTimestamp && added.readTimestamp < other.commitTimestamp {
+			world.reportViolation("two transactions have committed with the conflicting row locks %+v and %+v", other, added)
+		}
+	}
+	world.lockIntervals = append(world.lockIntervals, added)
+}
+
 // lockRow is FOR UPDATE or FOR SHARE.
-func (attempt *transaction) lockRow(ctx context.Context, rowID int, losesLock bool) (tuple []byte, err error) {
+func (attempt *transaction) lockRow(ctx context.Context, rowID int, options txn.LockOptions, losesLock bool) (tuple []byte, err error) {
 	world := attempt.gateway.world
 	attempt.beginStatement(ctx)
-	rowKeys, options := world.makeRowKeys([]int{rowID}), txn.LockOptions{IsShared: world.drawChance(0.5)}
+	rowKeys := world.makeRowKeys([]int{rowID})
 	if !losesLock {
 		err = attempt.LockRows(ctx, rowKeys, options, attempt.checkLease)
 	}
@@ -60,7 +83,7 @@ func (attempt *transaction) lockRow(ctx context.Context, rowID int, losesLock bo
 	case err != nil:
 		return nil, err
 	case options.IsShared:
-		return tuple, attempt.ShareRows(ctx, rowKeys, nil)
+		return tuple, attempt.ShareRows(ctx, rowKeys)
 	default:
 		return tuple, attempt.LockReadRow(rowKeys[0])
 	}

@@ -60,7 +60,10 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.LockedRowRejection:       "lock_waits",
 		faults.SharedRowCheck:           "lost_row_locks",
 		faults.PassedRowCheck:           "interactive_transactions",
-		faults.SharedRowRecord:          "foreign_keys",
+		faults.ShareMarker:              "foreign_keys",
+		faults.RepeatedShare:            "foreign_keys",
+		faults.ExclusiveTimestamp:       "lost_row_locks",
+		faults.ShareReport:              "lock_waits",
 		faults.SnapshotRowConflict:      "interactive_transactions",
 		faults.GapValidation:            "interactive_transactions",
 		faults.ShardedGap:               "sharded_keys",
@@ -93,7 +96,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.KnownCommitTimestamp:     "slow_and_large_transactions",
 		faults.SpareRemoval:             "slow_and_large_transactions",
 
-		faults.RepeatedCommitConflict: "paused_parallel_commits",
+		faults.CommonExclusiveTimestamp: "foreign_keys",
+		faults.RepeatedCommitConflict:   "paused_parallel_commits",
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {
 			if os.Getenv(childVariable) == "" {

@@ -78,6 +78,8 @@ type world struct {
 	encoders map[uint32]*rowcodec.IndexEncoder
 	lastCode int64
 	history  history
+	// lockIntervals has the row locks of the committed locking transactions.
+	lockIntervals []lockInterval
 	// appliedEntries holds samples of the applied entries by range id, ordered by index.
 	appliedEntries map[uint64][]*pb.AppliedRecord
 

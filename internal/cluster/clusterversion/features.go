@@ -3,6 +3,9 @@ package clusterversion
 // GuardBesideIngest is pb.Mutation.IgnoresSegment.
 var GuardBesideIngest = Feature{Name: "a unique guard that ignores an ingest", MinVersion: 6}
 
+// ShareMarkers covers pb.PrewriteRequest.ShareTimestamp, pb.GetRequest.IncludesShares and pb.Mutation.ExclusiveTimestamp.
+var ShareMarkers = Feature{Name: "a share marker", MinVersion: 6}
+
 // DualPasswordHashes is an account that stores the hashes of both authentication plugins.
 var DualPasswordHashes = Feature{Name: "a password for both authentication plugins", MinVersion: 6}
 

@@ -183,7 +183,7 @@ func (client *Client) finishKeyBatch(ctx context.Context, operation *KeyOperatio
 // Get returns the keys that exist at timestamp, in ascending order. It resolves locks.
 // sortedKeys are ascending and distinct.
 func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
-	responses, err := client.sendGetRequests(ctx, timestamp, sortedKeys, false)
+	responses, err := client.sendGetRequests(ctx, &pb.GetRequest{Timestamp: timestamp, Keys: sortedKeys})
 	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST && len(sortedKeys) > 1 {
 		// A store limits the size of a response, which is unknown until it has read the values.
 		if getResponseLimit(ctx) > 0 {
@@ -203,14 +203,15 @@ func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]
 
 // HasNoCommitBetween reports whether the stores can prove that no transaction has written or locked one of
 // sortedKeys, or ever will, with a commit timestamp in [startTimestamp, endTimestamp]. It resolves locks.
-func (client *Client) HasNoCommitBetween(ctx context.Context, startTimestamp, endTimestamp uint64, sortedKeys [][]byte) (bool, error) {
-	responses, err := client.sendGetRequests(ctx, endTimestamp, sortedKeys, true)
+func (client *Client) HasNoCommitBetween(ctx context.Context, startTimestamp, endTimestamp uint64, sortedKeys [][]byte, includesShares bool) (bool, error) {
+	responses, err := client.sendGetRequests(ctx, &pb.GetRequest{Timestamp: endTimestamp, Keys: sortedKeys, IsVersionsOnly: true, IncludesShares: includesShares})
 	hasCommit := func(response *pb.KVResponse) bool { return response.GetConflictTimestamp() > startTimestamp }
 	return err == nil && !slices.ContainsFunc(responses, hasCommit), err
 }
 
 // sendGetRequests returns each response at the index of its first key. The other elements are nil.
-func (client *Client) sendGetRequests(ctx context.Context, timestamp uint64, sortedKeys [][]byte, isVersionsOnly bool) ([]*pb.KVResponse, error) {
+func (client *Client) sendGetRequests(ctx context.Context, request *pb.GetRequest) ([]*pb.KVResponse, error) {
+	sortedKeys := request.Keys
 	responses := make([]*pb.KVResponse, len(sortedKeys))
 	laterByFirstIndex := make([][]uint64, len(sortedKeys))
 	maxBytesPerKey := 0
@@ -222,8 +223,8 @@ func (client *Client) sendGetRequests(ctx context.Context, timestamp uint64, sor
 		Keys: sortedKeys, asksFollower: len(sortedKeys) == 1,
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
-				Timestamp: timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first], IsVersionsOnly: isVersionsOnly,
-				MaxBytes: uint32(maxBytesPerKey * (end - first)),
+				Timestamp: request.Timestamp, Keys: sortedKeys[first:end], LaterTransactions: laterByFirstIndex[first], IsVersionsOnly: request.IsVersionsOnly,
+				IncludesShares: request.IncludesShares, MaxBytes: uint32(maxBytesPerKey * (end - first)),
 			}}}
 		},
 		HandleResponse: func(ctx context.Context, first, _ int, response *pb.KVResponse) (bool, error) {

@@ -67,12 +67,12 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if err := transaction.checkCommonTimestamp(ctx, writes); err != nil {
 		return err
 	}
-	if err := transaction.confirmSharedRows(ctx, writes); err != nil {
-		return err
-	}
 	commit, err := newCommitter(transaction, writes)
 	if err != nil {
 		return err
+	}
+	if len(commit.keys) == 0 {
+		return commit.commitShares(ctx, checkTimestamp)
 	}
 	return commit.runProtocol(ctx, checkTimestamp)
 }
@@ -96,6 +96,8 @@ type committer struct {
 	// keys and mutations are parallel and ascend.
 	keys      [][]byte
 	mutations []*pb.Mutation
+	// shares are the rows of ShareRows, which keys lacks. They ascend.
+	shares []*pb.Mutation
 	// primaryIndex and lastRowIndex are the indexes of the first and the last row.
 	primaryIndex, lastRowIndex int
 	// sendCounts counts, by key, the prewrites that may have locked it.
@@ -123,10 +125,16 @@ type committer struct {
 func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
 	keyCount := writes.Len()
 	commit := &committer{
-		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, unlockedKeyCount: keyCount, gaps: transaction.latestReads.selectGaps(writes),
-		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), sendCounts: make([]int32, keyCount), areLockable: make([]bool, 0, keyCount),
+		transaction: transaction, kv: transaction.client.kv, primaryIndex: -1, gaps: transaction.latestReads.selectGaps(writes),
+		keys: make([][]byte, 0, keyCount), mutations: make([]*pb.Mutation, 0, keyCount), areLockable: make([]bool, 0, keyCount),
 	}
+	hasShareMarkers := transaction.client.hasShareMarkers()
 	writes.Ascend(func(buffered write) bool {
+		mutation := commit.makeMutation(buffered, hasShareMarkers)
+		if buffered.isShared && hasShareMarkers {
+			commit.shares = append(commit.shares, mutation)
+			return true
+		}
 		if buffered.isRow {
 			if commit.lastRowIndex = len(commit.keys); commit.primaryIndex < 0 {
 				commit.primaryIndex = commit.lastRowIndex
@@ -134,20 +142,37 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 		}
 		commit.keys, commit.areLockable = append(commit.keys, buffered.key), append(commit.areLockable, buffered.isConflictChecked())
 		commit.hasRowCopy = commit.hasRowCopy || buffered.isRowCopy
-		mutation := buffered.makeMutation()
-		if buffered.isConflictChecked() && buffered.readTimestamp < transaction.identity.timestamp && !faults.IsDisabled(faults.ConflictTimestamp) {
-			mutation.ConflictTimestamp = buffered.readTimestamp
-			// Delete with clusterversion.Previous, under which an ingest fails the commit.
-			mutation.IgnoresSegment = !buffered.isRow && commit.kv.Gate.IsEnabled(clusterversion.GuardBesideIngest)
-		}
 		commit.mutations = append(commit.mutations, mutation)
 		return true
 	})
-	if commit.primaryIndex < 0 {
-		return nil, fmt.Errorf("the transaction writes %d index keys and no row", keyCount)
+	if len(commit.keys) == 0 {
+		return commit, nil
 	}
+	if commit.primaryIndex < 0 {
+		return nil, fmt.Errorf("the transaction writes %d index keys and no row", len(commit.keys))
+	}
+	commit.unlockedKeyCount, commit.sendCounts = len(commit.keys), make([]int32, len(commit.keys))
 	commit.shortenPrimaryKey()
 	return commit, nil
+}
+
+// makeMutation adds the timestamps from which buffered conflicts.
+func (commit *committer) makeMutation(buffered write, hasShareMarkers bool) *pb.Mutation {
+	mutation, startTimestamp := buffered.makeMutation(), commit.transaction.identity.timestamp
+	if hasShareMarkers && buffered.isRow && !buffered.isShared && buffered.exclusiveTimestamp != buffered.readTimestamp {
+		mutation.ExclusiveTimestamp = buffered.exclusiveTimestamp
+	}
+	if faults.IsDisabled(faults.ExclusiveTimestamp) {
+		mutation.ExclusiveTimestamp = startTimestamp
+	}
+	if !buffered.isConflictChecked() || buffered.readTimestamp >= startTimestamp ||
+		faults.IsDisabled(faults.ConflictTimestamp) || buffered.isShared && faults.IsDisabled(faults.SharedRowCheck) {
+		return mutation
+	}
+	mutation.ConflictTimestamp = buffered.readTimestamp
+	// Delete with clusterversion.Previous, under which an ingest fails the commit.
+	mutation.IgnoresSegment = !buffered.isRow && commit.kv.Gate.IsEnabled(clusterversion.GuardBesideIngest)
+	return mutation
 }
 
 func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(uint64) error) error {
@@ -223,12 +248,19 @@ func (commit *committer) receiveCommitTimestamp(ctx context.Context, waitForTime
 	if err := commit.waitForApprovals(ctx, issued); err != nil {
 		return identity{}, err
 	}
-	if checkTimestamp != nil {
-		if err := checkTimestamp(issued.timestamp); err != nil {
-			return identity{}, err
-		}
+	if err := commit.validateTimestamp(ctx, issued.timestamp, checkTimestamp); err != nil {
+		return identity{}, err
 	}
 	return issued, faults.Reach(ctx, "txn.before_commit_primary")
+}
+
+func (commit *committer) validateTimestamp(ctx context.Context, commitTimestamp uint64, checkTimestamp func(uint64) error) error {
+	if checkTimestamp != nil {
+		if err := checkTimestamp(commitTimestamp); err != nil {
+			return err
+		}
+	}
+	return commit.recordShares(ctx, commitTimestamp)
 }
 
 // getLockExpiry returns the expiry for locks that are written now.

@@ -161,7 +161,7 @@ func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan, writes
 		return err
 	}
 	if transaction.nextRetry = plan; !plan.IsGroupable {
-		transaction.nextRetry = RetryPlan{locks: chooseRetryLocks(transaction.retry.locks, writes)}
+		transaction.nextRetry = RetryPlan{locks: chooseRetryLocks(transaction.retry.locks, writes, transaction.client.hasShareMarkers())}
 	}
 	return err
 }

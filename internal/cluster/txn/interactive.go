@@ -30,6 +30,8 @@ type interactiveState struct {
 	isTimestampExpired bool
 	// hasStatementRead is set once the current statement has read at the identity.
 	hasStatementRead bool
+	// lockedTimestamp is the greatest lockResult.conflictTimestamp.
+	lockedTimestamp uint64
 	// reusedTimestamp is set by ReuseTimestamp for the current statement.
 	reusedTimestamp uint64
 	snapshotRows    snapshotRows
@@ -100,13 +102,7 @@ func (view View) GetTimestamp(ctx context.Context) (uint64, error) {
 		return state.snapshotTimestamp, nil
 	}
 	if state.isTimestampExpired {
-		ctx, cancel := transaction.makeOperationContext(ctx)
-		defer cancel()
-		issued, err := transaction.client.issueIdentity(ctx)
-		if err != nil {
-			return 0, fmt.Errorf("get a read timestamp: %w", err)
-		}
-		if err := transaction.setStatementTimestamp(issued); err != nil {
+		if err := transaction.takeStatementTimestamp(ctx); err != nil {
 			return 0, err
 		}
 	}
@@ -116,6 +112,16 @@ func (view View) GetTimestamp(ctx context.Context) (uint64, error) {
 		state.hasStatementRead = true
 	}
 	return transaction.identity.timestamp, nil
+}
+
+func (transaction *Transaction) takeStatementTimestamp(ctx context.Context) error {
+	ctx, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
+	issued, err := transaction.client.issueIdentity(ctx)
+	if err != nil {
+		return fmt.Errorf("get a read timestamp: %w", err)
+	}
+	return transaction.setStatementTimestamp(issued)
 }
 
 func (transaction *Transaction) setStatementTimestamp(issued identity) error {
@@ -167,13 +173,13 @@ func (transaction *Transaction) checkUnchanged(ctx context.Context, buffered []w
 		sortedKeys, keysByTimestamp[checked.readTimestamp] = append(sortedKeys, checked.key), append(keysByTimestamp[checked.readTimestamp], checked.key)
 	}
 	// One batch from the oldest timestamp usually decides.
-	if isUnchanged, err := transaction.hasNoCommitSince(ctx, slices.Min(timestamps), sortedKeys); isUnchanged || err != nil {
+	if isUnchanged, err := transaction.hasNoCommitSince(ctx, slices.Min(timestamps), sortedKeys, false); isUnchanged || err != nil {
 		return err
 	}
 	group, ctx := concurrency.NewGroup(ctx, transaction.client.runtime, validationParallelism)
 	for _, timestamp := range timestamps {
 		group.Go(func() error {
-			if isUnchanged, err := transaction.hasNoCommitSince(ctx, timestamp, keysByTimestamp[timestamp]); isUnchanged || err != nil {
+			if isUnchanged, err := transaction.hasNoCommitSince(ctx, timestamp, keysByTimestamp[timestamp], false); isUnchanged || err != nil {
 				return err
 			}
 			return conflict
@@ -183,10 +189,10 @@ func (transaction *Transaction) checkUnchanged(ctx context.Context, buffered []w
 }
 
 // hasNoCommitSince reports whether none of sortedKeys was written or locked between timestamp and the identity.
-func (transaction *Transaction) hasNoCommitSince(ctx context.Context, timestamp uint64, sortedKeys [][]byte) (bool, error) {
+func (transaction *Transaction) hasNoCommitSince(ctx context.Context, timestamp uint64, sortedKeys [][]byte, includesShares bool) (bool, error) {
 	for page := range slices.Chunk(sortedKeys, pageKeyCount) {
 		pageContext, cancel := transaction.makeOperationContext(ctx)
-		isUnchanged, err := transaction.client.kv.HasNoCommitBetween(pageContext, timestamp, transaction.identity.timestamp, page)
+		isUnchanged, err := transaction.client.kv.HasNoCommitBetween(pageContext, timestamp, transaction.identity.timestamp, page, includesShares)
 		if cancel(); !isUnchanged {
 			return false, convertError(err)
 		}

@@ -40,9 +40,11 @@ func (transaction *Transaction) checkCommonTimestamp(ctx context.Context, writes
 	if slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
 		return transaction.compareRecords(ctx, records, lastTimestamp)
 	}
-	var laterKeys [][]byte
+	var laterKeys, laterSharedKeys [][]byte
 	writes.Ascend(func(buffered write) bool {
-		if buffered.isConflictChecked() && buffered.readTimestamp > firstTimestamp {
+		if buffered.isShared && buffered.readTimestamp > firstTimestamp {
+			laterSharedKeys = append(laterSharedKeys, buffered.key)
+		} else if !buffered.isShared && buffered.isConflictChecked() && buffered.exclusiveTimestamp > firstTimestamp {
 			laterKeys = append(laterKeys, buffered.key)
 		}
 		return true
@@ -50,21 +52,35 @@ func (transaction *Transaction) checkCommonTimestamp(ctx context.Context, writes
 	checks := []func() error{
 		func() error { return transaction.compareRecords(ctx, records, lastTimestamp) },
 		func() error {
-			if isUnchanged, err := transaction.hasNoCommitSince(ctx, firstTimestamp, laterKeys); err != nil {
-				return err
-			} else if !isUnchanged {
-				return errReadChanged
+			isUnchanged, err := transaction.hasNoCommitSince(ctx, firstTimestamp, laterKeys, transaction.client.hasShareMarkers())
+			if isUnchanged {
+				isUnchanged, err = transaction.hasNoCommitSince(ctx, firstTimestamp, laterSharedKeys, false)
 			}
-			return transaction.compareRecords(ctx, records, firstTimestamp)
+			if !isUnchanged {
+				return cmp.Or[error](err, errReadChanged)
+			}
+			if err = transaction.compareRecords(ctx, records, firstTimestamp); err == nil && !faults.IsDisabled(faults.CommonExclusiveTimestamp) {
+				// A share below the identity can still arrive.
+				setExclusiveTimestamp(writes, laterKeys, firstTimestamp)
+			}
+			return err
 		},
 	}
-	if len(laterKeys)+countComparedRows(records, firstTimestamp) < countComparedRows(records, lastTimestamp) {
+	if len(laterKeys)+len(laterSharedKeys)+countComparedRows(records, firstTimestamp) < countComparedRows(records, lastTimestamp) {
 		slices.Reverse(checks)
 	}
 	if err := checks[0](); !errors.Is(err, errReadChanged) {
 		return err
 	}
 	return checks[1]()
+}
+
+func setExclusiveTimestamp(writes *btree.BTreeG[write], bufferedKeys [][]byte, timestamp uint64) {
+	for _, key := range bufferedKeys {
+		buffered, _ := writes.Get(write{key: key})
+		buffered.exclusiveTimestamp = timestamp
+		writes.ReplaceOrInsert(buffered)
+	}
 }
 
 // countComparedRows estimates the number of rows that compareRecords reads.

@@ -58,7 +58,7 @@ func (plan *RetryPlan) makeTimeoutError() error {
 
 // lockResult describes the locked keys as their leaders have read them under the locks.
 type lockResult struct {
-	// conflictTimestamp is above their newest version.
+	// conflictTimestamp is above their newest version, and for exclusive locks above their share markers.
 	conflictTimestamp uint64
 	// lastResponse has the row of a request with ReadsRows.
 	lastResponse *pb.KVResponse
@@ -116,7 +116,7 @@ func (transaction *Transaction) lockFirstRange(ctx context.Context, request kvcl
 			client.kv.CancelLockWait(owner)
 		}
 	}()
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		response, rest, err := transaction.sendLockRequest(ctx, request)
 		switch {
 		case err != nil:
@@ -128,6 +128,10 @@ func (transaction *Transaction) lockFirstRange(ctx context.Context, request kvcl
 			return rest, ErrDeadlock
 		case !response.IsQueued && len(response.Locks) == 0:
 			result.conflictTimestamp, result.lastResponse = max(result.conflictTimestamp, response.ConflictTimestamp), response
+			if hasWaited && transaction.retry.sequence != 0 {
+				// A retry locks several keys for one row, so all its waits share one timeout.
+				transaction.retry.queuedDuration = client.runtime.GetUptime() - startUptime
+			}
 			return rest, nil
 		case response.IsQueued && request.ReadsRows:
 			client.queues.hotRows.SetHot(request.Keys[0], true)

@@ -62,7 +62,7 @@ func (transaction *Transaction) GetReadSetBytes() int {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
 	if transaction.reads == nil || transaction.reads.digests == nil {
-		sizeBytes := transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes + transaction.sharedRows.sizeBytes
+		sizeBytes := transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes
 		if transaction.interactive != nil {
 			sizeBytes += len(transaction.interactive.snapshotRows.byKeyHash) * snapshotRowBytes
 		}

@@ -22,7 +22,7 @@ type RetryPlan struct {
 	deadlockCount  int
 	// locks are taken before the snapshot, unless IsGroupable is set.
 	locks retryLocks
-	// queuedDuration is the part of LockTimeout that has passed in this client's queue.
+	// queuedDuration is the part of LockTimeout that has passed in this client's queue and in the attempt's earlier waits.
 	queuedDuration time.Duration
 }
 

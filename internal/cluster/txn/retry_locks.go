@@ -34,10 +34,10 @@ type retryLocks struct {
 }
 
 // chooseRetryLocks returns the locks of the retry of an attempt that has lost with writes, although it held previous.
-func chooseRetryLocks(previous retryLocks, writes *btree.BTreeG[write]) retryLocks {
+func chooseRetryLocks(previous retryLocks, writes *btree.BTreeG[write], canShare bool) retryLocks {
 	next := retryLocks{spans: slices.Clone(previous.spans), lossCount: previous.lossCount + 1}
 	writes.Ascend(func(buffered write) bool {
-		if buffered.readTimestamp == sharedReadTimestamp {
+		if buffered.isShared && canShare {
 			next.sharedKeys = append(next.sharedKeys, buffered.key)
 		} else if buffered.isConflictChecked() {
 			next.exclusiveKeys = append(next.exclusiveKeys, buffered.key)

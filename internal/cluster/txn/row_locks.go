@@ -95,10 +95,13 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 		}
 	}
 	if request.Keys = sortDistinctKeys(request.Keys); request.IsEmpty() {
-		return nil
+		return transaction.passLockedTimestamp(ctx)
 	}
 	if transaction.interactive != nil {
-		return transaction.lockStatementRows(ctx, request)
+		if err := transaction.lockStatementRows(ctx, request); err != nil {
+			return err
+		}
+		return transaction.passLockedTimestamp(ctx)
 	}
 	if err := transaction.confirmSnapshot(ctx); err != nil {
 		return err
@@ -143,7 +146,7 @@ func (transaction *Transaction) lockStatementRows(ctx context.Context, request k
 	if err != nil {
 		return err
 	}
-	if state.isTimestampExpired {
+	if state.lockedTimestamp = max(state.lockedTimestamp, result.conflictTimestamp); state.isTimestampExpired {
 		ctx, cancel := transaction.makeOperationContext(ctx)
 		defer cancel()
 		issued, err := transaction.client.receiveIdentity(ctx, waitForTimestamp)
@@ -157,6 +160,14 @@ func (transaction *Transaction) lockStatementRows(ctx context.Context, request k
 	}
 	transaction.latestReads.discardStatement()
 	return ErrStatementOutdated
+}
+
+// passLockedTimestamp advances the identity past the share markers of the locked rows. The statement's reads may need no timestamp.
+func (transaction *Transaction) passLockedTimestamp(ctx context.Context) error {
+	if state := transaction.interactive; state == nil || state.hasStatementRead || state.lockedTimestamp <= transaction.identity.timestamp {
+		return nil
+	}
+	return transaction.takeStatementTimestamp(ctx)
 }
 
 // UnlockUnusedRows releases the row locks of those rowKeys that the transaction has neither written nor locked in its buffer.
@@ -180,7 +191,7 @@ func hasEqualPairs(left, right []*pb.KeyValue) bool {
 	return slices.EqualFunc(left, right, (*pb.KeyValue).EqualVT)
 }
 
-// findLockedRow returns the row as it was read, if the transaction has since then buffered an exclusive lock of it.
+// findLockedRow returns the row as it was read, if the transaction has since then buffered a lock of it.
 func (transaction *Transaction) findLockedRow(key []byte) (pairs []*pb.KeyValue, isCached bool) {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()

@@ -1,115 +1,72 @@
 package txn
 
-// Several transactions may hold a shared lock of one row. Each commits a lock record on it, which fails a writer that has read
-// the row earlier. The holders must not fail each other by those records, so they commit in turn, each under a new
-// start timestamp at which it has found the row unchanged. See journal/lock-table.md.
+// A transaction writes no lock on a row that it only shares. Once it has a commit timestamp, one command checks that the row is
+// unchanged and advances the row's share marker to that timestamp, which fails concurrent writers. See journal/shared-locks.md.
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"math"
-	"slices"
+	"fmt"
 
-	"github.com/google/btree"
-
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
-// sharedReadTimestamp is the readTimestamp of a row that has only a shared lock. Its conflicts begin at the start timestamp.
-const sharedReadTimestamp = math.MaxUint64
-
-// ShareRows follows the read of rowKeys from View. The commit then fails unless the existence and the fields fieldIndexes (nil
-// for all) of those rows are unchanged. So does that of every writer that has read one of them before this commit.
-// LockRows with IsShared should precede the read, so that such a writer waits instead.
-func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte, fieldIndexes []int) (err error) {
+// ShareRows follows the current statement's read of rowKeys. The transaction then conflicts with every concurrent one that writes
+// or locks one of those rows, but not with one that shares it. LockRows with IsShared should precede the read, so that one of them waits instead.
+func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte) error {
 	if len(rowKeys) == 0 {
 		return nil
 	}
-	if err := transaction.confirmSnapshot(ctx); err != nil {
-		return err
-	}
-	record := &ReadRecord{timestamp: transaction.getStatementTimestamp(), FieldIndexes: fieldIndexes}
-	for _, key := range rowKeys {
-		if faults.IsDisabled(faults.SharedRowRecord) {
-			break
-		}
-		if err = transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: sharedReadTimestamp}); err != nil {
-			break
-		}
-	}
-	// After an error, the buffer may keep some of the locks.
-	for _, key := range rowKeys {
-		if transaction.sharedRows.addClaim(key, record) {
-			record.rowKeys = append(record.rowKeys, bytes.Clone(key))
-		}
-	}
-	if record.rowKeys = sortDistinctKeys(record.rowKeys); len(record.rowKeys) > 0 {
-		transaction.sharedRows.records = append(transaction.sharedRows.records, record)
+	err := transaction.confirmSnapshot(ctx)
+	for index := 0; index < len(rowKeys) && err == nil; index++ {
+		err = transaction.addWrite(write{
+			key: rowKeys[index], operation: pb.Operation_OPERATION_LOCK, isRow: true, isShared: true, readTimestamp: transaction.getStatementTimestamp(),
+		})
 	}
 	return err
 }
 
-// sharedRows are the reads of ShareRows. As in MySQL, a rollback to a savepoint keeps them.
-type sharedRows struct {
-	records         []*ReadRecord
-	lastRecordByKey map[string]*ReadRecord
-	sizeBytes       int
+// hasShareMarkers is false while a shared row is committed as a locked one. Delete with clusterversion.Previous.
+func (client *Client) hasShareMarkers() bool {
+	return client.kv.Gate.IsEnabled(clusterversion.ShareMarkers)
 }
 
-// addClaim returns false if a record already covers the same fields of the row at the same timestamp. A read at another
-// timestamp needs its own: after a lost lock it may return another value, although the row has its first one again at the commit.
-func (rows *sharedRows) addClaim(key []byte, record *ReadRecord) bool {
-	if last := rows.lastRecordByKey[string(key)]; last != nil && last.timestamp == record.timestamp &&
-		(last.FieldIndexes == nil || record.FieldIndexes != nil && slices.Equal(last.FieldIndexes, record.FieldIndexes)) {
-		return false
-	}
-	if rows.lastRecordByKey == nil {
-		rows.lastRecordByKey = map[string]*ReadRecord{}
-	}
-	rows.lastRecordByKey[string(key)], rows.sizeBytes = record, rows.sizeBytes+2*len(key)+readOverheadBytes
-	return true
-}
-
-// confirmSharedRows precedes the first prewrite. It advances the start timestamp past the lock records of the rows' other holders.
-func (transaction *Transaction) confirmSharedRows(ctx context.Context, writes *btree.BTreeG[write]) error {
-	records := transaction.sharedRows.records
-	if len(records) == 0 {
-		return nil
-	}
-	request := kvclient.LockRequest{Mode: pb.LockMode_LOCK_MODE_COMMITTING}
-	var undated []write
-	writes.Ascend(func(buffered write) bool {
-		if buffered.readTimestamp == sharedReadTimestamp && !transaction.locks.holdsRow(buffered.key, request.Mode) {
-			request.Keys = append(request.Keys, buffered.key)
-		} else if buffered.readTimestamp == 0 {
-			undated = append(undated, buffered)
-		}
-		return true
-	})
-	for _, buffered := range undated {
-		buffered.readTimestamp = transaction.identity.timestamp
-		writes.ReplaceOrInsert(buffered)
-	}
-	if _, err := transaction.acquireLocks(ctx, request); errors.Is(err, ErrLockTimeout) && !transaction.isRetryable {
-		// The transaction has ended, which only a conflict tells the client. An autocommit statement would retry that, and wait again.
-		return &ConflictError{Reason: err.Error()}
-	} else if err != nil {
-		return err
-	}
-	oracleContext, cancel := transaction.makeOperationContext(ctx)
+// commitShares is the commit of a transaction that has only shared rows.
+func (commit *committer) commitShares(ctx context.Context, checkTimestamp func(uint64) error) error {
+	ctx, cancel := commit.transaction.makeOperationContext(ctx)
 	defer cancel()
-	issued, err := transaction.client.issueIdentity(oracleContext)
+	issued, err := commit.transaction.client.issueIdentity(ctx)
 	if err != nil {
+		return fmt.Errorf("get a commit timestamp: %w", err)
+	}
+	if err := commit.validateTimestamp(ctx, issued.timestamp, checkTimestamp); err != nil {
 		return err
 	}
-	if transaction.advanceIdentity(issued); faults.IsDisabled(faults.SharedRowCheck) {
+	return commit.validateReads(ctx, issued.timestamp)
+}
+
+// recordShares must succeed before any request that can commit the transaction at commitTimestamp.
+func (commit *committer) recordShares(ctx context.Context, commitTimestamp uint64) error {
+	if len(commit.shares) == 0 || commit.decidingSendCount > 0 && faults.IsDisabled(faults.RepeatedShare) {
 		return nil
 	}
-	if err = transaction.compareRecords(ctx, records, issued.timestamp); errors.Is(err, errReadChanged) {
-		return &ConflictError{Reason: "another transaction has changed a row on which this one has a shared lock", needsRowLocks: true}
+	transaction, shares, sharedKeys := commit.transaction, commit.shares, make([][]byte, len(commit.shares))
+	for index, share := range shares {
+		sharedKeys[index] = share.Key
 	}
-	return err
+	return convertError(commit.kv.SendForKeys(kvclient.WithOutageHandler(ctx, transaction.handleOutage), kvclient.KeyOperation{
+		Keys: sharedKeys,
+		BuildRequest: func(first, end int) *pb.KVRequest {
+			prewrite := &pb.PrewriteRequest{StartTimestamp: transaction.identity.timestamp, ShareTimestamp: commitTimestamp, Mutations: shares[first:end]}
+			return &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: prewrite}, ChecksRowLocks: true, RowLockOwner: transaction.locks.getOwnerID()}
+		},
+		HandleResponse: func(ctx context.Context, _, _ int, response *pb.KVResponse) (bool, error) {
+			if err := getPrewriteError(response); err != nil || len(response.Locks) == 0 {
+				return true, err
+			}
+			return false, commit.handleLocks(ctx, response.Locks)
+		},
+	}))
 }

@@ -96,10 +96,7 @@ func (state *interactiveState) findSnapshotRead(rowKey []byte) (timestamp uint64
 // getReadTimestamp returns the readTimestamp of added, which replaces previous. previous is the zero value for a new key.
 func (transaction *Transaction) getReadTimestamp(added, previous write) uint64 {
 	timestamp, state := transaction.identity.timestamp, transaction.interactive
-	if added.readTimestamp == sharedReadTimestamp {
-		return sharedReadTimestamp
-	}
-	if previous.key != nil && previous.readTimestamp != sharedReadTimestamp && (previous.operation != pb.Operation_OPERATION_LOCK || state == nil) {
+	if previous.key != nil && (previous.operation != pb.Operation_OPERATION_LOCK || state == nil) {
 		return cmp.Or(previous.readTimestamp, timestamp)
 	}
 	bounds := [4]uint64{previous.readTimestamp, added.readTimestamp}

@@ -38,10 +38,14 @@ type write struct {
 	isNewEntry bool
 	// isRowCopy marks a write of WriteRowCopy.
 	isRowCopy bool
+	// isShared marks a lock of ShareRows.
+	isShared bool
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
 	changedIndexes []int
 	// readTimestamp is that of the oldest read from which the write may derive, or 0 in a speculative transaction.
 	readTimestamp uint64
+	// exclusiveTimestamp is the transaction's timestamp at the first write or lock of the key that was not shared.
+	exclusiveTimestamp uint64
 }
 
 // isConflictChecked is false for an index entry, which conflicts only if its row does.
@@ -76,7 +80,6 @@ type Transaction struct {
 	nextRetry RetryPlan
 	// renewedLocks is set while the leases of the transaction's row locks need renewal.
 	renewedLocks atomic.Pointer[rowLocks]
-	sharedRows   sharedRows
 	// group is set if the transaction has inherited the writes of earlier members.
 	group       *commitGroup
 	isRetryable bool
@@ -97,7 +100,7 @@ type Transaction struct {
 	replacedBytes int
 	// changedFieldBytes is the total size of the fields that Update has changed, which patches copy.
 	changedFieldBytes atomic.Int64
-	// existingRowKeys lists, in the order of their first write or lock, the rows of writes that are not new.
+	// existingRowKeys lists, in the order of their first write or lock, the rows of writes that are not new. It repeats a row that ceases to be shared.
 	existingRowKeys [][]byte
 	// readKey is the first key that was read from the snapshot; hasOtherReads covers all other keys.
 	readKey       []byte
@@ -189,8 +192,10 @@ func (transaction *Transaction) addWrite(added write) error {
 	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
 	previous, isPresent := transaction.writes.Get(added)
 	added.readTimestamp = transaction.getReadTimestamp(added, previous)
-	if isPresent {
-		switch {
+	added.exclusiveTimestamp = cmp.Or(added.exclusiveTimestamp, transaction.identity.timestamp)
+	isFirstInMode := !isPresent || previous.isShared && !added.isShared
+	if !isFirstInMode {
+		switch added.exclusiveTimestamp = previous.exclusiveTimestamp; {
 		case added.operation == pb.Operation_OPERATION_LOCK:
 			if added.readTimestamp < previous.readTimestamp {
 				previous.readTimestamp = added.readTimestamp
@@ -223,7 +228,7 @@ func (transaction *Transaction) addWrite(added write) error {
 		added.key = bytes.Clone(added.key)
 	}
 	transaction.writes.ReplaceOrInsert(added)
-	if added.isRow && !isPresent && !added.isNewRow && !added.isExpectedAbsent {
+	if added.isRow && isFirstInMode && !added.isNewRow && !added.isExpectedAbsent {
 		transaction.existingRowKeys = append(transaction.existingRowKeys, added.key)
 	}
 	if added.isRow && added.operation != pb.Operation_OPERATION_LOCK && transaction.interactive != nil {
@@ -302,7 +307,11 @@ func (transaction *Transaction) RollbackKeepingLocks(savepoint Savepoint) error 
 	transaction.RollbackTo(savepoint)
 	for _, key := range rowKeys {
 		previous, _ := discarded.Get(write{key: key})
-		if err := transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: previous.readTimestamp}); err != nil {
+		lock := write{
+			key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true,
+			isShared: previous.isShared, readTimestamp: previous.readTimestamp, exclusiveTimestamp: previous.exclusiveTimestamp,
+		}
+		if err := transaction.addWrite(lock); err != nil {
 			return err
 		}
 	}

@@ -91,15 +91,18 @@ func (statement *Statement) lockMatchedRows(ctx context.Context) error {
 	return statement.lockRows(ctx, exclusiveKeys, txn.LockOptions{})
 }
 
-// bufferLocks makes the commit conflict with every later write or lock record of rows. Shared locks are no exception,
-// since a record does not tell whether its lock was exclusive (journal/lock-table.md).
+// bufferLocks makes the commit conflict with every concurrent transaction that the row locks of rows exclude.
 func (statement *Statement) bufferLocks(ctx *sql.Context, rows lockedRows) error {
 	started := statement.transaction.started
 	for rowKeys := range slices.Chunk(rows.rowKeys, maxBatchSize) {
 		var err error
 		previousBytes := started.GetMemoryBytes()
-		for index := 0; index < len(rowKeys) && err == nil; index++ {
-			err = selectValue(statement.IsWrite, started.Lock, started.LockReadRow)(rowKeys[index])
+		if rows.options.IsShared {
+			err = started.ShareRows(ctx, rowKeys)
+		} else {
+			for index := 0; index < len(rowKeys) && err == nil; index++ {
+				err = selectValue(statement.IsWrite, started.Lock, started.LockReadRow)(rowKeys[index])
+			}
 		}
 		if err == nil {
 			err = statement.lockMemory.AddBytes(ctx, int64(started.GetMemoryBytes()-previousBytes))

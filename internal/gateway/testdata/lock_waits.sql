@@ -51,6 +51,7 @@ DELETE FROM t WHERE id = 6
 -- A timeout fails only its statement, and ends the wait.
 BEGIN
 SELECT id FROM t WHERE id = 1 FOR UPDATE => 1
+INSERT INTO t VALUES (7, 0, 70)
 b> SELECT @@innodb_lock_wait_timeout => 50
 b> SET innodb_lock_wait_timeout = 1
 b> UPDATE t SET v = 5 WHERE id = 1 => error 1205
@@ -59,6 +60,13 @@ b> INSERT INTO t (id) SELECT id + 100 FROM t WHERE id = 1 FOR SHARE => error 120
 b> SET innodb_lock_wait_timeout = 3, @start_time = NOW(6)
 b> UPDATE t SET v = 5 => error 1205
 b> SELECT TIMESTAMPDIFF(SECOND, @start_time, NOW(6)) < 6 => 1
+b> SET innodb_lock_wait_timeout = 2, @start_time = NOW(6)
+c> SET innodb_lock_wait_timeout = 2
+c> INSERT INTO t VALUES (8, 0, 70) &
+b> INSERT INTO t VALUES (8, 0, 70) => error 1205
+b> SELECT TIMESTAMPDIFF(SECOND, @start_time, NOW(6)) < 4 => 1
+c> WAIT => error 1205
+DELETE FROM t WHERE id = 7
 b> SET innodb_lock_wait_timeout = 1
 b> BEGIN
 b> UPDATE t SET v = 5 WHERE id = 2
@@ -106,14 +114,15 @@ SELECT id FROM other ORDER BY id FOR UPDATE SKIP LOCKED => 2
 COMMIT
 b> COMMIT
 
--- Shared locks exclude only writers.
+-- Shared locks exclude only writers, and their holders all commit.
 BEGIN
 SELECT v FROM t WHERE id = 1 FOR SHARE => 11
 INSERT INTO other VALUES (3, 0)
 b> BEGIN
 b> SELECT v FROM t WHERE id = 1 LOCK IN SHARE MODE => 11
-b> ROLLBACK
-b> INSERT INTO other VALUES (4, 0), (5, 11)
+b> INSERT INTO other VALUES (4, 0)
+b> COMMIT
+b> INSERT INTO other SELECT 5, v FROM t WHERE id = 1 FOR SHARE
 b> UPDATE t SET v = v * 2 WHERE id = 1 &
 UPDATE t SET v = v + 1 WHERE id = 1
 COMMIT

@@ -55,13 +55,18 @@ const (
 	// Without these, an operator's confirmation overrides the damage that this start, or an earlier one, has found.
 	SignOfLoss        Safeguard = "sign_of_loss"
 	EarlierSignOfLoss Safeguard = "earlier_sign_of_loss"
-	// These six belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.
+	// These four belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.
 	RowLocks           Safeguard = "row_locks"
 	DeadlockDetection  Safeguard = "deadlock_detection"
 	LockedRowRejection Safeguard = "locked_row_rejection"
-	SharedRowCheck     Safeguard = "shared_row_check"
-	SharedRowRecord    Safeguard = "shared_row_record"
 	PassedRowCheck     Safeguard = "passed_row_check"
+	// These six belong to shared locks (journal/shared-locks.md). Only liveness depends on the last.
+	SharedRowCheck           Safeguard = "shared_row_check"
+	ShareMarker              Safeguard = "share_marker"
+	RepeatedShare            Safeguard = "repeated_share"
+	ExclusiveTimestamp       Safeguard = "exclusive_timestamp"
+	CommonExclusiveTimestamp Safeguard = "common_exclusive_timestamp"
+	ShareReport              Safeguard = "share_report"
 	// Without SuspectedOwnerRollback, a gateway removes the locks of a suspected owner without a rollback of its primary key.
 	SuspectedOwnerRollback Safeguard = "suspected_owner_rollback"
 	// Without FrozenReplicaRetention, an obsolete frozen replica is deleted before its left neighbour has applied the merge.

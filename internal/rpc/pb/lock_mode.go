@@ -5,5 +5,5 @@ func (mode LockMode) Includes(other LockMode) bool { return mode <= other }
 
 // ConflictsWith reports whether two owners cannot hold one key in mode and in other.
 func (mode LockMode) ConflictsWith(other LockMode) bool {
-	return min(mode, other) == LockMode_LOCK_MODE_EXCLUSIVE || max(mode, other) != LockMode_LOCK_MODE_SHARED
+	return min(mode, other) == LockMode_LOCK_MODE_EXCLUSIVE
 }

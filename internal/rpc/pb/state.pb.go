@@ -134,8 +134,10 @@ type DeltaStatistics struct {
 	NewestRollbackTimestamp uint64 `protobuf:"varint,10,opt,name=newest_rollback_timestamp,json=newestRollbackTimestamp,proto3" json:"newest_rollback_timestamp,omitempty"`
 	// The last collection has skipped a compaction, for lack of disk space or because of a lock.
 	IsCompactionPostponed bool `protobuf:"varint,11,opt,name=is_compaction_postponed,json=isCompactionPostponed,proto3" json:"is_compaction_postponed,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// An exact upper bound: no share marker of the range holds a greater timestamp.
+	NewestShareTimestamp uint64 `protobuf:"varint,12,opt,name=newest_share_timestamp,json=newestShareTimestamp,proto3" json:"newest_share_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DeltaStatistics) Reset() {
@@ -243,6 +245,13 @@ func (x *DeltaStatistics) GetIsCompactionPostponed() bool {
 		return x.IsCompactionPostponed
 	}
 	return false
+}
+
+func (x *DeltaStatistics) GetNewestShareTimestamp() uint64 {
+	if x != nil {
+		return x.NewestShareTimestamp
+	}
+	return 0
 }
 
 // DataCommand is a replicated command that leaves the descriptor unchanged.
@@ -431,7 +440,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12E\n" +
 	"\x10delta_statistics\x18\x05 \x01(\v2\x1a.rangefill.DeltaStatisticsR\x0fdeltaStatistics\x12,\n" +
-	"\x12min_read_timestamp\x18\b \x01(\x04R\x10minReadTimestamp\"\xa1\x04\n" +
+	"\x12min_read_timestamp\x18\b \x01(\x04R\x10minReadTimestamp\"\xd7\x04\n" +
 	"\x0fDeltaStatistics\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12#\n" +
@@ -446,7 +455,8 @@ const file_state_proto_rawDesc = "" +
 	"rewrite_id\x18\t \x01(\x06R\trewriteId\x12:\n" +
 	"\x19newest_rollback_timestamp\x18\n" +
 	" \x01(\x04R\x17newestRollbackTimestamp\x126\n" +
-	"\x17is_compaction_postponed\x18\v \x01(\bR\x15isCompactionPostponed\"\xe0\x03\n" +
+	"\x17is_compaction_postponed\x18\v \x01(\bR\x15isCompactionPostponed\x124\n" +
+	"\x16newest_share_timestamp\x18\f \x01(\x04R\x14newestShareTimestamp\"\xe0\x03\n" +
 	"\vDataCommand\x128\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1a.rangefill.PrewriteRequestH\x00R\bprewrite\x125\n" +
 	"\aresolve\x18\x02 \x01(\v2\x19.rangefill.ResolveRequestH\x00R\aresolve\x12Q\n" +

@@ -64,6 +64,7 @@ func (m *DeltaStatistics) CloneVT() *DeltaStatistics {
 	r.RewriteId = m.RewriteId
 	r.NewestRollbackTimestamp = m.NewestRollbackTimestamp
 	r.IsCompactionPostponed = m.IsCompactionPostponed
+	r.NewestShareTimestamp = m.NewestShareTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -249,6 +250,9 @@ func (this *DeltaStatistics) EqualVT(that *DeltaStatistics) bool {
 		return false
 	}
 	if this.IsCompactionPostponed != that.IsCompactionPostponed {
+		return false
+	}
+	if this.NewestShareTimestamp != that.NewestShareTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -588,6 +592,11 @@ func (m *DeltaStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestShareTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestShareTimestamp))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsCompactionPostponed {
 		i--
 		if m.IsCompactionPostponed {
@@ -908,6 +917,9 @@ func (m *DeltaStatistics) SizeVT() (n int) {
 	}
 	if m.IsCompactionPostponed {
 		n += 2
+	}
+	if m.NewestShareTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestShareTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1461,6 +1473,25 @@ func (m *DeltaStatistics) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCompactionPostponed = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestShareTimestamp", wireType)
+			}
+			m.NewestShareTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestShareTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

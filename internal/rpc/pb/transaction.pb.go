@@ -26,22 +26,18 @@ type LockMode int32
 
 const (
 	LockMode_LOCK_MODE_EXCLUSIVE LockMode = 0
-	// A shared lock whose owner is committing. It is compatible only with LOCK_MODE_SHARED.
-	LockMode_LOCK_MODE_COMMITTING LockMode = 1
-	LockMode_LOCK_MODE_SHARED     LockMode = 2
+	LockMode_LOCK_MODE_SHARED    LockMode = 1
 )
 
 // Enum value maps for LockMode.
 var (
 	LockMode_name = map[int32]string{
 		0: "LOCK_MODE_EXCLUSIVE",
-		1: "LOCK_MODE_COMMITTING",
-		2: "LOCK_MODE_SHARED",
+		1: "LOCK_MODE_SHARED",
 	}
 	LockMode_value = map[string]int32{
-		"LOCK_MODE_EXCLUSIVE":  0,
-		"LOCK_MODE_COMMITTING": 1,
-		"LOCK_MODE_SHARED":     2,
+		"LOCK_MODE_EXCLUSIVE": 0,
+		"LOCK_MODE_SHARED":    1,
 	}
 )
 
@@ -1133,9 +1129,11 @@ type GetRequest struct {
 	// Every lock blocks the read, even one that changes no value. The response has conflict_timestamp and no pairs.
 	IsVersionsOnly bool `protobuf:"varint,5,opt,name=is_versions_only,json=isVersionsOnly,proto3" json:"is_versions_only,omitempty"`
 	// The request is invalid if its values take more bytes. 0 = the store's own limit.
-	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// conflict_timestamp exceeds the share markers too. is_unconfirmed implies that, except in a request for shared locks.
+	IncludesShares bool `protobuf:"varint,7,opt,name=includes_shares,json=includesShares,proto3" json:"includes_shares,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -1208,6 +1206,13 @@ func (x *GetRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *GetRequest) GetIncludesShares() bool {
+	if x != nil {
+		return x.IncludesShares
+	}
+	return false
 }
 
 type ScanRequest struct {
@@ -1309,8 +1314,10 @@ type Mutation struct {
 	IsNewRow bool `protobuf:"varint,6,opt,name=is_new_row,json=isNewRow,proto3" json:"is_new_row,omitempty"`
 	// A segment from conflict_timestamp on is no conflict. An index build ingests one beside a unique guard.
 	IgnoresSegment bool `protobuf:"varint,7,opt,name=ignores_segment,json=ignoresSegment,proto3" json:"ignores_segment,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, a share marker conflicts from this timestamp on, and otherwise as a version does.
+	ExclusiveTimestamp uint64 `protobuf:"varint,8,opt,name=exclusive_timestamp,json=exclusiveTimestamp,proto3" json:"exclusive_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -1390,6 +1397,13 @@ func (x *Mutation) GetIgnoresSegment() bool {
 		return x.IgnoresSegment
 	}
 	return false
+}
+
+func (x *Mutation) GetExclusiveTimestamp() uint64 {
+	if x != nil {
+		return x.ExclusiveTimestamp
+	}
+	return 0
 }
 
 type Lock struct {
@@ -1489,8 +1503,10 @@ type PrewriteRequest struct {
 	SecondaryOperations []byte `protobuf:"bytes,8,opt,name=secondary_operations,json=secondaryOperations,proto3" json:"secondary_operations,omitempty"`
 	// If set, the one mutation is an entry of a forced commit, and gets its version without a check for conflicts.
 	RedoneOutcome *TransactionStatus `protobuf:"bytes,9,opt,name=redone_outcome,json=redoneOutcome,proto3" json:"redone_outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the mutations are checked but not locked, and their share markers advance to this timestamp. The request has no primary_key.
+	ShareTimestamp uint64 `protobuf:"varint,10,opt,name=share_timestamp,json=shareTimestamp,proto3" json:"share_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1584,6 +1600,13 @@ func (x *PrewriteRequest) GetRedoneOutcome() *TransactionStatus {
 		return x.RedoneOutcome
 	}
 	return nil
+}
+
+func (x *PrewriteRequest) GetShareTimestamp() uint64 {
+	if x != nil {
+		return x.ShareTimestamp
+	}
+	return 0
 }
 
 // ResolveRequest commits keys, or rolls them back if commit_timestamp is 0. If primary_key is among
@@ -2123,7 +2146,7 @@ const file_transaction_proto_rawDesc = "" +
 	"isComplete\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdb\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x84\x02\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
@@ -2131,7 +2154,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12-\n" +
 	"\x12later_transactions\x18\x04 \x03(\x04R\x11laterTransactions\x12(\n" +
 	"\x10is_versions_only\x18\x05 \x01(\bR\x0eisVersionsOnly\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"\xdd\x01\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12'\n" +
+	"\x0fincludes_shares\x18\a \x01(\bR\x0eincludesShares\"\xdd\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +
@@ -2140,7 +2164,7 @@ const file_transaction_proto_rawDesc = "" +
 	"is_reverse\x18\x04 \x01(\bR\tisReverse\x12 \n" +
 	"\fis_keys_only\x18\x05 \x01(\bR\n" +
 	"isKeysOnly\x12-\n" +
-	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\x8a\x02\n" +
+	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\xbb\x02\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2149,14 +2173,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12conflict_timestamp\x18\x05 \x01(\x04R\x11conflictTimestamp\x12\x1c\n" +
 	"\n" +
 	"is_new_row\x18\x06 \x01(\bR\bisNewRow\x12'\n" +
-	"\x0fignores_segment\x18\a \x01(\bR\x0eignoresSegment\"\xbb\x01\n" +
+	"\x0fignores_segment\x18\a \x01(\bR\x0eignoresSegment\x12/\n" +
+	"\x13exclusive_timestamp\x18\b \x01(\x04R\x12exclusiveTimestamp\"\xbb\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\x12,\n" +
-	"\x12is_owner_suspected\x18\x05 \x01(\bR\x10isOwnerSuspected\"\xa0\x03\n" +
+	"\x12is_owner_suspected\x18\x05 \x01(\bR\x10isOwnerSuspected\"\xc9\x03\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -2167,7 +2192,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\tis_staged\x18\x06 \x01(\bR\bisStaged\x12%\n" +
 	"\x0esecondary_keys\x18\a \x03(\fR\rsecondaryKeys\x121\n" +
 	"\x14secondary_operations\x18\b \x01(\fR\x13secondaryOperations\x12C\n" +
-	"\x0eredone_outcome\x18\t \x01(\v2\x1c.rangefill.TransactionStatusR\rredoneOutcome\"\xc7\x01\n" +
+	"\x0eredone_outcome\x18\t \x01(\v2\x1c.rangefill.TransactionStatusR\rredoneOutcome\x12'\n" +
+	"\x0fshare_timestamp\x18\n" +
+	" \x01(\x04R\x0eshareTimestamp\"\xc7\x01\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
@@ -2205,11 +2232,10 @@ const file_transaction_proto_rawDesc = "" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.rangefill.MutationR\aentries\x12)\n" +
-	"\x10listed_timestamp\x18\x04 \x01(\x04R\x0flistedTimestamp*S\n" +
+	"\x10listed_timestamp\x18\x04 \x01(\x04R\x0flistedTimestamp*9\n" +
 	"\bLockMode\x12\x17\n" +
-	"\x13LOCK_MODE_EXCLUSIVE\x10\x00\x12\x18\n" +
-	"\x14LOCK_MODE_COMMITTING\x10\x01\x12\x14\n" +
-	"\x10LOCK_MODE_SHARED\x10\x02*]\n" +
+	"\x13LOCK_MODE_EXCLUSIVE\x10\x00\x12\x14\n" +
+	"\x10LOCK_MODE_SHARED\x10\x01*]\n" +
 	"\tOperation\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x00\x12\x14\n" +
 	"\x10OPERATION_DELETE\x10\x01\x12\x12\n" +

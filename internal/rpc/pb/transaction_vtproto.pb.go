@@ -399,6 +399,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.IsVersionsOnly = m.IsVersionsOnly
 	r.MaxBytes = m.MaxBytes
+	r.IncludesShares = m.IncludesShares
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -460,6 +461,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.ConflictTimestamp = m.ConflictTimestamp
 	r.IsNewRow = m.IsNewRow
 	r.IgnoresSegment = m.IgnoresSegment
+	r.ExclusiveTimestamp = m.ExclusiveTimestamp
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -520,6 +522,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.CommitTimestamp = m.CommitTimestamp
 	r.IsStaged = m.IsStaged
 	r.RedoneOutcome = m.RedoneOutcome.CloneVT()
+	r.ShareTimestamp = m.ShareTimestamp
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1437,6 +1440,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
+	if this.IncludesShares != that.IncludesShares {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1512,6 +1518,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.IgnoresSegment != that.IgnoresSegment {
+		return false
+	}
+	if this.ExclusiveTimestamp != that.ExclusiveTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1606,6 +1615,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		return false
 	}
 	if !this.RedoneOutcome.EqualVT(that.RedoneOutcome) {
+		return false
+	}
+	if this.ShareTimestamp != that.ShareTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2796,6 +2808,16 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesShares {
+		i--
+		if m.IncludesShares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
 		i--
@@ -2981,6 +3003,11 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExclusiveTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExclusiveTimestamp))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IgnoresSegment {
 		i--
 		if m.IgnoresSegment {
@@ -3134,6 +3161,11 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShareTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareTimestamp))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.RedoneOutcome != nil {
 		size, err := m.RedoneOutcome.MarshalToSizedBufferVT(dAtA[:i])
@@ -4036,6 +4068,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
+	if m.IncludesShares {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4101,6 +4136,9 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.IgnoresSegment {
 		n += 2
+	}
+	if m.ExclusiveTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExclusiveTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4174,6 +4212,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	if m.RedoneOutcome != nil {
 		l = m.RedoneOutcome.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShareTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6687,6 +6728,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesShares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesShares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7145,6 +7206,25 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresSegment = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExclusiveTimestamp", wireType)
+			}
+			m.ExclusiveTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExclusiveTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7620,6 +7700,25 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareTimestamp", wireType)
+			}
+			m.ShareTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,7 +49,11 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	operation.header = request.Header
 	switch body := request.Request.(type) {
 	case *pb.KVRequest_Get:
-		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.Get(view, body.Get) }
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
+			view.IncludesShares = body.Get.IncludesShares ||
+				body.Get.IsUnconfirmed && request.RowLock.GetMode() == pb.LockMode_LOCK_MODE_EXCLUSIVE && !faults.IsDisabled(faults.ShareReport)
+			return service.engine.Get(view, body.Get)
+		}
 		operation.waitTimestamp, operation.isInline = body.Get.Timestamp, len(body.Get.Keys) <= maxInlineKeyCount
 		if body.Get.IsUnconfirmed {
 			operation.mode = replica.ReadFromPresumedLeader

@@ -158,6 +158,13 @@ func listMutationKeys(request *pb.KVRequest) [][]byte {
 	return writtenKeys
 }
 
+func getWriteMode(request *pb.KVRequest) pb.LockMode {
+	if request.GetPrewrite().GetShareTimestamp() != 0 {
+		return pb.LockMode_LOCK_MODE_SHARED
+	}
+	return pb.LockMode_LOCK_MODE_EXCLUSIVE
+}
+
 // beginWrite rejects a prewrite of a key that another owner has locked. Otherwise endWrite must follow.
 func (locks *rowLocks) beginWrite(call *kvCall) error {
 	if !call.request.ChecksRowLocks || faults.IsDisabled(faults.LockedRowRejection) {
@@ -166,7 +173,7 @@ func (locks *rowLocks) beginWrite(call *kvCall) error {
 	writtenKeys := listMutationKeys(call.request)
 	locks.mutex.Lock()
 	defer locks.finishChange()
-	if !locks.table.BeginWrite(call.request.RowLockOwner, writtenKeys) {
+	if !locks.table.BeginWrite(call.request.RowLockOwner, getWriteMode(call.request), writtenKeys) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_ROW_LOCKED, "an owner other than row_lock_owner=%d has locked one of key_count=%d keys", call.request.RowLockOwner, len(writtenKeys))
 	}
 	if owner := locks.owners[call.request.RowLockOwner]; owner != nil {
@@ -183,7 +190,7 @@ func (locks *rowLocks) endWrite(call *kvCall, response *pb.KVResponse) (hasDecid
 		return false
 	}
 	locks.mutex.Lock()
-	if locks.table.EndWrite(call.writtenKeys); releasesRows {
+	if locks.table.EndWrite(getWriteMode(call.request), call.writtenKeys); releasesRows {
 		locks.releaseKeys(call.request.RowLockOwner, listMutationKeys(call.request))
 	}
 	return locks.finishChange()

@@ -69,6 +69,12 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 			return makeInvalidRequestError("key=%x: %v", mutation.Key, err)
 		}
 	}
+	if request.ShareTimestamp != 0 {
+		if request.StartTimestamp == 0 || request.ShareTimestamp < request.StartTimestamp || request.CommitTimestamp != 0 || request.RedoneOutcome != nil {
+			return makeInvalidRequestError("share_timestamp=%d (expected >= start_timestamp=%d > 0, in a request that commits nothing)", request.ShareTimestamp, request.StartTimestamp)
+		}
+		return validateCommandSize(request.SizeVT())
+	}
 	if request.CommitTimestamp != 0 && request.CommitTimestamp < request.StartTimestamp {
 		return makeInvalidRequestError("commit_timestamp=%d (expected 0 or >= start_timestamp=%d)", request.CommitTimestamp, request.StartTimestamp)
 	}

@@ -3,12 +3,18 @@ package locktable
 import (
 	"bytes"
 	"slices"
+
+	"rangefill/internal/rpc/pb"
 )
 
 func acceptAnyOwner(uint64) bool { return true }
 
 func (table *Table) isBlocked(waiting *wait) bool {
-	return waiting.lock != nil && waiting.lock.writeCount > 0 || table.hasBlocker(waiting, acceptAnyOwner)
+	return waiting.lock != nil && waiting.lock.hasConflictingWrite(waiting.Mode) || table.hasBlocker(waiting, acceptAnyOwner)
+}
+
+func (lock *keyLock) hasConflictingWrite(mode pb.LockMode) bool {
+	return lock.writeCounts[pb.LockMode_LOCK_MODE_EXCLUSIVE] > 0 || mode == pb.LockMode_LOCK_MODE_EXCLUSIVE && lock.writeCounts[pb.LockMode_LOCK_MODE_SHARED] > 0
 }
 
 func (waiting *wait) conflictsWith(other holder) bool {

@@ -53,8 +53,8 @@ type keyLock struct {
 	key     string
 	holders []holder
 	queue   []*wait
-	// writeCount counts the prewrites between BeginWrite and EndWrite.
-	writeCount int
+	// writeCounts counts, by mode, the prewrites between BeginWrite and EndWrite.
+	writeCounts [2]int
 }
 
 type spanLock struct {
@@ -183,7 +183,7 @@ func (table *Table) CancelWait(ownerID uint64) {
 // recordRelease follows the removal of a holder, a wait or a write from lock.
 func (table *Table) recordRelease(lock *keyLock) {
 	table.mayGrant = table.mayGrant || len(lock.queue) > 0 || table.spanWaitCount > 0
-	if len(lock.holders) == 0 && len(lock.queue) == 0 && lock.writeCount == 0 {
+	if len(lock.holders) == 0 && len(lock.queue) == 0 && !lock.hasConflictingWrite(pb.LockMode_LOCK_MODE_EXCLUSIVE) {
 		delete(table.locks, lock.key)
 	}
 }
@@ -232,15 +232,12 @@ func (table *Table) ReleaseOwner(ownerID uint64) {
 }
 
 // BeginWrite admits a prewrite, whose owner need hold no lock and may be 0, unless it would have to wait for a
-// lock of one of writtenKeys. Until EndWrite no lock of those keys is granted, because its read would miss the write.
-func (table *Table) BeginWrite(ownerID uint64, writtenKeys [][]byte) (isAdmitted bool) {
+// lock of one of writtenKeys in mode. Until EndWrite no conflicting lock of those keys is granted, because its read would miss the write.
+func (table *Table) BeginWrite(ownerID uint64, mode pb.LockMode, writtenKeys [][]byte) (isAdmitted bool) {
 	for index, key := range writtenKeys {
-		write := wait{Request{OwnerID: ownerID, Keys: writtenKeys[index:]}, table.getKeyLock(key)}
-		if held := write.lock.findHolder(ownerID); held >= 0 {
-			write.Mode = write.lock.holders[held].mode
-		}
-		if write.lock.writeCount++; table.hasBlocker(&write, acceptAnyOwner) {
-			table.EndWrite(writtenKeys[:index+1])
+		write := wait{Request{OwnerID: ownerID, Mode: mode, Keys: writtenKeys[index:]}, table.getKeyLock(key)}
+		if write.lock.writeCounts[mode]++; table.hasBlocker(&write, acceptAnyOwner) {
+			table.EndWrite(mode, writtenKeys[:index+1])
 			return false
 		}
 	}
@@ -248,10 +245,10 @@ func (table *Table) BeginWrite(ownerID uint64, writtenKeys [][]byte) (isAdmitted
 }
 
 // EndWrite follows a successful BeginWrite.
-func (table *Table) EndWrite(writtenKeys [][]byte) {
+func (table *Table) EndWrite(mode pb.LockMode, writtenKeys [][]byte) {
 	for _, key := range writtenKeys {
 		lock := table.locks[string(key)]
-		lock.writeCount--
+		lock.writeCounts[mode]--
 		table.recordRelease(lock)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-const exclusive, committing, shared = pb.LockMode_LOCK_MODE_EXCLUSIVE, pb.LockMode_LOCK_MODE_COMMITTING, pb.LockMode_LOCK_MODE_SHARED
+const exclusive, shared = pb.LockMode_LOCK_MODE_EXCLUSIVE, pb.LockMode_LOCK_MODE_SHARED
 
 // makeKeys returns one key for each letter.
 func makeKeys(letters string) (letterKeys [][]byte) {
@@ -42,8 +42,7 @@ func TestConflictingRequestsAreGrantedInOrder(t *testing.T) {
 	require.Equal(t, Blocked, table.AcquireLocks(makeRequest(4, shared, "b")))
 	require.Equal(t, StillBlocked, table.AcquireLocks(makeRequest(3, exclusive, "abc")))
 	require.Equal(t, Granted, table.AcquireLocks(makeRequest(5, exclusive, "c")))
-	require.Equal(t, Granted, table.AcquireLocks(makeRequest(1, committing, "b")))
-	require.Equal(t, Blocked, table.AcquireLocks(makeRequest(2, committing, "b")))
+	require.Equal(t, Blocked, table.AcquireLocks(makeRequest(2, exclusive, "b")))
 	require.Equal(t, []uint64{3, 2}, table.ListWaiters(1))
 	require.Equal(t, []uint64{4}, table.ListWaiters(3))
 	require.Equal(t, []Event{{2, Granted}}, releaseOwner(table, 1))
@@ -58,22 +57,35 @@ func TestWaitingSpanIsPassedOnlyByItsBlockers(t *testing.T) {
 	require.Equal(t, Blocked, table.AcquireLocks(makeRequest(2, exclusive, "a-e")))
 	require.Equal(t, Granted, table.AcquireLocks(makeRequest(1, exclusive, "c")))
 	require.Equal(t, Blocked, table.AcquireLocks(makeRequest(3, exclusive, "d")))
-	require.False(t, table.BeginWrite(0, makeKeys("a")))
-	require.True(t, table.BeginWrite(0, makeKeys("e")))
+	require.False(t, table.BeginWrite(0, exclusive, makeKeys("a")))
+	require.True(t, table.BeginWrite(0, exclusive, makeKeys("e")))
 	require.Equal(t, []Event{{2, Granted}}, releaseOwner(table, 1))
-	require.True(t, table.BeginWrite(2, makeKeys("ad")))
+	require.True(t, table.BeginWrite(2, exclusive, makeKeys("ad")))
 }
 
 func TestRunningWriteDelaysLocksButNoWrites(t *testing.T) {
 	table := New()
-	require.True(t, table.BeginWrite(0, makeKeys("a")))
-	require.True(t, table.BeginWrite(0, makeKeys("ab")))
+	require.True(t, table.BeginWrite(0, exclusive, makeKeys("a")))
+	require.True(t, table.BeginWrite(0, exclusive, makeKeys("ab")))
 	require.Equal(t, Blocked, table.AcquireLocks(makeRequest(1, shared, "a")))
-	require.False(t, table.BeginWrite(0, makeKeys("a")), "a write passed a waiter")
-	table.EndWrite(makeKeys("a"))
+	require.False(t, table.BeginWrite(0, exclusive, makeKeys("a")), "a write passed a waiter")
+	table.EndWrite(exclusive, makeKeys("a"))
 	require.Empty(t, table.GrantWaits())
-	table.EndWrite(makeKeys("ab"))
+	table.EndWrite(exclusive, makeKeys("ab"))
 	require.Equal(t, []Event{{1, Granted}}, table.GrantWaits())
+}
+
+func TestRunningShareDelaysOnlyExclusiveLocks(t *testing.T) {
+	table := New()
+	require.True(t, table.BeginWrite(0, shared, makeKeys("a")))
+	require.Equal(t, Granted, table.AcquireLocks(makeRequest(1, shared, "a")))
+	require.True(t, table.BeginWrite(0, shared, makeKeys("a")))
+	table.EndWrite(shared, makeKeys("a"))
+	require.Equal(t, Blocked, table.AcquireLocks(makeRequest(2, exclusive, "a")))
+	require.False(t, table.BeginWrite(0, shared, makeKeys("a")), "a share passed a waiter")
+	require.Empty(t, releaseOwner(table, 1))
+	table.EndWrite(shared, makeKeys("a"))
+	require.Equal(t, []Event{{2, Granted}}, table.GrantWaits())
 }
 
 // TestRandomRequestsKeepTheInvariants also checks that every stuck wait is in the wait-for graph, and that no state is left.
@@ -95,7 +107,7 @@ func TestRandomRequestsKeepTheInvariants(t *testing.T) {
 				granted = slices.DeleteFunc(granted, func(request Request) bool { return request.OwnerID == ownerID })
 				delete(waiting, ownerID)
 			} else {
-				waiting[ownerID] = makeRequest(ownerID, rapid.SampledFrom([]pb.LockMode{exclusive, committing, shared}).Draw(t, "mode"),
+				waiting[ownerID] = makeRequest(ownerID, rapid.SampledFrom([]pb.LockMode{exclusive, shared}).Draw(t, "mode"),
 					rapid.SampledFrom([]string{"a", "b", "c", "ab", "acd", "a-c", "b-e"}).Draw(t, "target"))
 				recordOutcome(ownerID, table.AcquireLocks(waiting[ownerID]))
 			}

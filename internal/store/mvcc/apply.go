@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/packedrow"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )
@@ -126,10 +127,11 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 		if !writer.acceptKeys(mutation.Key) {
 			return nil
 		}
-		if response.Error = rangestate.CheckTimestamp(writer.state, cmp.Or(mutation.ConflictTimestamp, request.StartTimestamp)); response.Error != nil {
+		oldestTimestamp := min(cmp.Or(mutation.ConflictTimestamp, request.StartTimestamp), cmp.Or(mutation.ExclusiveTimestamp, request.StartTimestamp))
+		if response.Error = rangestate.CheckTimestamp(writer.state, oldestTimestamp); response.Error != nil {
 			return nil
 		}
-		isWritable, err := writer.checkMutation(mutation, request.StartTimestamp, filter)
+		isWritable, err := writer.checkMutation(mutation, request, filter)
 		if err != nil {
 			return err
 		}
@@ -146,6 +148,9 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	}
 	if len(response.Locks) > 0 {
 		return nil
+	}
+	if request.ShareTimestamp != 0 {
+		return writer.advanceShareMarkers(request.Mutations, request.ShareTimestamp)
 	}
 	isOnePhase := false
 	switch {
@@ -193,8 +198,8 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 
 // checkMutation records in the response why a mutation cannot be locked. It also returns false,
 // with nothing recorded, if the transaction has already locked or committed the key.
-func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp uint64, filter *appendFilter) (isWritable bool, err error) {
-	cursor, key := writer.cursor, mutation.Key
+func (writer *commandWriter) checkMutation(mutation *pb.Mutation, request *pb.PrewriteRequest, filter *appendFilter) (isWritable bool, err error) {
+	cursor, key, startTimestamp := writer.cursor, mutation.Key, request.StartTimestamp
 	isRolledBack, err := cursor.isRolledBack(writer.state, key, startTimestamp)
 	if err != nil {
 		return false, err
@@ -210,6 +215,14 @@ func (writer *commandWriter) checkMutation(mutation *pb.Mutation, startTimestamp
 		// A compaction writes segments only below the safe point, so every replica decides alike.
 		conflictTimestamp = min(mutation.ConflictTimestamp, startTimestamp)
 		hasConflict = !mutation.IgnoresSegment && rangestate.FindSegment(writer.state, key).GetTimestamp() >= conflictTimestamp
+	}
+	if request.ShareTimestamp == 0 && !faults.IsDisabled(faults.ShareMarker) {
+		exclusiveTimestamp := min(cmp.Or(mutation.ExclusiveTimestamp, conflictTimestamp), startTimestamp)
+		shareTimestamp, err := cursor.readShareTimestamp(writer.state, key, exclusiveTimestamp)
+		if err != nil {
+			return false, err
+		}
+		hasConflict = hasConflict || shareTimestamp >= exclusiveTimestamp
 	}
 	cursor.isValid = filter.mayContainKey(key) && cursor.seek(key, math.MaxUint64)
 	for ; cursor.isValid && (cursor.record.isLock || cursor.timestamp >= conflictTimestamp); cursor.isValid = cursor.next() {

@@ -78,7 +78,7 @@ type collection struct {
 	filter       baseFilter
 }
 
-// Collect deletes the versions and rollback markers that no read at or above the view's safe point
+// Collect deletes the versions and markers that no read at or above the view's safe point
 // needs, and recounts the statistics. If delta is large, it first compacts its old versions into
 // base. It returns the number of Pebble keys deleted. It may stop at any point.
 func (engine *Engine) Collect(view View, options CollectionOptions) (deletedCount int, err error) {
@@ -109,7 +109,7 @@ func (pass *collection) commitChange(change func(*pb.RangeState) (*pb.RangeState
 			}
 		}
 		for index := range pass.deletions.Len() {
-			if err := batch.DeleteSized(pass.deletions.At(index), pass.deletedSizes[index], nil); err != nil {
+			if err := pass.applyDeletion(batch, pass.deletions.At(index), pass.deletedSizes[index]); err != nil {
 				return nil, err
 			}
 		}
@@ -122,6 +122,15 @@ func (pass *collection) commitChange(change func(*pb.RangeState) (*pb.RangeState
 		pass.deletedSizes = pass.deletedSizes[:0]
 	}
 	return err
+}
+
+func (pass *collection) applyDeletion(batch *pebble.Batch, physicalKey []byte, valueBytes uint32) error {
+	if isShareMarker(physicalKey) {
+		if isNeeded, err := isShareMarkerNeeded(batch, physicalKey, pass.view.State.SafePoint); isNeeded || err != nil {
+			return err
+		}
+	}
+	return batch.DeleteSized(physicalKey, valueBytes, nil)
 }
 
 // deleteRecord deletes a Pebble key and, in the same batch, the groups of its record.
@@ -261,7 +270,13 @@ func (pass *collection) deleteMarkers() error {
 		if err != nil || isLocked {
 			return err
 		}
-		if timestamp := getTimestamp(iterator.Key()); timestamp >= pass.view.State.SafePoint {
+		timestamp := getTimestamp(iterator.Key())
+		if isShareMarker(iterator.Key()) {
+			if timestamp, err = decodeShareMarker(iterator.ValueAndErr()); err != nil {
+				return err
+			}
+		}
+		if timestamp >= pass.view.State.SafePoint {
 			addUncollected(&pass.retained, timestamp)
 			return nil
 		}
@@ -284,6 +299,7 @@ func (pass *collection) publishStatistics() error {
 			CollectedSafePoint:         pass.view.State.SafePoint,
 			RewriteId:                  current.RewriteId,
 			NewestRollbackTimestamp:    current.NewestRollbackTimestamp,
+			NewestShareTimestamp:       current.NewestShareTimestamp,
 		}, &pass.retained)
 		return state, nil
 	})

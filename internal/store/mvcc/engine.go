@@ -47,6 +47,8 @@ type View struct {
 	AdmitLargeResponse func() error
 	// IsCacheOnly makes Get fail with segment.ErrNotCached instead of waiting for a block of base.
 	IsCacheOnly bool
+	// IncludesShares makes the conflict timestamp of Get exceed the share markers too.
+	IncludesShares bool
 }
 
 // Engine reads and writes ranges. It is safe for concurrent use.

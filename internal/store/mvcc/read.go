@@ -42,6 +42,13 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 		if rejection := rangestate.CheckKey(view.State, key); rejection != nil {
 			return nil, rejection
 		}
+		if view.IncludesShares {
+			if shareTimestamp, err := cursor.readShareTimestamp(view.State, key, view.State.SafePoint); err != nil {
+				return nil, err
+			} else if shareTimestamp != 0 {
+				response.ConflictTimestamp = max(response.ConflictTimestamp, shareTimestamp+1)
+			}
+		}
 		isValid := cursor.seek(key, request.Timestamp)
 		if isValid {
 			if commitTimestamp := cursor.record.findCommit(key, view.FindCommit); commitTimestamp != 0 {

@@ -72,6 +72,7 @@ func AddStatistics(current, added *pb.DeltaStatistics) *pb.DeltaStatistics {
 		IsCompactionPostponed:      current.GetIsCompactionPostponed() || added.GetIsCompactionPostponed(),
 		RewriteId:                  current.GetRewriteId(),
 		NewestRollbackTimestamp:    max(current.GetNewestRollbackTimestamp(), added.GetNewestRollbackTimestamp()),
+		NewestShareTimestamp:       max(current.GetNewestShareTimestamp(), added.GetNewestShareTimestamp()),
 	}
 }
 
