@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
@@ -71,6 +72,8 @@ type fakeCluster struct {
 	maxSampleBytes, segmentBytes int
 	// extraKinds are added to those of each worker.
 	extraKinds map[pb.JobKind]Kind
+	// gate, if set, is that of each new worker.
+	gate *clusterversion.Gate
 }
 
 // runWithCluster calls test in virtual time.
@@ -112,10 +115,14 @@ func (cluster *fakeCluster) startNamedWorker(name string, transport kvclient.Tra
 	ctx, cancel := context.WithCancel(cluster.t.Context())
 	kinds := MakeKinds(options)
 	maps.Copy(kinds, cluster.extraKinds)
+	client := kvclient.New(concurrency.System, transport)
+	if cluster.gate != nil {
+		client.Gate = cluster.gate
+	}
 	var group sync.WaitGroup
 	group.Go(func() {
 		RunNode(ctx, NodeConfig{
-			Runtime: concurrency.System, Metadata: cluster.metadata, KV: kvclient.New(concurrency.System, transport), Cluster: cluster,
+			Runtime: concurrency.System, Metadata: cluster.metadata, KV: client, Cluster: cluster,
 			Logger: slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})), Kinds: kinds, LeaseTTL: 30 * time.Second,
 			Registration: &pb.WorkerRegistration{Name: name, SlotCount: slotCount, SlotBytes: 32 << 20, IsSlotCountFixed: true},
 			LimitCPU:     func(float64) int { return 2 },

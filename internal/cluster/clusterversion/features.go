@@ -50,6 +50,9 @@ var ImportJob = Feature{Name: "an import", MinVersion: 6}
 // or pb.Subtask.LastRunBytes.
 var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 6}
 
+// CoarseRuns covers the partitions_per_slice of pb.JobPlan and pb.RunPart.
+var CoarseRuns = Feature{Name: "a run with coarse slices", MinVersion: 6}
+
 // UploadConnections is rpc.UploadProtocol.
 var UploadConnections = Feature{Name: "an upload connection", MinVersion: 6}
 

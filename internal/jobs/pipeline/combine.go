@@ -13,7 +13,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// runCombine merges adjacent runs into one run with larger slices. Each checkpoint writes a part with
+// runCombine merges adjacent runs into one run with a slice per partition. Each checkpoint writes a part with
 // the next partitions, and the last one replaces the input runs.
 func (task *execution) runCombine(ctx context.Context) error {
 	inputSpan := task.Subtask.InputSpan
@@ -58,8 +58,9 @@ type combineOutput struct {
 }
 
 func (output *combineOutput) reset(window *window) {
-	buffers, firstPartition, endPartition := output.task.buffers, window.firstPartition, window.endPartition
-	buffers.run.Reset(buffers.runFile, output.task.Plan.PartitionKeys[firstPartition+1:endPartition])
+	task := output.task
+	firstPartition, endPartition := task.Plan.FindPartition(task.Subtask.NextKey), window.endPartition
+	task.buffers.run.Reset(task.buffers.runFile, task.Plan.PartitionKeys[firstPartition+1:endPartition])
 	output.part, output.keyBytes = &pb.RunPart{FirstPartition: uint32(firstPartition), EndPartition: uint32(endPartition)}, 0
 }
 
@@ -77,6 +78,7 @@ func (output *combineOutput) write(ctx context.Context, span *pb.Span, entryCoun
 	task.buffers.runFile, _ = task.buffers.run.Finish()
 	if entryCount > 0 {
 		output.part.FileName = task.makeRunName()
+		output.part.EndPartition = min(output.part.EndPartition, uint32(task.Plan.FindPartition(span.EndKey)+1))
 		if err := task.writeRun(ctx, output.part, task.buffers.runFile, entryCount); err != nil {
 			return err
 		}

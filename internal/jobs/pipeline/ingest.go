@@ -15,7 +15,7 @@ import (
 // runIngest merges the subtask's partitions from all runs into the base of their keyspace.
 func (task *execution) runIngest(ctx context.Context) error {
 	runs := task.getRuns()
-	if !queue.AreRunsTiling(runs, task.Job.SourceSpan) {
+	if !queue.AreRunsIngestible(runs, task.Job.SourceSpan) {
 		return worker.ErrInputChanged
 	}
 	return task.newMerge(runs, ingestOutput{task}).runMerge(ctx)

@@ -36,7 +36,9 @@ type merge struct {
 	files  []runFile
 	// entriesPerRow converts between the row limit and entries.
 	entriesPerRow uint64
-	// manifests[i] holds the slices of files[i], from firstCached or the file's first partition.
+	// stride is the most partitions in one slice of files. Every window starts at a multiple of it.
+	stride int
+	// manifests[i] holds the slices of files[i] in the partitions [firstCached, endCached).
 	manifests              [][]sortrun.Slice
 	firstCached, endCached int
 	// prefetched[i] may hold the slice of files[i] for the window that is being opened.
@@ -48,12 +50,13 @@ type merge struct {
 }
 
 func (task *execution) newMerge(runs []queue.Run, output mergeOutput) *merge {
-	result := &merge{execution: task, output: output, entriesPerRow: task.Job.CountTargets(), checker: task.target.NewChecker()}
+	result := &merge{execution: task, output: output, stride: 1, entriesPerRow: task.Job.CountTargets(), checker: task.target.NewChecker()}
 	task.runRevisions = make(map[string]int64, len(runs))
 	for _, run := range runs {
 		task.runRevisions[run.Key] = run.ModRevision
 		for _, part := range run.Record.Parts {
 			result.files = append(result.files, runFile{RunPart: part, runKey: run.Key})
+			result.stride = max(result.stride, int(part.PartitionsPerSlice))
 		}
 	}
 	return result
@@ -112,7 +115,7 @@ func (merge *merge) commitNextEntries(ctx context.Context) (err error) {
 	return merge.commitCheckpoint(ctx, work)
 }
 
-// fillOutput adds entries until the window ends or, in a window of one partition, a checkpoint is
+// fillOutput adds entries until the window ends or, in a window of one stride, a checkpoint is
 // needed. Every entry below nextKey has then been added or committed.
 func (merge *merge) fillOutput(ctx context.Context) (nextKey []byte, entryCount uint64, err error) {
 	window, entryLimit := &merge.window, merge.Job.Plan.CheckpointRowLimit
@@ -123,7 +126,7 @@ func (merge *merge) fillOutput(ctx context.Context) (nextKey []byte, entryCount 
 	defer func() { merge.ReturnRows(grantedCount / merge.entriesPerRow) }()
 	for window.merged.RowCount < window.expected.RowCount {
 		maxCount := min(entryLimit-entryCount, window.expected.RowCount-window.merged.RowCount, batchEntryCount, mergeBatchEntryCount)
-		if window.endPartition-window.firstPartition == 1 {
+		if window.endPartition-window.firstPartition <= merge.stride {
 			if entryCount == entryLimit || entryCount > 0 && merge.output.getSizeBytes() >= merge.getMemoryLimit() {
 				return nextKey, entryCount, merge.verifyPrefix(nextKey)
 			}

@@ -39,6 +39,17 @@ type runFile struct {
 	runKey string
 }
 
+func (file runFile) getPartitionsPerSlice() int { return max(int(file.PartitionsPerSlice), 1) }
+
+// findSlices returns the file's slices [from, to) that overlap the partitions [first, end).
+func (file runFile) findSlices(first, end int) (from, to int) {
+	clip := func(partition int) int {
+		return min(max(partition, int(file.FirstPartition)), int(file.EndPartition)) - int(file.FirstPartition)
+	}
+	stride := file.getPartitionsPerSlice()
+	return clip(first) / stride, (clip(end) + stride - 1) / stride
+}
+
 // extent is a read of a run file. fetchExtents sets storeID and fills data, which it allocates if it is nil.
 type extent struct {
 	file           runFile

@@ -119,11 +119,12 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 		return nil, err
 	}
 	buffers := task.buffers
+	part := &pb.RunPart{FileName: name, EndPartition: uint32(len(task.Plan.PartitionKeys)), PartitionsPerSlice: task.getPartitionsPerSlice()}
 	var digest sortrun.Digest
 	checker := task.target.NewChecker()
 	buffers.builder.OnSorted = checker.AddRecords
 	err := task.Limits.Compute.RunLimited(ctx, func() error {
-		buffers.file, digest = buffers.builder.EncodeRun(buffers.file, task.Plan.PartitionKeys[1:], &buffers.merger)
+		buffers.file, digest = buffers.builder.EncodeRun(buffers.file, selectSliceBoundaries(task.Plan, part), &buffers.merger)
 		return nil
 	})
 	if err == nil {
@@ -136,8 +137,29 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", worker.ErrDefect, digest.RowCount, buffers.builder.Len())
 	}
 	task.FinishStage("sort")
-	part := &pb.RunPart{FileName: name, EndPartition: uint32(len(task.Plan.PartitionKeys))}
 	return []*pb.RunPart{part}, task.Limits.Write.RunTransfer(ctx, task.Runtime, func() error {
 		return task.writeRun(ctx, part, buffers.file, digest.RowCount)
 	})
+}
+
+// getPartitionsPerSlice reads the current plan, which the owner may have changed since the claim.
+func (task *execution) getPartitionsPerSlice() (partitionCount uint32) {
+	task.Mirror.ReadState(func(state *queue.State) {
+		if job := state.GetJob(task.Job.Id); job != nil {
+			partitionCount = job.Record.Plan.GetPartitionsPerSlice()
+		}
+	})
+	return partitionCount
+}
+
+// selectSliceBoundaries returns the first key of every slice of a scan's part but the first.
+func selectSliceBoundaries(plan *queue.Plan, part *pb.RunPart) (boundaries [][]byte) {
+	stride := int(part.PartitionsPerSlice)
+	if stride == 0 {
+		return plan.PartitionKeys[1:]
+	}
+	for partition := stride; partition < len(plan.PartitionKeys); partition += stride {
+		boundaries = append(boundaries, plan.PartitionKeys[partition])
+	}
+	return boundaries
 }

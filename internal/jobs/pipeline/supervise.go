@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
@@ -79,11 +80,19 @@ func SuperviseSubtasks(ctx context.Context, driver *owner.Driver, bisectScan own
 	if gaps := findRunGaps(driver.Job.SourceSpan, current); len(gaps) > 0 {
 		return createRescanSubtasks(ctx, driver, gaps)
 	}
+	if needsRunWork && !queue.AreRunsTiling(current.Runs, driver.Job.SourceSpan) {
+		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "the %d runs of job %d overlap", len(current.Runs), driver.JobID)
+	}
+	plan := driver.Job.Plan
+	forecast := makeScanForecast(plan, current.Subtasks)
+	if combines := planCombines(driver.Plan, driver.Job.SourceSpan, current, forecast.chooseCombineWidth(plan)); len(combines) > 0 {
+		return driver.AddSubtasks(ctx, combines, func(*pb.Job) {})
+	}
 	if needsRunWork {
 		return createCombineSubtasks(ctx, driver, current.Runs)
 	}
-	if combines := planEarlyCombines(driver.Plan, current, uint64(driver.Job.Plan.MaxMergeWidth)); len(combines) > 0 {
-		return driver.AddSubtasks(ctx, combines, func(*pb.Job) {})
+	if plan.PartitionsPerSlice == 0 && forecast.needsCombine(plan) && driver.KV.Gate.IsEnabled(clusterversion.CoarseRuns) {
+		return startCoarseRuns(ctx, driver, forecast)
 	}
 	if err := driver.SuperviseClaims(ctx, current); err != nil {
 		return err

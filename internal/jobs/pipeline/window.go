@@ -20,7 +20,7 @@ const (
 	minExtentBytes      = 4 << 10
 )
 
-// window is the part of a subtask that is fetched together: whole partitions, or a part of one.
+// window is the part of a subtask that is fetched together: whole strides of partitions, or a part of one.
 type window struct {
 	span                         *pb.Span
 	firstPartition, endPartition int
@@ -73,24 +73,22 @@ func (merge *merge) loadManifests(ctx context.Context, partition int) error {
 		return nil
 	}
 	endPartition, _ := slices.BinarySearchFunc(merge.Plan.PartitionKeys, merge.Subtask.Span.EndKey, bytes.Compare)
-	fileCount := 1
+	sliceCount := 1
 	for _, file := range merge.files {
-		if int(file.FirstPartition) <= partition && partition < int(file.EndPartition) {
-			fileCount++
-		}
+		from, to := file.findSlices(partition, partition+merge.stride)
+		sliceCount += to - from
 	}
-	endPartition = min(endPartition, partition+maxCachedSliceCount/fileCount+1)
+	endPartition = min(endPartition, partition+(maxCachedSliceCount/sliceCount+1)*merge.stride)
 	var prefetch *prefetchMemory
 	if merge.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_INGEST && merge.Subtask.GetRemainingSpan().ContainsSpan(merge.Plan.GetPartitionSpan(partition)) {
 		prefetch, endPartition = merge.memory, partition+1
-		prefetch.bytesPerExtent = prefetchBytes / uint64(fileCount)
+		prefetch.bytesPerExtent = prefetchBytes / uint64(sliceCount)
 	}
 	extents := make([]*extent, len(merge.files))
 	for index, file := range merge.files {
-		first, end := max(partition, int(file.FirstPartition)), min(endPartition, int(file.EndPartition))
-		if first < end {
+		if from, to := file.findSlices(partition, endPartition); from < to {
 			extents[index] = &extent{file: file, prefetch: prefetch}
-			extents[index].offset, extents[index].length = sortrun.LocateManifest(first-int(file.FirstPartition), end-int(file.FirstPartition))
+			extents[index].offset, extents[index].length = sortrun.LocateManifest(from, to)
 		}
 	}
 	if err := merge.fetchExtents(ctx, slices.DeleteFunc(slices.Clone(extents), func(current *extent) bool { return current == nil })); err != nil {
@@ -119,28 +117,28 @@ func (merge *merge) loadManifests(ctx context.Context, partition int) error {
 
 // getSlices returns the cached slices of one file within the partitions [first, end).
 func (merge *merge) getSlices(fileIndex, first, end int) []sortrun.Slice {
-	manifest := merge.manifests[fileIndex]
-	start := max(merge.firstCached, int(merge.files[fileIndex].FirstPartition))
-	clip := func(partition int) int { return min(max(partition-start, 0), len(manifest)) }
-	return manifest[clip(first):clip(end)]
+	start, _ := merge.files[fileIndex].findSlices(merge.firstCached, merge.endCached)
+	from, to := merge.files[fileIndex].findSlices(first, end)
+	return merge.manifests[fileIndex][from-start : to-start]
 }
 
 // chooseWindowEnd returns the end of the window that starts at first. An ingest takes one partition,
-// which lies in one range. A combine takes as many whole partitions as fit in one checkpoint.
+// which lies in one range. A combine takes as many whole strides as fit in one checkpoint.
 func (merge *merge) chooseWindowEnd(first int) int {
+	minEnd := min(first+merge.stride, merge.endCached)
 	if merge.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_INGEST || !bytes.Equal(merge.Subtask.NextKey, merge.Plan.PartitionKeys[first]) {
-		return first + 1
+		return minEnd
 	}
 	var entryCount, sizeBytes uint64
-	for end := first; end < merge.endCached; end++ {
+	for end := first; end < merge.endCached; end += merge.stride {
 		for index := range merge.files {
-			for _, slice := range merge.getSlices(index, end, end+1) {
+			for _, slice := range merge.getSlices(index, end, end+merge.stride) {
 				entryCount += slice.RowCount
 				sizeBytes += slice.Length
 			}
 		}
 		if entryCount > merge.Job.Plan.CheckpointRowLimit || sizeBytes > merge.getMemoryLimit() {
-			return max(end, first+1)
+			return max(end, minEnd)
 		}
 	}
 	return merge.endCached
@@ -152,7 +150,7 @@ func (merge *merge) getMemoryLimit() uint64 {
 
 // openWindow starts the window at the subtask's next key, and fetches as much of it as fits in memory.
 func (merge *merge) openWindow(ctx context.Context) error {
-	first := merge.Plan.FindPartition(merge.Subtask.NextKey)
+	first := merge.Plan.FindPartition(merge.Subtask.NextKey) / merge.stride * merge.stride
 	if err := merge.loadManifests(ctx, first); err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ type Job struct {
 	// The caches below are nil until they are needed.
 	sortedRuns []Run
 	plan       *Plan
-	// areRunsTiling is false until it is known to be true.
-	areRunsTiling bool
+	// areRunsIngestible is false until it is known to be true.
+	areRunsIngestible bool
 }
 
 // Subtask is a subtask with its claim.
@@ -137,10 +137,10 @@ func (job *Job) applyEntry(path string, entry metakv.Entry) error {
 	kind, name, _ := strings.Cut(path, "/")
 	switch kind {
 	case "job":
-		job.Record, job.ModRevision, job.areRunsTiling = &pb.Job{}, entry.ModRevision, false
+		job.Record, job.ModRevision, job.areRunsIngestible = &pb.Job{}, entry.ModRevision, false
 		return decodeJob(entry, job.Record)
 	case "runs":
-		job.sortedRuns, job.areRunsTiling = nil, false
+		job.sortedRuns, job.areRunsIngestible = nil, false
 		return applyRun(job.runs, entry)
 	case "obsolete":
 		return applyRun(job.obsolete, entry)
@@ -240,8 +240,18 @@ func (job *Job) IsReadyToIngest() bool {
 		len(job.runs) > int(job.Record.Plan.MaxMergeWidth) {
 		return false
 	}
-	job.areRunsTiling = job.areRunsTiling || AreRunsTiling(job.GetRuns(), job.Record.SourceSpan)
-	return job.areRunsTiling
+	job.areRunsIngestible = job.areRunsIngestible || AreRunsIngestible(job.GetRuns(), job.Record.SourceSpan)
+	return job.areRunsIngestible
+}
+
+// IsCoarse reports whether a slice of the run holds several partitions.
+func (run Run) IsCoarse() bool {
+	return len(run.Record.Parts) > 0 && run.Record.Parts[0].PartitionsPerSlice > 0
+}
+
+// AreRunsIngestible reports whether the ordered runs tile sourceSpan, and none is coarse.
+func AreRunsIngestible(runs []Run, sourceSpan *pb.Span) bool {
+	return AreRunsTiling(runs, sourceSpan) && !slices.ContainsFunc(runs, Run.IsCoarse)
 }
 
 // AreRunsTiling reports whether the ordered runs cover every key of span exactly once.

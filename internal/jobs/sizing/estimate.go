@@ -99,7 +99,7 @@ func (layout *Layout) MakeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 	storeCount := uint64(len(stores))
 	estimate.TemporaryBytes = min(uint64(layout.Plan.GetRunCopyCount()), storeCount) * layout.runBytes
 	estimate.RequiredBytes = min(replicaCount, storeCount)*layout.indexBytes + estimate.TemporaryBytes
-	if layout.needsCombine {
+	if layout.NeedsCombine {
 		// The inputs and outputs of the combines coexist, but only before the index is written.
 		estimate.RequiredBytes = max(estimate.RequiredBytes, 2*estimate.TemporaryBytes)
 	}

@@ -44,7 +44,7 @@ func TestEstimatedDurationExcludesUnindexedColumns(t *testing.T) {
 func TestEstimateCoversInputsAndOutputsOfCombine(t *testing.T) {
 	stores := slices.Repeat([]*pb.StoreStatus{{Store: &pb.StoreAddress{IsAlive: true}}}, 3)
 	for indexBytes, expectedBytes := range map[uint64]uint64{10: 400, 100: 500} {
-		sized := &Layout{Plan: &pb.JobPlan{}, SlotCount: 1, indexBytes: indexBytes, runBytes: 100, needsCombine: true}
+		sized := &Layout{Plan: &pb.JobPlan{}, SlotCount: 1, indexBytes: indexBytes, runBytes: 100, NeedsCombine: true}
 		assert.Equal(t, expectedBytes, sized.MakeEstimate(stores, 0).RequiredBytes)
 	}
 }

@@ -93,13 +93,13 @@ type Layout struct {
 	// ScanKeys holds the positions at which scan subtasks are cut.
 	ScanKeys [][]byte
 	Sample   *Sample
+	// NeedsCombine predicts more runs than the merge width.
+	NeedsCombine bool
 
 	// sourceBytes and projectedBytesPerRow are the SourceBytes and ReadBytesPerRow of Sample.
 	sourceBytes, projectedBytesPerRow uint64
 	// indexBytes and runBytes estimate one copy of all targets and of all runs.
 	indexBytes, runBytes uint64
-	// needsCombine predicts more runs than the merge width.
-	needsCombine bool
 }
 
 // chooseCutKeys returns the shortest keys that divide the sorted sample into at most partCount parts
@@ -256,7 +256,7 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	}
 	rowCount, plan.EstimatedRowCount, result.sourceBytes = sample.SourceRowCount, sample.SourceRowCount, sample.SourceBytes
 	runRowCount = max(min(rowCount/scanCount, runRowCount, plan.CheckpointRowLimit), 1)
-	result.needsCombine = rowCount/runRowCount > uint64(plan.MaxMergeWidth)
+	result.NeedsCombine = rowCount/runRowCount > uint64(plan.MaxMergeWidth)
 	result.Sample, result.projectedBytesPerRow = sample, sample.ReadBytesPerRow
 	result.ScanKeys = chooseWeightedCutKeys(sample.Positions, makeScanWeights(scanCount, result.SlotCount))
 	for _, sorted := range sample.Records {

@@ -547,8 +547,10 @@ type JobPlan struct {
 	TargetCount uint32 `protobuf:"varint,23,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
 	// The time that the disks need to write all replicas of the targets, or 0 if it is unknown. Only for the forecast.
 	EstimatedWriteSeconds float32 `protobuf:"fixed32,41,opt,name=estimated_write_seconds,json=estimatedWriteSeconds,proto3" json:"estimated_write_seconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// RunPart.partitions_per_slice of the runs that scans write from now on.
+	PartitionsPerSlice uint32 `protobuf:"varint,60,opt,name=partitions_per_slice,json=partitionsPerSlice,proto3" json:"partitions_per_slice,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -689,6 +691,13 @@ func (x *JobPlan) GetTargetCount() uint32 {
 func (x *JobPlan) GetEstimatedWriteSeconds() float32 {
 	if x != nil {
 		return x.EstimatedWriteSeconds
+	}
+	return 0
+}
+
+func (x *JobPlan) GetPartitionsPerSlice() uint32 {
+	if x != nil {
+		return x.PartitionsPerSlice
 	}
 	return 0
 }
@@ -1483,10 +1492,12 @@ type RunPart struct {
 	FirstPartition uint32                 `protobuf:"varint,3,opt,name=first_partition,json=firstPartition,proto3" json:"first_partition,omitempty"`
 	EndPartition   uint32                 `protobuf:"varint,4,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
 	// As in FileReference. A part of format version 2 or 3 has neither.
-	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeBytes uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Checksum  uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// If set, the part is coarse: each slice holds this many partitions, so it must be combined before an ingest.
+	PartitionsPerSlice uint32 `protobuf:"varint,7,opt,name=partitions_per_slice,json=partitionsPerSlice,proto3" json:"partitions_per_slice,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RunPart) Reset() {
@@ -1557,6 +1568,13 @@ func (x *RunPart) GetSizeBytes() uint64 {
 func (x *RunPart) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *RunPart) GetPartitionsPerSlice() uint32 {
+	if x != nil {
+		return x.PartitionsPerSlice
 	}
 	return 0
 }
@@ -1732,7 +1750,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xd1\x05\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\x83\x06\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1751,7 +1769,8 @@ const file_job_proto_rawDesc = "" +
 	"\x15estimated_index_bytes\x18\x15 \x01(\x04R\x13estimatedIndexBytes\x12.\n" +
 	"\x13estimated_run_bytes\x18\x16 \x01(\x04R\x11estimatedRunBytes\x12!\n" +
 	"\ftarget_count\x18\x17 \x01(\rR\vtargetCount\x126\n" +
-	"\x17estimated_write_seconds\x18) \x01(\x02R\x15estimatedWriteSeconds\"N\n" +
+	"\x17estimated_write_seconds\x18) \x01(\x02R\x15estimatedWriteSeconds\x120\n" +
+	"\x14partitions_per_slice\x18< \x01(\rR\x12partitionsPerSlice\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +
@@ -1831,7 +1850,7 @@ const file_job_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCount\x12'\n" +
 	"\x0frevoked_workers\x18\x15 \x03(\tR\x0erevokedWorkers\x12<\n" +
 	"\rimport_result\x18\x1e \x01(\v2\x17.rangefill.ImportResultR\fimportResultJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xcc\x01\n" +
+	"\"\xfe\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12'\n" +
@@ -1839,7 +1858,8 @@ const file_job_proto_rawDesc = "" +
 	"\rend_partition\x18\x04 \x01(\rR\fendPartition\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"T\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x120\n" +
+	"\x14partitions_per_slice\x18\a \x01(\rR\x12partitionsPerSlice\"T\n" +
 	"\x03Run\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12(\n" +
 	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\xc1\x02\n" +

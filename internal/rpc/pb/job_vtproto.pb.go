@@ -80,6 +80,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.EstimatedRunBytes = m.EstimatedRunBytes
 	r.TargetCount = m.TargetCount
 	r.EstimatedWriteSeconds = m.EstimatedWriteSeconds
+	r.PartitionsPerSlice = m.PartitionsPerSlice
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -352,6 +353,7 @@ func (m *RunPart) CloneVT() *RunPart {
 	r.EndPartition = m.EndPartition
 	r.SizeBytes = m.SizeBytes
 	r.Checksum = m.Checksum
+	r.PartitionsPerSlice = m.PartitionsPerSlice
 	if rhs := m.StoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -518,6 +520,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.EstimatedWriteSeconds != that.EstimatedWriteSeconds {
+		return false
+	}
+	if this.PartitionsPerSlice != that.PartitionsPerSlice {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1080,6 +1085,9 @@ func (this *RunPart) EqualVT(that *RunPart) bool {
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.PartitionsPerSlice != that.PartitionsPerSlice {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1297,6 +1305,13 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartitionsPerSlice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionsPerSlice))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.EstimatedWriteSeconds != 0 {
 		i -= 4
@@ -2179,6 +2194,11 @@ func (m *RunPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartitionsPerSlice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionsPerSlice))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Checksum != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
@@ -2460,6 +2480,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	}
 	if m.EstimatedWriteSeconds != 0 {
 		n += 6
+	}
+	if m.PartitionsPerSlice != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionsPerSlice))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2836,6 +2859,9 @@ func (m *RunPart) SizeVT() (n int) {
 	}
 	if m.Checksum != 0 {
 		n += 5
+	}
+	if m.PartitionsPerSlice != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionsPerSlice))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3486,6 +3512,25 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.EstimatedWriteSeconds = float32(math.Float32frombits(v))
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionsPerSlice", wireType)
+			}
+			m.PartitionsPerSlice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionsPerSlice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5627,6 +5672,25 @@ func (m *RunPart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionsPerSlice", wireType)
+			}
+			m.PartitionsPerSlice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionsPerSlice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,26 @@
+package sizing
+
+// A job with more runs than one merge can read partitions in two levels. Its scans write coarse runs, whose slices
+// hold many partitions, and combines turn groups of those into runs with a slice per partition. See journal/two-level-shuffle.md.
+
+import "rangefill/internal/rpc/pb"
+
+const (
+	// The cost per key of a merge rises steeply above preferredCombinedRunCount sources.
+	preferredCombinedRunCount = 1024
+	// A combine fetches about this many coarse slices of each input per checkpoint.
+	coarseSlicesPerCheckpoint = 8
+)
+
+// GetCombinedRunCounts returns how many runs the combines should leave, and the most that keeps a margin below the merge width.
+func GetCombinedRunCounts(plan *pb.JobPlan) (preferredCount, maxCount int) {
+	maxCount = max(int(plan.MaxMergeWidth)/2, 1)
+	return min(preferredCombinedRunCount, maxCount), maxCount
+}
+
+// ChoosePartitionsPerSlice returns the pb.RunPart.PartitionsPerSlice of a coarse run. A partition fills about one
+// checkpoint, of which each combine has an equal share.
+func ChoosePartitionsPerSlice(plan *pb.JobPlan) uint32 {
+	combineCount, _ := GetCombinedRunCounts(plan)
+	return uint32(max(combineCount/coarseSlicesPerCheckpoint, 2))
+}
