@@ -49,10 +49,10 @@ func TestRunsAreCoarseOnlyInAFinalizedCluster(t *testing.T) {
 					require.Equal(t, gate == current, hasCoarseRun)
 				}
 				runUntil(gates[0], func(_ *queue.JobStatus, runCount int) bool { return runCount >= 6 })
-				runUntil(gates[1], func(status *queue.JobStatus, _ int) bool { return status.EntriesIngested > 0 })
+				runUntil(gates[1], func(status *queue.JobStatus, _ int) bool { return status.RowsIngested > 0 })
 				cluster.startWorker(2, options)
 				status := cluster.waitForPublic(jobID)
-				require.EqualValues(t, rowCount, status.EntriesIngested)
+				require.EqualValues(t, rowCount, status.RowsIngested)
 				hasLateCombine := slices.ContainsFunc(status.Events, func(event queue.EventStatus) bool { return strings.Contains(event.Message, "in groups of") })
 				if gates[0] == gates[1] {
 					require.Equal(t, gates[0] == previous, hasLateCombine)
