@@ -222,6 +222,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget, DiskLock: store.DiskLock, MaxUnsyncedRunBytes: store.MaxUnsyncedRunBytes,
+		Gate:        store.Meta.Gate,
 		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, Logger: store.Logger,
 	})
 	if err != nil {

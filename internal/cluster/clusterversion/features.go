@@ -53,6 +53,9 @@ var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 
 // CoarseRuns covers the partitions_per_slice of pb.JobPlan and pb.RunPart.
 var CoarseRuns = Feature{Name: "a run with coarse slices", MinVersion: 6}
 
+// KeyFilters is segment.Writer.AllowsKeyFilter.
+var KeyFilters = Feature{Name: "a segment file with a key filter", MinVersion: 6}
+
 // UploadConnections is rpc.UploadProtocol.
 var UploadConnections = Feature{Name: "an upload connection", MinVersion: 6}
 

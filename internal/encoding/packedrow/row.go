@@ -46,6 +46,9 @@ func (row *Row) SetProjection(fieldIndexes []uint32) {
 // HasProjection reports whether SetProjection was called.
 func (row *Row) HasProjection() bool { return row.isProjected != nil }
 
+// IsKeyOnly reports whether the projection has no fields.
+func (row *Row) IsKeyOnly() bool { return row.HasProjection() && len(row.isProjected) == 0 }
+
 // Reset makes the row an empty patch, and keeps its projection.
 func (row *Row) Reset() {
 	row.Kind, row.Fields, row.isSet, row.data = Patch, row.Fields[:0], row.isSet[:0], row.data[:0]

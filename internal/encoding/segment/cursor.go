@@ -125,6 +125,12 @@ func (cursor *Cursor) MergeKey(row *packedrow.Row, key []byte) error {
 	if !isFound {
 		return nil
 	}
+	// A lookup of no field tests for a duplicate, which rarely exists.
+	if row.IsKeyOnly() && index != cursor.blocks.index {
+		if mayContain, err := cursor.blocks.mayContainKey(key); !mayContain {
+			return err
+		}
+	}
 	// Most keys that are sought in a patch file are absent, or have no long field.
 	if reader.columnTable != nil && !row.HasProjection() && len(reader.regions) > 1 && index != cursor.blocks.index {
 		reader.prefetchRegions(index, index+1, 1)

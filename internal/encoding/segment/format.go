@@ -10,7 +10,7 @@
 //	patch file:  row table of (key, head, [long fields])
 //
 // Brackets mark a separate region. Heads and long fields are packed rows (package packedrow). The
-// regions are followed by the trailer, its length and formatMagic.
+// regions are followed by an optional key filter (key_filter.go), the trailer, its length and formatMagic.
 //
 // Invariants:
 //   - Keys ascend strictly within and across the blocks of a table.
@@ -46,7 +46,8 @@ const (
 	// propertiesPart is present if the rows are packed: varint(RowCountChange) and, for each field of a wide
 	// file, uvarint(2 * its mean size, plus 1 if the column table has it).
 	propertiesPart
-	trailerPartCount
+	// keyFilterPart is the filter's bucket count. Without a filter, the tuple ends before it.
+	keyFilterPart
 )
 
 // The fields of a table's index, which is a block whose keys are the blocks' first keys.
@@ -68,11 +69,13 @@ func Checksum(data []byte) uint32 {
 // IsWide reports whether rows of this mean size are stored in a wide file.
 func IsWide(rowCount, sizeBytes uint64) bool { return sizeBytes > maxNarrowBytes*rowCount }
 
-func appendTrailer(file []byte, parts [trailerPartCount][]byte) []byte {
+func appendTrailer(file []byte, parts [keyFilterPart + 1][]byte) []byte {
 	start := len(file)
 	file = append(file, make([]byte, crc32.Size)...)
-	for _, part := range parts {
-		file = keys.AppendField(file, part)
+	for index, part := range parts {
+		if index < keyFilterPart || part != nil {
+			file = keys.AppendField(file, part)
+		}
 	}
 	binary.BigEndian.PutUint32(file[start:], Checksum(file[start+crc32.Size:]))
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(file, uint32(len(file)-start)), formatMagic)
@@ -113,8 +116,14 @@ func (reader *Reader) loadTrailer(trailer []byte, dataBytes uint32) (isValid boo
 		return false
 	}
 	parts, err := keys.SplitTuple(nil, trailer[crc32.Size:])
-	if err != nil || len(parts) != trailerPartCount {
+	if err != nil || len(parts) < keyFilterPart || len(parts) > keyFilterPart+1 {
 		return false
+	}
+	if len(parts) > keyFilterPart {
+		if reader.keyFilter, isValid = parseKeyFilter(parts[keyFilterPart], dataBytes); !isValid {
+			return false
+		}
+		dataBytes = uint32(reader.keyFilter.offset)
 	}
 	end, isValid := reader.loadIndex(parts[rowIndexPart], 0)
 	if parts[propertiesPart] == nil || !isValid {
@@ -133,7 +142,7 @@ func (reader *Reader) loadTrailer(trailer []byte, dataBytes uint32) (isValid boo
 	}
 	reader.isPacked, reader.RowCountChange = true, rowCountChange
 	if parts[columnIndexPart] != nil {
-		reader.columnTable = &Reader{file: reader.file, isColumnTable: true, copiedFields: copiedFields}
+		reader.columnTable = &Reader{file: reader.file, keyFilter: reader.keyFilter, isColumnTable: true, copiedFields: copiedFields}
 		end, isValid = reader.columnTable.loadIndex(parts[columnIndexPart], end)
 		isValid = isValid && len(reader.columnTable.regions) == 1+len(copiedFields)
 	}

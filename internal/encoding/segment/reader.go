@@ -40,6 +40,7 @@ type Reader struct {
 	rowCounts    []uint32
 	columnCounts []uint32
 	regions      []region
+	keyFilter    keyFilter
 
 	isVersion2, isPacked, isColumnTable bool
 	// columnTable is set in the row table of a wide file.
@@ -169,8 +170,12 @@ func (reader *Reader) VerifyChecksums() error {
 			return err
 		}
 	}
-	if reader.columnTable == nil {
+	if reader.columnTable != nil {
+		return reader.columnTable.VerifyChecksums()
+	}
+	if reader.keyFilter.bucketCount == 0 {
 		return nil
 	}
-	return reader.columnTable.VerifyChecksums()
+	_, err := reader.keyFilter.readBuckets(blocks.readAt, 0, reader.keyFilter.bucketCount)
+	return err
 }

@@ -99,6 +99,18 @@ func (table *tableWriter) addIndexField(value int) {
 	table.indexFields = append(table.indexFields, table.integers[len(table.integers)-8:])
 }
 
+// listBlocks yields the finished blocks of a table with one region.
+func (table *tableWriter) listBlocks(yield func(encoded []byte) bool) {
+	remaining := table.firstRegion
+	for index := range table.index.Len() {
+		length := binary.BigEndian.Uint64(table.index.Fields[firstRegionField].At(index))
+		if !yield(remaining[:length]) {
+			return
+		}
+		remaining = remaining[length:]
+	}
+}
+
 func (table *tableWriter) getSizeBytes() int {
 	sizeBytes := len(table.firstRegion) + table.pendingBytes
 	for _, data := range table.otherRegions {

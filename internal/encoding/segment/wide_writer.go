@@ -73,13 +73,10 @@ func (writer *Writer) encodeWideFile() []byte {
 	var rows block.Rows
 	var packer packedrow.Packer
 	fields, columns := make([][]byte, len(fieldBytes)), [][]byte{}
-	remaining := source.firstRegion
-	for index := range source.index.Len() {
-		length := binary.BigEndian.Uint64(source.index.Fields[firstRegionField].At(index))
-		if err := block.Decode(&rows, remaining[:length]); err != nil {
+	for encoded := range source.listBlocks {
+		if err := block.Decode(&rows, encoded); err != nil {
 			panic(err)
 		}
-		remaining = remaining[length:]
 		clear(fields)
 		for row := range rows.Len() {
 			for field := range rows.Fields {
@@ -105,7 +102,8 @@ func (writer *Writer) encodeWideFile() []byte {
 	}
 	file, rowIndex := rowTable.finish()
 	columnData, columnIndex := columnTable.finish()
-	rowTable.firstRegion = appendTrailer(append(file, columnData...), [...][]byte{rowIndexPart: rowIndex, columnIndexPart: columnIndex, propertiesPart: properties})
+	file, filter := writer.appendKeyFilter(append(file, columnData...))
+	rowTable.firstRegion = appendTrailer(file, [...][]byte{rowIndexPart: rowIndex, columnIndexPart: columnIndex, propertiesPart: properties, keyFilterPart: filter})
 	return rowTable.firstRegion
 }
 
@@ -139,5 +137,5 @@ func (writer *PatchWriter) Finish(rowCountChange int64) []byte {
 	if len(file) == 0 {
 		return nil
 	}
-	return appendTrailer(file, [...][]byte{rowIndexPart: index, propertiesPart: binary.AppendVarint(nil, rowCountChange)})
+	return appendTrailer(file, [...][]byte{rowIndexPart: index, propertiesPart: binary.AppendVarint(nil, rowCountChange), keyFilterPart: nil})
 }

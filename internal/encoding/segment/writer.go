@@ -14,6 +14,9 @@ const maxBlockBytes = 64 << 10
 // Writer builds a file in memory from rows in ascending key order. It writes a narrow file, which Finish
 // converts if the rows turn out to be wide. The zero value is ready to use.
 type Writer struct {
+	// AllowsKeyFilter is whether clusterversion.KeyFilters is enabled. Set it before Finish.
+	AllowsKeyFilter bool
+
 	table    tableWriter
 	rowCount int
 	// fieldBytes is the size of all fields before encoding.
@@ -118,6 +121,7 @@ func (writer *Writer) Finish() []byte {
 		return writer.encodeWideFile()
 	}
 	file, index := writer.table.finish()
-	writer.table.firstRegion = appendTrailer(file, [trailerPartCount][]byte{rowIndexPart: index})
+	file, filter := writer.appendKeyFilter(file)
+	writer.table.firstRegion = appendTrailer(file, [...][]byte{rowIndexPart: index, keyFilterPart: filter})
 	return writer.table.firstRegion
 }

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/segment"
@@ -59,6 +60,7 @@ func (output ingestOutput) write(ctx context.Context, span *pb.Span, entryCount 
 func IngestSegment(ctx context.Context, task *worker.Execution, span *pb.Span, writer *segment.Writer) error {
 	file := kvclient.SegmentFile{Span: span, RowCount: uint64(writer.GetRowCount())}
 	if file.RowCount > 0 {
+		writer.AllowsKeyFilter = task.KV.Gate.IsEnabled(clusterversion.KeyFilters)
 		file.Data = writer.Finish()
 	} else if faults.IsDisabled(faults.SpanReplacement) {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
@@ -95,6 +96,7 @@ func (writer *Writer) finishFile(ctx context.Context, endKey []byte) error {
 	writer.span = &pb.Span{StartKey: endKey, EndKey: writer.span.EndKey}
 	defer writer.segment.Reset()
 	if file.RowCount > 0 {
+		writer.segment.AllowsKeyFilter = writer.load.kv.Gate.IsEnabled(clusterversion.KeyFilters)
 		file.Data = writer.segment.Finish()
 	}
 	if len(writer.pendingData)+len(file.Data) >= maxPendingBytes || len(writer.pendingFiles)+1 >= maxPendingFileCount {

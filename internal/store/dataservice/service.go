@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/platform/concurrency"
@@ -52,6 +53,8 @@ type Config struct {
 	Metadata      metakv.Store
 	GetBulkClient func(ctx context.Context, storeID uint64) (pb.BulkClient, error)
 	PollBudget    pacing.PollFunction
+	// Gate is as in mvcc.Engine. nil = its default.
+	Gate *clusterversion.Gate
 	// DiskLock may be nil.
 	DiskLock admission.DiskLock
 	// MaxUnsyncedRunBytes limits the runs whose sync is deferred.
@@ -108,6 +111,7 @@ func New(config Config) (*Service, error) {
 	controller := admission.NewController(config.Runtime, config.DiskLock)
 	fileStore.Disk = controller.Disk
 	engine := mvcc.NewEngine(fileStore)
+	engine.Gate = cmp.Or(config.Gate, engine.Gate)
 	engine.MinCompactedVersionCount = cmp.Or(config.MinCompactedVersionCount, engine.MinCompactedVersionCount)
 	return &Service{
 		config:             config,

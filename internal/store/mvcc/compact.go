@@ -279,7 +279,7 @@ func (pass *collection) rewriteSpan(span *pb.Span, maxFileBytes int) error {
 	finishSegment := func(endKey []byte) (err error) {
 		part := &pb.Segment{Span: &pb.Span{StartKey: startKey, EndKey: endKey}, Timestamp: cursor.timestamp}
 		if writer.GetRowCount() > 0 {
-			if part.File, err = pass.engine.files.WriteSegment(writer.Finish()); err != nil {
+			if part.File, err = pass.engine.files.WriteSegment(pass.engine.finishFile(writer)); err != nil {
 				return err
 			}
 		}

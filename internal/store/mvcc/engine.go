@@ -23,6 +23,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru"
 
+	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
 )
@@ -53,6 +55,8 @@ type View struct {
 
 // Engine reads and writes ranges. It is safe for concurrent use.
 type Engine struct {
+	// Gate selects the format of new segment files. NewEngine sets the current version.
+	Gate *clusterversion.Gate
 	// runCursors maps a *pebble.Batch to its *keyCursor; see BeginRun.
 	runCursors sync.Map
 	files      *files.Store
@@ -79,9 +83,15 @@ func NewEngine(fileStore *files.Store) *Engine {
 	segmentSizes, _ := lru.New(maxCachedSizeCount) // It fails only for a capacity below 1.
 	appendFilters, _ := lru.New(maxAppendFilterCount)
 	return &Engine{
+		Gate:  clusterversion.NewGate(clusterversion.Current),
 		files: fileStore, segmentSizes: segmentSizes, appendFilters: appendFilters, minFilteredInsertCount: 4096,
 		MinCompactedVersionCount: 256, segmentBytes: 16 << 20, rewriteDivisor: 10, maxDeletionCount: 1024, maxPatchChainLength: 16,
 	}
+}
+
+func (engine *Engine) finishFile(writer *segment.Writer) []byte {
+	writer.AllowsKeyFilter = engine.Gate.IsEnabled(clusterversion.KeyFilters)
+	return writer.Finish()
 }
 
 // GetPhysicalSpans returns the Pebble key spans of the markers, records and groups in span.

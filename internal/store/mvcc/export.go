@@ -53,7 +53,7 @@ func (engine *Engine) encodeSegment(part *pb.Segment, runUnit UnitRunner) ([]byt
 	if err := cursor.visitRows(runUnit, func() error { return writer.Add(cursor.key, cursor.row.Fields) }); err != nil {
 		return nil, err
 	}
-	return writer.Finish(), nil
+	return engine.finishFile(&writer), nil
 }
 
 // ImportSegment verifies every checksum of a segment file and syncs it.

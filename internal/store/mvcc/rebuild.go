@@ -176,7 +176,7 @@ func (pass *collection) rebuildSegment(part *pb.Segment, sources []RowSource) er
 			}
 		}
 		if rebuilt.Span.EndKey = startKey; writer.GetRowCount() > 0 {
-			if rebuilt.File, err = pass.engine.files.WriteSegment(writer.Finish()); err != nil {
+			if rebuilt.File, err = pass.engine.files.WriteSegment(pass.engine.finishFile(&writer)); err != nil {
 				return err
 			}
 		}

@@ -123,6 +123,10 @@ func (loader *loader) fillExistingTable(ctx context.Context, meta *metaclient.Cl
 		!slices.EqualFunc(table.PrimaryKey, loader.definition.PrimaryKey, (*pb.KeyPart).EqualVT) {
 		return fmt.Errorf("%w with an index, other columns or other shards: %s", catalog.ErrTableExists, QualifiedTableName)
 	}
+	// The version selects the format of the files.
+	if err := meta.LoadVersion(ctx); err != nil {
+		return err
+	}
 	load, err := bulkload.Begin(ctx, meta, kvclient.Connect(meta))
 	if err != nil {
 		return err
