@@ -18,12 +18,13 @@ const batchBytes = 768 << 10
 type RunBuilder struct {
 	// OnSorted, if set, sees the consecutive batches of the sorted keys during EncodeRun.
 	OnSorted func(keys *block.Vector)
-	// KeepsRawBatches does not encode the batches. That saves a third of the time, but takes up to
+	// KeepsRawBatches only narrows the batches, and does not encode them. That saves a third of the time, but takes up to
 	// twice the memory (journal/index-kinds.md). Set it before Reset.
 	KeepsRawBatches bool
 
 	sorter     Sorter
-	rawBatches []block.Vector
+	rawBatches []rawBatch
+	narrowed   block.Vector
 	// batches holds the full batches, each encoded as a slice without checksums of its keys.
 	batches                                    [][]byte
 	batchedKeyCount, encodedBytes, memoryBytes int
@@ -74,7 +75,7 @@ func (builder *RunBuilder) finishBatch() {
 	if sorter.Len() == 0 {
 		return
 	}
-	if sorter.order.sortKeys(&sorter.keys); builder.KeepsRawBatches {
+	if builder.KeepsRawBatches {
 		builder.copyBatch()
 	} else {
 		builder.encodeBatch()
@@ -87,19 +88,28 @@ func (builder *RunBuilder) finishBatch() {
 func (builder *RunBuilder) copyBatch() {
 	sorter := &builder.sorter
 	builder.rawBatches = slices.Grow(builder.rawBatches, 1)[:len(builder.rawBatches)+1]
-	batch, sample := &builder.rawBatches[len(builder.rawBatches)-1], &builder.rows
-	batch.ResetWithCapacity(sorter.keys.GetSizeBytes())
-	sorter.order.gatherKeys(batch, 0, sorter.Len())
+	batch, sample, unsorted := &builder.rawBatches[len(builder.rawBatches)-1], &builder.rows, &sorter.keys
+	if batch.form = chooseNarrowing(unsorted); batch.form.width > 0 {
+		converter := makeConversion(batch.form.keepAllBytes(), batch.form)
+		builder.narrowed.Reset()
+		converter.appendKeys(&builder.narrowed, unsorted, 0, unsorted.Len())
+		unsorted = &builder.narrowed
+	}
+	sorter.order.sortKeys(unsorted)
+	batch.keys.ResetWithCapacity(unsorted.GetSizeBytes())
+	sorter.order.gatherKeys(&batch.keys, 0, sorter.Len())
 	sample.Reset()
-	sample.Keys.AppendRange(batch, batch.Len()/2, min(batch.Len()/2+getRowsPerBlock(batch), batch.Len()))
+	sampled := sorter.order.records[sorter.Len()/2:]
+	sample.Keys.AppendSelected(&sorter.keys, sampled[:min(getRowsPerBlock(&sorter.keys), len(sampled))], sorter.order.indexMask)
 	builder.encoded = appendBlock(builder.encoded[:0], sample, 0)
-	encodedBytes := batch.GetSizeBytes() * len(builder.encoded) / max(sample.Keys.GetSizeBytes(), len(builder.encoded))
+	encodedBytes := sorter.keys.GetSizeBytes() * len(builder.encoded) / max(sample.Keys.GetSizeBytes(), len(builder.encoded))
 	builder.encodedBytes += encodedBytes
-	builder.memoryBytes += EstimateRawMemoryBytes(batch.GetSizeBytes(), encodedBytes)
+	builder.memoryBytes += EstimateRawMemoryBytes(batch.keys.GetSizeBytes(), encodedBytes)
 }
 
 func (builder *RunBuilder) encodeBatch() {
 	sorter := &builder.sorter
+	sorter.order.sortKeys(&sorter.keys)
 	builder.encoded = builder.encoded[:0]
 	for from, rowCount := 0, getRowsPerBlock(&sorter.keys); from < sorter.Len(); from += rowCount {
 		builder.rows.Reset()
@@ -127,13 +137,27 @@ func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger 
 		buffer = make([]byte, 0, expectedBytes+expectedBytes/8)
 	}
 	builder.writer.Reset(buffer, boundaries)
-	merger.Reset(sources)
-	defer merger.borrowVectors(builder.rawBatches)()
+	var common narrowing
+	if merger.Reset(sources); len(builder.rawBatches) > 0 {
+		common = builder.rawBatches[0].form
+		for index := range builder.rawBatches {
+			common = common.includeKeys(builder.rawBatches[index].form)
+		}
+		defer merger.borrowBatches(builder.rawBatches, common)()
+	}
+	merged, widening := &builder.rows.Keys, makeConversion(common, common.keepAllBytes())
+	if common.width > 0 {
+		merged = &builder.narrowed
+	}
 	for {
-		if err := merger.Next(&builder.rows.Keys, 4*maxBlockRowCount); err == io.EOF {
+		if err := merger.Next(merged, 4*maxBlockRowCount); err == io.EOF {
 			return builder.writer.Finish()
 		} else if err != nil {
 			panic(fmt.Sprintf("sortrun: a batch does not decode after encoding: %v", err))
+		}
+		if common.width > 0 {
+			builder.rows.Keys.Reset()
+			widening.appendKeys(&builder.rows.Keys, merged, 0, merged.Len())
 		}
 		builder.writer.AddKeys(&builder.rows.Keys)
 		if builder.OnSorted != nil {

@@ -2,6 +2,7 @@ package sortrun
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"fmt"
 	"io"
@@ -42,8 +43,10 @@ func (err *SourceError) Unwrap() error { return err.Err }
 type round struct{ start, end, depth int }
 
 type mergeSource struct {
-	index    int
+	index int
+	// Either reader or batch supplies keys, unless it holds all from the start.
 	reader   io.Reader
+	batch    *batchReader
 	keys     block.Vector
 	position int
 	// blockRowCount is the length of the last block read.
@@ -92,15 +95,26 @@ func (merger *Merger) Reset(sources []io.Reader) {
 	merger.position, merger.quota, merger.decoded = 0, roundKeysPerSource, Digest{}
 }
 
-// borrowVectors adds sorted vectors to a merge that has not started, and that VerifyPrefix will not check. The
-// merger refers to them until release is called.
-func (merger *Merger) borrowVectors(vectors []block.Vector) (release func()) {
-	sources := make([]mergeSource, len(vectors))
-	for index, vector := range vectors {
-		sources[index] = mergeSource{keys: vector, isEnded: true}
-		merger.active = append(merger.active, &sources[index])
+// borrowBatches starts a merge of batches that VerifyPrefix will not check. It returns keys in the form of common,
+// which is zero or fits all batches. The merger refers to them until release is called.
+func (merger *Merger) borrowBatches(batches []rawBatch, common narrowing) (release func()) {
+	merger.Reset(make([]io.Reader, len(batches)))
+	for index := range batches {
+		if batch, source := &batches[index], &merger.sources[index]; batch.form.width == 0 {
+			source.keys, source.isEnded = batch.keys, true
+		} else {
+			source.batch = &batchReader{conversion: makeConversion(batch.form, cmp.Or(common, batch.form.keepAllBytes())), keys: &batch.keys}
+		}
 	}
-	return func() { clear(sources) }
+	return func() {
+		for index := range merger.sources {
+			if source := &merger.sources[index]; source.batch == nil {
+				source.keys = block.Vector{}
+			} else {
+				source.batch = nil
+			}
+		}
+	}
 }
 
 // Next replaces the contents of destination with the next 1 to maxCount keys, or returns io.EOF.
@@ -263,11 +277,14 @@ func (merger *Merger) collectRound(bound []byte, isBounded bool) {
 
 // appendBlock adds the next block to the source's unread keys, or finds that the source has ended.
 func (merger *Merger) appendBlock(source *mergeSource) error {
+	source.keys.RemovePrefix(source.position)
+	if source.position = 0; source.batch != nil {
+		source.isEnded, source.blockRowCount = source.batch.appendBlock(&source.keys), maxBlockRowCount
+		return nil
+	}
 	if err := merger.readBlock(source); err != nil || source.isEnded {
 		return err
 	}
-	source.keys.RemovePrefix(source.position)
-	source.position = 0
 	unreadCount := source.keys.Len()
 	if err := block.AppendKeys(&source.keys, merger.encoded); err != nil {
 		return err

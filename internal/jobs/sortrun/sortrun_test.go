@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"rangefill/internal/encoding/block"
+	"rangefill/internal/platform/simd"
 )
 
 // makeKeys draws keys with long shared prefixes, trailing zeros, sparse varying bits and duplicates.
@@ -97,6 +98,35 @@ func TestMergedPartitionsEqualSortedInput(t *testing.T) {
 	})
 }
 
+func TestBatchesWithDifferentSharedBytesAreMerged(t *testing.T) {
+	builder, merger := RunBuilder{KeepsRawBatches: true}, new(Merger)
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		var expected [][]byte
+		builder.Reset()
+		for batch, width := 0, 1+random.IntN(70); batch < 4; batch++ {
+			if random.IntN(8) == 0 {
+				width++
+			}
+			key, varyingOffsets := make([]byte, width), random.Perm(width)[:random.IntN(width)]
+			key[random.IntN(width)] = byte(random.IntN(3))
+			for range 1 + random.IntN(3*maxBlockRowCount) {
+				for _, offset := range varyingOffsets {
+					key[offset] = byte(random.IntN(3))
+				}
+				builder.GetKeys().Append(key)
+				expected = append(expected, slices.Clone(key))
+			}
+			builder.finishBatch()
+		}
+		run, _ := builder.EncodeRun(nil, nil, merger)
+		actual, _, err := mergeAll([]io.Reader{bytes.NewReader(run[manifestEntryBytes:][:builder.writer.finished[0].Length])})
+		require.NoError(t, err)
+		slices.SortFunc(expected, bytes.Compare)
+		require.True(t, slices.EqualFunc(expected, actual, bytes.Equal))
+	})
+}
+
 func TestRunOfManyBatchesIsSorted(t *testing.T) {
 	for _, shape := range keyShapes {
 		t.Run(shape, func(t *testing.T) {
@@ -108,7 +138,12 @@ func TestRunOfManyBatchesIsSorted(t *testing.T) {
 			rawBuilder := RunBuilder{KeepsRawBatches: true}
 			rawRun := encodeRun(&rawBuilder, new(Merger), nil, keys)
 			require.Greater(t, len(rawBuilder.rawBatches), 3)
-			require.InEpsilon(t, keys.GetSizeBytes()+len(rawRun), rawBuilder.GetMemoryBytes(), 0.25)
+			batchedBytes := 0
+			for _, batch := range rawBuilder.rawBatches {
+				batchedBytes += batch.keys.GetSizeBytes()
+			}
+			require.Equal(t, shape == "integer" && simd.IsShuffleFast(), batchedBytes < keys.GetSizeBytes()/2)
+			require.InEpsilon(t, batchedBytes+len(rawRun), rawBuilder.GetMemoryBytes(), 0.25)
 			expected := make([][]byte, keys.Len())
 			for index := range expected {
 				expected[index] = keys.At(index)

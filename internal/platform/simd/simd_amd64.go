@@ -46,6 +46,9 @@ func countOrderedAVX2(left, right []byte, rightStride, width, maxCount int, allo
 func copySelectedAVX2(output, data []byte, selectors []uint64, indexMask uint64, width int) (count int)
 
 //go:noescape
+func shuffleValuesAVX2(output []byte, outputWidth int, data []byte, width int, shuffle *Shuffle)
+
+//go:noescape
 func copyFieldAVX2(records, words []uint64, keepMask uint64, rotation int, fieldMask uint64)
 
 //go:noescape

@@ -19,6 +19,7 @@ var (
 	findVaryingBytesAVX2       func(data []byte, stride int) (varyingBytes uint64)
 	countOrderedAVX2           func(left, right []byte, rightStride, width, maxCount int, allowsEqual bool) (count int)
 	copySelectedAVX2           func(output, data []byte, selectors []uint64, indexMask uint64, width int) (count int)
+	shuffleValuesAVX2          func(output []byte, outputWidth int, data []byte, width int, shuffle *Shuffle)
 	copyFieldAVX2              func(records, words []uint64, keepMask uint64, rotation int, fieldMask uint64)
 	findTieAVX2                func(records []uint64, indexMask uint64) (index int)
 	sumUniformHashesAVX2       func(data []byte, width int) (sum uint64)

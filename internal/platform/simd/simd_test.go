@@ -126,6 +126,20 @@ var kernels = map[string]func(input *generator, count int) []any{
 		}
 		return []any{output, TryCopySelected(data, data, []uint64{16}, 31, width)}
 	},
+	"Shuffle": func(input *generator, count int) []any {
+		var shuffle Shuffle
+		width := 1 + input.IntN(MaxStride)
+		for range 1 + input.IntN(MaxStride) {
+			if input.IntN(3) == 0 {
+				shuffle.AppendConstant(byte(input.Uint32()))
+			} else {
+				shuffle.AppendInputByte(input.IntN(width))
+			}
+		}
+		output := input.makePadded(count * shuffle.outputWidth)
+		shuffle.ShuffleValues(output, input.makePadded(count*width), width)
+		return []any{output}
+	},
 	"Hashes": func(input *generator, count int) []any {
 		width, ends, end := 1+input.IntN(vectorBytes+4), make([]uint32, count), uint32(0)
 		for index := range ends {

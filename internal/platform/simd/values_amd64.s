@@ -207,6 +207,61 @@ done:
 	VZEROUPPER
 	RET
 
+// SHUFFLE_LANES adds to result the bytes that two vectors of indexes select from Y0 and Y1.
+#define SHUFFLE_LANES(firstIndexes, secondIndexes, initial, result) \
+	VPSHUFB firstIndexes, Y0, Y10; \
+	VPSHUFB secondIndexes, Y1, Y11; \
+	VPOR    initial, Y10, Y10; \
+	VPOR    Y11, Y10, result
+
+// Y2 to Y5 are the indexes of the four lanes for the first 32 bytes of an output, and Y6 and Y7 those of
+// two lanes for the others. Y8 and Y9 are the constants. output is not empty.
+TEXT ·shuffleValuesAVX2(SB), NOSPLIT, $0-72
+	MOVQ    output_base+0(FP), DI
+	MOVQ    output_len+8(FP), CX
+	MOVQ    outputWidth+24(FP), DX
+	MOVQ    data_base+32(FP), SI
+	MOVQ    width+56(FP), BX
+	MOVQ    shuffle+64(FP), AX
+	VMOVDQU (AX), Y2
+	VMOVDQU 64(AX), Y3
+	VMOVDQU 128(AX), Y4
+	VMOVDQU 192(AX), Y5
+	VMOVDQU 32(AX), Y6
+	VMOVDQU 96(AX), Y7
+	VMOVDQU 256(AX), Y8
+	VMOVDQU 288(AX), Y9
+	ADDQ    DI, CX
+
+nextValue:
+	VBROADCASTI128 (SI), Y0
+	VBROADCASTI128 16(SI), Y1
+	SHUFFLE_LANES(Y2, Y3, Y8, Y12)
+	CMPQ           BX, $32
+	JG             longInput
+	CMPQ           DX, $32
+	JG             longOutput
+
+storeValue:
+	VMOVDQU Y12, (DI)
+	ADDQ    BX, SI
+	ADDQ    DX, DI
+	CMPQ    DI, CX
+	JCS     nextValue
+	VZEROUPPER
+	RET
+
+longInput:
+	VBROADCASTI128 32(SI), Y0
+	VBROADCASTI128 48(SI), Y1
+	SHUFFLE_LANES(Y4, Y5, Y12, Y12)
+	JMP            storeValue
+
+longOutput:
+	SHUFFLE_LANES(Y6, Y7, Y9, Y13)
+	VMOVDQU Y13, 32(DI)
+	JMP     storeValue
+
 TEXT ·prefetchLines(SB), NOSPLIT, $0-24
 	MOVQ data_base+0(FP), SI
 	MOVQ data_len+8(FP), CX
