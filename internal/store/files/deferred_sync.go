@@ -11,7 +11,7 @@ import (
 )
 
 // runSyncDelay is below the 30 s after which Linux would write the pages, without any pacing.
-const runSyncDelay = 15 * time.Second
+const runSyncDelay = 25 * time.Second
 
 // DeferSync is SkipSync until a later SyncOldRuns. It has no effect if such runs would exceed maxTotalBytes.
 func (writer *Writer) DeferSync(maxTotalBytes uint64) {
