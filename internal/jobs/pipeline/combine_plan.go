@@ -88,7 +88,8 @@ func planCombines(plan *queue.Plan, sourceSpan *pb.Span, current *owner.Snapshot
 		}
 		return !gap.IsEmpty()
 	}
-	for start, end := 0, 0; start < len(runs); start = end {
+	var end int
+	for start := 0; start < len(runs); start = end {
 		if end = start + 1; !isInput[start] {
 			continue
 		}

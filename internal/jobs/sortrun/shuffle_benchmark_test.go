@@ -27,9 +27,9 @@ func BenchmarkShuffle(b *testing.B) {
 	}{
 		{5000, 558, []shuffleLevel{{1, 5000}}},
 		{41_700, 73, []shuffleLevel{{1, 5}, {1, 8340}}},
-		{41_700, 73, []shuffleLevel{{1, 128}, {1, 326}}},
+		{41_700, 73, []shuffleLevel{{1, 26}, {1, 1604}}},
 		{41_700, 73, []shuffleLevel{{1, 41_700}}},
-		{41_700, 73, []shuffleLevel{{partitionCount, 128}, {1, 326}}},
+		{41_700, 73, []shuffleLevel{{partitionCount, 26}, {1, 1604}}},
 	} {
 		b.Run(fmt.Sprint(shape.levels), func(b *testing.B) {
 			customerCount := shape.runCount * shape.sliceRowCount / rowsPerCustomer
