@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"rangefill/internal/gateway/blockscan"
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -67,7 +68,7 @@ func adjustThreadCount(ctx context.Context) {
 		sampleTime, cpuTime = time.Now(), getCPUTime()
 		coreCount := float64(cpuTime-previousCPUTime) / float64(duration)
 		controller.addSample(coreCount, duration)
-		runtime.GOMAXPROCS(controller.threadCount)
+		blockscan.SetThreadCount(controller.threadCount)
 		if interval = cpuSampleInterval; coreCount < idleCoreCount {
 			interval = watchInterval
 		}

@@ -138,6 +138,12 @@ func (trial *trial) openSessions(ctx context.Context, reference, gateway *sql.DB
 		if trial.sessions[index], err = pool.Conn(ctx); err != nil {
 			return markReferenceError(index, err)
 		}
+		// One session of the cluster scans rows and the other blocks.
+		if index > 0 {
+			if _, err := trial.sessions[index].ExecContext(ctx, "SET block_scan_mode = "+[]string{"'OFF'", "'EAGER'"}[(trial.seed+uint64(index))%2]); err != nil {
+				return err
+			}
+		}
 		database := trial.getDatabase(index)
 		for _, text := range append([]string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET autocommit = 1, sql_mode = '" + scalar.DefaultMode + "'", "CREATE DATABASE " + database, "USE " + database}, setup...) {
 			if index < 2 && strings.HasPrefix(text, "ALTER") {

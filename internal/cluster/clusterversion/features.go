@@ -73,3 +73,6 @@ var LockTable = Feature{Name: "NOWAIT or SKIP LOCKED", MinVersion: 6}
 
 // Views is pb.View.
 var Views = Feature{Name: "a view", MinVersion: 6}
+
+// QueryScans is pb.ScanBlocksRequest.IsQuery.
+var QueryScans = Feature{Name: "a query on column blocks", MinVersion: 6}

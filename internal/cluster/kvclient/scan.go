@@ -42,6 +42,8 @@ type ScanOptions struct {
 	Duration time.Duration
 	// JobID attributes the rows to a build. 0 for other readers.
 	JobID uint64
+	// IsQuery is as in pb.ScanBlocksRequest.
+	IsQuery bool
 }
 
 // ScanBlocks calls onChunk, on the calling goroutine and in key order, with chunks that tile a
@@ -228,7 +230,7 @@ func getChunkBytes(chunk *pb.ScanChunk) int {
 func (scan *blockScan) receiveBatch(ctx context.Context, batch Batch, rowLimit uint64) error {
 	request := &pb.ScanBlocksRequest{
 		Timestamp: scan.options.Timestamp, Spans: batch.MakeRangeSpans(),
-		FieldIndexes: scan.options.FieldIndexes, RowLimit: rowLimit, JobId: scan.options.JobID,
+		FieldIndexes: scan.options.FieldIndexes, RowLimit: rowLimit, JobId: scan.options.JobID, IsQuery: scan.options.IsQuery,
 	}
 	rowCounts := make([]uint64, len(batch.Pieces))
 	err := scan.client.transport.ScanBlocks(ctx, batch.StoreID, request, batch.GetTimeout(scanIdleTimeout), func(response *pb.ScanBlocksResponse) error {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxSnapshotRowCount rows are recorded singly. A further one stands for all rows of its table.
-	maxSnapshotRowCount = 1 << 16
+	// MaxSnapshotRowCount rows are recorded singly. A further one stands for all rows of its table.
+	MaxSnapshotRowCount = 1 << 16
 	snapshotRowBytes    = 48
 )
 
@@ -39,14 +39,19 @@ func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRo
 	if rows.byKeyHash == nil {
 		rows.byKeyHash, rows.byKeyspaceID = map[xxh3.Uint128]uint64{}, map[uint32]uint64{}
 	}
-	if len(rows.byKeyHash) < maxSnapshotRowCount {
+	if len(rows.byKeyHash) < MaxSnapshotRowCount {
 		rows.byKeyHash[xxh3.Hash128(rowKey)] = state.snapshotTimestamp
 		return true
 	}
-	if keyspaceID := keys.GetKeyspaceID(rowKey); rows.byKeyspaceID[keyspaceID] == 0 {
-		rows.byKeyspaceID[keyspaceID] = state.snapshotTimestamp
-	}
+	transaction.RecordSnapshotScan(keys.GetKeyspaceID(rowKey))
 	return false
+}
+
+// RecordSnapshotScan counts all rows of a keyspace as read from the snapshot. It follows a RecordSnapshotRow that has returned true.
+func (transaction *Transaction) RecordSnapshotScan(keyspaceID uint32) {
+	if state := transaction.interactive; state.snapshotRows.byKeyspaceID[keyspaceID] == 0 {
+		state.snapshotRows.byKeyspaceID[keyspaceID] = state.snapshotTimestamp
+	}
 }
 
 // RecordSnapshotKeyspace counts all rows of a keyspace as read, because a rewrite has given the recorded rows other keys.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -54,6 +55,15 @@ type tableAccess struct {
 	// spentCost is that of all runs so far, and lastCost that of the last.
 	spentCost, lastCost  float64
 	isHashing, isBatched bool
+
+	// filterConjuncts are conjuncts in the order of the filter. untestedConjuncts are those that it must evaluate
+	// for the current row, and unhashedConjuncts those for a row of hashed.
+	filterConjuncts, untestedConjuncts, unhashedConjuncts []*predicate
+	// pipeline is set while the consumer can run inside a block scan.
+	pipeline *scanPipeline
+	// These describe the block scans for EXPLAIN ANALYZE.
+	hasReadBlocks     bool
+	unemittedRowCount int64
 }
 
 func (planner *planner) newTableAccess(member *source, consumer request) *tableAccess {
@@ -128,15 +138,16 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	if err != nil {
 		return err
 	}
-	if choice == nil {
+	if access.untestedConjuncts = access.filterConjuncts; choice == nil {
+		access.untestedConjuncts = access.unhashedConjuncts
 		return access.hashed.produceRows(ctx, row, emit)
 	}
 	if access.isMeasured {
 		access.lastChoice = choice
 	}
-	path, rowCount := choice.Path, int64(0)
+	path, rowCount, blockRowCount := choice.Path, int64(0), int64(0)
 	defer func() {
-		if access.lastCost = path.EstimateCost(&access.query, float64(rowCount)); !access.isBatched {
+		if access.lastCost = path.EstimateCost(&access.query, float64(rowCount+blockRowCount)); !access.isBatched {
 			access.lastCost += roundTripCost
 		}
 		access.spentCost += access.lastCost
@@ -148,7 +159,19 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 		Condition: access, IgnoresGaps: access.member.ignoresGaps, IsOnlyRead: access.isOnlyRead,
 		ChargeMemory: func(byteCount int64) error { return memory.SetBytes(ctx, byteCount) },
 	})
-	for err == nil {
+	if err != nil {
+		return err
+	}
+	for blockScanStart := reader.GetBlockScanStart(); err == nil; {
+		if rowCount >= max(blockScanStart, choice.RowBudget) {
+			source, isPossible, err := reader.ContinueOnBlocks(ctx)
+			if blockScanStart = math.MaxInt64; isPossible {
+				blockRowCount, err = access.scanBlocks(ctx, source, row, emit)
+			}
+			if isPossible || err != nil {
+				return err
+			}
+		}
 		stored, readError := reader.ReadRow(ctx, row[access.member.columns[0].slot:])
 		if errors.Is(readError, io.EOF) {
 			return nil
@@ -222,6 +245,9 @@ func (access *tableAccess) describePlan(ctx *sql.Context) (string, []operator) {
 	}
 	if choice.IsEstimated {
 		spans += fmt.Sprintf(", estimated matches: %.0f", choice.MatchCount)
+	}
+	if access.hasReadBlocks {
+		spans += ", column blocks"
 	}
 	if choice.IsReverse {
 		spans += ", reverse"

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/gateway/blockscan"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlmemory"
@@ -21,11 +22,7 @@ var aggregateNames = []string{
 	"std", "stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp",
 }
 
-// accumulator computes an aggregate of one group. Eval may be followed by further calls of Update.
-type accumulator interface {
-	Update(ctx *sql.Context, row sql.Row) error
-	Eval(ctx *sql.Context) (any, error)
-}
+type accumulator = blockscan.Accumulator
 
 // aggregate is one call of an aggregate function.
 type aggregate struct {
@@ -35,6 +32,9 @@ type aggregate struct {
 	order      []sortKey
 	output     *column
 	isDistinct bool
+	// distinctKeys identify the arguments that DISTINCT counts once.
+	distinctKeys []sortKey
+	hasQuotient  bool
 	// function is nil for COUNT and GROUP_CONCAT.
 	function       *scalar.Aggregate
 	newAccumulator func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error)
@@ -103,6 +103,7 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 			call.arguments[0] = planner.roundToType(call.arguments[0])
 		}
 		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
+		call.hasQuotient = planner.isQuotient(call.arguments[0])
 		call.function, call.output = function, planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: !strings.HasPrefix(call.name, "bit_")})
 		call.newAccumulator = func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
 			return function.NewChargedBuffer(ctx, memory), nil
@@ -147,6 +148,9 @@ func (counter *counter) Update(ctx *sql.Context, row sql.Row) error {
 	return nil
 }
 
+// AddCount implements blockscan.Counter.
+func (counter *counter) AddCount(rowCount int64) { counter.rowCount += rowCount }
+
 func (counter *counter) Eval(*sql.Context) (any, error) { return counter.rowCount, nil }
 
 // omitDuplicateArguments applies DISTINCT to call.
@@ -156,6 +160,7 @@ func (planner *planner) omitDuplicateArguments(call *aggregate, arguments []sql.
 		keys = append(keys, planner.makeSortKey(argument, ""))
 	}
 	newAccumulator := call.newAccumulator
+	call.distinctKeys = keys
 	call.newAccumulator = func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
 		inner, err := newAccumulator(ctx, memory)
 		return &distinctAccumulator{accumulator: inner, keys: keys, seenKeys: map[string]int{}, memory: memory}, err

@@ -171,7 +171,7 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 	if len(block.order) > 0 {
 		live, sortLimit := stages.getLiveSlots(), rowLimit
 		stages.addStage(findKeySlots(block.order), func(input operator) operator {
-			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver)}
+			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver), pipeline: findScanPipeline(input)}
 		})
 	}
 	if block.isDistinct {
@@ -215,7 +215,7 @@ func (block *block) addGrouping(planner *planner, stages *stages, joined *subpla
 	}
 	created.live = stages.getLiveSlots()
 	stages.addStage(reads, func(input operator) operator {
-		if created.input = input; len(block.from.sources) == 1 && len(block.groupKeys) == 0 {
+		if created.input, created.pipeline = input, findScanPipeline(input); len(block.from.sources) == 1 && len(block.groupKeys) == 0 {
 			created.driver = joined.driver
 		}
 		return created

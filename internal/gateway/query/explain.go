@@ -37,8 +37,12 @@ func (measured *measured) produceRows(ctx *sql.Context, row sql.Row, emit func()
 
 func (measured *measured) describePlan(ctx *sql.Context) (string, []operator) {
 	text, inputs := measured.operator.describePlan(ctx)
+	rowCount := measured.rowCount
+	if access, isTable := measured.operator.(*tableAccess); isTable {
+		rowCount += access.unemittedRowCount
+	}
 	if text != "" {
-		text += fmt.Sprintf(" (actual time=%.3f ms rows=%d loops=%d)", measured.elapsed.Seconds()*1000, measured.rowCount, measured.loopCount)
+		text += fmt.Sprintf(" (actual time=%.3f ms rows=%d loops=%d)", measured.elapsed.Seconds()*1000, rowCount, measured.loopCount)
 	}
 	return text, inputs
 }

@@ -17,52 +17,71 @@ type grouping struct {
 	aggregates []*aggregate
 	live       slotList
 	// driver is nil unless there are no keys and it is the only table.
-	driver *tableAccess
+	driver   *tableAccess
+	pipeline *scanPipeline
 }
 
 type group struct {
 	firstRow     sql.Row
 	accumulators []accumulator
+	// position is that of firstRow in a block scan, or 0.
+	position uint64
 }
 
-func (grouping *grouping) newGroup(ctx *sql.Context, row sql.Row, memory *sqlmemory.Reservation, keyLength int) (created group, err error) {
-	created.firstRow, err = grouping.live.keepRow(ctx, row, memory, keyLength+sqlmemory.EntryBytes*len(grouping.aggregates))
-	created.accumulators = make([]accumulator, len(grouping.aggregates))
-	for index := 0; index < len(grouping.aggregates) && err == nil; index++ {
-		created.accumulators[index], err = grouping.aggregates[index].newAccumulator(ctx, memory)
+// groupTable is the groups of one run of a grouping.
+type groupTable struct {
+	*grouping
+	groups       []group
+	indexesByKey map[string]int
+	buffer       []byte
+	memory       sqlmemory.Reservation
+}
+
+// findGroup returns the accumulators of the group of row, which it adds if necessary.
+func (table *groupTable) findGroup(ctx *sql.Context, row sql.Row, position uint64) (_ []accumulator, err error) {
+	index, isKnown := 0, len(table.groups) > 0
+	if len(table.keys) > 0 {
+		if table.buffer, _, err = appendKeys(ctx, table.buffer[:0], table.keys, row); err != nil {
+			return nil, err
+		}
+		if index, isKnown = table.indexesByKey[string(table.buffer)]; !isKnown {
+			table.indexesByKey[string(table.buffer)] = len(table.groups)
+		}
 	}
-	return created, err
+	if isKnown {
+		found := &table.groups[index]
+		if position < found.position {
+			previousBytes := sqlmemory.EstimateRowBytes(found.firstRow)
+			found.firstRow, found.position = table.live.saveRow(row), position
+			err = table.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(found.firstRow)-previousBytes)
+		}
+		return found.accumulators, err
+	}
+	created := group{accumulators: make([]accumulator, len(table.aggregates)), position: position}
+	created.firstRow, err = table.live.keepRow(ctx, row, &table.memory, len(table.buffer)+sqlmemory.EntryBytes*len(table.aggregates))
+	for index := 0; index < len(table.aggregates) && err == nil; index++ {
+		created.accumulators[index], err = table.aggregates[index].newAccumulator(ctx, &table.memory)
+	}
+	table.groups = append(table.groups, created)
+	return created.accumulators, err
 }
 
 func (grouping *grouping) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
-	var memory sqlmemory.Reservation
-	defer memory.ReleaseAll(ctx)
-	var groups []group
-	var key []byte
-	indexesByKey := map[string]int{}
-	err := grouping.produceInput(ctx, row, func() (err error) {
-		index, isKnown := 0, len(groups) > 0
-		if len(grouping.keys) > 0 {
-			if key, _, err = appendKeys(ctx, key[:0], grouping.keys, row); err != nil {
-				return err
-			}
-			index, isKnown = indexesByKey[string(key)]
-		}
-		if !isKnown {
-			index, groups = len(groups), append(groups, group{})
-			indexesByKey[string(key)] = index
-			groups[index], err = grouping.newGroup(ctx, row, &memory, len(key))
-		}
-		for position := 0; position < len(grouping.aggregates) && err == nil; position++ {
-			err = groups[index].accumulators[position].Update(ctx, row)
+	table := &groupTable{grouping: grouping, indexesByKey: map[string]int{}}
+	defer table.memory.ReleaseAll(ctx)
+	err := grouping.produceInput(ctx, row, table.makeReducer(ctx), func() error {
+		accumulators, err := table.findGroup(ctx, row, 0)
+		for index := 0; index < len(accumulators) && err == nil; index++ {
+			err = accumulators[index].Update(ctx, row)
 		}
 		return err
 	})
-	if len(groups)+len(grouping.keys) == 0 && err == nil {
+	if len(table.groups)+len(grouping.keys) == 0 && err == nil {
 		grouping.live.clearRow(row)
-		groups = make([]group, 1)
-		groups[0], err = grouping.newGroup(ctx, row, &memory, 0)
+		_, err = table.findGroup(ctx, row, 0)
 	}
+	groups := table.groups
+	table.indexesByKey = nil
 	for index := 0; index < len(groups) && err == nil; index++ {
 		grouping.live.restoreRow(row, groups[index].firstRow)
 		for position, call := range grouping.aggregates {
@@ -101,7 +120,7 @@ func (grouping *grouping) findExtremumPaths(ctx *sql.Context, row sql.Row) (path
 }
 
 // produceInput may emit a row twice if all aggregates are MIN or MAX, which that does not change.
-func (grouping *grouping) produceInput(ctx *sql.Context, row sql.Row, emit func() error) error {
+func (grouping *grouping) produceInput(ctx *sql.Context, row sql.Row, reduce reducer, emit func() error) error {
 	paths := grouping.findExtremumPaths(ctx, row)
 	for index, path := range paths {
 		grouping.driver.nextChoice = path
@@ -115,6 +134,8 @@ func (grouping *grouping) produceInput(ctx *sql.Context, row sql.Row, emit func(
 			return err
 		}
 	}
+	grouping.pipeline.setReducer(reduce)
+	defer grouping.pipeline.clearReducer()
 	return grouping.input.produceRows(ctx, row, emit)
 }
 

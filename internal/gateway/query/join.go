@@ -122,6 +122,8 @@ type hashLookup struct {
 	input                 operator
 	live                  slotList
 	storedKeys, probeKeys []sortKey
+	// exactConjuncts are equalities that hold for all rows with equal keys.
+	exactConjuncts []*predicate
 
 	// rowsByKey is nil until input has been read.
 	rowsByKey map[string][]sql.Row

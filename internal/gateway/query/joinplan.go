@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // planJoin joins the sources of group in nested loops. Slots that are not the group's own are constant
@@ -95,10 +97,10 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 		access := planner.newTableAccess(member, consumer)
 		if consumer.isRepeated {
 			access.uncorrelated = planner.newTableAccess(member, request{needed: consumer.needed, conjuncts: local})
-			access.hashed = planner.newHashLookup(planner.planFilter(access.uncorrelated, local), member.slots, consumer.needed, correlated)
+			access.hashed = planner.newHashLookup(planner.planTableFilter(access.uncorrelated), member.slots, consumer.needed, correlated)
 			access.uncorrelated.hashedBy = access.hashed
 		}
-		return subplan{planner.planFilter(access, consumer.conjuncts), access}
+		return subplan{planner.planTableFilter(access), access}
 	}
 	result, isCacheable := subplan{operator: member.rows}, consumer.isRepeated && member.dependencies.Empty() && !member.requiresReevaluation || member.requiresCache
 	if member.derived != nil {
@@ -142,6 +144,20 @@ func (planner *planner) planFilter(input operator, conjuncts []*predicate) opera
 	return planner.measureOperator(makeFilter(planner.measureOperator(input), conjuncts))
 }
 
+// planTableFilter returns the rows of access that satisfy its conjuncts.
+func (planner *planner) planTableFilter(access *tableAccess) operator {
+	result := makeFilter(planner.measureOperator(access), access.conjuncts)
+	if created, isFilter := result.(*filter); isFilter {
+		created.access, access.filterConjuncts = access, created.conjuncts
+	}
+	if access.hashed != nil {
+		_, access.unhashedConjuncts = partitionSlice(access.filterConjuncts, func(conjunct *predicate) bool {
+			return slices.Contains(access.uncorrelated.conjuncts, conjunct) || slices.Contains(access.hashed.exactConjuncts, conjunct)
+		})
+	}
+	return planner.measureOperator(result)
+}
+
 func makePathQuery(member *source, consumer request) accesspath.Query {
 	query := accesspath.Query{ColumnIDs: member.slots, RowLimit: consumer.rowLimit, NeedsTuple: member.storedRow != 0}
 	for index, current := range member.columns {
@@ -172,6 +188,9 @@ func (planner *planner) newHashLookup(input operator, ownSlots, needed sql.ColSe
 		if own, other := conjunct.splitEquality(ownSlots); own != nil {
 			if stored, probe, isHashable := planner.makeEqualityKeys(own, other); isHashable {
 				created.storedKeys, created.probeKeys = append(created.storedKeys, stored), append(created.probeKeys, probe)
+				if left, _ := scalar.SplitColumnEquality(conjunct.Expression); left != nil && types.IsInteger(stored.valueType) {
+					created.exactConjuncts = append(created.exactConjuncts, conjunct)
+				}
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
@@ -104,6 +105,8 @@ func (singleRow) describePlan(*sql.Context) (string, []operator) { return "Singl
 type filter struct {
 	input     operator
 	conjuncts []*predicate
+	// access is nil unless it is the input. It may have applied some of the conjuncts.
+	access *tableAccess
 }
 
 func makeFilter(input operator, conjuncts []*predicate) operator {
@@ -111,13 +114,17 @@ func makeFilter(input operator, conjuncts []*predicate) operator {
 		return input
 	}
 	expensive, cheap := partitionSlice(conjuncts, func(conjunct *predicate) bool { return conjunct.hasSubquery })
-	return &filter{input, slices.Concat(cheap, expensive)}
+	return &filter{input: input, conjuncts: slices.Concat(cheap, expensive)}
 }
 
 func (filter *filter) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
 	return filter.input.produceRows(ctx, row, func() error {
-		for _, conjunct := range filter.conjuncts {
-			if result, err := sql.EvaluateCondition(ctx, conjunct.Expression, row); result != true || err != nil {
+		conjuncts := filter.conjuncts
+		if filter.access != nil {
+			conjuncts = filter.access.untestedConjuncts
+		}
+		for _, conjunct := range conjuncts {
+			if isTrue, err := scalar.EvaluateCondition(ctx, conjunct.Expression, row); !isTrue || err != nil {
 				return err
 			}
 		}

@@ -9,7 +9,7 @@
 // Invariants:
 //   - After binding, a value is identified by its slot, never by its name or text.
 //   - Every predicate is evaluated on every row that a key or a hash table returns, so neither
-//     changes a result.
+//     changes a result. Only an equality of integer columns is left to the hash table.
 //   - Syntax that the package does not implement is rejected with error 1235.
 package query
 

@@ -61,27 +61,34 @@ func findKeySlots(keys []sortKey) (slots sql.ColSet) {
 
 // appendKeys appends bytes that compare as the keys of row do. NULL is the least value.
 func appendKeys(ctx *sql.Context, encoded []byte, keys []sortKey, row sql.Row) (_ []byte, hasNull bool, _ error) {
-	for _, key := range keys {
-		start := len(encoded)
-		value, err := key.value.Eval(ctx, row)
-		if value == nil {
-			encoded, hasNull = append(encoded, 0), true
-		} else if text, isText := value.(string); isText && key.collation != sql.Collation_binary {
-			encoded = keycodec.AppendWeights(append(encoded, 1), collation.ID(key.collation), text)
-		} else if err == nil {
-			encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
-		}
-		if err == nil && len(encoded) >= minCheckedKeyBytes {
-			err = ctx.Err()
+	for index := range keys {
+		value, err := keys[index].value.Eval(ctx, row)
+		if hasNull = hasNull || value == nil; err == nil {
+			encoded, err = keys[index].appendValue(ctx, encoded, value)
 		}
 		if err != nil {
 			return nil, false, err
 		}
-		for index := start; key.isDescending && index < len(encoded); index++ {
-			encoded[index] = ^encoded[index]
-		}
 	}
 	return encoded, hasNull, nil
+}
+
+func (key *sortKey) appendValue(ctx *sql.Context, encoded []byte, value any) (_ []byte, err error) {
+	start := len(encoded)
+	if value == nil {
+		encoded = append(encoded, 0)
+	} else if text, isText := value.(string); isText && key.collation != sql.Collation_binary {
+		encoded = keycodec.AppendWeights(append(encoded, 1), collation.ID(key.collation), text)
+	} else {
+		encoded, err = scalar.AppendKey(ctx, append(encoded, 1), value, key.valueType)
+	}
+	if err == nil && len(encoded) >= minCheckedKeyBytes {
+		err = ctx.Err()
+	}
+	for index := start; key.isDescending && index < len(encoded); index++ {
+		encoded[index] = ^encoded[index]
+	}
+	return encoded, err
 }
 
 type sortEntry struct {
@@ -105,6 +112,7 @@ type sort struct {
 	// rowLimit is the number of rows that are needed, or 0 for all.
 	rowLimit int64
 	driver   *tableAccess
+	pipeline *scanPipeline
 }
 
 func (sort *sort) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
@@ -186,6 +194,8 @@ func (sort *sort) collectEntries(ctx *sql.Context, row sql.Row, memory *sqlmemor
 	// cutoff is the key of the last of rowLimit rows, once there are so many.
 	var key, cutoff []byte
 	position := 0
+	sort.pipeline.setReducer(sort.makeReducer(ctx))
+	defer sort.pipeline.clearReducer()
 	err := sort.input.produceRows(ctx, row, func() (err error) {
 		if key, _, err = appendKeys(ctx, key[:0], sort.keys, row); err != nil || cutoff != nil && bytes.Compare(key, cutoff) >= 0 {
 			return err

@@ -30,6 +30,7 @@ type settings struct {
 	// selectLimit is sql_select_limit, or negative if that is not set.
 	selectLimit          int64
 	usesInvisibleIndexes bool
+	blockScanMode        string
 	isolation            string
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
@@ -57,6 +58,8 @@ func (session *Session) loadSettings() {
 	session.settings.clientCharacterSet = strings.ToLower(fmt.Sprint(clientCharacterSet))
 	optimizerSwitch, _ := session.GetSessionVariable(nil, optimizerSwitchVariable)
 	session.settings.usesInvisibleIndexes = optimizerSwitch == invisibleIndexesFlag+"=on"
+	blockScanMode, _ := session.GetSessionVariable(nil, blockScanModeVariable)
+	session.settings.blockScanMode, _ = blockScanMode.(string)
 	isolation, _ := session.GetSessionVariable(nil, isolationVariables[0])
 	session.settings.isolation, _ = isolation.(string)
 	selectLimit, _ := session.GetSessionVariable(nil, "sql_select_limit")
@@ -149,6 +152,7 @@ func (session *Session) GetCharacterSetResults() sql.CharacterSetID {
 const (
 	lockTimeoutVariable     = "innodb_lock_wait_timeout"
 	optimizerSwitchVariable = "optimizer_switch"
+	blockScanModeVariable   = "block_scan_mode"
 	invisibleIndexesFlag    = "use_invisible_indexes"
 )
 
@@ -166,6 +170,9 @@ func parseOptimizerSwitch(flags string, isOn bool) (bool, error) {
 	}
 	return isOn, nil
 }
+
+// GetBlockScanMode implements sqltable.Session.
+func (session *Session) GetBlockScanMode() string { return session.settings.blockScanMode }
 
 // UsesInvisibleIndexes implements sqltable.Session.
 func (session *Session) UsesInvisibleIndexes() bool { return session.settings.usesInvisibleIndexes }

@@ -98,6 +98,9 @@ func (executor *Executor) defineVariables() error {
 		Name: executionTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemIntType(executionTimeoutVariable, 0, math.MaxUint32, false), Default: int64(0),
 	}, &sql.MysqlSystemVariable{
+		Name: blockScanModeVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemEnumType(blockScanModeVariable, sqltable.BlockScansAuto, sqltable.BlockScansOff, sqltable.BlockScansEager), Default: sqltable.BlockScansAuto,
+	}, &sql.MysqlSystemVariable{
 		Name: optimizerSwitchVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemStringType(optimizerSwitchVariable), Default: invisibleIndexesFlag + "=off",
 	}}

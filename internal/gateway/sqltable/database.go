@@ -21,6 +21,8 @@ type Session interface {
 	UsesInvisibleIndexes() bool
 	// DescribeView returns the columns of a view.
 	DescribeView(ctx *sql.Context, view *pb.View) (sql.Schema, error)
+	// GetBlockScanMode returns BlockScansAuto, BlockScansOff or BlockScansEager.
+	GetBlockScanMode() string
 }
 
 func getStatement(ctx *sql.Context) *Statement { return ctx.Session.(Session).GetStatement() }

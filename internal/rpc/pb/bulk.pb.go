@@ -494,7 +494,9 @@ type ScanBlocksRequest struct {
 	// The store ends the stream before it would serve more rows. 0 = no limit.
 	RowLimit uint64 `protobuf:"varint,4,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
 	// Attributes the served rows to a build. 0 for other readers.
-	JobId         uint64 `protobuf:"varint,5,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId uint64 `protobuf:"varint,5,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Selects the admission class of queries instead of that of bulk work.
+	IsQuery       bool `protobuf:"varint,6,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +566,13 @@ func (x *ScanBlocksRequest) GetJobId() uint64 {
 	return 0
 }
 
+func (x *ScanBlocksRequest) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
 // RowBlock is an encoded block (package block) without the rows at excluded_rows.
 type RowBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -619,8 +628,8 @@ func (x *RowBlock) GetExcludedRows() []uint32 {
 }
 
 // ScanChunk holds every visible row from the end of the previous chunk of spans[span_index], or
-// from that span's start, up to end_key. Rows are ordered within a block, not across blocks. A
-// chunk with error or locks has no rows and ends its span.
+// from that span's start, up to end_key. Rows are ordered within a block, and across all
+// blocks but the first. A chunk with error or locks has no rows and ends its span.
 type ScanChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SpanIndex     uint32                 `protobuf:"varint,1,opt,name=span_index,json=spanIndex,proto3" json:"span_index,omitempty"`
@@ -1780,13 +1789,14 @@ const file_bulk_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x03(\v2\x16.rangefill.RangeResultR\aresults\x12.\n" +
 	"\x13forwarded_store_ids\x18\x03 \x03(\x04R\x11forwardedStoreIds\"5\n" +
 	"\vRangeResult\x12&\n" +
-	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\"\xb6\x01\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\"\xd1\x01\n" +
 	"\x11ScanBlocksRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12*\n" +
 	"\x05spans\x18\x02 \x03(\v2\x14.rangefill.RangeSpanR\x05spans\x12#\n" +
 	"\rfield_indexes\x18\x03 \x03(\rR\ffieldIndexes\x12\x1b\n" +
 	"\trow_limit\x18\x04 \x01(\x04R\browLimit\x12\x15\n" +
-	"\x06job_id\x18\x05 \x01(\x04R\x05jobId\"C\n" +
+	"\x06job_id\x18\x05 \x01(\x04R\x05jobId\x12\x19\n" +
+	"\bis_query\x18\x06 \x01(\bR\aisQuery\"C\n" +
 	"\bRowBlock\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
 	"\rexcluded_rows\x18\x02 \x03(\rR\fexcludedRows\"\xdc\x01\n" +

@@ -204,6 +204,7 @@ func (m *ScanBlocksRequest) CloneVT() *ScanBlocksRequest {
 	r.Timestamp = m.Timestamp
 	r.RowLimit = m.RowLimit
 	r.JobId = m.JobId
+	r.IsQuery = m.IsQuery
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*RangeSpan, len(rhs))
 		for k, v := range rhs {
@@ -954,6 +955,9 @@ func (this *ScanBlocksRequest) EqualVT(that *ScanBlocksRequest) bool {
 		return false
 	}
 	if this.JobId != that.JobId {
+		return false
+	}
+	if this.IsQuery != that.IsQuery {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2078,6 +2082,16 @@ func (m *ScanBlocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsQuery {
+		i--
+		if m.IsQuery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.JobId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobId))
@@ -3446,6 +3460,9 @@ func (m *ScanBlocksRequest) SizeVT() (n int) {
 	}
 	if m.JobId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JobId))
+	}
+	if m.IsQuery {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5137,6 +5154,26 @@ func (m *ScanBlocksRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -151,8 +151,7 @@ func addToSum(state *accumulator, value any) {
 			return
 		}
 	}
-	_, err := apd.BaseContext.Add(&state.total, &state.total, state.convertToDecimal(value, &state.operands[0]))
-	if state.setError(err); state.aggregate.RoundsEachStep {
+	if state.addToTotal(state.convertToDecimal(value, &state.operands[0])); state.aggregate.RoundsEachStep {
 		state.total.Set(roundDecimal(&state.total, state.operands[0].scale, apd.RoundHalfUp))
 	}
 }
@@ -179,6 +178,12 @@ func addToExtremum(state *accumulator, value any) {
 	if number, isDecimal := value.(*apd.Decimal); isDecimal && state.aggregate.RoundsEachStep {
 		value = result.roundToScale(number)
 	}
+	state.keepExtremum(value)
+}
+
+// keepExtremum is given a value of the result's type.
+func (state *accumulator) keepExtremum(value any) {
+	result := &state.result
 	order, isKnown := comparator{domain: chooseDomain(result, result), collation: result.collation}.compareOperands(&state.evaluation, value, state.value, result, result)
 	if !isKnown || order == selectValue(state.name == "min", -1, 1) {
 		state.value = value

@@ -107,6 +107,8 @@ type call struct {
 	result operand
 	// lastPattern saves compiling a regular expression for each row.
 	lastPattern measuredRegexp
+	// reusedInvocation is nil unless the call belongs to one goroutine.
+	reusedInvocation *invocation
 }
 
 var _ sql.FunctionExpression = (*call)(nil)
@@ -266,7 +268,11 @@ func (bound *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 }
 
 func (bound *call) computeValue(ctx *sql.Context, row sql.Row) (any, error) {
-	in := &invocation{evaluation: evaluation{ctx: ctx}, call: bound, row: row}
+	in := bound.reusedInvocation
+	if in == nil {
+		in = new(invocation)
+	}
+	in.evaluation, in.call, in.row = evaluation{ctx: ctx}, bound, row
 	defer in.releaseBytes()
 	if in.values = in.storage[:0]; !bound.function.isLazy {
 		for index := range bound.operands {

@@ -86,7 +86,11 @@ func (state *evaluation) addWarning(code sqlerror.Code, format string, arguments
 		(hasMode(state.ctx, "STRICT_TRANS_TABLES") || hasMode(state.ctx, "STRICT_ALL_TABLES")) {
 		return state.setError(code.New(format, arguments...))
 	}
-	if state.ctx.WarningCount() < maxWarningCount {
+	if list, hasList := state.ctx.Value(warningListKey{}).(*WarningList); hasList {
+		if len(list.Warnings) < list.maxCount {
+			list.Warnings = append(list.Warnings, &sql.Warning{Level: "Warning", Code: int(code), Message: fmt.Sprintf(format, arguments...)})
+		}
+	} else if state.ctx.WarningCount() < maxWarningCount {
 		state.ctx.Warn(int(code), format, arguments...)
 	}
 	return nil
@@ -138,4 +142,13 @@ func evaluateConstant(ctx *sql.Context, described *operand, class parameterClass
 	}
 	state := evaluation{ctx: ctx, isQuiet: true}
 	return state.convertValue(state.evaluateOperand(described, nil), described, class, defaultCollation)
+}
+
+// EvaluateCondition reports whether condition is true for row.
+func EvaluateCondition(ctx *sql.Context, condition sql.Expression, row sql.Row) (bool, error) {
+	value, err := condition.Eval(ctx, row)
+	if result, isBoolean := value.(bool); isBoolean || value == nil || err != nil {
+		return result && err == nil, err
+	}
+	return sql.ConvertToBool(ctx, value)
 }

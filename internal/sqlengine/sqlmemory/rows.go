@@ -1,6 +1,8 @@
 package sqlmemory
 
 import (
+	"math"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -21,12 +23,47 @@ type Session interface {
 // Reservation is the memory of one operator of the running statement. The zero value is empty.
 type Reservation struct {
 	byteCount int64
+	// account is nil for that of the session.
+	account *Account
+}
+
+func findAccount(ctx *sql.Context) *Account {
+	if session, ok := ctx.Session.(Session); ok {
+		return session.GetMemoryAccount()
+	}
+	return nil
+}
+
+// NewDetachedReservation returns a reservation for another goroutine than the statement's. The session does not release it.
+func NewDetachedReservation(ctx *sql.Context) Reservation {
+	if account := findAccount(ctx); account != nil {
+		return Reservation{account: &Account{Budget: account.Budget}}
+	}
+	return Reservation{}
+}
+
+// GetFreeBytes returns the part of the session's budget that no statement has reserved.
+func GetFreeBytes(ctx *sql.Context) int64 {
+	if account := findAccount(ctx); account != nil && account.Budget.LimitBytes > 0 {
+		return account.Budget.LimitBytes - account.Budget.reservedBytes.Load()
+	}
+	return math.MaxInt64
+}
+
+// GetBytes returns the recorded bytes.
+func (reservation *Reservation) GetBytes() int64 { return reservation.byteCount }
+
+func (reservation *Reservation) getAccount(ctx *sql.Context) *Account {
+	if reservation.account != nil {
+		return reservation.account
+	}
+	return findAccount(ctx)
 }
 
 // AddBytes records that the operator keeps byteCount more bytes, or returns ErrExhausted.
 func (reservation *Reservation) AddBytes(ctx *sql.Context, byteCount int64) error {
-	if session, ok := ctx.Session.(Session); ok {
-		if err := session.GetMemoryAccount().AddBytes(byteCount); err != nil {
+	if account := reservation.getAccount(ctx); account != nil {
+		if err := account.AddBytes(byteCount); err != nil {
 			return err
 		}
 		reservation.byteCount += byteCount
@@ -46,7 +83,7 @@ func (reservation *Reservation) SetBytes(ctx *sql.Context, byteCount int64) erro
 // ReleaseAll records that the operator keeps nothing.
 func (reservation *Reservation) ReleaseAll(ctx *sql.Context) {
 	if reservation.byteCount > 0 {
-		ctx.Session.(Session).GetMemoryAccount().ReleaseBytes(reservation.byteCount)
+		reservation.getAccount(ctx).ReleaseBytes(reservation.byteCount)
 		reservation.byteCount = 0
 	}
 }

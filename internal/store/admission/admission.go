@@ -4,6 +4,7 @@
 // fractional. Its large reads and writes also pass a DiskScheduler. A store derives the budgets of bulk work for
 // the CPU and for the disk from its own delays, below a ceiling that follows the cluster's budget (package pacing).
 // Maintenance, which is garbage collection and compaction, has slots of its own, since it is part of the foreground's cost.
+// So have the block scans of queries, which a paused build must not delay.
 //
 // Invariants:
 //   - Foreground requests never wait here.
@@ -43,6 +44,7 @@ var shareGauge = promauto.NewGauge(prometheus.GaugeOpts{
 type Controller struct {
 	*Limiter
 	Maintenance *Limiter
+	Queries     *Limiter
 	Disk        *DiskScheduler
 	// CPUResource takes the times for which events waited for the event loop, and DiskResource the durations of the log's syncs.
 	CPUResource, DiskResource Resource
@@ -65,7 +67,7 @@ func NewController(runtime concurrency.Runtime, diskLock DiskLock) *Controller {
 	disk := &DiskScheduler{limiter: newLimiter(runtime), lock: diskLock}
 	disk.lockRetryUptime.Store(int64(runtime.GetUptime()))
 	disk.setBudget(pacing.Unlimited)
-	return &Controller{Limiter: newLimiter(runtime), Maintenance: newLimiter(runtime), Disk: disk, clusterBudget: pacing.Unlimited, share: 1}
+	return &Controller{Limiter: newLimiter(runtime), Maintenance: newLimiter(runtime), Queries: newLimiter(runtime), Disk: disk, clusterBudget: pacing.Unlimited, share: 1}
 }
 
 // computeCeilings gives the disk a budget of 1 at pacing.InitialBudget. A unit holds its slot while it waits for the disk, so it takes
@@ -145,6 +147,7 @@ func (controller *Controller) trackForeground(ctx context.Context) {
 			budget = maintenanceBudget
 		}
 		controller.Maintenance.setBudget(budget)
+		controller.Queries.setBudget(computeQueryBudget(counts))
 		controller.adaptBudgets()
 		recent.ScaleCounts(latencyRetention)
 		recent.AddCounts(counts)

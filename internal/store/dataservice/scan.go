@@ -138,12 +138,16 @@ func (scan *blockScan) scanSpan(view mvcc.View, index int) error {
 		return err
 	}
 	defer scanner.Finish()
+	limiter := scan.service.admission.Limiter
+	if request.IsQuery {
+		limiter = scan.service.admission.Queries
+	}
 	for !scanner.IsDone() && scan.canContinue() {
 		if err := faults.Reach(ctx, "dataservice.scan_chunk"); err != nil {
 			return err
 		}
 		var chunk *pb.ScanChunk
-		err := scan.service.admission.RunUnit(ctx, func() (err error) {
+		err := limiter.RunUnit(ctx, func() (err error) {
 			chunk, err = scanner.ReadChunk(scan.remainingRowCount)
 			return err
 		})

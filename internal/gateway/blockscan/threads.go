@@ -1,0 +1,79 @@
+package blockscan
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// threadRetention is how long GOMAXPROCS stays at its limit after the start of an evaluation.
+const threadRetention = 500 * time.Millisecond
+
+var (
+	maxThreadCount = runtime.GOMAXPROCS(0)
+	// threadSlots admits the evaluations of all scans, one chunk each, in order of arrival. The runtime polls the network
+	// promptly only on an idle processor, so a quarter of them is left to the other statements.
+	threadSlots = make(chan struct{}, max(maxThreadCount*3/4, 1))
+
+	threadCount struct {
+		sync.Mutex
+		retentionEnd time.Time
+	}
+)
+
+// SetThreadCount sets GOMAXPROCS, unless scans need its initial value.
+func SetThreadCount(count int) {
+	threadCount.Lock()
+	defer threadCount.Unlock()
+	if len(threadSlots) == 0 && time.Now().After(threadCount.retentionEnd) {
+		runtime.GOMAXPROCS(count)
+	}
+}
+
+func raiseThreadCount() {
+	threadCount.Lock()
+	defer threadCount.Unlock()
+	threadCount.retentionEnd = time.Now().Add(threadRetention)
+	runtime.GOMAXPROCS(maxThreadCount)
+}
+
+// workerPool has a worker for each of threadSlots. It prefers the most recently used, so that a small scan initializes few.
+type workerPool struct {
+	all   []*worker
+	mutex sync.Mutex
+	idle  []*worker
+}
+
+func (pool *workerPool) createWorkers(scan *Scan) {
+	for index := range cap(threadSlots) {
+		pool.all = append(pool.all, newWorker(scan, index))
+	}
+	pool.idle = append(pool.idle, pool.all...)
+}
+
+// acquireWorker waits for a thread. It returns nil if ctx has ended.
+func (pool *workerPool) acquireWorker(ctx context.Context) (acquired *worker) {
+	select {
+	case threadSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil
+	}
+	raiseThreadCount()
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	// A worker's state is invalid after a failure.
+	if ctx.Err() != nil {
+		<-threadSlots
+		return nil
+	}
+	acquired, pool.idle = pool.idle[len(pool.idle)-1], pool.idle[:len(pool.idle)-1]
+	return acquired
+}
+
+func (pool *workerPool) releaseWorker(released *worker) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.idle = append(pool.idle, released)
+	<-threadSlots
+}

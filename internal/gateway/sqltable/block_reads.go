@@ -1,0 +1,107 @@
+package sqltable
+
+// A scan starts with a Reader, and continues on column blocks once it has proved to be large.
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/gateway/blockscan"
+	"rangefill/internal/rpc/pb"
+)
+
+// The values of the session variable block_scan_mode.
+const (
+	BlockScansAuto = "AUTO"
+	BlockScansOff  = "OFF"
+	// BlockScansEager continues on blocks after the first row, so that tests with small tables use them.
+	BlockScansEager = "EAGER"
+)
+
+const (
+	// minBlockScanRowCount is the size of a Reader's first two pages.
+	minBlockScanRowCount = 5 * unlimitedPageRowCount
+	// A block scan has a request for each span, so it starts minBlockScanRowCount rows later for every spansPerDelay of them.
+	spansPerDelay = 16
+)
+
+// getBlockScanStart returns the number of rows of path after which a scan may continue on blocks, or math.MaxInt64.
+func (table *Table) getBlockScanStart(path *accesspath.Path) int64 {
+	switch mode := table.session.GetBlockScanMode(); {
+	case mode == BlockScansOff || path.IsRowKeyList || !path.IsCovering || path.IsReverse || path.NeedsMerge() || !table.session.GetStatement().readsSnapshot(table.isLocking):
+		return math.MaxInt64
+	case mode == BlockScansEager:
+		return 1
+	}
+	return int64(minBlockScanRowCount * (1 + len(path.Spans)/spansPerDelay))
+}
+
+// canReadBlocks reports whether the transaction and the cluster allow a block scan of key.
+func (table *Table) canReadBlocks(key *accesspath.Key) bool {
+	statement := table.session.GetStatement()
+	// Delete with clusterversion.Previous.
+	if !statement.transaction.cluster.Gate.IsEnabled(clusterversion.QueryScans) {
+		return false
+	}
+	if !statement.transaction.IsStarted() {
+		return statement.transaction.Isolation != Serializable
+	}
+	view := statement.getView(table)
+	return view.CanReadBlocks(table.schema.Descriptor.KeyspaceId) && view.CanReadBlocks(key.Descriptor.KeyspaceId)
+}
+
+// GetBlockScanStart returns the number of rows after which the caller should try ContinueOnBlocks.
+func (reader *Reader) GetBlockScanStart() int64 {
+	start := reader.table.getBlockScanStart(reader.path)
+	if reader.recordsSnapshotRows && start > 1 {
+		// Up to this number, a later write conflicts only on the rows that the transaction has read.
+		return max(start, txn.MaxSnapshotRowCount+1)
+	}
+	return start
+}
+
+// ContinueOnBlocks returns the rows after the one that ReadRow has just returned, and invalidates the reader.
+// If isPossible is false, the reader remains valid.
+func (reader *Reader) ContinueOnBlocks(ctx *sql.Context) (source blockscan.Source, isPossible bool, err error) {
+	statement, schema, key := reader.statement, reader.table.schema, reader.path.Key
+	if !reader.table.canReadBlocks(key) || !blockscan.HasMemory(ctx) {
+		return source, false, nil
+	}
+	if reader.recordsSnapshotRows {
+		statement.transaction.started.RecordSnapshotScan(schema.Descriptor.KeyspaceId)
+	}
+	spans := slices.Clone(reader.path.Spans[len(reader.path.Spans)-len(reader.spans)-len(reader.scans):])
+	spans[0] = &pb.Span{StartKey: keys.MakeSuccessor(reader.scans[0].key), EndKey: spans[0].EndKey}
+	blocks, err := reader.view.NewBlockReader(ctx)
+	return blockscan.Source{
+		Reader: pageReader{blocks, key, statement.findLease(schema)}, RecordError: statement.recordError,
+		UsesSmallLimits: reader.table.session.GetBlockScanMode() == BlockScansEager,
+		Spans:           spans, Table: schema.Codec, Index: key.Encoder, ColumnIndexes: reader.options.ColumnIndexes,
+	}, err == nil, statement.recordError(err)
+}
+
+// pageReader counts and checks pages as a Reader does.
+type pageReader struct {
+	txn.BlockReader
+	key *accesspath.Key
+	// lease is nil under AS OF.
+	lease *catalog.Lease
+}
+
+func (reader pageReader) ReadBlockPage(ctx context.Context, options kvclient.ScanOptions, limitBytes int) (kvclient.BlockPage, error) {
+	page, err := reader.BlockReader.ReadBlockPage(ctx, options, limitBytes)
+	selectValue(reader.key.Encoder == nil, readRowCount, readEntryCount).Add(float64(page.RowCount))
+	if err == nil && reader.key.Encoder != nil && reader.lease != nil {
+		err = reader.lease.CheckIndexRead(ctx, reader.key.Descriptor)
+	}
+	return page, err
+}
