@@ -171,9 +171,15 @@ func (editor *definitionEditor) listOrigins() (origins []*pb.ColumnOrigin, err e
 				return nil, err
 			}
 		}
+		// A job computes its values in UTC.
+		if scalar.GetTimeZone(editor.ctx) != nil && (origin.IsComputedDefault || origin.ColumnIndex >= 0 && isTimestamp(column) != isTimestamp(editor.source.Columns[origin.ColumnIndex])) {
+			return nil, sqlerror.NewNotSupported("computing or converting the column %s outside UTC; SET time_zone = '+00:00', or fill a new column with UPDATE", column.Name)
+		}
 	}
 	return origins, nil
 }
+
+func isTimestamp(column *pb.Column) bool { return strings.HasPrefix(column.SqlType, "timestamp") }
 
 // chooseMissingValue decides what the existing rows have in a new column.
 func (editor *definitionEditor) chooseMissingValue(column *pb.Column, origin *pb.ColumnOrigin) error {
@@ -204,7 +210,8 @@ func (editor *definitionEditor) chooseMissingValue(column *pb.Column, origin *pb
 
 // evaluateDefault returns the default of a column, unless it depends on the row.
 func (editor *definitionEditor) evaluateDefault(column *rowcodec.Column) (value any, dependsOnRow bool, err error) {
-	ctx, name, text := scalar.WithColumnDefaultSettings(editor.ctx), column.Descriptor.Name, column.Descriptor.DefaultExpression
+	name, text := column.Descriptor.Name, column.Descriptor.DefaultExpression
+	ctx := scalar.WithStoredDefaultSettings(editor.ctx, text, column.Type)
 	columns, err := describeColumns(editor.target)
 	if err != nil {
 		return nil, false, err

@@ -102,6 +102,9 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 			// MySQL reads these arguments from a temporary table.
 			call.arguments[0] = planner.roundToType(call.arguments[0])
 		}
+		if len(call.arguments) == 1 && (call.name == "min" || call.name == "max") {
+			call.arguments[0] = scalar.RemoveLocalTime(call.arguments[0])
+		}
 		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
 		call.hasQuotient = planner.isQuotient(call.arguments[0])
 		call.function, call.output = function, planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: !strings.HasPrefix(call.name, "bit_")})
@@ -114,6 +117,10 @@ func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *a
 	}
 	if call.name == "min" || call.name == "max" {
 		planner.recordIntegerRange(call.output, call.arguments...)
+		if argumentType := call.arguments[0].Type(planner.ctx); types.IsTimestampType(argumentType) && scalar.GetTimeZone(planner.ctx) != nil {
+			// The result is in UTC.
+			call.output.Type = argumentType
+		}
 	}
 	if call.name == "avg" && syntax.Over != nil && types.IsDecimal(call.output.Type) {
 		planner.quotients.Add(call.output.slot)

@@ -35,5 +35,5 @@ func (planner *planner) evaluateAsOf(table *ast.AliasedTableExpr) {
 	if !isTime {
 		checkError(sqlerror.WrongArguments.New("AS OF %.80s is not a date and time", ast.String(syntax)))
 	}
-	checkError(sqlparse.SetAsOfTime(table, &instant))
+	checkError(sqlparse.SetAsOfTime(table, new(scalar.ConvertToUniversal(instant, scalar.GetTimeZone(planner.ctx)))))
 }

@@ -155,7 +155,7 @@ var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "
 func (planner *planner) bindExpression(names *scope, syntax ast.Expr) sql.Expression {
 	return requireValue(scalar.Bind(planner.ctx, syntax, func(node ast.Expr) (sql.Expression, error) {
 		planner.chargeNodes(1)
-		return planner.resolveNode(names, node), nil
+		return scalar.NewLocalTime(planner.ctx, planner.resolveNode(names, node)), nil
 	}))
 }
 
@@ -314,6 +314,9 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 	if disjunction, isDisjunction := written.(*ast.OrExpr); isDisjunction && names != nil && planner.spansTables(created.slots) {
 		conjuncts = planner.appendImpliedConjuncts(conjuncts, names, disjunction)
 	}
+	for _, bound := range scalar.ListTimestampBounds(planner.ctx, created.Expression) {
+		conjuncts = append(conjuncts, &predicate{Expression: bound, slots: created.slots})
+	}
 	if planner.joinsOnQuotient(names, created) {
 		return planner.appendQuotientJoin(conjuncts, names, created)
 	}
@@ -375,5 +378,5 @@ func (planner *planner) convertMemberToText(value sql.Expression) sql.Expression
 	if isEnumerated(value.Type(planner.ctx)) {
 		return scalar.NewText(planner.ctx, value)
 	}
-	return scalar.NewComputedValue(planner.ctx, value)
+	return scalar.NewLocalTime(planner.ctx, scalar.NewComputedValue(planner.ctx, value))
 }

@@ -97,7 +97,7 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 			test.checkBranchTypes(test.findSetOperation(), index)
 		}
 		test.keepQuotientDigits(index)
-		output := test.readQuotient(index, test.outputs[index].makeField())
+		output := scalar.NewLocalTime(planner.ctx, test.readQuotient(index, test.outputs[index].makeField()))
 		saved := planner.addColumnFor("operand", element)
 		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, output)
 		// A constant may be compared in another way than a column of its type.

@@ -14,12 +14,15 @@
 package query
 
 import (
+	"time"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -163,9 +166,12 @@ func (plan *Plan) ProduceRows(ctx *sql.Context, consume func(sql.Row) error) (er
 	plan.planner.ctx = ctx
 	defer clear(plan.row)
 	defer clear(plan.result)
+	zone := scalar.GetTimeZone(ctx)
 	return plan.getRoot().produceRows(ctx, plan.row, func() error {
 		for index, output := range plan.query.outputs {
-			plan.result[index] = plan.row[output.slot]
+			if plan.result[index] = plan.row[output.slot]; zone != nil && plan.result[index] != nil && types.IsTimestampType(output.Type) {
+				plan.result[index] = scalar.ConvertToLocal(plan.result[index].(time.Time), zone)
+			}
 		}
 		return consume(plan.result)
 	})

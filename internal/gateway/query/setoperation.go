@@ -133,6 +133,11 @@ func (planner *planner) bindConversions(operand *setOperand, results []*column) 
 			checkError(sqlerror.NewNotSupported("a set operation that turns the derived table's column of NULLs %s into %s; CAST the NULL", operand.outputs[index].Name, result.Type))
 		}
 		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
+			if !types.IsTimestampType(result.Type) {
+				source = scalar.NewLocalTime(planner.ctx, source)
+			} else if sourceType := source.Type(planner.ctx); scalar.GetTimeZone(planner.ctx) != nil && !types.IsTimestampType(sourceType) && sourceType != types.Null {
+				checkError(sqlerror.NewNotSupported("a recursion that computes the TIMESTAMP %s outside UTC; CAST its first value to DATETIME", result.Name))
+			}
 			return scalar.NewConversion(planner.ctx, source, result.Type)
 		})
 		operand.conversions = append(operand.conversions, &item{value: value, output: result})

@@ -71,7 +71,7 @@ func (planner *planner) bindDefinition(ctx *sql.Context, changed *target, text s
 		planner.chargeNodes(1)
 		if name, isName := node.(*ast.ColName); isName {
 			if index := changed.table.GetSchema().Columns.IndexOfColName(name.Name.String()); index >= 0 {
-				return changed.columns[index].makeField(), nil
+				return scalar.NewLocalTime(ctx, changed.columns[index].makeField()), nil
 			}
 			// An earlier version accepted a variable in a CHECK constraint.
 			field = planner.resolveNode(&scope{block: &block{}, clause: whereClause}, name)
@@ -141,12 +141,15 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 		// Unlike in MySQL, an existing default applies under any sql_mode, so that its table stays writable.
 		return expression.NewLiteral(assigned.Type.Zero(), assigned.Type)
 	case text != "":
-		ctx := scalar.WithColumnDefaultSettings(planner.ctx)
+		ctx := scalar.WithStoredDefaultSettings(planner.ctx, text, assigned.Type)
 		bindDefault := func(ctx *sql.Context) (sql.Expression, error) { return planner.bindDefinition(ctx, changed, text) }
 		// An earlier version accepted a binary string as the default of a JSON column.
 		if value = requireValue(bindDefault(ctx)); types.IsJSON(assigned.Type) && sqltypes.IsBinary(value.Type(planner.ctx).Type()) {
 			text = "CONVERT(" + text + " USING utf8mb4)"
 			value = requireValue(bindDefault(ctx))
+		}
+		if scalar.GetTimeZone(ctx) != scalar.GetTimeZone(planner.ctx) {
+			return requireValue(scalar.NewAssignment(ctx, value, assigned.Name, assigned.Type))
 		}
 		return requireValue(scalar.NewDefaultAssignment(planner.ctx, value, assigned.Column, bindDefault))
 	case changed.table.GetSchema().Columns.Schema[index].Nullable || assigned.AutoIncrement:
@@ -156,7 +159,7 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	default:
 		return missingDefault{expression.NewLiteral(getImplicitDefault(assigned.Type), assigned.Type), assigned.Name}
 	}
-	if (types.IsSet(assigned.Type) || types.IsTime(assigned.Type)) && getFieldSlot(value) == assigned.slot {
+	if (types.IsSet(assigned.Type) || types.IsTime(assigned.Type)) && getFieldSlot(scalar.RemoveLocalTime(value)) == assigned.slot {
 		// A conversion would clear the bit of a leading member '', or reject a stored 0000-00-00.
 		return value
 	}

@@ -221,7 +221,9 @@ func selectIntoVariables(ctx *sql.Context, bound *query.Plan, variables ast.Vari
 		if !isUserVariable {
 			return result, sql.ErrUndeclaredVariable.New(name)
 		}
-		result.RowsAffected, err = 1, ctx.SetUserVariable(ctx, name, row[index], bound.GetColumns()[index].Type)
+		// The row has a TIMESTAMP in the zone of the session.
+		valueType := scalar.NewLocalTime(ctx, expression.NewLiteral(nil, bound.GetColumns()[index].Type)).Type(ctx)
+		result.RowsAffected, err = 1, ctx.SetUserVariable(ctx, name, row[index], valueType)
 	}
 	return result, err
 }

@@ -27,6 +27,8 @@ type settings struct {
 	collation                     sql.CollationID
 	resultCharacterSet            sql.CharacterSetID
 	clientCharacterSet            string
+	// timeZone is nil for UTC.
+	timeZone *time.Location
 	// selectLimit is sql_select_limit, or negative if that is not set.
 	selectLimit          int64
 	usesInvisibleIndexes bool
@@ -51,6 +53,8 @@ func (session *Session) loadSettings() {
 		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
 		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
 	}
+	zoneName, _ := session.GetSessionVariable(nil, timeZoneVariable)
+	session.settings.timeZone, _, _ = scalar.ParseTimeZone(fmt.Sprint(zoneName))
 	lockTimeout, _ := session.GetSessionVariable(nil, lockTimeoutVariable)
 	lockSeconds, _ := lockTimeout.(int64)
 	session.settings.lockTimeout = time.Duration(lockSeconds) * time.Second
@@ -80,6 +84,12 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 	}
 	if err := scalar.CheckSetting(name, value); err != nil {
 		return err
+	}
+	if strings.EqualFold(name, timeZoneVariable) {
+		_, spelling, err := scalar.ParseTimeZone(fmt.Sprint(value))
+		if value = spelling; err != nil {
+			return err
+		}
 	}
 	if strings.EqualFold(name, optimizerSwitchVariable) {
 		isOn, err := parseOptimizerSwitch(fmt.Sprint(value), session.settings.usesInvisibleIndexes)
@@ -176,3 +186,6 @@ func (session *Session) GetBlockScanMode() string { return session.settings.bloc
 
 // UsesInvisibleIndexes implements sqltable.Session.
 func (session *Session) UsesInvisibleIndexes() bool { return session.settings.usesInvisibleIndexes }
+
+// GetTimeZone implements scalar.ZonedSession.
+func (session *Session) GetTimeZone() *time.Location { return session.settings.timeZone }

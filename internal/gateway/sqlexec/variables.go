@@ -36,8 +36,7 @@ const (
 	idleTimeoutVariable = "idle_transaction_timeout"
 	defaultIdleTimeout  = 10 * time.Minute
 	maxIdleTimeout      = 24 * time.Hour
-	// utcTimeZone is the zone of every session, because TIMESTAMP values are not converted.
-	utcTimeZone = "+00:00"
+	timeZoneVariable    = "time_zone"
 )
 
 // The limits of a connection that system variables report.
@@ -89,8 +88,10 @@ func (executor *Executor) defineVariables() error {
 		Type: rowLimitType, Default: uint64(0),
 		ValueFunction: func() (any, error) { return executor.readRowLimit(context.Background()) },
 	}, &sql.MysqlSystemVariable{
-		Name: "time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
-		Type: types.NewSystemEnumType("time_zone", utcTimeZone, "UTC"), Default: utcTimeZone,
+		Name: timeZoneVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemStringType(timeZoneVariable), Default: "+00:00",
+	}, &sql.MysqlSystemVariable{
+		Name: "system_time_zone", Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Type: types.NewSystemStringType("system_time_zone"), Default: "UTC",
 	}, &sql.MysqlSystemVariable{
 		Name: idleTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemIntType(idleTimeoutVariable, 1, int64(maxIdleTimeout.Seconds()), false), Default: int64(defaultIdleTimeout.Seconds()),

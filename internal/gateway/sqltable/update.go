@@ -5,13 +5,12 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -115,10 +114,8 @@ func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql
 		if !isChanged || column.Descriptor.OnUpdateExpression == "" || slices.Contains(assignedColumns, index) {
 			continue
 		}
-		if values[index], err = getCurrentTime(ctx, column.Type); err == nil {
-			after[index], err = column.AppendField(ctx, nil, values[index])
-		}
-		if err != nil {
+		values[index] = scalar.GetCurrentTime(ctx, column.Type)
+		if after[index], err = column.AppendField(ctx, nil, values[index]); err != nil {
 			return nil, false, err
 		}
 	}
@@ -126,13 +123,4 @@ func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql
 		err = schema.Codec.GenerateColumns(after, values)
 	}
 	return after, isChanged, err
-}
-
-// getCurrentTime evaluates ON UPDATE, which is always CURRENT_TIMESTAMP at the precision of its column.
-func getCurrentTime(ctx *sql.Context, columnType sql.Type) (any, error) {
-	now, err := function.NewNow(ctx, expression.NewLiteral(int64(columnType.(sql.DatetimeType).Precision()), types.Int64))
-	if err != nil {
-		return nil, err
-	}
-	return now.Eval(ctx, nil)
 }

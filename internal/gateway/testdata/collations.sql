@@ -39,7 +39,6 @@ SELECT (SELECT COUNT(*) FROM l WHERE l.a = r.a) FROM r ORDER BY id => 2 | 1 | 0
 SELECT @@time_zone, TIMESTAMPDIFF(MINUTE, NOW(), UTC_TIMESTAMP()) => +00:00,0
 SET time_zone = 'UTC'
 SELECT FROM_UNIXTIME(0) ~> ^1970-01-01 00:00:00
-SET time_zone = '+02:00' => error 1231
 
 -- A function keeps the collation of its arguments, in a query and in an index alike.
 CREATE TABLE f (id INT PRIMARY KEY, a VARCHAR(9), b VARCHAR(9), j JSON, KEY k1 ((CONCAT(a, b))), KEY k2 ((LEFT(a, 2))), KEY k3 ((JSON_UNQUOTE(j))), KEY k4 ((HEX(a))))

@@ -37,6 +37,9 @@ func (binder binder) bindAssignment(source sql.Expression, columnName string, co
 	if err != nil {
 		return nil, err
 	}
+	if types.IsTimestampType(columnType) {
+		source = RemoveLocalTime(source)
+	}
 	bound := &assignment{describeOperand(binder.ctx, source), describeType(columnType), columnName}
 	bound.from.isAssigned = true
 	if candidate := (signature{"assignment", bound.to.kind.String(), bound.from.kind}); !binder.isAccepted(candidate) {
@@ -353,11 +356,22 @@ func (state *assigner) assignDatetime() any {
 		state.checkValue(false, codeWrongValue)
 		return types.ZeroTime
 	}
-	instant, _, status := state.readDatetime(state.value, &state.from)
+	from, isTimestamp := &state.from, state.to.valueType.Type() == sqltypes.Timestamp
+	if text, _ := state.value.(string); isTimestamp && from.zone != nil && (hasOffset(text) || types.IsTimestampType(from.valueType)) {
+		// The local time may be ambiguous.
+		from = new(*from)
+		from.zone = nil
+	}
+	instant, _, status := state.readDatetime(state.value, from)
 	if instant = instant.Round(getResolution(state.to.scale)); state.to.kind == kindDate {
 		instant = truncateToDate(instant)
 	}
-	isTimestamp := state.to.valueType.Type() == sqltypes.Timestamp
+	if local, zone := instant, from.zone; isTimestamp && zone != nil {
+		if instant = ConvertToUniversal(local, zone); !ConvertToLocal(instant, zone).Equal(local) {
+			// The zone skips that time.
+			status = max(status, parseTruncated)
+		}
+	}
 	if !instant.Equal(types.ZeroTime) && (instant.Year() > maxYear || isTimestamp && (instant.Unix() < 1 || instant.Unix() > math.MaxInt32)) {
 		status = parseInvalid
 	}

@@ -164,6 +164,9 @@ var fixedArgumentCounts = map[string]int{
 }
 
 func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Expression, error) {
+	if strings.HasPrefix(name, "utc_") {
+		binder.ctx = replaceSettings(binder.ctx, definitionSession{mode: definitionMode, isColumnDefault: true, isUniversal: true})
+	}
 	name = cmp.Or(synonyms[name], name)
 	if name == "rand" && len(arguments) == 1 || name == "format" && len(arguments) == 3 {
 		return nil, sqlerror.NewNotSupported("%s with a seed or a locale; omit the last argument", strings.ToUpper(name))

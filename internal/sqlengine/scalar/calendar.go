@@ -90,7 +90,7 @@ func defineClock(parameters string, makeType func(fractionDigits int) sql.Type, 
 		return makeType(int(fractionDigits)), nil
 	}
 	compute := func(in *invocation) any {
-		instant := selectValue(isVolatile, time.Now, in.ctx.QueryTime)().UTC().Truncate(getResolution(in.result.scale))
+		instant := ConvertToLocal(selectValue(isVolatile, time.Now, in.ctx.QueryTime)().UTC(), in.result.zone).Truncate(getResolution(in.result.scale))
 		return selectValue[any](in.result.kind == kindTime, getTimeOfDay(instant), instant)
 	}
 	return &definition{parameters: parameters, inferType: inferType, compute: compute, readsClock: true, isVolatile: isVolatile}
@@ -213,7 +213,7 @@ func (in *invocation) readTimeOrDatetime(index int) any {
 	}
 	if text := in.convertToText(value, described); described.kind != kindTime && len(text) >= 12 && (countDigits(text) >= 12 || strings.ContainsAny(text[1:], "-/")) {
 		if instant, hasTime, status := parseDatetime(text); status == parseValid && hasTime && isInDateRange(instant) {
-			return instant
+			return described.applyZone(instant, text)
 		}
 	}
 	// MySQL reads the date that date arithmetic has computed, and not its text.
@@ -289,12 +289,17 @@ func makeSecondsType(fractionDigits int) sql.Type {
 func computeUnixTime(in *invocation) any {
 	instant := in.ctx.QueryTime()
 	if len(in.operands) == 1 {
-		value := in.evaluateUnrounded(&in.operands[0], in.row)
+		from, zone := &in.operands[0], in.result.zone
+		if from.isCallOf(localTimeName) {
+			from, zone = &from.source.(*call).operands[0], nil
+		}
+		value := in.evaluateUnrounded(from, in.row)
 		if value == nil {
 			return nil
 		}
 		// An invalid date gives 0.
-		instant, _ = in.convertToDatetime(value, &in.operands[0]).(time.Time)
+		instant, _ = in.convertToDatetime(value, from).(time.Time)
+		instant = ConvertToUniversal(instant, zone)
 	}
 	length := selectValue(instant.Unix() < 1 || instant.Unix() > maxUnixSeconds, 0, instant.UnixMicro())
 	// MySQL omits a fraction of zero, as in reduceToNumber.
@@ -322,10 +327,10 @@ func computeUnixDate(in *invocation) any {
 		return in.rejectValue("FROM_UNIXTIME of a negative number that rounds to zero; ROUND it first")
 	}
 	instant := time.UnixMicro(in.convertSeconds(in.getDecimal(0), apd.RoundHalfUp)).UTC()
-	switch {
-	case in.getDecimal(0).Sign() < 0 || instant.Unix() > maxUnixSeconds:
+	if in.getDecimal(0).Sign() < 0 || instant.Unix() > maxUnixSeconds {
 		return nil
-	case len(in.values) == 2:
+	}
+	if instant = ConvertToLocal(instant, in.operands[0].zone); len(in.values) == 2 {
 		return in.formatInstant(instant, in.getText(1))
 	}
 	return instant.Truncate(getResolution(in.result.scale))

@@ -157,6 +157,9 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 		return nil, err
 	}
 	bound.result = describeType(derivePrintedType(binder.ctx, bound, resultType))
+	if function.readsClock {
+		bound.result.zone = GetTimeZone(binder.ctx)
+	}
 	bound.result.hasParameterBytes = bound.returnsParameterBytes()
 	bound.result.isChosen, bound.result.keepsScale = function.isLazy && len(untyped) > 0, name == "if" || name == "case"
 	for _, described := range untyped {

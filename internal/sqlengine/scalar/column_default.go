@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlparse"
@@ -49,7 +51,8 @@ func formatCurrentTimestamp(ctx *sql.Context, tree ast.Expr, column *sql.Column)
 }
 
 // convertLiteralDefault converts a literal as a strict INSERT into column does. It returns the stored value as
-// a literal, and as SHOW COLUMNS describes it.
+// a literal, and as SHOW COLUMNS describes it. Under WithDefaultSettings, a TIMESTAMP is read in UTC and returned
+// in the zone of the session, and otherwise the reverse.
 func convertLiteralDefault(ctx *sql.Context, tree ast.Expr, column *sql.Column) (literal string, description any, err error) {
 	ctx = WithColumnDefaultSettings(ctx)
 	source, err := bindTreeOverColumns(ctx, AdaptLiteral(tree, column.Type), nil)
@@ -68,6 +71,9 @@ func convertLiteralDefault(ctx *sql.Context, tree ast.Expr, column *sql.Column) 
 		return "", nil, codeInvalidDefault.New("Invalid default value for '%s': the column is NOT NULL", column.Name)
 	case value == nil:
 		return "NULL", nil, nil
+	}
+	if types.IsTimestampType(column.Type) && GetTimeZone(ctx) == nil {
+		value = ConvertToLocal(value.(time.Time), findSessionZone(ctx.Session, true))
 	}
 	state, target := evaluation{ctx: ctx}, describeType(column.Type)
 	text := state.convertToText(value, &target)
@@ -104,7 +110,7 @@ func DescribeDefault(ctx *sql.Context, column *sql.Column) any {
 	}
 	text := column.Default.Expr.String()
 	if tree, err := sqlparse.ParseStoredExpression(text); err == nil && column.Default.IsLiteral() {
-		if _, description, err := convertLiteralDefault(ctx, tree, column); err == nil {
+		if _, description, err := convertLiteralDefault(WithDefaultSettings(ctx), tree, column); err == nil {
 			return description
 		}
 	}

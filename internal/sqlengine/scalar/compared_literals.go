@@ -68,13 +68,16 @@ func (described *operand) findOffset() time.Duration {
 
 // hasUnappliedOffset reports whether a statement ignores or rejects the offset of a literal, which a CHECK or an index applies.
 func (described operand) hasUnappliedOffset() bool {
-	return (described.rejectsOffset || described.comparedKind == kindDate) && described.findOffset() != 0
+	return (described.rejectsOffset || described.comparedKind == kindDate) && (described.findOffset() != 0 || described.isTextLiteral() && described.dependsOnZone())
 }
 
 // removeOffset takes the value of an operand for which hasUnappliedOffset is true.
 func (state *evaluation) removeOffset(instant time.Time, from *operand) any {
 	if from.rejectsOffset && !from.isInTable {
 		return state.rejectValue("the time zone offset of %s in IN or CASE, or on the left of BETWEEN; CAST it to DATETIME", from.source)
+	}
+	if from.zone != nil && from.comparedKind == kindDate {
+		instant, _, _ = parseDatetime(from.source.(constant).Value().(string))
 	}
 	return instant.Add(selectValue(from.comparedKind == kindDate, from.findOffset(), 0))
 }

@@ -26,7 +26,7 @@ func isSameNode(ctx *sql.Context, left, right sql.Expression) bool {
 		other, isComparison := right.(*comparison)
 		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules) &&
 			!slices.ContainsFunc(other.operands, func(described operand) bool {
-				return described.differsInDefinition() || described.hasUnappliedOffset()
+				return described.differsInDefinition() || described.hasUnappliedOffset() || described.dependsOnZone() && hasTemporalOperand(other.operands)
 			})
 	case *expression.GetField:
 		other, isField := right.(*expression.GetField)
@@ -46,6 +46,12 @@ func (bound *call) isSameOperation(other *call) bool {
 	if bound.name != other.name || !slices.Equal(bound.classes, other.classes) || len(bound.operands) != len(other.operands) ||
 		!strings.EqualFold(bound.formatSyntax(), other.formatSyntax()) || bound.result.kind != other.result.kind || bound.result.scale != other.result.scale ||
 		bound.result.collation.CharacterSet() != other.result.collation.CharacterSet() {
+		return false
+	}
+	isTemporal := other.result.kind.isTemporal() || hasTemporalOperand(other.operands) || calendarFunctions[other.name] != nil || other.name == "interval" ||
+		slices.Contains(other.classes, classDatetime) || slices.Contains(other.classes, classTime)
+	if bound.result.zone != other.result.zone || len(other.operands) > 0 && bound.operands[0].zone != other.operands[0].zone &&
+		(other.name == "from_unixtime" || isTemporal && slices.ContainsFunc(other.operands, operand.dependsOnZone)) {
 		return false
 	}
 	// These pass a string on without comparing it.
@@ -75,4 +81,8 @@ func (bound *call) formatSyntax() string {
 		return ""
 	}
 	return bound.function.format(make([]string, len(bound.operands)))
+}
+
+func hasTemporalOperand(operands []operand) bool {
+	return slices.ContainsFunc(operands, func(described operand) bool { return described.kind.isTemporal() })
 }

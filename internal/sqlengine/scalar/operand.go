@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -88,6 +89,8 @@ var wireTypes = map[query.Type]struct {
 
 // operand is an expression with what binding knows of its values.
 type operand struct {
+	// zone is the result of GetTimeZone when the operand was bound.
+	zone      *time.Location
 	source    sql.Expression
 	valueType sql.Type
 	kind      kind
@@ -155,13 +158,13 @@ func describeType(valueType sql.Type) operand {
 
 func describeOperand(ctx *sql.Context, source sql.Expression) operand {
 	described := describeType(source.Type(ctx))
-	described.source, described.isInDefinition = source, isDefinition(ctx)
+	described.source, described.isInDefinition, described.zone = source, isDefinition(ctx), GetTimeZone(ctx)
 	described.isInTable = described.isInDefinition || isStoredDefinition(ctx)
 	switch node := source.(type) {
 	case *expression.GetField:
 		described.isColumn = true
 	case *call:
-		described.hasParameterBytes = node.result.hasParameterBytes
+		described.hasParameterBytes, described.isColumn = node.result.hasParameterBytes, node.name == localTimeName && node.operands[0].isColumn
 		described.isConstant, described.isChosen, described.keepsScale = node.result.isConstant, node.result.isChosen, node.result.keepsScale
 		if described.kind, described.choiceKinds = node.result.kind, node.result.choiceKinds; described.kind.isString() {
 			described.coercibility = node.result.coercibility

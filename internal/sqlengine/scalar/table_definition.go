@@ -22,6 +22,8 @@ type definitionSession struct {
 	isDeclaration bool
 	// isColumnDefault selects the values of a statement. No index entry or stored row depends on those of a default.
 	isColumnDefault bool
+	// isUniversal binds such a default in UTC, and not in the zone of the session.
+	isUniversal bool
 }
 
 // isDefinition reports whether ctx binds a CHECK or an index expression. That must not reject a value that an earlier release accepted.

@@ -280,7 +280,7 @@ func (state *evaluation) readDatetimeInAnyMode(value any, from *operand) (instan
 			// MySQL parses its text as a date.
 			state.rejectValue("the TIME of %s as a date; CAST it to DATETIME inside the subquery", from.source)
 		}
-		return truncateToDate(state.ctx.QueryTime().UTC()).Add(typed.AsTimeDuration()), true, parseValid
+		return truncateToDate(ConvertToLocal(state.ctx.QueryTime().UTC(), from.zone)).Add(typed.AsTimeDuration()), true, parseValid
 	}
 	if from.kind.isNumber() {
 		number := state.convertToDecimal(value, from)
@@ -288,7 +288,10 @@ func (state *evaluation) readDatetimeInAnyMode(value any, from *operand) (instan
 			status = parseUnsupported
 		}
 	} else {
-		instant, hasTime, status = parseDatetime(state.readTemporalText(value, from, classDatetime))
+		text := state.readTemporalText(value, from, classDatetime)
+		if instant, hasTime, status = parseDatetime(text); status == parseValid {
+			instant = from.applyZone(instant, text)
+		}
 	}
 	// MySQL reads some invalid results of NULLIF as zero.
 	if status == parseUnsupported || status == parseInvalid && from.isCallOf("case") {
@@ -321,6 +324,9 @@ func (state *evaluation) readTime(value any, from *operand) (span types.Timespan
 
 // parseTimeText is parseTime for a string, which MySQL rounds by its last fractional digit instead of its seventh, unless it has a date.
 func (state *evaluation) parseTimeText(text string, from *operand) (types.Timespan, parseStatus) {
+	if from.zone != nil && hasOffset(text) {
+		return 0, parseUnsupported
+	}
 	span, status := parseTime(text)
 	whole, fraction, _ := strings.Cut(text, ".")
 	digitCount := countDigits(fraction)

@@ -79,6 +79,7 @@ const (
 	GroupConcatCut             Code = 1260
 	WrongIndexName             Code = 1280
 	NotUpdatable               Code = 1288
+	UnknownTimeZone            Code = 1298
 	UnknownSavepoint           Code = 1305
 	Interrupted                Code = 1317
 	ViewNotExplainable         Code = 1345
