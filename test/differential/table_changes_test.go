@@ -3,6 +3,7 @@ package differential
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"flag"
 	"fmt"
@@ -55,6 +56,7 @@ func TestTableChanges(t *testing.T) {
 			})
 		})
 	}
+	trials.Go(func() { t.Run("foreign_keys", func(t *testing.T) { checkForeignKeys(t, reference, gateway) }) })
 	t.Run("types", func(t *testing.T) { checkTypeChanges(t, reference) })
 	trials.Wait()
 	stopFaults()
@@ -90,22 +92,27 @@ type changeTrial struct {
 // rowErrorNumbers are the errors that a row causes. If several rows or values fail, the order of evaluation selects one.
 var rowErrorNumbers = []uint16{1048, 1062, 1138, 1264, 1265, 1292, 1364, 1366, 1406, 1690, 3819}
 
-func (trial *changeTrial) runChanges(database string, reference, gateway *sql.DB) {
+func (trial *changeTrial) openSessions(database string, reference, gateway *sql.DB) {
 	for index, pool := range []*sql.DB{reference, gateway, gateway} {
 		session, err := pool.Conn(trial.Context())
 		require.NoError(trial, err)
-		defer session.Close()
+		// The connection keeps its variables, so it must not return to the pool.
+		trial.Cleanup(func() { _ = session.Raw(func(any) error { return driver.ErrBadConn }) })
 		trial.sessions[index] = session
 		for _, text := range []string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "CREATE DATABASE IF NOT EXISTS " + database, "USE " + database} {
 			trial.queryRows(index, text)
 		}
 	}
-	trial.queryRows(0, "CREATE DATABASE copy_"+database)
-	defer func() {
+	trial.Cleanup(func() {
 		if trial.Failed() {
 			trial.Log(strings.Join(trial.script, ";\n"))
 		}
-	}()
+	})
+}
+
+func (trial *changeTrial) runChanges(database string, reference, gateway *sql.DB) {
+	trial.openSessions(database, reference, gateway)
+	trial.queryRows(0, "CREATE DATABASE copy_"+database)
 	trial.runStatement("CREATE TABLE t (id int NOT NULL" + trial.pickOptional(85, " PRIMARY KEY") + ", c0 int, c1 varchar(500), c2 varchar(8) NOT NULL, KEY i1 (c0))")
 	// These rows and their updates suffice for compactions.
 	if rowCount := 0; trial.isDrawn(50) {

@@ -31,6 +31,8 @@ func (session *sqlSession) GetStatement() *sqltable.Statement { return session.s
 
 func (*sqlSession) UsesInvisibleIndexes() bool { return false }
 
+func (*sqlSession) ChecksForeignKeys() bool { return true }
+
 func (gateway *gateway) newSQLSession() *sqlSession {
 	return &sqlSession{BaseSession: sql.NewBaseSession(), gateway: gateway, cluster: &sqltable.Cluster{
 		Runtime: gateway, Catalog: catalog.New(gateway, gateway.metadata, gateway.meta), Leases: gateway.leases, Transactions: gateway.transactions,

@@ -8,7 +8,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// Rename gives a table, which is a result of PrepareSwitch, its final name.
+// Rename gives a table, which is a result of PrepareSwitch, its final name. The results of ListRelatedTables need one too.
 type Rename struct {
 	Table          Table
 	Database, Name string
@@ -21,21 +21,18 @@ func (catalog *Catalog) RenameTables(ctx context.Context, renames []Rename, paus
 	if err != nil {
 		return err
 	}
-	pausedVersions := make([]Table, len(renames))
-	for position, rename := range renames {
-		if pausedVersions[position], err = catalog.pauseTable(ctx, &pending, rename.Table, pause); err != nil {
-			catalog.cancelPauses(ctx, pausedVersions...)
-			return err
-		}
+	var prepared []Table
+	for _, rename := range renames {
+		prepared = append(prepared, rename.Table)
 	}
-	pending.activationTimestamp, err = catalog.cluster.GetTimestamp(ctx)
-	for position := 1; position < len(renames) && err == nil; position++ {
-		nextVersions[position].Version = pausedVersions[position].Version + 1
-		err = catalog.addVersion(ctx, &pending, pausedVersions[position].Table, nextVersions[position], pending.activationTimestamp)
+	pausedVersions, err := catalog.pauseTables(ctx, &pending, prepared, pause)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = catalog.commitSwitch(ctx, pausedVersions[0], nextVersions[0], pending, pause)
+	for position, next := range nextVersions {
+		followRenames(next, renames[position].Table.Name, pausedVersions, nextVersions)
 	}
+	_, err = catalog.commitSwitch(ctx, pausedVersions, nextVersions, pending, pause)
 	return err
 }
 

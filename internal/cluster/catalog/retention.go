@@ -29,10 +29,10 @@ const (
 	maxNamedConnectionIDs = 8
 )
 
-// isIndexChange reports whether next adds, removes or alters an index or a pending change, and keeps the rest of current.
+// isIndexChange reports whether next adds, removes or alters an index, a pending change or a child table, and keeps the rest of current.
 func isIndexChange(current, next *pb.Table) bool {
 	expected := current.CloneVT()
-	expected.Indexes, expected.Change = next.Indexes, next.Change
+	expected.Indexes, expected.Change, expected.ChildTables = next.Indexes, next.Change, next.ChildTables
 	return next.EqualVT(expected) && !next.EqualVT(current)
 }
 

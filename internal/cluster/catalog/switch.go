@@ -66,12 +66,31 @@ func (catalog *Catalog) pauseTable(ctx context.Context, pending *change, prepare
 	return paused, cmp.Or(err, faults.Reach(ctx, "catalog.while_paused"))
 }
 
-// commitSwitch is commitVersion after pauseTable.
-func (catalog *Catalog) commitSwitch(ctx context.Context, paused Table, next *pb.Table, pending change, pause *Pause) (Table, error) {
-	next.Version, next.IsPaused = paused.Version+1, false
-	published, err := catalog.commitVersion(ctx, paused.Table, next, pending)
+func (catalog *Catalog) pauseTables(ctx context.Context, pending *change, prepared []Table, pause *Pause) (_ []Table, err error) {
+	pausedVersions := make([]Table, len(prepared))
+	for position, table := range prepared {
+		if pausedVersions[position], err = catalog.pauseTable(ctx, pending, table, pause); err != nil {
+			catalog.cancelPauses(ctx, pausedVersions...)
+			return nil, err
+		}
+	}
+	return pausedVersions, nil
+}
+
+// commitSwitch is commitVersion for the results of pauseTables. It returns the first table.
+func (catalog *Catalog) commitSwitch(ctx context.Context, pausedVersions []Table, nextVersions []*pb.Table, pending change, pause *Pause) (Table, error) {
+	for position, next := range nextVersions {
+		if next.Version, next.IsPaused = pausedVersions[position].Version+1, false; position > 0 {
+			pending.otherVersions = append(pending.otherVersions, versionChange{pausedVersions[position].Table, next})
+		}
+	}
+	pending.isSwitch = true
+	published, err := catalog.commitVersion(ctx, pausedVersions[0].Table, nextVersions[0], pending)
+	if err != nil {
+		catalog.cancelPauses(ctx, pausedVersions...)
+	}
 	if isUnappliedConflict(err) {
-		pause.recordFailure(paused, pending.leaseWaitDuration)
+		pause.recordFailure(pausedVersions[0], pending.leaseWaitDuration)
 		_ = concurrency.Sleep(ctx, catalog.runtime, switchRetryDelay)
 	}
 	return published, err
@@ -80,25 +99,32 @@ func (catalog *Catalog) commitSwitch(ctx context.Context, paused Table, next *pb
 // SwitchTable replaces the result of PrepareSwitch with the target of a change.
 // It fails with ErrConflict if the table has another version, or if a transaction has outlasted the pause.
 func (catalog *Catalog) SwitchTable(ctx context.Context, prepared Table, tableSwitch Switch, pause *Pause) (Table, error) {
-	pending := change{conditions: slices.Clone(tableSwitch.Conditions), operations: slices.Clone(tableSwitch.Operations)}
-	paused, err := catalog.pauseTable(ctx, &pending, prepared, pause)
+	pending := change{conditions: slices.Clone(tableSwitch.Conditions), operations: slices.Clone(tableSwitch.Operations), tableChange: tableSwitch.Change}
+	pausedVersions, err := catalog.pauseTables(ctx, &pending, append([]Table{prepared}, tableSwitch.Children...), pause)
 	if err != nil {
-		catalog.cancelPauses(ctx, paused)
 		return Table{}, err
 	}
+	paused := pausedVersions[0]
 	next := tableSwitch.makeVersion(paused.Table)
 	if next.SwitchTimestamp, err = catalog.cluster.GetTimestamp(ctx); err == nil {
 		err = catalog.addCounterChanges(ctx, &pending, paused.Table, next)
 	}
+	nextVersions := []*pb.Table{next}
+	for _, child := range pausedVersions[1:] {
+		followed, childError := FollowParentChange(child.Table, paused.Table, tableSwitch.Change)
+		nextVersions, err = append(nextVersions, followed), cmp.Or(err, childError)
+	}
 	if err != nil {
 		return Table{}, err
 	}
-	return catalog.commitSwitch(ctx, paused, next, pending, pause)
+	return catalog.commitSwitch(ctx, pausedVersions, nextVersions, pending, pause)
 }
 
 // Switch is the last step of a table's change.
 type Switch struct {
 	Change *pb.TableChange
+	// Children are the results of PrepareSwitch for the tables that reference a renamed column.
+	Children []Table
 	// MinRowTimestamp and MinIndexTimestamp are the oldest snapshots that may read the target's rows and its new indexes.
 	MinRowTimestamp, MinIndexTimestamp uint64
 	// Conditions and Operations belong to the transaction that publishes the target.
@@ -110,6 +136,9 @@ type Switch struct {
 func (tableSwitch Switch) makeVersion(current *pb.Table) *pb.Table {
 	next := copyVersionState(tableSwitch.Change.Target, current)
 	next.ReadableTimestamp = tableSwitch.MinRowTimestamp
+	for _, key := range next.ForeignKeys {
+		key.NeedsValidation = false
+	}
 	for _, index := range next.Indexes {
 		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {
 			index.State, index.PublicTimestamp = pb.IndexState_INDEX_STATE_PUBLIC, tableSwitch.MinIndexTimestamp

@@ -9,14 +9,15 @@ import (
 
 // A full batch leaves room for one more table of any size, and for the caller's operations.
 const (
-	fullBatchOperationCount = metakv.MaxOperationCount - 3*pb.MaxIndexCount
-	fullBatchBytes          = 1 << 20
+	fullBatchOperationCount   = metakv.MaxOperationCount - 3*pb.MaxIndexCount
+	conditionsPerRelatedTable = 2
+	fullBatchBytes            = 1 << 20
 )
 
 // TableBatch prepares one transaction that adds several tables, whose keyspaces are filled and sealed.
 type TableBatch struct {
 	catalog                   *Catalog
-	tables                    []*pb.Table
+	versions                  []versionChange
 	pending                   change
 	operationCount, sizeBytes int
 }
@@ -37,17 +38,17 @@ func (batch *TableBatch) AddTable(ctx context.Context, table *pb.Table, operatio
 	}
 	operations = append(naming.operations, operations...)
 	batch.pending = change{conditions: append(batch.pending.conditions, naming.conditions...), operations: append(batch.pending.operations, operations...)}
-	batch.tables, batch.sizeBytes = append(batch.tables, table), batch.sizeBytes+table.SizeVT()
+	batch.versions, batch.sizeBytes = append(batch.versions, versionChange{next: table}), batch.sizeBytes+table.SizeVT()
 	batch.operationCount += max(len(naming.conditions), len(operations)+1) + len(metakv.AdoptKeyspace(0))*len(listKeyspaceIDs(table))
+	batch.operationCount += conditionsPerRelatedTable * (len(table.ForeignKeys) + len(table.ChildTables))
 	return nil
 }
 
 // MakeTransaction takes the activation timestamp. The caller commits the result, and calls PersistOnMajority before it acknowledges that.
 func (batch *TableBatch) MakeTransaction(ctx context.Context) ([]metakv.Condition, []metakv.Operation, error) {
-	timestamp, err := batch.catalog.cluster.GetTimestamp(ctx)
-	for index := 0; err == nil && index < len(batch.tables); index++ {
-		err = batch.catalog.addVersion(ctx, &batch.pending, nil, batch.tables[index], timestamp)
-	}
+	// A backup must restore even if a recovery had removed the index of a foreign key.
+	batch.pending.isRepair = true
+	err := batch.catalog.addVersions(ctx, &batch.pending, batch.versions)
 	return batch.pending.conditions, batch.pending.operations, err
 }
 

@@ -332,10 +332,10 @@ func (catalog *Catalog) checkLocksBeforeChange(ctx context.Context, current Tabl
 	return err
 }
 
-// copyLockState returns a copy of definition with the fields of source that a change of its locks alters.
+// copyLockState returns a copy of definition with the fields of source that a change of its locks or its child tables alters.
 func copyLockState(definition, source *pb.Table) *pb.Table {
 	copied := definition.CloneVT()
-	copied.Locks, copied.Version, copied.IsPaused = source.Locks, source.Version, source.IsPaused
+	copied.Locks, copied.Version, copied.IsPaused, copied.ChildTables = source.Locks, source.Version, source.IsPaused, source.ChildTables
 	copied.ActivationTimestamp, copied.ReadableTimestamp = source.ActivationTimestamp, source.ReadableTimestamp
 	return copied
 }

@@ -165,6 +165,13 @@ type change struct {
 	leaseWaitDuration time.Duration
 	// activationTimestamp is shared by all versions of the transaction, so that a snapshot has all or none of them. 0 = not yet issued.
 	activationTimestamp uint64
+	// isSwitch means that all tables of the transaction are paused. tableChange is that of SwitchTable.
+	isSwitch    bool
+	tableChange *pb.TableChange
+	// otherVersions are published together with that of commitVersion.
+	otherVersions []versionChange
+	// Unless setsChildTables is set, a version inherits ChildTables. isRepair publishes it even if it breaks a foreign key.
+	setsChildTables, isRepair bool
 }
 
 // addKeyspaceChanges adopts the keyspaces that only next has and drops those that only current has.
@@ -225,16 +232,21 @@ func (catalog *Catalog) addVersion(ctx context.Context, pending *change, current
 	return err
 }
 
-// commitVersion writes next, with a new activation timestamp, in place of current (nil for a new
-// table). It fails with ErrConflict. The error also wraps txn.ErrOutcomeUnknown if next may have been written.
-func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (_ Table, err error) {
-	if pending.activationTimestamp == 0 {
+// addVersions takes the activation timestamp, and adds the publication of versions to pending.
+func (catalog *Catalog) addVersions(ctx context.Context, pending *change, versions []versionChange) (err error) {
+	if err = catalog.linkVersions(ctx, pending, versions); err == nil && pending.activationTimestamp == 0 {
 		pending.activationTimestamp, err = catalog.cluster.GetTimestamp(ctx)
 	}
-	if err == nil {
-		err = catalog.addVersion(ctx, &pending, current, next, pending.activationTimestamp)
+	for position := 0; position < len(versions) && err == nil; position++ {
+		err = catalog.addVersion(ctx, pending, versions[position].current, versions[position].next, pending.activationTimestamp)
 	}
-	if err != nil {
+	return err
+}
+
+// commitVersion writes next, with a new activation timestamp, in place of current (nil for a new
+// table). It fails with ErrConflict. The error also wraps txn.ErrOutcomeUnknown if next may have been written.
+func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (Table, error) {
+	if err := catalog.addVersions(ctx, &pending, append(slices.Clone(pending.otherVersions), versionChange{current, next})); err != nil {
 		return Table{}, err
 	}
 	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, pending.operations...)

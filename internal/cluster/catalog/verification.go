@@ -70,7 +70,7 @@ func (catalog *Catalog) updateMarks(ctx context.Context, tableID uint64, update 
 		}
 		next := current.CloneVT()
 		if update(next); !next.EqualVT(current.Table) {
-			current, err = catalog.PublishTable(ctx, current, next, nil)
+			current, err = catalog.publishVersion(ctx, current, next, change{isRepair: true})
 		}
 		if err == nil {
 			return catalog.WaitForGateways(ctx, tableID, current.Version)

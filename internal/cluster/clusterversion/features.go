@@ -76,3 +76,6 @@ var Views = Feature{Name: "a view", MinVersion: 6}
 
 // QueryScans is pb.ScanBlocksRequest.IsQuery.
 var QueryScans = Feature{Name: "a query on column blocks", MinVersion: 6}
+
+// ForeignKeys covers pb.Table.ForeignKeys, pb.Table.ChildTables and pb.Index.IsImplicit.
+var ForeignKeys = Feature{Name: "a foreign key", MinVersion: 6}

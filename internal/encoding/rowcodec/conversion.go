@@ -129,7 +129,7 @@ func (conversion *Conversion) keepsInputs(compiled *compiledExpression) bool {
 	})
 }
 
-// selectNeededColumns omits, unless the rows are rewritten, the columns on which neither a failure nor a new index depends.
+// selectNeededColumns omits, unless the rows are rewritten, the columns on which no failure, new index or new foreign key depends.
 func (conversion *Conversion) selectNeededColumns() {
 	var inputs []uint32
 	for _, check := range conversion.checks {
@@ -137,6 +137,11 @@ func (conversion *Conversion) selectNeededColumns() {
 	}
 	for _, index := range conversion.NewIndexes {
 		inputs = append(inputs, index.columnIndexes...)
+	}
+	for _, key := range conversion.Source.Descriptor.Change.ListUnvalidatedForeignKeys() {
+		for _, name := range key.ColumnNames {
+			inputs = append(inputs, uint32(conversion.Target.Descriptor.FindColumn(name)))
+		}
 	}
 	isNeeded := func(columnIndex int) bool {
 		return conversion.Source.Descriptor.IsRewriting() || conversion.columns[columnIndex].mayFail || slices.Contains(inputs, uint32(columnIndex))

@@ -160,19 +160,17 @@ type BlockConverter struct {
 	fields  [][]byte
 }
 
-// NewBlockConverter returns a converter whose results also have extraColumns of Target, which must not be computed.
-func (conversion *Conversion) NewBlockConverter(extraColumns ...int) *BlockConverter {
-	extended := *conversion
-	extended.copiedColumns = slices.Compact(slices.Sorted(slices.Values(slices.Concat(conversion.copiedColumns, extraColumns))))
+// NewBlockConverter returns a converter whose results have the columns of Target that the change needs.
+func (conversion *Conversion) NewBlockConverter() *BlockConverter {
 	var sourceColumns []uint32
-	for _, columnIndex := range extended.copiedColumns {
+	for _, columnIndex := range conversion.copiedColumns {
 		if column := conversion.columns[columnIndex]; column.source != nil {
 			sourceColumns = append(sourceColumns, uint32(column.origin.ColumnIndex))
 		}
 	}
 	columnCount := len(conversion.columns)
 	return &BlockConverter{
-		conversion: &extended, projection: conversion.Source.NewProjection(sourceColumns),
+		conversion: conversion, projection: conversion.Source.NewProjection(sourceColumns),
 		columns: make([]*block.Vector, columnCount), buffers: make([]block.Vector, columnCount), fields: make([][]byte, columnCount),
 	}
 }

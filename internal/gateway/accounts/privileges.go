@@ -29,6 +29,7 @@ var privilegesByAuthType = map[string][]sql.PrivilegeType{
 	ast.AuthType_INDEX: {sql.PrivilegeType_Index}, ast.AuthType_INSERT: {sql.PrivilegeType_Insert}, ast.AuthType_SELECT: {sql.PrivilegeType_Select},
 	ast.AuthType_LOCK: {sql.PrivilegeType_Select, sql.PrivilegeType_LockTables}, ast.AuthType_CREATE_USER: {sql.PrivilegeType_CreateUser},
 	ast.AuthType_REPLICATION_CLIENT: {sql.PrivilegeType_ReplicationClient}, ast.AuthType_CREATE_VIEW: {sql.PrivilegeType_CreateView},
+	ast.AuthType_FOREIGN_KEY: {sql.PrivilegeType_References},
 }
 
 // Session is implemented by the sql.Session of every context that this package receives.

@@ -67,11 +67,21 @@ func (change *Change) changeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 		if err != nil {
 			return err
 		}
+		children, err := change.prepareForeignKeys(ctx, table, tableChange, needsJob)
+		if err != nil {
+			return err
+		}
+		defer change.Catalog.UnlinkParents(ctx, table.GetTableName(), slices.Concat(table.ForeignKeys, tableChange.Target.ForeignKeys))
 		if needsJob {
 			return change.runChangeJob(ctx, table, tableChange)
 		}
+		for position, child := range children {
+			if children[position], err = change.prepareSwitch(ctx, child); err != nil {
+				return err
+			}
+		}
 		if table, err = change.prepareSwitch(ctx, table); err == nil {
-			_, err = change.Catalog.SwitchTable(ctx, table, catalog.Switch{Change: tableChange}, &pause)
+			_, err = change.Catalog.SwitchTable(ctx, table, catalog.Switch{Change: tableChange, Children: children}, &pause)
 		}
 		return err
 	})
@@ -120,6 +130,9 @@ func (change *Change) resolveChange(ctx *sql.Context, table catalog.Table, state
 		return nil, err
 	}
 	tableChange, err := editor.applyClauses()
+	if err == nil {
+		err = change.resolveParents(ctx, editor.target, checksForeignKeys(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +165,7 @@ func chooseMethod(table *pb.Table, tableChange *pb.TableChange, alteration sqlpa
 	isRewrite := reason != ""
 	if isRewrite {
 		target = makeRewrittenTarget(tableChange)
-	} else if conversion.MayRejectRows() {
+	} else if conversion.MayRejectRows() || len(tableChange.ListUnvalidatedForeignKeys()) > 0 {
 		reason = "the rows must be validated"
 	}
 	upgraded := catalog.CopyWithCurrentEncodings(target)

@@ -45,7 +45,7 @@ func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses 
 		if table, err = change.Catalog.GetTableByID(ctx, table.TableId); err != nil {
 			return err
 		}
-		err = change.buildIndexes(ctx, table.CopyWithoutIndexes(replaced), clauses, replaced)
+		err = change.buildIndexes(ctx, table, clauses, appendSupersededIndexes(ctx, replaced, table.Table, clauses))
 		if err == nil {
 			return change.waitForGateways(ctx.WithContext(change.ConnectionContext), table.TableId)
 		}
@@ -101,8 +101,8 @@ func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job
 	return remaining, err
 }
 
-// buildIndexes is given a table without the indexes of replaced.
-func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL, replaced []*pb.Index) error {
+func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clauses []*ast.DDL, replaced []*pb.Index) error {
+	table := current.CopyWithoutIndexes(replaced)
 	definition := table.CloneVT()
 	for _, clause := range clauses {
 		if existing := table.FindIndex(clause.IndexSpec.ToName.String()); existing != nil && clause.IfNotExists {
@@ -125,6 +125,9 @@ func (change *Change) buildIndexes(ctx *sql.Context, table catalog.Table, clause
 	}
 	added := definition.Indexes[len(table.Indexes):]
 	if err := checkDefinition(definition); err != nil {
+		return err
+	}
+	if err := change.Catalog.PrepareForeignKeys(ctx, current.Table, definition); err != nil {
 		return err
 	}
 	if len(added) == 0 {

@@ -72,11 +72,17 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 			return err
 		}
 	}
+	if err := change.resolveParents(ctx, definition, false); err != nil {
+		return err
+	}
 	if err := checkTableRoundTrip(ctx, change.PlanStatement, definition, database); err != nil {
 		return err
 	}
 	warnAboutRedundantIndexes(ctx, definition, 0)
-	_, err = change.Catalog.CreateTableWithCounter(ctx, definition, firstValue)
+	err = change.repeatAttempts(ctx, func() error {
+		_, err := change.Catalog.CreateTableWithCounter(ctx, definition, firstValue)
+		return err
+	})
 	return sqlerror.DowngradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
 }
 
@@ -107,7 +113,11 @@ func makeDefinition(ctx *sql.Context, planStatement Planner, statement *sqlparse
 	if err := declared.expressions.addToDefinition(ctx, definition); err != nil {
 		return nil, 0, err
 	}
-	return definition, declared.autoIncrement, addKeys(ctx, definition, declared)
+	if err := addKeys(ctx, definition, declared); err != nil {
+		return nil, 0, err
+	}
+	definition.Database = database.Name
+	return definition, declared.autoIncrement, addForeignKeys(ctx, definition, declared.foreignKeys, 0)
 }
 
 // declarations are the parts of a CREATE TABLE.
@@ -117,6 +127,7 @@ type declarations struct {
 	spec          *ast.TableSpec
 	expressions   tableExpressions
 	keys          []*ast.IndexSpec
+	foreignKeys   []*ast.ConstraintDefinition
 	autoIncrement uint64
 }
 
@@ -136,7 +147,7 @@ func resolveDeclarations(ctx *sql.Context, planStatement Planner, statement *sql
 	if err := checkColumnCount(len(spec.Columns)); err != nil {
 		return nil, err
 	}
-	declared := &declarations{spec: spec}
+	declared := &declarations{spec: spec, foreignKeys: extractForeignKeys(spec)}
 	var keyErr error
 	declared.expressions, err = extractExpressions(spec)
 	if declared.keys, keyErr = extractKeys(spec); err != nil || keyErr != nil {
@@ -281,6 +292,7 @@ func describeTable(ctx *sql.Context, create *plan.CreateTable) (*pb.Table, error
 
 func addKeys(ctx *sql.Context, definition *pb.Table, declared *declarations) error {
 	for _, key := range declared.keys {
+		definition.Indexes = slices.DeleteFunc(definition.Indexes, func(index *pb.Index) bool { return isSuperseded(ctx, definition, index, key) })
 		if key.Type == ast.PrimaryStr {
 			if err := setPrimaryKey(ctx, definition, key); err != nil {
 				return err

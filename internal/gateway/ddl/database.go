@@ -30,10 +30,15 @@ func (change *Change) changeDatabase(ctx *sql.Context, tree *ast.DBDDL) error {
 		err = tables.CreateDatabase(ctx, &pb.Database{Name: tree.DBName, Collation: collation.Name()})
 		return sqlerror.DowngradeError(ctx, tree.IfNotExists && errors.Is(err, catalog.ErrDatabaseExists), sqlerror.DatabaseExists, err)
 	case ast.DropStr:
-		if err := change.waitForDatabaseUnlock(ctx, tree.DBName); err != nil {
+		dropped, err := change.waitForDatabaseUnlock(ctx, tree.DBName)
+		dropContext := allowOrphans(ctx, func(child *pb.Table) bool { return catalog.IsSameName(child.Database, tree.DBName) })
+		if err == nil {
+			err = tables.CheckDroppable(dropContext, dropped)
+		}
+		if err != nil {
 			return err
 		}
-		err := tables.DropDatabase(ctx, tree.DBName)
+		err = tables.DropDatabase(dropContext, tree.DBName)
 		if errors.Is(err, catalog.ErrDatabaseNotFound) {
 			return sqlerror.DowngradeError(ctx, tree.IfExists, sqlerror.DatabaseNotDropped, sqlerror.DatabaseNotDropped.New("%v", err))
 		}

@@ -72,7 +72,7 @@ func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Sta
 		case ast.TruncateStr:
 			table, err := change.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
 			if err == nil {
-				_, err = change.Catalog.TruncateTable(ctx, table)
+				_, err = change.Catalog.TruncateTable(allowOrphans(ctx, nil), table)
 			}
 			return err
 		}

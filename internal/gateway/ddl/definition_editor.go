@@ -36,7 +36,7 @@ func (editor *definitionEditor) listTreeClauses() []*ast.DDL {
 func (editor *definitionEditor) applyClauses() (*pb.TableChange, error) {
 	for _, applyStep := range []func() error{
 		editor.changeConstraints, editor.changeExistingIndexes, editor.changeColumns, editor.changeDefaults, editor.changeOptions, editor.checkDependencies,
-		editor.moveKeyParts, editor.addExpressions, editor.addNewKeys, editor.changePartitioning,
+		editor.moveKeyParts, editor.moveForeignKeys, editor.addExpressions, editor.addNewKeys, editor.addNewForeignKeys, editor.changePartitioning,
 	} {
 		if err := applyStep(); err != nil {
 			return nil, err
@@ -53,14 +53,22 @@ func (editor *definitionEditor) applyClauses() (*pb.TableChange, error) {
 
 func (editor *definitionEditor) changeConstraints() error {
 	target := editor.target
+	for _, name := range editor.statement.Alteration.DroppedForeignKeys {
+		if err := editor.dropForeignKey(name); err != nil {
+			return err
+		}
+	}
 	for _, clause := range editor.statement.Alteration.Constraints {
+		isForeignKey := !clause.IsCheck && findForeignKey(target, clause.Name) >= 0
 		position := slices.IndexFunc(target.Checks, func(check *pb.Check) bool { return strings.EqualFold(check.Name, clause.Name) })
 		isKey := !clause.IsCheck && (target.FindIndex(clause.Name).GetIsUnique() || strings.EqualFold(clause.Name, accesspath.PrimaryKeyName) && editor.hasPrimaryKey())
 		switch {
-		case isKey && position >= 0:
+		case isKey && position >= 0, isForeignKey && (isKey || position >= 0):
 			return sqlerror.AmbiguousConstraint.New("Table has multiple constraints with the name '%s'. Use constraint specific clause", clause.Name)
-		case isKey && !clause.IsDrop:
+		case (isKey || isForeignKey) && !clause.IsDrop:
 			return sqlerror.NewNotSupported("ALTER CONSTRAINT for the key %s", clause.Name)
+		case isForeignKey:
+			_ = editor.dropForeignKey(clause.Name) // It exists.
 		case isKey:
 			editor.dropKey(clause.Name)
 		case position < 0 && clause.IsCheck:

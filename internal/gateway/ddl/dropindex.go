@@ -16,8 +16,14 @@ import (
 // dropIndex runs a statement whose only clause is DROP INDEX. That also cancels a build of the index.
 func (change *Change) dropIndex(ctx *sql.Context, table catalog.Table, clause *ast.DDL) error {
 	name := clause.IndexSpec.ToName.String()
-	if index := table.FindIndex(name); index != nil && !table.CopyWithoutIndexes([]*pb.Index{index}).IsAutoIncrementIndexed() {
-		return sql.ErrWrongAutoKey.New()
+	if index := table.FindIndex(name); index != nil {
+		remaining := table.CopyWithoutIndexes([]*pb.Index{index})
+		if !remaining.IsAutoIncrementIndexed() {
+			return sql.ErrWrongAutoKey.New()
+		}
+		if err := change.Catalog.PrepareForeignKeys(ctx, table.Table, remaining.Table); err != nil {
+			return err
+		}
 	}
 	err := change.awaitJob(func() error { return change.Jobs.DropIndex(ctx, table.Table, name) })
 	if failure, ok := errors.AsType[*pb.JobFailure](err); ok {

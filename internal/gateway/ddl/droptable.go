@@ -3,18 +3,26 @@ package ddl
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // dropTables drops nothing unless it may drop every table.
 func (change *Change) dropTables(ctx *sql.Context, drop *ast.DDL) error {
 	tables, err := change.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return change.resolveDroppedTables(ctx, drop) })
+	ctx = allowOrphans(ctx, func(child *pb.Table) bool {
+		return slices.ContainsFunc(tables, func(dropped catalog.Table) bool { return dropped.TableId == child.TableId })
+	})
+	if err == nil {
+		err = change.Catalog.CheckDroppable(ctx, tables)
+	}
 	if err != nil {
 		return err
 	}

@@ -61,7 +61,7 @@ func (editor *definitionEditor) changeColumns() (err error) {
 		return err
 	}
 	for columnIndex, column := range target.Columns {
-		if findColumn(target, column.Name) != columnIndex {
+		if target.FindColumn(column.Name) != columnIndex {
 			return makeDuplicateColumnError(column.Name)
 		}
 	}
@@ -79,7 +79,7 @@ func (editor *definitionEditor) replaceColumn(clause sqlparse.ColumnClause) (col
 	if clause.OldName == "" {
 		return column, nil
 	}
-	sourceIndex := findColumn(editor.source, clause.OldName)
+	sourceIndex := editor.source.FindColumn(clause.OldName)
 	switch isAvailable := sourceIndex >= 0 && editor.successors[sourceIndex] == editor.target.Columns[sourceIndex]; {
 	case !isAvailable && clause.NewName == "":
 		return nil, sqlerror.KeyNotDropped.New("Can't DROP '%s'; check that column/key exists", clause.OldName)
@@ -108,7 +108,7 @@ func (editor *definitionEditor) moveColumn(clause sqlparse.ColumnClause, column 
 	if clause.IsFirst {
 		columnIndex = 0
 	} else if clause.PredecessorName != "" {
-		if columnIndex = findColumn(target, clause.PredecessorName) + 1; columnIndex == 0 {
+		if columnIndex = target.FindColumn(clause.PredecessorName) + 1; columnIndex == 0 {
 			return editor.makeUnknownColumnError(clause.PredecessorName)
 		}
 	}
@@ -124,7 +124,7 @@ func (editor *definitionEditor) changeDefaults() error {
 			continue
 		}
 		name := clause.DefaultSpec.Column.String()
-		sourceIndex := findColumn(editor.source, name)
+		sourceIndex := editor.source.FindColumn(name)
 		if sourceIndex < 0 || slices.Contains(expressions.columns, editor.successors[sourceIndex]) ||
 			slices.ContainsFunc(editor.statement.Alteration.Columns, func(other sqlparse.ColumnClause) bool { return strings.EqualFold(other.OldName, name) }) {
 			return editor.makeUnknownColumnError(name)

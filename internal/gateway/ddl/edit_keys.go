@@ -105,11 +105,12 @@ func (editor *definitionEditor) addNewKeys() error {
 		}
 		declared.keys = append(declared.keys, clause.IndexSpec)
 	}
-	existingCount := len(target.Indexes)
 	if err := addKeys(editor.ctx, target, declared); err != nil {
 		return err
 	}
-	warnAboutRedundantIndexes(editor.ctx, target, existingCount)
+	if firstAdded := slices.IndexFunc(target.Indexes, func(index *pb.Index) bool { return index.KeyspaceId == 0 }); firstAdded >= 0 {
+		warnAboutRedundantIndexes(editor.ctx, target, firstAdded)
+	}
 	var rowID *pb.Column
 	if last := target.Columns[len(target.Columns)-1]; last.IsHidden {
 		rowID = last

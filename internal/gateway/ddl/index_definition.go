@@ -116,7 +116,7 @@ func makeKeyPart(ctx *sql.Context, table *pb.Table, field *ast.IndexField) (*pb.
 		part.Expression, err = formatKeyExpression(ctx, table, field.Expression)
 		return part, err
 	}
-	columnIndex := findColumn(table, field.Column.String())
+	columnIndex := table.FindColumn(field.Column.String())
 	if columnIndex < 0 {
 		return nil, sqlerror.UnknownKeyColumn.New("Key column '%s' doesn't exist in table", field.Column)
 	}

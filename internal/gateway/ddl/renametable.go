@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -29,6 +30,10 @@ func (change *Change) renameTable(ctx *sql.Context, rename *ast.DDL) error {
 	_, database, err := change.authorizeRename(ctx, rename.FromTables[0], rename.ToTables[0])
 	if err == nil {
 		_, err = change.Catalog.RenameTable(ctx, table, database, rename.ToTables[0].Name.String())
+	}
+	if isFailure(err, pb.FailureKind_FAILURE_KIND_OUTDATED_DEFINITION) {
+		// A foreign key requires a switch.
+		return change.renameTables(ctx, rename)
 	}
 	return err
 }
@@ -55,6 +60,9 @@ func (change *Change) renameTables(ctx *sql.Context, statement *ast.DDL) error {
 		for position := 0; position < len(statement.FromTables) && err == nil; position++ {
 			renames, err = change.addRename(ctx, renames, statement.FromTables[position], statement.ToTables[position])
 		}
+		if err == nil {
+			renames, err = change.addRelatedTables(ctx, renames)
+		}
 		for position := 0; position < len(renames) && err == nil; position++ {
 			renames[position].Table, err = change.prepareSwitch(ctx, renames[position].Table)
 		}
@@ -63,6 +71,26 @@ func (change *Change) renameTables(ctx *sql.Context, statement *ast.DDL) error {
 		}
 		return change.Catalog.RenameTables(ctx, renames, &pause)
 	})
+}
+
+// addRelatedTables adds the children and the parents of the renamed tables, which keep their names.
+func (change *Change) addRelatedTables(ctx *sql.Context, renames []catalog.Rename) ([]catalog.Rename, error) {
+	for _, rename := range slices.Clone(renames) {
+		related, err := change.Catalog.ListRelatedTables(ctx, rename.Table.Table)
+		if err != nil {
+			return nil, err
+		}
+		for _, table := range append(related, rename.Table) {
+			// The job has its own copy of the names.
+			if table.Change != nil && len(table.ListAllForeignKeys()) > 0 {
+				return nil, fmt.Errorf("%w: %w", errUnchanged, table.CheckReplaceable())
+			}
+			if !slices.ContainsFunc(renames, func(other catalog.Rename) bool { return other.Table.TableId == table.TableId }) {
+				renames = append(renames, catalog.Rename{Table: table, Database: table.Database, Name: table.Name})
+			}
+		}
+	}
+	return renames, nil
 }
 
 // addRename resolves one pair of names as if renames had been applied.

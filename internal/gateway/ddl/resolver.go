@@ -62,12 +62,11 @@ func (resolver Resolver) getAuthorizedTable(ctx *sql.Context, name ast.TableName
 }
 
 // waitForDatabaseUnlock keeps DROP DATABASE from dropping some tables and then failing at a locked one.
-func (resolver Resolver) waitForDatabaseUnlock(ctx *sql.Context, database string) error {
+func (resolver Resolver) waitForDatabaseUnlock(ctx *sql.Context, database string) ([]catalog.Table, error) {
 	if err := resolver.rejectUnderTableLocks("DROP DATABASE"); err != nil {
-		return err
+		return nil, err
 	}
-	_, err := resolver.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return resolver.Catalog.ListTables(ctx, database) })
-	return err
+	return resolver.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return resolver.Catalog.ListTables(ctx, database) })
 }
 
 func (resolver Resolver) rejectUnderTableLocks(statementName string) error {

@@ -68,7 +68,7 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 			return err
 		}
 	}
-	checkNumber := findLastCheckNumber(definition)
+	checkNumber := findLastNumber(definition.Checks, definition.Name+checkNameInfix)
 	for _, constraint := range extracted.checks {
 		details, name := constraint.Details.(*ast.CheckConstraintDefinition), constraint.Name
 		if name == "" {
@@ -87,10 +87,10 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 
 const checkNameInfix = "_chk_"
 
-// findLastCheckNumber returns the greatest number in a generated name of a CHECK constraint, or 0.
-func findLastCheckNumber(table *pb.Table) (lastNumber int) {
-	for _, check := range table.Checks {
-		if suffix, isGenerated := strings.CutPrefix(check.Name, table.Name+checkNameInfix); isGenerated {
+// findLastNumber returns the greatest number that follows prefix in the name of a constraint, or 0.
+func findLastNumber[Constraint interface{ GetName() string }](constraints []Constraint, prefix string) (lastNumber int) {
+	for _, constraint := range constraints {
+		if suffix, isGenerated := strings.CutPrefix(constraint.GetName(), prefix); isGenerated {
 			number, _ := strconv.ParseInt(suffix, 10, 32)
 			lastNumber = max(lastNumber, int(number))
 		}
@@ -105,16 +105,11 @@ func listReadColumns(table *pb.Table, text string) (columnIndexes []int) {
 	}
 	tree, _ := sqlparse.ParseStoredExpression(text)
 	for _, name := range sqlparse.ListColumnNames(ast.Exprs{tree}) {
-		if columnIndex := findColumn(table, name.Name.String()); columnIndex >= 0 && !slices.Contains(columnIndexes, columnIndex) {
+		if columnIndex := table.FindColumn(name.Name.String()); columnIndex >= 0 && !slices.Contains(columnIndexes, columnIndex) {
 			columnIndexes = append(columnIndexes, columnIndex)
 		}
 	}
 	return columnIndexes
-}
-
-// findColumn returns the index of a declared column, or -1.
-func findColumn(table *pb.Table, name string) int {
-	return slices.IndexFunc(table.Columns, func(column *pb.Column) bool { return !column.IsHidden && strings.EqualFold(column.Name, name) })
 }
 
 func hasDefaultExpression(column *pb.Column) bool {

@@ -163,6 +163,7 @@ func makeSkip(pattern, reason string) skipReason {
 }
 
 var skipReasons = []skipReason{
+	makeSkip(`REFERENCES colors\(color\)`, "MySQL 8.4 requires a unique key in the parent"),
 	makeSkip(`\nREPLACE INTO mytable (VALUES \(1, |SET i = 1, s = )'first row'`, "MySQL counts the replacement of an identical row once"),
 	makeSkip(`\n(update|delete) [^\n]*(offset 1|join [^\n]*order by)`, "MySQL rejects OFFSET in a write, and ORDER BY in one with a join"),
 	makeSkip(`\(NULL\), \(\)`, "MySQL rejects rows of VALUES with different lengths"),

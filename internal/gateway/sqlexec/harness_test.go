@@ -24,10 +24,12 @@ import (
 	"github.com/stretchr/testify/require"
 	kinds "gopkg.in/src-d/go-errors.v1"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -63,7 +65,7 @@ func (harness *harness) resetData(t *testing.T, scripts ...[]setup.SetupScript) 
 	databases, err := harness.executor.cluster.Catalog.ListDatabases(t.Context())
 	require.NoError(t, err)
 	for _, database := range databases {
-		require.NoError(t, harness.executor.cluster.Catalog.DropDatabase(t.Context(), database.Name))
+		require.NoError(t, harness.executor.cluster.Catalog.DropDatabase(catalog.WithOrphanPolicy(t.Context(), func(*pb.Table) bool { return true }), database.Name))
 	}
 	ctx := harness.NewSession()
 	for _, group := range scripts {

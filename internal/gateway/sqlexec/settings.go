@@ -33,7 +33,9 @@ type settings struct {
 	selectLimit          int64
 	usesInvisibleIndexes bool
 	blockScanMode        string
-	isolation            string
+
+	checksForeignKeys bool
+	isolation         string
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
 }
@@ -64,6 +66,8 @@ func (session *Session) loadSettings() {
 	session.settings.usesInvisibleIndexes = optimizerSwitch == invisibleIndexesFlag+"=on"
 	blockScanMode, _ := session.GetSessionVariable(nil, blockScanModeVariable)
 	session.settings.blockScanMode, _ = blockScanMode.(string)
+
+	session.settings.checksForeignKeys = isEnabled("foreign_key_checks")
 	isolation, _ := session.GetSessionVariable(nil, isolationVariables[0])
 	session.settings.isolation, _ = isolation.(string)
 	selectLimit, _ := session.GetSessionVariable(nil, "sql_select_limit")
@@ -189,3 +193,6 @@ func (session *Session) UsesInvisibleIndexes() bool { return session.settings.us
 
 // GetTimeZone implements scalar.ZonedSession.
 func (session *Session) GetTimeZone() *time.Location { return session.settings.timeZone }
+
+// ChecksForeignKeys implements sqltable.Session.
+func (session *Session) ChecksForeignKeys() bool { return session.settings.checksForeignKeys }

@@ -98,14 +98,7 @@ func (editor *editor) chargeWrites(ctx *sql.Context, previousBytes int) error {
 }
 
 func (editor *editor) runUniqueChecks(ctx context.Context, checks []uniqueCheck) error {
-	if len(checks) == 0 {
-		return nil
-	}
-	group, groupContext := concurrency.NewGroup(ctx, editor.statement.transaction.cluster.Runtime, maxConcurrentChecks)
-	for _, check := range checks {
-		group.Go(func() error { return editor.checkUnique(groupContext, check) })
-	}
-	return group.Wait()
+	return runConcurrently(ctx, editor.statement, checks, editor.checkUnique)
 }
 
 // needsAbsenceCheck is also true for a new row id, because the loss of its counter can repeat one.
@@ -222,7 +215,7 @@ func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, ke
 	return checks, transaction.LockEntry(prefix)
 }
 
-func hasEqualFields(left, right [][]byte, columnIndexes []uint32) bool {
+func hasEqualFields[Index int | uint32](left, right [][]byte, columnIndexes []Index) bool {
 	for _, index := range columnIndexes {
 		if !isEqualField(left[index], right[index]) {
 			return false

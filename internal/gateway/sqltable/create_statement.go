@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -104,6 +105,9 @@ func (printer *definitionPrinter) formatTable(indexes []*pb.Index, nextValue str
 	}
 	for _, index := range indexes {
 		clauses = append(clauses, printer.formatIndex(index))
+	}
+	for _, key := range table.ForeignKeys {
+		clauses = append(clauses, rowcodec.FormatForeignKey(table, key))
 	}
 	for _, check := range table.Checks {
 		clauses = append(clauses, printer.formatCheck(check))

@@ -23,6 +23,9 @@ type Session interface {
 	DescribeView(ctx *sql.Context, view *pb.View) (sql.Schema, error)
 	// GetBlockScanMode returns BlockScansAuto, BlockScansOff or BlockScansEager.
 	GetBlockScanMode() string
+
+	// ChecksForeignKeys is foreign_key_checks.
+	ChecksForeignKeys() bool
 }
 
 func getStatement(ctx *sql.Context) *Statement { return ctx.Session.(Session).GetStatement() }

@@ -18,6 +18,9 @@ import (
 // rowOverheadBytes approximates the memory of a rowChange beyond its fields.
 const rowOverheadBytes = 128
 
+// maxStatementBytes limits the rows of a statement. An update holds two copies of each.
+const maxStatementBytes = 2 * txn.MaxTransactionBytes
+
 // rowChange is the net effect of a statement on one row key. A nil row is absent.
 type rowChange struct {
 	rowKey        []byte
@@ -28,6 +31,8 @@ type rowChange struct {
 	isGenerated bool
 	// isKeyAbsent is set by checkOutdatedPrimaryKey.
 	isKeyAbsent bool
+	// isCascaded is set if the action of a foreign key has written after.
+	isCascaded bool
 }
 
 // editor collects one statement's changes to one table. Duplicates are normally detected when the
@@ -52,10 +57,12 @@ type editor struct {
 	guardKeys [][]byte
 	// duplicates is nil until recordDuplicate needs it.
 	duplicates *txn.ReadRecord
+	// writtenRows is empty unless the statement enforces foreign keys.
+	writtenRows writtenRows
 }
 
-// changeRow replaces the row before, whose key is oldKey, with after. Either may be nil. It returns the change that holds after.
-func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [][]byte) (change *rowChange, err error) {
+// recordChange is changeRow without foreign keys.
+func (editor *editor) recordChange(ctx *sql.Context, oldKey []byte, before, after [][]byte) (change *rowChange, err error) {
 	statement := editor.statement
 	editor.duplicate = nil
 	if len(editor.changes) == 0 {
@@ -63,11 +70,7 @@ func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [
 			return nil, err
 		}
 	}
-	// An update holds two copies of each row.
-	if statement.sizeBytes += getRowSize(before) + getRowSize(after); statement.sizeBytes > 2*txn.MaxTransactionBytes {
-		return nil, fmt.Errorf("%w: the statement writes more than %d bytes; split it into smaller statements", txn.ErrTooLarge, txn.MaxTransactionBytes)
-	}
-	if err := editor.memory.AddBytes(ctx, int64(getRowSize(before)+getRowSize(after))); err != nil {
+	if err := editor.chargeRow(ctx, before, after); err != nil {
 		return nil, err
 	}
 	var newKey []byte
@@ -82,14 +85,14 @@ func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [
 	if before != nil {
 		change = editor.getChange(oldKey)
 		switch {
-		case change.isChecked && statement.IsInsert:
+		case change.isChecked && statement.IsInsert, change.isCascaded && (statement.IsInsert || after == nil):
 			// before is a row that this statement wrote.
 			if err := editor.setUniquePrefixes(ctx, change, nil); err != nil {
 				return nil, err
 			}
-			change.after, change.isChecked, change.isGenerated = nil, false, false
+			change.after, change.isChecked, change.isGenerated, change.isCascaded = nil, false, false, false
 		case change.before != nil && after != nil:
-			return nil, sqlerror.NewNotSupported("updating one row through two references to table %s", editor.schema.Descriptor.Name)
+			return nil, sqlerror.NewNotSupported("updating one row through two references to table %s, or through one and a foreign key", editor.schema.Descriptor.Name)
 		default:
 			change.before = before
 		}
@@ -107,6 +110,14 @@ func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [
 	return change, nil
 }
 
+func (editor *editor) chargeRow(ctx *sql.Context, before, after [][]byte) error {
+	sizeBytes := getRowSize(before) + getRowSize(after)
+	if editor.statement.sizeBytes += sizeBytes; editor.statement.sizeBytes > maxStatementBytes {
+		return fmt.Errorf("%w: the statement writes more than %d bytes; split it into smaller statements", txn.ErrTooLarge, txn.MaxTransactionBytes)
+	}
+	return editor.memory.AddBytes(ctx, int64(sizeBytes))
+}
+
 func getRowSize(fields [][]byte) (sizeBytes int) {
 	if fields == nil {
 		return 0
@@ -118,11 +129,12 @@ func getRowSize(fields [][]byte) (sizeBytes int) {
 }
 
 func (editor *editor) getChange(rowKey []byte) *rowChange {
-	change := editor.byRowKey[string(rowKey)]
-	if change == nil {
+	change, exists := editor.byRowKey[string(rowKey)]
+	if !exists {
 		change = &rowChange{rowKey: rowKey}
 		editor.changes, editor.byRowKey[string(rowKey)] = append(editor.changes, change), change
 	}
+	editor.statement.enforcer.saveChange(editor, change, !exists)
 	return change
 }
 
@@ -153,6 +165,9 @@ func getUniquePrefix(ctx context.Context, key *accesspath.Key, rowKey []byte, fi
 
 // setUniquePrefixes maps the unique values of change.after to owner, which may be nil.
 func (editor *editor) setUniquePrefixes(ctx context.Context, change, owner *rowChange) error {
+	if change.after == nil || !editor.statement.HandlesDuplicates {
+		return nil
+	}
 	if editor.byUniquePrefix == nil {
 		editor.byUniquePrefix = map[string]*rowChange{}
 	}

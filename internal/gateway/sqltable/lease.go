@@ -40,7 +40,7 @@ func (transaction *Transaction) describeAccess(ctx context.Context, database, na
 	statement := transaction.statement
 	access = catalog.Access{
 		Database: database, Table: name, ReadTimestamp: started.GetMinTimestamp(), IsRetryable: transaction.isAutocommit, ConnectionID: transaction.ConnectionID,
-		MayHoldRowLocks: transaction.retry != nil,
+		MayHoldRowLocks: transaction.retry != nil || transaction.isAutocommit && statement != nil && statement.enforcer != nil,
 		// The commit of a SERIALIZABLE transaction repeats its reads, so their indexes must still be maintained.
 		IsPinning: statement != nil && (statement.IsWrite || statement.IsLocking) || transaction.Isolation == Serializable && !transaction.isAutocommit,
 	}

@@ -6,6 +6,7 @@
 //     only below the expiry of that version's schema lease.
 //   - Only public indexes are read for a query. Every index that is not absent or abandoned has entries removed;
 //     from write_only on it also has entries added.
+//   - A write that depends on a foreign key pins the versions of both tables.
 //   - A statement does not read its own writes. They reach the transaction together, when the
 //     statement has succeeded.
 package sqltable
@@ -57,6 +58,10 @@ type Schema struct {
 	pastTimestamp uint64
 	// pending is nil unless writes must maintain the target of a change.
 	pending *pendingChange
+	// unvalidatedForeignKeys are those that a job is validating.
+	foreignKeys, unvalidatedForeignKeys []*declaredKey
+	// Unless hasRelatedTables is set, writes ignore foreign keys.
+	mayBeReferenced, hasRelatedTables bool
 }
 
 // NewSchema prepares a table version.
@@ -101,7 +106,7 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	slices.SortStableFunc(schema.duplicateSearchKeys[1:], func(left, right *accesspath.Key) int {
 		return schema.getSearchRank(left) - schema.getSearchRank(right)
 	})
-	return schema, nil
+	return schema, schema.prepareForeignKeys()
 }
 
 // getSearchRank orders the indexes without a nullable column first, and within each group those without a prefix,

@@ -53,6 +53,8 @@ type Statement struct {
 	// listedNames holds the names of both by the lowercase name of the database.
 	listedNames map[string][]string
 
+	// enforcer is nil until the statement changes a table with a foreign key or a child table.
+	enforcer   *enforcer
 	editors    []*editor
 	lockedRows []lockedRows
 	lockMemory sqlmemory.Reservation
@@ -133,11 +135,19 @@ func (statement *Statement) requireLease(ctx context.Context, schema *Schema, is
 	return statement.recordError(err)
 }
 
-func (statement *Statement) getEditor(schema *Schema) *editor {
+// findEditor returns nil if the statement has none for the table.
+func (statement *Statement) findEditor(table *pb.Table) *editor {
 	for _, existing := range statement.editors {
-		if existing.schema.Descriptor.TableId == schema.Descriptor.TableId {
+		if existing.schema.Descriptor.TableId == table.TableId {
 			return existing
 		}
+	}
+	return nil
+}
+
+func (statement *Statement) getEditor(schema *Schema) *editor {
+	if existing := statement.findEditor(schema.Descriptor); existing != nil {
+		return existing
 	}
 	created := &editor{statement: statement, schema: schema, byRowKey: map[string]*rowChange{}}
 	statement.editors = append(statement.editors, created)
@@ -149,6 +159,11 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	started := statement.transaction.started
 	if started == nil || len(statement.editors) == 0 && len(statement.lockedRows) == 0 {
 		return nil
+	}
+	if statement.enforcer != nil {
+		if err := statement.enforcer.runPostponedChecks(ctx); err != nil {
+			return err
+		}
 	}
 	if err := statement.lockMatchedRows(ctx); err != nil {
 		return err
@@ -166,6 +181,11 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	}()
 	for _, editor := range statement.editors {
 		if err := editor.applyChanges(ctx); err != nil {
+			return err
+		}
+	}
+	if statement.enforcer != nil {
+		if err := statement.enforcer.checkUnvalidatedKeys(ctx); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 // Table is one reference to a table in one statement. The engine sees only its description.
 type Table struct {
+	withoutEngineForeignKeys
 	schema *Schema
 	// session supplies the statement, because a cached plan outlives the one that built it.
 	session Session

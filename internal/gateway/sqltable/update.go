@@ -28,10 +28,15 @@ func (stored *StoredRow) GetKey() string { return string(stored.key) }
 // DeleteRow deletes a row unless the statement has already done so.
 func (table *Table) DeleteRow(ctx *sql.Context, stored *StoredRow) (isDeleted bool, err error) {
 	editor := table.session.GetStatement().getEditor(table.schema)
-	if editor.byRowKey[string(stored.key)] != nil {
+	var fields [][]byte
+	switch change := editor.byRowKey[string(stored.key)]; {
+	case change == nil:
+		fields, err = table.schema.Codec.SplitTuple(nil, stored.tuple)
+	case change.isCascaded:
+		fields = change.after
+	default:
 		return false, nil
 	}
-	fields, err := table.schema.Codec.SplitTuple(nil, stored.tuple)
 	if err == nil {
 		_, err = editor.changeRow(ctx, stored.key, fields, nil)
 	}
@@ -76,14 +81,14 @@ func (table *Table) MakeUpdateResult(ctx *sql.Context, counts plan.UpdateInfo) t
 	return result
 }
 
-func isDuplicateError(err error) bool {
+func hasErrorCode(err error, code sqlerror.Code) bool {
 	cause, isSQLError := errors.AsType[*mysql.SQLError](err)
-	return isSQLError && cause.Num == int(sqlerror.DuplicateEntry)
+	return isSQLError && cause.Num == int(code)
 }
 
 // ignoreViolation turns a violated key or CHECK constraint into a warning if the statement has IGNORE.
 func (statement *Statement) ignoreViolation(ctx *sql.Context, err error) error {
-	if statement.IsIgnoring && (sql.ErrCheckConstraintViolated.Is(err) || isDuplicateError(err)) {
+	if statement.IsIgnoring && (sql.ErrCheckConstraintViolated.Is(err) || hasErrorCode(err, sqlerror.DuplicateEntry) || isForeignKeyViolation(err)) {
 		addWarning(ctx, err)
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/pipeline"
+	"rangefill/internal/jobs/schemachange"
 	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/rpc/pb"
@@ -61,7 +62,7 @@ func splitRows(converter *rowcodec.BlockConverter, rows *block.Rows, targetCount
 }
 
 func (encoder *recordEncoder) AppendEntries(records *block.Vector, rows *block.Rows) error {
-	return makeRowFailure(encoder.appendRecords(rows, records, records, encoder.indexes))
+	return schemachange.MakeRowFailure(encoder.appendRecords(rows, records, records, encoder.indexes))
 }
 
 func (encoder *recordEncoder) AppendIndexEntries(position int, records *block.Vector, rows *block.Rows) error {

@@ -115,14 +115,3 @@ func newConversion(table *pb.Table) (*rowcodec.Conversion, error) {
 	}
 	return conversion, nil
 }
-
-// makeRowFailure returns nil, or the failure for a row that the target does not admit.
-func makeRowFailure(cause error) error {
-	if cause == nil {
-		return nil
-	}
-	code, message := rowcodec.DescribeError(cause)
-	failure := pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ROW, "%.1000s", message)
-	failure.ErrorCode = uint32(code)
-	return failure
-}

@@ -19,22 +19,11 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// rowCheck verifies a constraint of the target on the existing rows. Writes must enforce the same constraint from
-// INDEX_STATE_VALIDATING on. A violation that remains then exists at every timestamp, so each checkpoint has its own.
-type rowCheck struct {
-	// columnIndexes are the stored columns of the target that checkRows reads.
-	columnIndexes []int
-	// checkRows returns a *pb.JobFailure for a violation. columns is indexed by the columns of the target.
-	checkRows func(ctx context.Context, kv *kvclient.Client, timestamp uint64, rowKeys *block.Vector, columns []*block.Vector) error
-}
-
-// listRowChecks is the place for a further kind of constraint. Unless it is empty, the validation scans the table.
-func listRowChecks(conversion *rowcodec.Conversion) (checks []rowCheck) {
-	// Converting a row checks its types, NOT NULL and CHECK. A backfill has done so already.
-	if conversion.MayRejectRows() && len(conversion.Source.Descriptor.ListNewKeys()) == 0 {
-		checks = append(checks, rowCheck{checkRows: func(context.Context, *kvclient.Client, uint64, *block.Vector, []*block.Vector) error { return nil }})
-	}
-	return checks
+// needsRowScan reports whether the validation reads the table's rows. Converting a row checks its types, NOT NULL and
+// CHECK, which a backfill has done already.
+func needsRowScan(conversion *rowcodec.Conversion) bool {
+	table := conversion.Source.Descriptor
+	return conversion.MayRejectRows() && len(table.ListNewKeys()) == 0 || len(table.Change.ListUnvalidatedForeignKeys()) > 0
 }
 
 // validationKinds lists the kinds of subtask in JOB_STEP_VALIDATE.
@@ -49,7 +38,7 @@ func listValidatedKeyspaces(conversion *rowcodec.Conversion, kind pb.SubtaskKind
 		}
 		return nil
 	}
-	if len(listRowChecks(conversion)) > 0 {
+	if needsRowScan(conversion) {
 		keyspaceIDs = append(keyspaceIDs, sourceID)
 	}
 	for _, index := range conversion.ListUnprovenIndexes() {
@@ -164,24 +153,25 @@ func runValidation(ctx context.Context, task *worker.Execution, conversion *rowc
 	return schemachange.ValidateUniqueness(ctx, task, encoder)
 }
 
+// validateRows reads each checkpoint at its own timestamp. Writes enforce the constraints from INDEX_STATE_VALIDATING on,
+// so a row that satisfies them once does so from then on.
 func validateRows(ctx context.Context, task *worker.Execution, conversion *rowcodec.Conversion) error {
-	checks := listRowChecks(conversion)
-	var columnIndexes []int
-	for _, check := range checks {
-		columnIndexes = append(columnIndexes, check.columnIndexes...)
+	converter := conversion.NewBlockConverter()
+	table := conversion.Source.Descriptor
+	target, err := rowcodec.NewCompletedTarget(table)
+	if err != nil {
+		return err
 	}
-	converter := conversion.NewBlockConverter(columnIndexes...)
 	for {
-		timestamp, err := task.KV.GetTimestamp(ctx)
+		validator, err := schemachange.NewForeignKeyValidator(ctx, task.Metadata, task.KV, conversion.Source, target, table.Change.ListUnvalidatedForeignKeys())
 		if err != nil {
 			return err
 		}
-		err = commitNextRows(ctx, task, kvclient.ScanOptions{Timestamp: timestamp, FieldIndexes: converter.GetFieldIndexes()}, func(rows *block.Rows) error {
+		err = commitNextRows(ctx, task, kvclient.ScanOptions{Timestamp: validator.Timestamp, FieldIndexes: converter.GetFieldIndexes()}, func(rows *block.Rows) error {
 			for batch := range splitRows(converter, rows, 1) {
 				columns, err := converter.ConvertRows(batch)
-				err = makeRowFailure(err)
-				for position := 0; position < len(checks) && err == nil; position++ {
-					err = checks[position].checkRows(ctx, task.KV, timestamp, &batch.Keys, columns)
+				if err = schemachange.MakeRowFailure(err); err == nil {
+					err = validator.CheckRows(ctx, &batch.Keys, columns)
 				}
 				if err = cmp.Or(err, ctx.Err()); err != nil {
 					return err

@@ -67,7 +67,12 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
 		replacement := catalog.Replacement{
 			Next: makeTargetTable(driver.Job), Lease: session.GetLease(), AutoIncrement: nextAutoIncrement,
-			Check:      func(ctx context.Context) error { return current.CheckEmpty(ctx, driver.KV) },
+			Check: func(ctx context.Context) error {
+				if err := current.CheckEmpty(ctx, driver.KV); err != nil {
+					return err
+				}
+				return checkForeignKeys(ctx, driver, makeTargetTable(driver.Job))
+			},
 			Conditions: conditions, Operations: operations,
 		}
 		if faults.IsDisabled(faults.ConditionalImport) {

@@ -112,4 +112,9 @@ const (
 	CommitRecord Safeguard = "commit_record"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
+
+	ParentLeaseWait       Safeguard = "parent_lease_wait"
+	MissingChildTimestamp Safeguard = "missing_child_timestamp"
+	UnvalidatedForeignKey Safeguard = "unvalidated_foreign_key"
+	ChildSearchTimestamp  Safeguard = "child_search_timestamp"
 )

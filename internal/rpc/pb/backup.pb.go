@@ -735,58 +735,6 @@ func (x *BackupDetails) GetWrittenBytes() uint64 {
 	return 0
 }
 
-type TableName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TableName) Reset() {
-	*x = TableName{}
-	mi := &file_backup_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TableName) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TableName) ProtoMessage() {}
-
-func (x *TableName) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TableName.ProtoReflect.Descriptor instead.
-func (*TableName) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *TableName) GetDatabase() string {
-	if x != nil {
-		return x.Database
-	}
-	return ""
-}
-
-func (x *TableName) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
 type RestoreDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
@@ -809,7 +757,7 @@ type RestoreDetails struct {
 
 func (x *RestoreDetails) Reset() {
 	*x = RestoreDetails{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +769,7 @@ func (x *RestoreDetails) String() string {
 func (*RestoreDetails) ProtoMessage() {}
 
 func (x *RestoreDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +782,7 @@ func (x *RestoreDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreDetails.ProtoReflect.Descriptor instead.
 func (*RestoreDetails) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreDetails) GetUrl() string {
@@ -904,7 +852,7 @@ type RestoreIndexesDetails struct {
 
 func (x *RestoreIndexesDetails) Reset() {
 	*x = RestoreIndexesDetails{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +864,7 @@ func (x *RestoreIndexesDetails) String() string {
 func (*RestoreIndexesDetails) ProtoMessage() {}
 
 func (x *RestoreIndexesDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +877,7 @@ func (x *RestoreIndexesDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreIndexesDetails.ProtoReflect.Descriptor instead.
 func (*RestoreIndexesDetails) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreIndexesDetails) GetRestoreJobId() uint64 {
@@ -1011,10 +959,7 @@ const file_backup_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vtable_count\x18\x05 \x01(\rR\n" +
 	"tableCount\x12#\n" +
-	"\rwritten_bytes\x18\x06 \x01(\x04R\fwrittenBytes\";\n" +
-	"\tTableName\x12\x1a\n" +
-	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xe1\x02\n" +
+	"\rwritten_bytes\x18\x06 \x01(\x04R\fwrittenBytes\"\xe1\x02\n" +
 	"\x0eRestoreDetails\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -1040,7 +985,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_backup_proto_goTypes = []any{
 	(*Protection)(nil),            // 0: rangefill.Protection
 	(*KeyspaceSafePoint)(nil),     // 1: rangefill.KeyspaceSafePoint
@@ -1052,27 +997,27 @@ var file_backup_proto_goTypes = []any{
 	(*BackupExtent)(nil),          // 7: rangefill.BackupExtent
 	(*BackupCheckpoint)(nil),      // 8: rangefill.BackupCheckpoint
 	(*BackupDetails)(nil),         // 9: rangefill.BackupDetails
-	(*TableName)(nil),             // 10: rangefill.TableName
-	(*RestoreDetails)(nil),        // 11: rangefill.RestoreDetails
-	(*RestoreIndexesDetails)(nil), // 12: rangefill.RestoreIndexesDetails
-	(*Table)(nil),                 // 13: rangefill.Table
-	(*Database)(nil),              // 14: rangefill.Database
-	(*View)(nil),                  // 15: rangefill.View
+	(*RestoreDetails)(nil),        // 10: rangefill.RestoreDetails
+	(*RestoreIndexesDetails)(nil), // 11: rangefill.RestoreIndexesDetails
+	(*Table)(nil),                 // 12: rangefill.Table
+	(*Database)(nil),              // 13: rangefill.Database
+	(*View)(nil),                  // 14: rangefill.View
+	(*TableName)(nil),             // 15: rangefill.TableName
 }
 var file_backup_proto_depIdxs = []int32{
 	1,  // 0: rangefill.SafePoints.keyspaces:type_name -> rangefill.KeyspaceSafePoint
-	13, // 1: rangefill.FormerTable.table:type_name -> rangefill.Table
-	14, // 2: rangefill.BackupManifest.databases:type_name -> rangefill.Database
+	12, // 1: rangefill.FormerTable.table:type_name -> rangefill.Table
+	13, // 2: rangefill.BackupManifest.databases:type_name -> rangefill.Database
 	6,  // 3: rangefill.BackupManifest.tables:type_name -> rangefill.BackupTable
 	5,  // 4: rangefill.BackupManifest.accounts:type_name -> rangefill.BackupEntry
-	15, // 5: rangefill.BackupManifest.views:type_name -> rangefill.View
-	13, // 6: rangefill.BackupTable.definition:type_name -> rangefill.Table
+	14, // 5: rangefill.BackupManifest.views:type_name -> rangefill.View
+	12, // 6: rangefill.BackupTable.definition:type_name -> rangefill.Table
 	5,  // 7: rangefill.BackupTable.counters:type_name -> rangefill.BackupEntry
 	7,  // 8: rangefill.BackupTable.extents:type_name -> rangefill.BackupExtent
 	7,  // 9: rangefill.BackupCheckpoint.extents:type_name -> rangefill.BackupExtent
-	10, // 10: rangefill.RestoreDetails.source_table:type_name -> rangefill.TableName
-	10, // 11: rangefill.RestoreDetails.target_table:type_name -> rangefill.TableName
-	13, // 12: rangefill.RestoreIndexesDetails.table:type_name -> rangefill.Table
+	15, // 10: rangefill.RestoreDetails.source_table:type_name -> rangefill.TableName
+	15, // 11: rangefill.RestoreDetails.target_table:type_name -> rangefill.TableName
+	12, // 12: rangefill.RestoreIndexesDetails.table:type_name -> rangefill.Table
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1092,7 +1037,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

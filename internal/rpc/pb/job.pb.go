@@ -262,6 +262,8 @@ const (
 	FailureKind_FAILURE_KIND_INVALID_INPUT FailureKind = 20
 	// A backup cannot write its files or has lost its snapshot, or a restore cannot use its files or names.
 	FailureKind_FAILURE_KIND_BACKUP FailureKind = 60
+	// The definitions of a child table and its parent would not match.
+	FailureKind_FAILURE_KIND_FOREIGN_KEY FailureKind = 40
 )
 
 // Enum value maps for FailureKind.
@@ -282,6 +284,7 @@ var (
 		12: "FAILURE_KIND_OUTDATED_DEFINITION",
 		20: "FAILURE_KIND_INVALID_INPUT",
 		60: "FAILURE_KIND_BACKUP",
+		40: "FAILURE_KIND_FOREIGN_KEY",
 	}
 	FailureKind_value = map[string]int32{
 		"FAILURE_KIND_INTERNAL":            0,
@@ -299,6 +302,7 @@ var (
 		"FAILURE_KIND_OUTDATED_DEFINITION": 12,
 		"FAILURE_KIND_INVALID_INPUT":       20,
 		"FAILURE_KIND_BACKUP":              60,
+		"FAILURE_KIND_FOREIGN_KEY":         40,
 	}
 )
 
@@ -1904,7 +1908,7 @@ const file_job_proto_rawDesc = "" +
 	"\x0fJOB_STEP_SURVEY\x10\x14\x12\x12\n" +
 	"\x0eJOB_STEP_COUNT\x10\x15\x12\x1c\n" +
 	"\x18JOB_STEP_RESTORE_INDEXES\x10<\x12\x1b\n" +
-	"\x17JOB_STEP_PUBLISH_TABLES\x10=*\xef\x03\n" +
+	"\x17JOB_STEP_PUBLISH_TABLES\x10=*\x8d\x04\n" +
 	"\vFailureKind\x12\x19\n" +
 	"\x15FAILURE_KIND_INTERNAL\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_CANCELLED\x10\x01\x12\x1e\n" +
@@ -1921,7 +1925,8 @@ const file_job_proto_rawDesc = "" +
 	"\x18FAILURE_KIND_INVALID_ROW\x10\v\x12$\n" +
 	" FAILURE_KIND_OUTDATED_DEFINITION\x10\f\x12\x1e\n" +
 	"\x1aFAILURE_KIND_INVALID_INPUT\x10\x14\x12\x17\n" +
-	"\x13FAILURE_KIND_BACKUP\x10<*\xd2\x01\n" +
+	"\x13FAILURE_KIND_BACKUP\x10<\x12\x1c\n" +
+	"\x18FAILURE_KIND_FOREIGN_KEY\x10(*\xd2\x01\n" +
 	"\vSubtaskKind\x12\x15\n" +
 	"\x11SUBTASK_KIND_SCAN\x10\x00\x12\x18\n" +
 	"\x14SUBTASK_KIND_COMBINE\x10\x01\x12\x17\n" +

@@ -204,6 +204,62 @@ func (KeyEncoding) EnumDescriptor() ([]byte, []int) {
 	return file_schema_proto_rawDescGZIP(), []int{2}
 }
 
+// ReferentialAction is what the deletion or the update of a parent row does. As in InnoDB, SET DEFAULT rejects it.
+type ReferentialAction int32
+
+const (
+	ReferentialAction_REFERENTIAL_ACTION_NO_ACTION   ReferentialAction = 0
+	ReferentialAction_REFERENTIAL_ACTION_RESTRICT    ReferentialAction = 1
+	ReferentialAction_REFERENTIAL_ACTION_CASCADE     ReferentialAction = 2
+	ReferentialAction_REFERENTIAL_ACTION_SET_NULL    ReferentialAction = 3
+	ReferentialAction_REFERENTIAL_ACTION_SET_DEFAULT ReferentialAction = 4
+)
+
+// Enum value maps for ReferentialAction.
+var (
+	ReferentialAction_name = map[int32]string{
+		0: "REFERENTIAL_ACTION_NO_ACTION",
+		1: "REFERENTIAL_ACTION_RESTRICT",
+		2: "REFERENTIAL_ACTION_CASCADE",
+		3: "REFERENTIAL_ACTION_SET_NULL",
+		4: "REFERENTIAL_ACTION_SET_DEFAULT",
+	}
+	ReferentialAction_value = map[string]int32{
+		"REFERENTIAL_ACTION_NO_ACTION":   0,
+		"REFERENTIAL_ACTION_RESTRICT":    1,
+		"REFERENTIAL_ACTION_CASCADE":     2,
+		"REFERENTIAL_ACTION_SET_NULL":    3,
+		"REFERENTIAL_ACTION_SET_DEFAULT": 4,
+	}
+)
+
+func (x ReferentialAction) Enum() *ReferentialAction {
+	p := new(ReferentialAction)
+	*p = x
+	return p
+}
+
+func (x ReferentialAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReferentialAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_schema_proto_enumTypes[3].Descriptor()
+}
+
+func (ReferentialAction) Type() protoreflect.EnumType {
+	return &file_schema_proto_enumTypes[3]
+}
+
+func (x ReferentialAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReferentialAction.Descriptor instead.
+func (ReferentialAction) EnumDescriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{3}
+}
+
 type Column struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -449,7 +505,9 @@ type Index struct {
 	// The snapshot at which a requested verification passed. An older snapshot must not read the index.
 	VerifiedTimestamp uint64 `protobuf:"varint,21,opt,name=verified_timestamp,json=verifiedTimestamp,proto3" json:"verified_timestamp,omitempty"`
 	// Set with the INDEX_STATE_DELETE_ONLY of a drop or a rollback. The next version deletes the keyspace, so no transaction writes it.
-	IsAbandoned   bool `protobuf:"varint,25,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	IsAbandoned bool `protobuf:"varint,25,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	// A foreign key has created the index. A new key that begins with its columns replaces it.
+	IsImplicit    bool `protobuf:"varint,35,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +622,13 @@ func (x *Index) GetVerifiedTimestamp() uint64 {
 func (x *Index) GetIsAbandoned() bool {
 	if x != nil {
 		return x.IsAbandoned
+	}
+	return false
+}
+
+func (x *Index) GetIsImplicit() bool {
+	if x != nil {
+		return x.IsImplicit
 	}
 	return false
 }
@@ -701,6 +766,153 @@ func (x *Check) GetIsEnforced() bool {
 	return false
 }
 
+type TableName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableName) Reset() {
+	*x = TableName{}
+	mi := &file_schema_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableName) ProtoMessage() {}
+
+func (x *TableName) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableName.ProtoReflect.Descriptor instead.
+func (*TableName) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TableName) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *TableName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ForeignKey is a constraint of a child table.
+type ForeignKey struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ColumnNames []string               `protobuf:"bytes,2,rep,name=column_names,json=columnNames,proto3" json:"column_names,omitempty"`
+	// No table has this name if foreign_key_checks was off for its drop, or for the creation of the constraint.
+	Parent            *TableName        `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	ParentColumnNames []string          `protobuf:"bytes,4,rep,name=parent_column_names,json=parentColumnNames,proto3" json:"parent_column_names,omitempty"`
+	OnDelete          ReferentialAction `protobuf:"varint,5,opt,name=on_delete,json=onDelete,proto3,enum=rangefill.ReferentialAction" json:"on_delete,omitempty"`
+	OnUpdate          ReferentialAction `protobuf:"varint,6,opt,name=on_update,json=onUpdate,proto3,enum=rangefill.ReferentialAction" json:"on_update,omitempty"`
+	// Only in the target of a TableChange. Writes to both tables enforce the constraint from INDEX_STATE_VALIDATING on.
+	NeedsValidation bool `protobuf:"varint,7,opt,name=needs_validation,json=needsValidation,proto3" json:"needs_validation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ForeignKey) Reset() {
+	*x = ForeignKey{}
+	mi := &file_schema_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForeignKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForeignKey) ProtoMessage() {}
+
+func (x *ForeignKey) ProtoReflect() protoreflect.Message {
+	mi := &file_schema_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForeignKey.ProtoReflect.Descriptor instead.
+func (*ForeignKey) Descriptor() ([]byte, []int) {
+	return file_schema_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ForeignKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ForeignKey) GetColumnNames() []string {
+	if x != nil {
+		return x.ColumnNames
+	}
+	return nil
+}
+
+func (x *ForeignKey) GetParent() *TableName {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *ForeignKey) GetParentColumnNames() []string {
+	if x != nil {
+		return x.ParentColumnNames
+	}
+	return nil
+}
+
+func (x *ForeignKey) GetOnDelete() ReferentialAction {
+	if x != nil {
+		return x.OnDelete
+	}
+	return ReferentialAction_REFERENTIAL_ACTION_NO_ACTION
+}
+
+func (x *ForeignKey) GetOnUpdate() ReferentialAction {
+	if x != nil {
+		return x.OnUpdate
+	}
+	return ReferentialAction_REFERENTIAL_ACTION_NO_ACTION
+}
+
+func (x *ForeignKey) GetNeedsValidation() bool {
+	if x != nil {
+		return x.NeedsValidation
+	}
+	return false
+}
+
 // TableLock is one session's LOCK TABLES on a table.
 type TableLock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -717,7 +929,7 @@ type TableLock struct {
 
 func (x *TableLock) Reset() {
 	*x = TableLock{}
-	mi := &file_schema_proto_msgTypes[5]
+	mi := &file_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +941,7 @@ func (x *TableLock) String() string {
 func (*TableLock) ProtoMessage() {}
 
 func (x *TableLock) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[5]
+	mi := &file_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +954,7 @@ func (x *TableLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLock.ProtoReflect.Descriptor instead.
 func (*TableLock) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{5}
+	return file_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableLock) GetHolderId() int64 {
@@ -821,13 +1033,17 @@ type Table struct {
 	MayHaveUnknownFields bool `protobuf:"varint,56,opt,name=may_have_unknown_fields,json=mayHaveUnknownFields,proto3" json:"may_have_unknown_fields,omitempty"`
 	// How long snapshots stay readable, also after a drop. 0 = the cluster's retention, which ends with a drop.
 	RetentionSeconds uint32 `protobuf:"varint,60,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Ordered by name.
+	ForeignKeys []*ForeignKey `protobuf:"bytes,80,rep,name=foreign_keys,json=foreignKeys,proto3" json:"foreign_keys,omitempty"`
+	// Includes every other table that has a foreign key to this one, also in the target of its change.
+	ChildTables   []*TableName `protobuf:"bytes,81,rep,name=child_tables,json=childTables,proto3" json:"child_tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_schema_proto_msgTypes[6]
+	mi := &file_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1055,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[6]
+	mi := &file_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1068,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{6}
+	return file_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Table) GetTableId() uint64 {
@@ -1051,6 +1267,20 @@ func (x *Table) GetRetentionSeconds() uint32 {
 	return 0
 }
 
+func (x *Table) GetForeignKeys() []*ForeignKey {
+	if x != nil {
+		return x.ForeignKeys
+	}
+	return nil
+}
+
+func (x *Table) GetChildTables() []*TableName {
+	if x != nil {
+		return x.ChildTables
+	}
+	return nil
+}
+
 // TableChange describes how the rows of a table become those of another definition.
 type TableChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1069,7 +1299,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_schema_proto_msgTypes[7]
+	mi := &file_schema_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1311,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[7]
+	mi := &file_schema_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1324,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{7}
+	return file_schema_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableChange) GetTarget() *Table {
@@ -1147,7 +1377,7 @@ type ColumnOrigin struct {
 
 func (x *ColumnOrigin) Reset() {
 	*x = ColumnOrigin{}
-	mi := &file_schema_proto_msgTypes[8]
+	mi := &file_schema_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1389,7 @@ func (x *ColumnOrigin) String() string {
 func (*ColumnOrigin) ProtoMessage() {}
 
 func (x *ColumnOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[8]
+	mi := &file_schema_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1402,7 @@ func (x *ColumnOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnOrigin.ProtoReflect.Descriptor instead.
 func (*ColumnOrigin) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{8}
+	return file_schema_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ColumnOrigin) GetColumnIndex() int32 {
@@ -1206,7 +1436,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_schema_proto_msgTypes[9]
+	mi := &file_schema_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1448,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[9]
+	mi := &file_schema_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1461,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{9}
+	return file_schema_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Database) GetName() string {
@@ -1274,7 +1504,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_schema_proto_msgTypes[10]
+	mi := &file_schema_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1516,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[10]
+	mi := &file_schema_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1529,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{10}
+	return file_schema_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *View) GetDatabase() string {
@@ -1392,7 +1622,7 @@ type ViewSource struct {
 
 func (x *ViewSource) Reset() {
 	*x = ViewSource{}
-	mi := &file_schema_proto_msgTypes[11]
+	mi := &file_schema_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1634,7 @@ func (x *ViewSource) String() string {
 func (*ViewSource) ProtoMessage() {}
 
 func (x *ViewSource) ProtoReflect() protoreflect.Message {
-	mi := &file_schema_proto_msgTypes[11]
+	mi := &file_schema_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1647,7 @@ func (x *ViewSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewSource.ProtoReflect.Descriptor instead.
 func (*ViewSource) Descriptor() ([]byte, []int) {
-	return file_schema_proto_rawDescGZIP(), []int{11}
+	return file_schema_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ViewSource) GetDatabase() string {
@@ -1472,7 +1702,7 @@ const file_schema_proto_rawDesc = "" +
 	"\rprefix_length\x18\x03 \x01(\rR\fprefixLength\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x04 \x01(\tR\n" +
-	"expression\"\xbf\x03\n" +
+	"expression\"\xe0\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -1487,7 +1717,9 @@ const file_schema_proto_rawDesc = "" +
 	"shardCount\x12)\n" +
 	"\x10public_timestamp\x18\x14 \x01(\x04R\x0fpublicTimestamp\x12-\n" +
 	"\x12verified_timestamp\x18\x15 \x01(\x04R\x11verifiedTimestamp\x12!\n" +
-	"\fis_abandoned\x18\x19 \x01(\bR\visAbandoned\"\xa6\x01\n" +
+	"\fis_abandoned\x18\x19 \x01(\bR\visAbandoned\x12\x1f\n" +
+	"\vis_implicit\x18# \x01(\bR\n" +
+	"isImplicit\"\xa6\x01\n" +
 	"\x0fUnverifiedIndex\x12\x1f\n" +
 	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
 	"keyspaceId\x12#\n" +
@@ -1500,13 +1732,26 @@ const file_schema_proto_rawDesc = "" +
 	"expression\x18\x02 \x01(\tR\n" +
 	"expression\x12\x1f\n" +
 	"\vis_enforced\x18\x03 \x01(\bR\n" +
-	"isEnforced\"\x90\x01\n" +
+	"isEnforced\";\n" +
+	"\tTableName\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xc2\x02\n" +
+	"\n" +
+	"ForeignKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fcolumn_names\x18\x02 \x03(\tR\vcolumnNames\x12,\n" +
+	"\x06parent\x18\x03 \x01(\v2\x14.rangefill.TableNameR\x06parent\x12.\n" +
+	"\x13parent_column_names\x18\x04 \x03(\tR\x11parentColumnNames\x129\n" +
+	"\ton_delete\x18\x05 \x01(\x0e2\x1c.rangefill.ReferentialActionR\bonDelete\x129\n" +
+	"\ton_update\x18\x06 \x01(\x0e2\x1c.rangefill.ReferentialActionR\bonUpdate\x12)\n" +
+	"\x10needs_validation\x18\a \x01(\bR\x0fneedsValidation\"\x90\x01\n" +
 	"\tTableLock\x12\x1b\n" +
 	"\tholder_id\x18\x01 \x01(\x03R\bholderId\x12\x19\n" +
 	"\bis_write\x18\x02 \x01(\bR\aisWrite\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12,\n" +
-	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\x9c\t\n" +
+	"\x12writable_table_ids\x18\x04 \x03(\x04R\x10writableTableIds\"\x8f\n" +
+	"\n" +
 	"\x05Table\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -1542,7 +1787,9 @@ const file_schema_proto_rawDesc = "" +
 	"\x12min_auto_increment\x186 \x01(\x04R\x10minAutoIncrement\x12.\n" +
 	"\x06change\x187 \x01(\v2\x16.rangefill.TableChangeR\x06change\x125\n" +
 	"\x17may_have_unknown_fields\x188 \x01(\bR\x14mayHaveUnknownFields\x12+\n" +
-	"\x11retention_seconds\x18< \x01(\rR\x10retentionSecondsJ\x04\b\r\x10\x0e\"\xcf\x01\n" +
+	"\x11retention_seconds\x18< \x01(\rR\x10retentionSeconds\x128\n" +
+	"\fforeign_keys\x18P \x03(\v2\x15.rangefill.ForeignKeyR\vforeignKeys\x127\n" +
+	"\fchild_tables\x18Q \x03(\v2\x14.rangefill.TableNameR\vchildTablesJ\x04\b\r\x10\x0e\"\xcf\x01\n" +
 	"\vTableChange\x12(\n" +
 	"\x06target\x18\x01 \x01(\v2\x10.rangefill.TableR\x06target\x121\n" +
 	"\aorigins\x18\x02 \x03(\v2\x17.rangefill.ColumnOriginR\aorigins\x12+\n" +
@@ -1600,7 +1847,13 @@ const file_schema_proto_rawDesc = "" +
 	"\x12INDEX_STATE_PUBLIC\x10\x04*=\n" +
 	"\vKeyEncoding\x12\x13\n" +
 	"\x0fKEY_ENCODING_V1\x10\x00\x12\x13\n" +
-	"\x0fKEY_ENCODING_V2\x10\x02\"\x04\b\x01\x10\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x0fKEY_ENCODING_V2\x10\x02\"\x04\b\x01\x10\x01*\xbb\x01\n" +
+	"\x11ReferentialAction\x12 \n" +
+	"\x1cREFERENTIAL_ACTION_NO_ACTION\x10\x00\x12\x1f\n" +
+	"\x1bREFERENTIAL_ACTION_RESTRICT\x10\x01\x12\x1e\n" +
+	"\x1aREFERENTIAL_ACTION_CASCADE\x10\x02\x12\x1f\n" +
+	"\x1bREFERENTIAL_ACTION_SET_NULL\x10\x03\x12\"\n" +
+	"\x1eREFERENTIAL_ACTION_SET_DEFAULT\x10\x04B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_schema_proto_rawDescOnce sync.Once
@@ -1614,47 +1867,55 @@ func file_schema_proto_rawDescGZIP() []byte {
 	return file_schema_proto_rawDescData
 }
 
-var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_schema_proto_goTypes = []any{
 	(ColumnKind)(0),         // 0: rangefill.ColumnKind
 	(IndexState)(0),         // 1: rangefill.IndexState
 	(KeyEncoding)(0),        // 2: rangefill.KeyEncoding
-	(*Column)(nil),          // 3: rangefill.Column
-	(*KeyPart)(nil),         // 4: rangefill.KeyPart
-	(*Index)(nil),           // 5: rangefill.Index
-	(*UnverifiedIndex)(nil), // 6: rangefill.UnverifiedIndex
-	(*Check)(nil),           // 7: rangefill.Check
-	(*TableLock)(nil),       // 8: rangefill.TableLock
-	(*Table)(nil),           // 9: rangefill.Table
-	(*TableChange)(nil),     // 10: rangefill.TableChange
-	(*ColumnOrigin)(nil),    // 11: rangefill.ColumnOrigin
-	(*Database)(nil),        // 12: rangefill.Database
-	(*View)(nil),            // 13: rangefill.View
-	(*ViewSource)(nil),      // 14: rangefill.ViewSource
+	(ReferentialAction)(0),  // 3: rangefill.ReferentialAction
+	(*Column)(nil),          // 4: rangefill.Column
+	(*KeyPart)(nil),         // 5: rangefill.KeyPart
+	(*Index)(nil),           // 6: rangefill.Index
+	(*UnverifiedIndex)(nil), // 7: rangefill.UnverifiedIndex
+	(*Check)(nil),           // 8: rangefill.Check
+	(*TableName)(nil),       // 9: rangefill.TableName
+	(*ForeignKey)(nil),      // 10: rangefill.ForeignKey
+	(*TableLock)(nil),       // 11: rangefill.TableLock
+	(*Table)(nil),           // 12: rangefill.Table
+	(*TableChange)(nil),     // 13: rangefill.TableChange
+	(*ColumnOrigin)(nil),    // 14: rangefill.ColumnOrigin
+	(*Database)(nil),        // 15: rangefill.Database
+	(*View)(nil),            // 16: rangefill.View
+	(*ViewSource)(nil),      // 17: rangefill.ViewSource
 }
 var file_schema_proto_depIdxs = []int32{
 	0,  // 0: rangefill.Column.kind:type_name -> rangefill.ColumnKind
-	4,  // 1: rangefill.Index.parts:type_name -> rangefill.KeyPart
+	5,  // 1: rangefill.Index.parts:type_name -> rangefill.KeyPart
 	1,  // 2: rangefill.Index.state:type_name -> rangefill.IndexState
 	2,  // 3: rangefill.Index.encoding:type_name -> rangefill.KeyEncoding
-	3,  // 4: rangefill.Table.columns:type_name -> rangefill.Column
-	4,  // 5: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
-	5,  // 6: rangefill.Table.indexes:type_name -> rangefill.Index
-	8,  // 7: rangefill.Table.locks:type_name -> rangefill.TableLock
-	7,  // 8: rangefill.Table.checks:type_name -> rangefill.Check
-	2,  // 9: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	6,  // 10: rangefill.Table.unverified_indexes:type_name -> rangefill.UnverifiedIndex
-	10, // 11: rangefill.Table.change:type_name -> rangefill.TableChange
-	9,  // 12: rangefill.TableChange.target:type_name -> rangefill.Table
-	11, // 13: rangefill.TableChange.origins:type_name -> rangefill.ColumnOrigin
-	1,  // 14: rangefill.TableChange.state:type_name -> rangefill.IndexState
-	14, // 15: rangefill.View.sources:type_name -> rangefill.ViewSource
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 4: rangefill.ForeignKey.parent:type_name -> rangefill.TableName
+	3,  // 5: rangefill.ForeignKey.on_delete:type_name -> rangefill.ReferentialAction
+	3,  // 6: rangefill.ForeignKey.on_update:type_name -> rangefill.ReferentialAction
+	4,  // 7: rangefill.Table.columns:type_name -> rangefill.Column
+	5,  // 8: rangefill.Table.primary_key:type_name -> rangefill.KeyPart
+	6,  // 9: rangefill.Table.indexes:type_name -> rangefill.Index
+	11, // 10: rangefill.Table.locks:type_name -> rangefill.TableLock
+	8,  // 11: rangefill.Table.checks:type_name -> rangefill.Check
+	2,  // 12: rangefill.Table.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	7,  // 13: rangefill.Table.unverified_indexes:type_name -> rangefill.UnverifiedIndex
+	13, // 14: rangefill.Table.change:type_name -> rangefill.TableChange
+	10, // 15: rangefill.Table.foreign_keys:type_name -> rangefill.ForeignKey
+	9,  // 16: rangefill.Table.child_tables:type_name -> rangefill.TableName
+	12, // 17: rangefill.TableChange.target:type_name -> rangefill.Table
+	14, // 18: rangefill.TableChange.origins:type_name -> rangefill.ColumnOrigin
+	1,  // 19: rangefill.TableChange.state:type_name -> rangefill.IndexState
+	17, // 20: rangefill.View.sources:type_name -> rangefill.ViewSource
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_schema_proto_init() }
@@ -1668,8 +1929,8 @@ func file_schema_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_schema_proto_rawDesc), len(file_schema_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   12,
+			NumEnums:      4,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

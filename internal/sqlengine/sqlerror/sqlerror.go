@@ -57,9 +57,12 @@ const (
 	WrongValueCount            Code = 1136
 	InvalidNull                Code = 1138
 	MixedAggregation           Code = 1140
+	NoDatabaseGrant            Code = 1141
 	TableAccessDenied          Code = 1142
 	NoSuchTable                Code = 1146
+	NoTableGrant               Code = 1147
 	PacketTooLarge             Code = 1153
+	KeyWithoutLength           Code = 1170
 	NullablePrimaryKey         Code = 1171
 	TooManyRows                Code = 1172
 	UnknownKey                 Code = 1176
@@ -67,18 +70,22 @@ const (
 	LockWaitTimeout            Code = 1205
 	WrongArguments             Code = 1210
 	Conflict                   Code = 1213
+	ForeignKeyNotAdded         Code = 1215
 	WrongUsage                 Code = 1221
 	WrongColumnCount           Code = 1222
 	PrivilegeRequired          Code = 1227
 	WrongVariableValue         Code = 1231
 	NotSupported               Code = 1235
+	WrongForeignKey            Code = 1239
 	OperandColumns             Code = 1241
 	SubqueryRows               Code = 1242
 	UnknownStatement           Code = 1243
 	IllegalReference           Code = 1247
 	GroupConcatCut             Code = 1260
+	DataTruncated              Code = 1265
 	WrongIndexName             Code = 1280
 	NotUpdatable               Code = 1288
+	TruncatedValue             Code = 1292
 	UnknownTimeZone            Code = 1298
 	UnknownSavepoint           Code = 1305
 	Interrupted                Code = 1317
@@ -95,27 +102,37 @@ const (
 	NoOpenCursor               Code = 1421
 	StatementTooDeep           Code = 1436
 	NoSuchDefiner              Code = 1449
+	RowIsReferenced            Code = 1451
+	NoReferencedRow            Code = 1452
 	TooManyStatements          Code = 1461
 	ViewRecursion              Code = 1462
 	AutoIncrementFailed        Code = 1467
 	TooManyPartitions          Code = 1499
 	NoPartitions               Code = 1504
-	AutoIncrementConflict      Code = 1869
-	NoDatabaseGrant            Code = 1141
-	NoTableGrant               Code = 1147
-	DataTruncated              Code = 1265
-	TruncatedValue             Code = 1292
 	NotPartitioned             Code = 1505
+	IndexNeededByForeignKey    Code = 1553
 	TransactionInProgress      Code = 1568
+	ParentNotTruncated         Code = 1701
 	IndexCorrupt               Code = 1712
+	CascadedDuplicate          Code = 1761
 	ReadOnlyTransaction        Code = 1792
+	MissingParentTable         Code = 1824
+	DuplicateForeignKeyName    Code = 1826
+	ForeignKeyColumnNotDropped Code = 1828
+	ReferencedColumnNotDropped Code = 1829
+	ForeignKeyColumnNotNull    Code = 1830
+	ForeignKeyColumnNotChanged Code = 1832
+	ReferencedColumnNotChanged Code = 1833
 	MalformedPacket            Code = 1835
 	AlgorithmNotSupported      Code = 1846
+	AutoIncrementConflict      Code = 1869
+	CascadeTooDeep             Code = 3008
 	QueryTimeout               Code = 3024
 	AggregateInOrder           Code = 3029
 	WrongLockName              Code = 3057
 	NamedLockDeadlock          Code = 3058
 	OrderNotSelected           Code = 3065
+	GeneratedForeignKey        Code = 3104
 	GeneratedValueAssigned     Code = 3105
 	GeneratedColumnMisused     Code = 3106
 	GeneratedColumnOrder       Code = 3107
@@ -130,17 +147,23 @@ const (
 	WindowMisused              Code = 3593
 	WindowAliasMisused         Code = 3594
 	RecursionTooDeep           Code = 3636
+	ParentNotDropped           Code = 3730
+	VirtualForeignKey          Code = 3733
+	MissingParentColumn        Code = 3734
 	InvalidKey                 Code = 3758
 	GeneratedFunction          Code = 3763
 	DefaultDependency          Code = 3770
+	IncompatibleForeignKey     Code = 3780
 	CheckViolated              Code = 3819
 	UnknownCheck               Code = 3821
 	DuplicateCheckName         Code = 3822
+	CheckOnForeignKey          Code = 3823
 	IndexExpressionDependency  Code = 3837
 	AmbiguousConstraint        Code = 3939
 	UnknownConstraint          Code = 3940
 	CheckDependency            Code = 3959
 	LockNameTooLong            Code = 4163
+	MissingParentKey           Code = 6125
 )
 
 // sqlStates lists the codes of each SQLSTATE other than HY000, those of the engine included.
@@ -158,7 +181,7 @@ var sqlStates = map[string][]Code{
 	"22018": {3156},
 	"2201E": {3020},
 	"22032": {3140, 3141, 3144, 3146, 3157, 3158},
-	"23000": {1048, 1052, 1062, 1216, 1451, 1452},
+	"23000": {1048, 1052, 1062, 1216, 1451, 1452, 1761},
 	"25001": {1568},
 	"25006": {1792},
 	"28000": {1045},
@@ -166,7 +189,7 @@ var sqlStates = map[string][]Code{
 	"40001": {1213},
 	"42000": {
 		1044, 1049, 1055, 1056, 1059, 1061, 1063, 1064, 1066, 1068, 1069, 1070, 1071, 1072, 1075, 1091, 1102, 1110, 1118, 1140,
-		1141, 1142, 1147, 1170, 1171, 1172, 1176, 1227, 1231, 1235, 1253, 1280, 1305, 1426, 1461, 1582, 3057, 3143, 4163,
+		1141, 1142, 1147, 1170, 1171, 1172, 1176, 1227, 1231, 1235, 1239, 1253, 1280, 1305, 1426, 1461, 1582, 1701, 3057, 3143, 4163,
 	},
 	"42S01": {1050},
 	"42S02": {1051, 1146},

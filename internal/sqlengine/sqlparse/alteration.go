@@ -13,6 +13,8 @@ import (
 type Alteration struct {
 	Columns     []ColumnClause
 	Constraints []ConstraintClause
+	// DroppedForeignKeys are the names in DROP FOREIGN KEY.
+	DroppedForeignKeys []string
 	// Definitions is a CREATE TABLE with the statement's column definitions in their order, then a placeholder column,
 	// its new constraints, and its table options. It is nil if the statement has no clause of an Alteration but ALGORITHM.
 	Definitions *Statement
@@ -131,11 +133,13 @@ func (parser *alterationParser) parseClause(start, end int) (isExtracted bool, e
 	case start >= end, parser.matchesAt(start, "ALGORITHM|LOCK"), parser.matchesAt(start, "ENABLE|DISABLE", "KEYS"), parser.matchesAt(start, "ADD", "VECTOR", "INDEX|KEY"),
 		parser.matchesAt(start, "ADD|DROP|RENAME|ALTER", keyKeywords), parser.matchesAt(start, "ADD", "CONSTRAINT") && (parser.matchesAt(start+2, keyKeywords) || parser.matchesAt(start+3, "UNIQUE|PRIMARY")):
 		return false, nil
-	case parser.matchesAt(start, "ADD|DROP", "PARTITION"), parser.matchesAt(start, "DROP", "FOREIGN"), parser.matchesAt(start, "ALTER") && parser.matchesAt(name+1, "SET", "VISIBLE|INVISIBLE"),
+	case parser.matchesAt(start, "ADD|DROP", "PARTITION"), parser.matchesAt(start, "ALTER") && parser.matchesAt(name+1, "SET", "VISIBLE|INVISIBLE"),
 		parser.matchesAt(start, "ORDER|DISCARD|IMPORT|TRUNCATE|COALESCE|REORGANIZE|EXCHANGE|ANALYZE|CHECK|OPTIMIZE|REBUILD|REPAIR|WITH|WITHOUT|SECONDARY_LOAD|SECONDARY_UNLOAD"):
 		return false, sqlerror.NewNotSupported("the ALTER TABLE clause %.80s", parser.joinTokens(start, end))
 	case parser.matchesAt(start, "ADD", "CONSTRAINT|CHECK|FOREIGN"):
 		parser.constraintTexts = append(parser.constraintTexts, parser.joinTokens(start+1, end))
+	case parser.matchesAt(start, "DROP", "FOREIGN", "KEY"):
+		parser.DroppedForeignKeys, isValid = append(parser.DroppedForeignKeys, parser.getName(start+3)), parser.isName(start+3) && start+4 == end
 	case parser.matchesAt(start, "DROP|ALTER", "CHECK|CONSTRAINT"):
 		isValid = parser.parseConstraint(start, end)
 	case parser.matchesAt(start, "ADD") && parser.getToken(name) == "(":

@@ -37,11 +37,6 @@ func checkTableSpec(spec *ast.TableSpec, source *source) error {
 			return sqlerror.NewNotSupported("the table option %s=%s", option.Name, option.Value)
 		}
 	}
-	for _, constraint := range spec.Constraints {
-		if _, isCheck := constraint.Details.(*ast.CheckConstraintDefinition); !isCheck {
-			return sqlerror.NewNotSupported("foreign keys; remove the constraint and keep an index on its columns")
-		}
-	}
 	// The parser drops INVISIBLE from a column, so every occurrence must be accounted for.
 	invisibleCount := source.countMatches("INVISIBLE")
 	for _, index := range spec.Indexes {
@@ -66,8 +61,6 @@ func checkColumnType(name string, columnType *ast.ColumnType) error {
 	typeName := strings.ToLower(columnType.Type)
 	isFloat := strings.HasPrefix(typeName, "double") || typeName == "float" || typeName == "real"
 	switch {
-	case columnType.ForeignKeyDef != nil:
-		return sqlerror.NewNotSupported("foreign keys (column %s)", name)
 	case bool(columnType.Zerofill):
 		return sqlerror.NewNotSupported("ZEROFILL (column %s)", name)
 	case isFloat && (columnType.Scale != nil || bool(columnType.Unsigned)):

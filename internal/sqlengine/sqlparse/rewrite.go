@@ -61,6 +61,7 @@ func rewriteSource(ctx context.Context, source *source, statement *Statement) (o
 		statement.Partitioning = extractPartitioning(source)
 		wrapKeyExpressions(source, 2)
 		separateUniqueKeys(source)
+		removeIgnoredReferences(source)
 	case source.matchesAt(0, "SHOW", "SCHEMAS", "LIKE|WHERE"):
 		source.replaceTokens(1, 1, "DATABASES")
 	}

@@ -1,0 +1,171 @@
+package schemachange
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+const (
+	// maxCachedValueBytes bounds the values of which a parentCheck remembers that they have a parent row.
+	maxCachedValueBytes = 8 << 20
+	// maxReadParentCount bounds the rows of one response.
+	maxReadParentCount      = 256
+	maxConcurrentIndexReads = 32
+)
+
+// parentCheck validates one foreign key at one timestamp.
+type parentCheck struct {
+	*rowcodec.ForeignKey
+	// source has the row keys of the child table.
+	source      *rowcodec.Table
+	kv          *kvclient.Client
+	timestamp   uint64
+	isChecked   map[string]bool
+	cachedBytes int
+}
+
+// referencedValue is a result of EncodeValues, with the key of a child row that has it.
+type referencedValue struct {
+	prefix                    string
+	childRowKey, parentRowKey []byte
+}
+
+// ForeignKeyValidator looks for the parents of the rows that a table has at Timestamp.
+type ForeignKeyValidator struct {
+	Timestamp uint64
+	checks    []*parentCheck
+}
+
+// NewForeignKeyValidator takes a new timestamp. foreignKeys belong to definition, and stored is the same table as the stores hold it.
+func NewForeignKeyValidator(ctx context.Context, metadata metakv.Store, kv *kvclient.Client, stored, definition *rowcodec.Table, foreignKeys []*pb.ForeignKey) (*ForeignKeyValidator, error) {
+	timestamp, err := kv.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	validator := &ForeignKeyValidator{Timestamp: timestamp}
+	for _, descriptor := range foreignKeys {
+		parent, err := catalog.New(kv.GetRuntime(), metadata, nil).GetTable(ctx, descriptor.Parent.Database, descriptor.Parent.Name)
+		switch {
+		case errors.Is(err, catalog.ErrTableNotFound):
+			return nil, MakeRowFailure(sqlerror.MissingParentTable.New("Failed to open the referenced table '%s'", descriptor.Parent.Name))
+		case err != nil:
+			return nil, err
+		case parent.ActivationTimestamp > timestamp:
+			return NewForeignKeyValidator(ctx, metadata, kv, stored, definition, foreignKeys)
+		case parent.TableId == stored.Descriptor.TableId:
+			parent.Table = stored.Descriptor
+		}
+		parentCodec, err := rowcodec.NewTable(parent.Table)
+		if err != nil {
+			return nil, MakeRowFailure(err)
+		}
+		key, err := rowcodec.NewForeignKey(descriptor, definition, parentCodec)
+		if err != nil {
+			return nil, MakeRowFailure(err)
+		}
+		validator.checks = append(validator.checks, &parentCheck{ForeignKey: key, source: stored, kv: kv, timestamp: timestamp, isChecked: map[string]bool{}})
+	}
+	return validator, nil
+}
+
+// CheckRows returns a *pb.JobFailure for a row without a parent. columns is indexed by the columns of the definition.
+func (validator *ForeignKeyValidator) CheckRows(ctx context.Context, rowKeys *block.Vector, columns []*block.Vector) (err error) {
+	for position := 0; position < len(validator.checks) && err == nil; position++ {
+		err = validator.checks[position].checkRows(ctx, rowKeys, columns)
+	}
+	return err
+}
+
+func (check *parentCheck) checkRows(ctx context.Context, rowKeys *block.Vector, columns []*block.Vector) error {
+	unchecked, chunkLength, checkChunk := check.listUncheckedValues(rowKeys, columns), maxReadParentCount, check.readParentRows
+	if check.Parent.Index != nil {
+		chunkLength, checkChunk = 1, check.readParentEntry
+	}
+	group, ctx := concurrency.NewGroup(ctx, check.kv.GetRuntime(), maxConcurrentIndexReads)
+	for chunk := range slices.Chunk(unchecked, chunkLength) {
+		group.Go(func() error { return checkChunk(ctx, chunk) })
+	}
+	return group.Wait()
+}
+
+// listUncheckedValues returns distinct values in the order of the parent's keys.
+func (check *parentCheck) listUncheckedValues(rowKeys *block.Vector, columns []*block.Vector) (unchecked []referencedValue) {
+	if check.cachedBytes > maxCachedValueBytes {
+		check.isChecked, check.cachedBytes = map[string]bool{}, 0
+	}
+	values := make([][]byte, len(check.Child.ColumnIndexes))
+	for row := range rowKeys.Len() {
+		for position, columnIndex := range check.Child.ColumnIndexes {
+			values[position] = columns[columnIndex].At(row)
+		}
+		if slices.ContainsFunc(values, func(field []byte) bool { return field == nil }) {
+			continue
+		}
+		value := referencedValue{prefix: check.Parent.EncodeValues(values), childRowKey: rowKeys.At(row)}
+		if check.isChecked[value.prefix] {
+			continue
+		}
+		if check.Parent.Index == nil {
+			value.parentRowKey = check.Parent.MakeRowKey(values)
+		}
+		check.isChecked[value.prefix], check.cachedBytes, unchecked = true, check.cachedBytes+len(value.prefix), append(unchecked, value)
+	}
+	slices.SortFunc(unchecked, func(left, right referencedValue) int {
+		return cmp.Or(bytes.Compare(left.parentRowKey, right.parentRowKey), strings.Compare(left.prefix, right.prefix))
+	})
+	return unchecked
+}
+
+func (check *parentCheck) readParentRows(ctx context.Context, values []referencedValue) error {
+	rowKeys := make([][]byte, len(values))
+	for position, value := range values {
+		rowKeys[position] = value.parentRowKey
+	}
+	pairs, err := check.kv.Get(ctx, check.timestamp, rowKeys)
+	for position := 0; position < len(values) && err == nil; position++ {
+		if position >= len(pairs) || !bytes.Equal(pairs[position].Key, rowKeys[position]) {
+			return check.makeOrphanFailure(values[position])
+		}
+	}
+	return err
+}
+
+// readParentEntry takes one value, which is in one shard of a unique index.
+func (check *parentCheck) readParentEntry(ctx context.Context, values []referencedValue) error {
+	for span := check.Parent.ListSpans(values[0].prefix)[0]; !span.IsEmpty(); {
+		pairs, remainingSpan, err := check.kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: check.timestamp, Span: span, RowLimit: 1, IsKeysOnly: true})
+		if span = remainingSpan; err != nil || len(pairs) > 0 {
+			return err
+		}
+	}
+	return check.makeOrphanFailure(values[0])
+}
+
+func (check *parentCheck) makeOrphanFailure(value referencedValue) error {
+	code, message := rowcodec.DescribeError(rowcodec.MakeOrphanError(check.source.Descriptor, check.Descriptor))
+	return MakeRowFailure(code.New("%s; the row %s has no parent", message, check.source.FormatRowKey(value.childRowKey)))
+}
+
+// MakeRowFailure returns nil, or the failure for a row that a definition does not admit.
+func MakeRowFailure(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	code, message := rowcodec.DescribeError(cause)
+	failure := pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ROW, "%.1000s", message)
+	failure.ErrorCode = uint32(code)
+	return failure
+}
