@@ -145,10 +145,12 @@ func (leader *leader) waitForCandidates() ([]placement.Candidate, error) {
 		}
 		version, _ := leader.registry.GetAddresses(0)
 		stores, loads := leader.registry.ListStores(), leader.directory.GetLoads()
+		copysets := placement.ComputeCopysets(registry.ListAddresses(stores))
 		var candidates, deadCandidates, lostCandidates []placement.Candidate
 		for _, store := range stores {
 			candidate := placement.Candidate{
-				StoreID: store.StoreId, Zone: store.Zone, ReplicaCount: loads[store.StoreId].ReplicaCount, LeaderCount: loads[store.StoreId].LeaderCount,
+				StoreID: store.StoreId, Zone: store.Zone, CopysetIndex: copysets.GetIndex(store.StoreId),
+				ReplicaCount: loads[store.StoreId].ReplicaCount, LeaderCount: loads[store.StoreId].LeaderCount,
 				IsAvailable: placement.CanReceiveReplicas(store.StoreAddress, store.Statistics) && !leader.isSuspect(store),
 				IsDegraded:  placement.CanHoldReplicas(store.StoreAddress, store.Statistics),
 			}

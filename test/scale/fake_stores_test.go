@@ -48,9 +48,9 @@ type fakeStore struct {
 type fakeStores struct {
 	pb.UnimplementedRangeAdminServer
 	pb.UnimplementedBulkServer
-	meta       *metaclient.Client
-	address    string
-	candidates []placement.Candidate
+	meta      *metaclient.Client
+	address   string
+	addresses []*pb.StoreAddress
 
 	mutex      sync.Mutex
 	stores     map[uint64]*fakeStore
@@ -76,7 +76,7 @@ func (fakes *fakeStores) addStore(b *testing.B) (storeID uint64) {
 	fakes.mutex.Lock()
 	defer fakes.mutex.Unlock()
 	fakes.stores[response.StoreId] = &fakeStore{}
-	fakes.candidates = append(fakes.candidates, placement.Candidate{StoreID: response.StoreId, Zone: strconv.Itoa(index % zoneCount), IsAvailable: true})
+	fakes.addresses = append(fakes.addresses, &pb.StoreAddress{StoreId: response.StoreId, Zone: strconv.Itoa(index % zoneCount)})
 	go fakes.sendHeartbeats(b.Context(), response.StoreId, fakes.stores[response.StoreId])
 	return response.StoreId
 }
@@ -99,7 +99,12 @@ func (fakes *fakeStores) addRanges(b *testing.B, rangeCount int) {
 	require.NoError(b, err)
 	firstRangeID, err := fakes.meta.AllocateRangeIDs(b.Context(), rangeCount)
 	require.NoError(b, err)
-	ranges, assigner := make([]fakeRange, rangeCount), placement.NewAssigner(fakes.candidates, placement.ReplicaCount, concurrency.System)
+	copysets := placement.ComputeCopysets(fakes.addresses)
+	var candidates []placement.Candidate
+	for _, store := range fakes.addresses {
+		candidates = append(candidates, placement.Candidate{StoreID: store.StoreId, Zone: store.Zone, CopysetIndex: copysets.GetIndex(store.StoreId), IsAvailable: true})
+	}
+	ranges, assigner := make([]fakeRange, rangeCount), placement.NewAssigner(candidates, placement.ReplicaCount, concurrency.System)
 	for index := range ranges {
 		storeIDs, leaderStoreID := assigner.AssignRange()
 		ranges[index] = fakeRange{rangeID: firstRangeID + uint64(index), epoch: 2, storeIDs: [3]uint64(storeIDs)}

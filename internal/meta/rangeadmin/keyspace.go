@@ -159,12 +159,17 @@ func (admin *Admin) scatterRanges(ctx context.Context, reports []*pb.RangeReport
 	if err != nil {
 		return err
 	}
+	var addresses []*pb.StoreAddress
+	for _, status := range response.Stores {
+		addresses = append(addresses, status.Store)
+	}
+	copysets := placement.ComputeCopysets(addresses)
 	var candidates []placement.Candidate
 	for _, status := range response.Stores {
 		if placement.CanHoldReplicas(status.Store, status.Statistics) {
 			candidates = append(candidates, placement.Candidate{
 				StoreID: status.Store.StoreId, Zone: status.Store.Zone, IsAvailable: placement.CanReceiveReplicas(status.Store, status.Statistics), IsDegraded: true,
-				ReplicaCount: int(status.Statistics.GetReplicaCount()), LeaderCount: int(status.Statistics.GetLeaderCount()),
+				CopysetIndex: copysets.GetIndex(status.Store.StoreId), ReplicaCount: int(status.Statistics.GetReplicaCount()), LeaderCount: int(status.Statistics.GetLeaderCount()),
 			})
 		}
 	}

@@ -438,3 +438,12 @@ func (registry *Registry) WaitForChange(ctx context.Context, knownVersion uint64
 	defer registry.condition.Unlock()
 	_ = registry.condition.WaitUntil(ctx, func() bool { return registry.version != knownVersion })
 }
+
+// ListAddresses returns the address of each of stores.
+func ListAddresses(stores []Store) []*pb.StoreAddress {
+	addresses := make([]*pb.StoreAddress, len(stores))
+	for index, store := range stores {
+		addresses[index] = store.StoreAddress
+	}
+	return addresses
+}

@@ -22,6 +22,15 @@ func (planner *planner) isImbalanced(sourceInKeyspace, targetInKeyspace, sourceT
 		sourceInKeyspace > targetInKeyspace && sourceTotal-targetTotal >= max(3, sourceTotal/10)
 }
 
+func (planner *planner) hasSurplusOver(source, target *plannedStore) bool {
+	return planner.isImbalanced(source.inKeyspace.ReplicaCount, target.inKeyspace.ReplicaCount, source.total.ReplicaCount, target.total.ReplicaCount)
+}
+
+// mayHaveSurplus is false only if hasSurplusOver is false for every available target.
+func (planner *planner) mayHaveSurplus(source *plannedStore) bool {
+	return planner.isImbalanced(source.inKeyspace.ReplicaCount, planner.minKeyspaceReplicaCount, source.total.ReplicaCount, planner.minReplicaCount)
+}
+
 func (planner *planner) isRangeHealthy(descriptor *pb.RangeDescriptor) bool {
 	return !rangeadmin.IsMoving(descriptor) && !slices.ContainsFunc(descriptor.Replicas, func(replica *pb.Replica) bool {
 		return !planner.stores[replica.StoreId].IsAlive || planner.isLeaving(replica.StoreId)
@@ -78,22 +87,22 @@ func (planner *planner) planReplicaMove(descriptor *pb.RangeDescriptor, sizeByte
 			return operation
 		}
 	}
-	return nil
+	return planner.planCopysetMove(descriptor, sizeBytes)
 }
 
 func (planner *planner) planMoveFromSource(descriptor *pb.RangeDescriptor, sizeBytes uint64, source *plannedStore, sourceZoneCount int) *operation {
 	mayImproveZones := sourceZoneCount > 0 && planner.hasSeveralZones
-	if !mayImproveZones && !planner.isImbalanced(source.inKeyspace.ReplicaCount, planner.minKeyspaceReplicaCount, source.total.ReplicaCount, planner.minReplicaCount) {
+	if !mayImproveZones && !planner.mayHaveSurplus(source) {
 		return nil
 	}
 	keptVoters := slices.DeleteFunc(rangeadmin.ListVoters(descriptor), func(storeID uint64) bool { return storeID == source.StoreId })
 	target := planner.chooseTarget(descriptor, keptVoters, compareReplicaCounts, func(store *plannedStore) bool {
-		if !store.hasAmpleSpace(sizeBytes) {
+		isBalancingStep := planner.hasSurplusOver(source, store) && planner.canBalanceTo(store, keptVoters)
+		if !isBalancingStep && !mayImproveZones || !store.hasAmpleSpace(sizeBytes) {
 			return false
 		}
 		zoneCount := planner.countInZone(store, keptVoters)
-		return zoneCount < sourceZoneCount || zoneCount == sourceZoneCount &&
-			planner.isImbalanced(source.inKeyspace.ReplicaCount, store.inKeyspace.ReplicaCount, source.total.ReplicaCount, store.total.ReplicaCount)
+		return zoneCount < sourceZoneCount || zoneCount == sourceZoneCount && isBalancingStep
 	})
 	if target == nil {
 		return nil

@@ -85,6 +85,7 @@ type storeLoad struct {
 type plannedStore struct {
 	registry.Store
 	zone         unique.Handle[string]
+	copysetIndex int
 	isAvailable  bool
 	pendingCount int
 	total        storeLoad
@@ -115,10 +116,12 @@ type planner struct {
 	// unselectedLoads are those of the ranges that this pass does not examine.
 	unselectedLoads directory.KeyspaceLoads
 	// stores is indexed by store id. Ids are dense and start at 1.
-	stores          []*plannedStore
-	availableStores []*plannedStore
-	hasSeveralZones bool
-	operations      []*operation
+	stores             []*plannedStore
+	availableStores    []*plannedStore
+	copysets           placement.Copysets
+	availableByCopyset [][]*plannedStore
+	hasSeveralZones    bool
+	operations         []*operation
 	// isPlanningLastRanges is true while the stores' inKeyspace counts only the last range of each shard.
 	isPlanningLastRanges bool
 	// hasDeferredWork is true if a later pass may find work even though nothing changes.
@@ -130,15 +133,18 @@ type planner struct {
 func (planner *planner) planOperations(ranges *directory.Directory, stores []registry.Store) {
 	planner.rangeLoads = collectRangeLoads(stores)
 	planner.updateBusyTimes()
+	planner.copysets = placement.ComputeCopysets(registry.ListAddresses(stores))
+	planner.availableByCopyset = make([][]*plannedStore, planner.copysets.GetCount())
 	planner.stores = make([]*plannedStore, len(stores)+1)
 	for _, store := range stores {
 		planned := &plannedStore{
-			Store: store, zone: unique.Make(store.Zone),
+			Store: store, zone: unique.Make(store.Zone), copysetIndex: planner.copysets.GetIndex(store.StoreId),
 			isAvailable: store.Statistics != nil && placement.CanReceiveReplicas(store.StoreAddress, store.Statistics),
 		}
 		planner.stores[store.StoreId] = planned
 		if planned.isAvailable {
 			planner.availableStores = append(planner.availableStores, planned)
+			planner.availableByCopyset[planned.copysetIndex] = append(planner.availableByCopyset[planned.copysetIndex], planned)
 			planner.hasSeveralZones = planner.hasSeveralZones || planned.Zone != planner.availableStores[0].Zone
 		}
 	}
@@ -306,16 +312,17 @@ func compareReplicaCounts(left, right *plannedStore) int {
 	return cmp.Or(left.inKeyspace.ReplicaCount-right.inKeyspace.ReplicaCount, left.total.ReplicaCount-right.total.ReplicaCount)
 }
 
-// chooseTarget returns the acceptable store that shares a zone with the fewest of keptVoters, and is the least of those by compareStores, or nil.
+// chooseTarget returns the acceptable store that shares a zone with the fewest of keptVoters, or nil. Among
+// those, it prefers one that is not distant, and then the least by compareStores.
 func (planner *planner) chooseTarget(descriptor *pb.RangeDescriptor, keptVoters []uint64, compareStores func(left, right *plannedStore) int, isAcceptable func(*plannedStore) bool) (best *plannedStore) {
-	var bestZoneCount int
+	var bestZoneCount, bestDistantCount int
 	for _, store := range planner.availableStores {
 		if descriptor.FindReplica(store.StoreId) != nil || !isAcceptable(store) {
 			continue
 		}
-		zoneCount := planner.countInZone(store, keptVoters)
-		if best == nil || cmp.Or(zoneCount-bestZoneCount, compareStores(store, best)) < 0 {
-			best, bestZoneCount = store, zoneCount
+		zoneCount, distantCount := planner.countInZone(store, keptVoters), countTrue(planner.isDistant(store, keptVoters))
+		if best == nil || cmp.Or(zoneCount-bestZoneCount, distantCount-bestDistantCount, compareStores(store, best)) < 0 {
+			best, bestZoneCount, bestDistantCount = store, zoneCount, distantCount
 		}
 	}
 	return best

@@ -2,8 +2,6 @@ package scheduler
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -13,7 +11,6 @@ import (
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/directory"
-	"rangefill/internal/meta/placement"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/rpc/pb"
 )
@@ -30,6 +27,8 @@ type model struct {
 	shardCounts map[uint32]uint32
 	busyTimes   map[uint64]time.Time
 	selector    rangeSelector
+	// snapshotCount is the number of replicas that moves have created.
+	snapshotCount int
 }
 
 func newModel(storeCount, zoneCount int) *model {
@@ -93,6 +92,9 @@ func (model *model) applyUntilConverged(t require.TestingT) (moveCount int) {
 			route := operation.route.CloneVT()
 			route.Range.Epoch++
 			if operation.voters != nil {
+				for _, storeID := range operation.voters {
+					model.snapshotCount += countTrue(route.Range.FindReplica(storeID) == nil)
+				}
 				route.Range.Replicas = makeReplicas(operation.voters)
 				moveCount++
 			}
@@ -212,17 +214,7 @@ func TestOnlySmallAndQuietNeighboursAreMerged(t *testing.T) {
 
 func BenchmarkPassOverBalancedCluster(b *testing.B) {
 	model := newModel(300, 3)
-	var candidates []placement.Candidate
-	for _, store := range model.stores {
-		candidates = append(candidates, placement.Candidate{StoreID: store.StoreId, Zone: store.Zone, IsAvailable: true})
-	}
-	assigner := placement.NewAssigner(candidates, 3, rand.NewPCG(1, 2))
-	for range 400_000 {
-		storeIDs, leaderStoreID := assigner.AssignRange()
-		leaderIndex := slices.Index(storeIDs, leaderStoreID)
-		storeIDs[0], storeIDs[leaderIndex] = leaderStoreID, storeIDs[0]
-		model.addRange(1, storeIDs...)
-	}
+	model.addKeyspace(1, 400_000, model.computeCopysets())
 	model.now = model.now.Add(time.Minute)
 	for b.Loop() {
 		require.Empty(b, model.planOperations())
