@@ -43,6 +43,8 @@ type leader struct {
 	keyspaces   *metakv.Mirror
 	safePoints  atomic.Pointer[pb.SafePoints]
 	health      atomic.Pointer[pb.RangeHealth]
+	// jobQueueFeed replaces an etcd watch per worker.
+	jobQueueFeed *metaclient.ChangeFeed
 	// isDirectoryInherited is true if the period began with a recent copy of the predecessor's directory.
 	isDirectoryInherited bool
 	// reportDeadlineUptime is the time.Duration until which hasPendingReports is true.
@@ -85,6 +87,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		group.Go(func() error { return leader.oracle.Run(ctx) })
 		group.Go(leader.registry.Run)
 		group.Go(leader.applyQueuedReports)
+		runTask(leader.jobQueueFeed.Run)
 		runTask(leader.keyspaces.Run)
 		runTask(leader.followReplacedTables)
 		runTask(leader.followSafePoints)
@@ -148,6 +151,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader.replacedTables.Store(&replacedTables{})
 	leader.pacing = pacing.NewController(leader.runtime)
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
+	leader.jobQueueFeed = metaclient.NewChangeFeed(server.runtime, server.meta.KV, metakv.JobQueuePrefix)
 	leader.scheduler = scheduler.New(scheduler.Config{
 		Options: scheduler.Options{
 			ReplicaCount: replicaCount, RangeMaxBytes: server.options.RangeMaxBytes, StoreLostTimeout: server.options.StoreLostTimeout,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -235,4 +236,15 @@ func (service service) CreateKeyspace(_ context.Context, request *pb.CreateKeysp
 		return nil, err
 	}
 	return &pb.Empty{}, leader.createKeyspace(request)
+}
+
+func (service service) WatchJobQueue(request *pb.WatchJobQueueRequest, stream grpc.ServerStreamingServer[pb.ChangeBatch]) error {
+	leader, err := service.getLeader()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(leader.ctx, cancel)()
+	return leader.jobQueueFeed.SendBatches(ctx, request.AfterRevision, stream.Send)
 }

@@ -70,6 +70,7 @@ func BenchmarkJobQueue(b *testing.B) {
 		registrations.Add(*workerCount)
 		for index := range *workerCount {
 			meta := clustertest.ConnectMeta(b, cluster.Cluster)
+			require.NoError(b, meta.LoadVersion(b.Context()))
 			lease, err := meta.KV.GrantLease(b.Context(), time.Hour)
 			require.NoError(b, err)
 			mirror = queue.NewMirror(concurrency.System, meta.KV, logger)

@@ -46,6 +46,9 @@ var Backups = Feature{Name: "a backup or a restore", MinVersion: 6}
 // ImportJob is pb.JobKind_JOB_KIND_IMPORT.
 var ImportJob = Feature{Name: "an import", MinVersion: 6}
 
+// JobQueueFeed is pb.MetaClient.WatchJobQueue.
+var JobQueueFeed = Feature{Name: "the feed of the job queue", MinVersion: 6}
+
 // WriteRates covers pb.StoreStatistics.PeakWriteBytesPerSecond, without which no job has pb.JobPlan.EstimatedWriteSeconds
 // or pb.Subtask.LastRunBytes.
 var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 6}

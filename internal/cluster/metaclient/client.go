@@ -87,7 +87,7 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 	client.Gate = clusterversion.NewGate(clusterversion.Previous)
 	client.members = rpc.NewFailover(client.Pool, joinAddresses)
 	client.Pool.SetPeerLister(client.listPeers)
-	client.KV = metakv.NewEtcd(client.members)
+	client.KV = feedStore{Store: metakv.NewEtcd(client.members), client: client}
 	client.timestamps = newTimestampBatcher(client)
 	client.startDiscovery = sync.OnceFunc(func() { go client.discoverMembers() })
 	return client, nil

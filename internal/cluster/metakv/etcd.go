@@ -29,6 +29,10 @@ const (
 	listPageLimit        = 2000
 )
 
+// WatchTimeout is practically infinite: the pool resets the connection to a paused member, and a member that
+// loses its leader ends the stream. The watch then resumes on another member.
+const WatchTimeout = 365 * 24 * time.Hour
+
 // etcdStore calls etcd's gRPC API directly. The etcd client would balance calls over all members,
 // so a paused member would delay a third of them until its 10 s keepalive expired.
 type etcdStore struct {
@@ -215,10 +219,7 @@ func (store *etcdStore) Commit(ctx context.Context, conditions []Condition, oper
 
 func (store *etcdStore) Watch(ctx context.Context, prefix string, afterRevision int64, onChange func([]Entry) bool) error {
 	start, end := makeKeyRange(prefix, true)
-	// A watch has no timeout: the pool resets the connection to a paused member, and a member that
-	// loses its leader ends the stream. It then resumes on another member.
-	const noTimeout = 365 * 24 * time.Hour
-	return store.callEtcd(ctx, noTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
+	return store.callEtcd(ctx, WatchTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		stream, err := etcdserverpb.NewWatchClient(connection).Watch(ctx)
 		if err != nil {
 			return err

@@ -39,8 +39,10 @@ const (
 	NewestMemberKey = "meta/newest-member"
 	// LostRecordsKey exists from a recovery of meta that has lost or damaged a key's value until an operator accepts that.
 	LostRecordsKey = "meta/lost-records"
+	// JobQueuePrefix holds the keys that every worker watches.
+	JobQueuePrefix = "backfill/"
 	// OwnerKey is the owner's election key. Its value is the worker's name.
-	OwnerKey = "backfill/owner"
+	OwnerKey = JobQueuePrefix + "owner"
 	// SettingPrefix holds cluster-wide settings as text, by variable name.
 	SettingPrefix = "settings/"
 )

@@ -27,7 +27,7 @@ const RowLimitSetting = "index_build_max_rows_per_second"
 // The etcd layout. A Mirror watches rootPrefix, which includes metakv.OwnerKey. A status query
 // reads only statusPrefix and historyPrefix.
 const (
-	rootPrefix   = "backfill/"
+	rootPrefix   = metakv.JobQueuePrefix
 	lastJobIDKey = rootPrefix + "last-job-id"
 	workerPrefix = rootPrefix + "workers/"
 	// statusPrefix/JOB/{job, subtasks/ID, claims/ID}

@@ -2775,6 +2775,225 @@ func (x *CreateKeyspaceRequest) GetIsSealed() bool {
 	return false
 }
 
+type WatchJobQueueRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterRevision int64                  `protobuf:"varint,1,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchJobQueueRequest) Reset() {
+	*x = WatchJobQueueRequest{}
+	mi := &file_meta_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchJobQueueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchJobQueueRequest) ProtoMessage() {}
+
+func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchJobQueueRequest.ProtoReflect.Descriptor instead.
+func (*WatchJobQueueRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *WatchJobQueueRequest) GetAfterRevision() int64 {
+	if x != nil {
+		return x.AfterRevision
+	}
+	return 0
+}
+
+// ChangeBatch holds whole etcd revisions, up to revision.
+type ChangeBatch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A KeyChanges in one Zstandard frame.
+	CompressedChanges []byte `protobuf:"bytes,2,opt,name=compressed_changes,json=compressedChanges,proto3" json:"compressed_changes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ChangeBatch) Reset() {
+	*x = ChangeBatch{}
+	mi := &file_meta_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBatch) ProtoMessage() {}
+
+func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
+func (*ChangeBatch) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ChangeBatch) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetCompressedChanges() []byte {
+	if x != nil {
+		return x.CompressedChanges
+	}
+	return nil
+}
+
+type KeyChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*KeyChange           `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyChanges) Reset() {
+	*x = KeyChanges{}
+	mi := &file_meta_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyChanges) ProtoMessage() {}
+
+func (x *KeyChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyChanges.ProtoReflect.Descriptor instead.
+func (*KeyChanges) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *KeyChanges) GetChanges() []*KeyChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// KeyChange is a put, or a delete if create_revision is 0.
+type KeyChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value          []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	CreateRevision int64                  `protobuf:"varint,3,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
+	ModRevision    int64                  `protobuf:"varint,4,opt,name=mod_revision,json=modRevision,proto3" json:"mod_revision,omitempty"`
+	Lease          int64                  `protobuf:"varint,5,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *KeyChange) Reset() {
+	*x = KeyChange{}
+	mi := &file_meta_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyChange) ProtoMessage() {}
+
+func (x *KeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
+func (*KeyChange) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *KeyChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *KeyChange) GetCreateRevision() int64 {
+	if x != nil {
+		return x.CreateRevision
+	}
+	return 0
+}
+
+func (x *KeyChange) GetModRevision() int64 {
+	if x != nil {
+		return x.ModRevision
+	}
+	return 0
+}
+
+func (x *KeyChange) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
 type PollStoresRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	StoreListVersion uint64                 `protobuf:"varint,1,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
@@ -2784,7 +3003,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +3015,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +3028,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -2831,7 +3050,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +3062,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +3075,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -2890,7 +3109,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3121,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3134,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StoreName) GetName() string {
@@ -2941,7 +3160,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3172,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3185,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -3008,7 +3227,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3239,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3252,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -3295,7 +3514,21 @@ const file_meta_proto_rawDesc = "" +
 	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
 	"keyspaceId\x12%\n" +
 	"\x0esplit_suffixes\x18\x02 \x03(\fR\rsplitSuffixes\x12\x1b\n" +
-	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"A\n" +
+	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"=\n" +
+	"\x14WatchJobQueueRequest\x12%\n" +
+	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\"X\n" +
+	"\vChangeBatch\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12-\n" +
+	"\x12compressed_changes\x18\x02 \x01(\fR\x11compressedChanges\"<\n" +
+	"\n" +
+	"KeyChanges\x12.\n" +
+	"\achanges\x18\x01 \x03(\v2\x14.rangefill.KeyChangeR\achanges\"\x95\x01\n" +
+	"\tKeyChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
+	"\x0fcreate_revision\x18\x03 \x01(\x03R\x0ecreateRevision\x12!\n" +
+	"\fmod_revision\x18\x04 \x01(\x03R\vmodRevision\x12\x14\n" +
+	"\x05lease\x18\x05 \x01(\x03R\x05lease\"A\n" +
 	"\x11PollStoresRequest\x12,\n" +
 	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\"\x92\x01\n" +
 	"\x12PollStoresResponse\x12,\n" +
@@ -3316,7 +3549,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xb3\t\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xff\t\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -3331,7 +3564,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fPersistPosition\x12!.rangefill.PersistPositionRequest\x1a\".rangefill.PersistPositionResponse\x12=\n" +
 	"\x0fReportLatencies\x12\x18.rangefill.LatencyReport\x1a\x10.rangefill.Empty\x12>\n" +
 	"\n" +
-	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12L\n" +
+	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12J\n" +
+	"\rWatchJobQueue\x12\x1f.rangefill.WatchJobQueueRequest\x1a\x16.rangefill.ChangeBatch0\x01\x12L\n" +
 	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x127\n" +
 	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x12R\n" +
 	"\rAcceptOldMeta\x12\x1f.rangefill.AcceptOldMetaRequest\x1a .rangefill.AcceptOldMetaResponse\x12p\n" +
@@ -3355,7 +3589,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*ListMetaAddressesRequest)(nil),        // 1: rangefill.ListMetaAddressesRequest
@@ -3393,97 +3627,104 @@ var file_meta_proto_goTypes = []any{
 	(*DirectoryChanges)(nil),                // 33: rangefill.DirectoryChanges
 	(*LookupRangesResponse)(nil),            // 34: rangefill.LookupRangesResponse
 	(*CreateKeyspaceRequest)(nil),           // 35: rangefill.CreateKeyspaceRequest
-	(*PollStoresRequest)(nil),               // 36: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 37: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 38: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 39: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 40: rangefill.RemoveStoreResponse
-	nil,                                     // 41: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 42: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 43: rangefill.KeyEncoding
-	(*FenceVersion)(nil),                    // 44: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 45: rangefill.RangeRoute
-	(*Span)(nil),                            // 46: rangefill.Span
-	(*KeyspaceSafePoint)(nil),               // 47: rangefill.KeyspaceSafePoint
-	(*StoreAddress)(nil),                    // 48: rangefill.StoreAddress
-	(*Empty)(nil),                           // 49: rangefill.Empty
+	(*WatchJobQueueRequest)(nil),            // 36: rangefill.WatchJobQueueRequest
+	(*ChangeBatch)(nil),                     // 37: rangefill.ChangeBatch
+	(*KeyChanges)(nil),                      // 38: rangefill.KeyChanges
+	(*KeyChange)(nil),                       // 39: rangefill.KeyChange
+	(*PollStoresRequest)(nil),               // 40: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 41: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 42: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 43: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 44: rangefill.RemoveStoreResponse
+	nil,                                     // 45: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 46: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 47: rangefill.KeyEncoding
+	(*FenceVersion)(nil),                    // 48: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 49: rangefill.RangeRoute
+	(*Span)(nil),                            // 50: rangefill.Span
+	(*KeyspaceSafePoint)(nil),               // 51: rangefill.KeyspaceSafePoint
+	(*StoreAddress)(nil),                    // 52: rangefill.StoreAddress
+	(*Empty)(nil),                           // 53: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	42, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	46, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
 	15, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
 	10, // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
 	16, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	43, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	47, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
 	17, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	43, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	42, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	47, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	46, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 9: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	44, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	41, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	45, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	48, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	45, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	49, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
 	24, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
 	23, // 14: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	46, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	50, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
 	22, // 16: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
 	21, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	42, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	42, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	47, // 20: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
-	48, // 21: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	42, // 22: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	46, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	46, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	51, // 20: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
+	52, // 21: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	46, // 22: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
 	15, // 23: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	48, // 24: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	52, // 24: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
 	22, // 25: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
 	28, // 26: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
 	27, // 27: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
 	29, // 28: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	46, // 29: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	50, // 29: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
 	32, // 30: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
 	21, // 31: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
 	21, // 32: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	48, // 33: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	9,  // 34: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	25, // 35: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	49, // 36: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	31, // 37: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	32, // 38: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	35, // 39: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	36, // 40: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	42, // 41: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	11, // 42: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	3,  // 43: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	4,  // 44: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	39, // 45: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	38, // 46: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	13, // 47: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	18, // 48: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	38, // 49: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	49, // 50: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
-	1,  // 51: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
-	20, // 52: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	26, // 53: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	30, // 54: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	34, // 55: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	33, // 56: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	49, // 57: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	37, // 58: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	42, // 59: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	12, // 60: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	49, // 61: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	4,  // 62: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	40, // 63: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	49, // 64: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	14, // 65: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	19, // 66: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	49, // 67: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	2,  // 68: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
-	2,  // 69: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
-	52, // [52:70] is the sub-list for method output_type
-	34, // [34:52] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	39, // 33: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
+	52, // 34: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	9,  // 35: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	25, // 36: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	53, // 37: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	31, // 38: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	32, // 39: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	35, // 40: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	40, // 41: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	46, // 42: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	11, // 43: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	3,  // 44: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	4,  // 45: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	36, // 46: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
+	43, // 47: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	42, // 48: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	13, // 49: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	18, // 50: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	42, // 51: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	53, // 52: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	1,  // 53: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
+	20, // 54: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	26, // 55: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	30, // 56: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	34, // 57: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	33, // 58: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	53, // 59: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	41, // 60: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	46, // 61: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	12, // 62: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	53, // 63: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	4,  // 64: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	37, // 65: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
+	44, // 66: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	53, // 67: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	14, // 68: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	19, // 69: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	53, // 70: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	2,  // 71: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
+	2,  // 72: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
+	54, // [54:73] is the sub-list for method output_type
+	35, // [35:54] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3500,7 +3741,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

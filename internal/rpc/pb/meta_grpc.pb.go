@@ -30,6 +30,7 @@ const (
 	Meta_PersistPosition_FullMethodName         = "/rangefill.Meta/PersistPosition"
 	Meta_ReportLatencies_FullMethodName         = "/rangefill.Meta/ReportLatencies"
 	Meta_PollBudget_FullMethodName              = "/rangefill.Meta/PollBudget"
+	Meta_WatchJobQueue_FullMethodName           = "/rangefill.Meta/WatchJobQueue"
 	Meta_RemoveStore_FullMethodName             = "/rangefill.Meta/RemoveStore"
 	Meta_AcceptOldDisk_FullMethodName           = "/rangefill.Meta/AcceptOldDisk"
 	Meta_AcceptOldMeta_FullMethodName           = "/rangefill.Meta/AcceptOldMeta"
@@ -64,6 +65,8 @@ type MetaClient interface {
 	ReportLatencies(ctx context.Context, in *LatencyReport, opts ...grpc.CallOption) (*Empty, error)
 	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
 	PollBudget(ctx context.Context, in *PacingBudget, opts ...grpc.CallOption) (*PacingBudget, error)
+	// WatchJobQueue streams the changes of the job queue's keys. It fails if the leader lacks one after the caller's revision.
+	WatchJobQueue(ctx context.Context, in *WatchJobQueueRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangeBatch], error)
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
@@ -194,6 +197,25 @@ func (c *metaClient) PollBudget(ctx context.Context, in *PacingBudget, opts ...g
 	return out, nil
 }
 
+func (c *metaClient) WatchJobQueue(ctx context.Context, in *WatchJobQueueRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangeBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Meta_ServiceDesc.Streams[0], Meta_WatchJobQueue_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchJobQueueRequest, ChangeBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Meta_WatchJobQueueClient = grpc.ServerStreamingClient[ChangeBatch]
+
 func (c *metaClient) RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RemoveStoreResponse)
@@ -271,6 +293,8 @@ type MetaServer interface {
 	ReportLatencies(context.Context, *LatencyReport) (*Empty, error)
 	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
 	PollBudget(context.Context, *PacingBudget) (*PacingBudget, error)
+	// WatchJobQueue streams the changes of the job queue's keys. It fails if the leader lacks one after the caller's revision.
+	WatchJobQueue(*WatchJobQueueRequest, grpc.ServerStreamingServer[ChangeBatch]) error
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
@@ -323,6 +347,9 @@ func (UnimplementedMetaServer) ReportLatencies(context.Context, *LatencyReport) 
 }
 func (UnimplementedMetaServer) PollBudget(context.Context, *PacingBudget) (*PacingBudget, error) {
 	return nil, status.Error(codes.Unimplemented, "method PollBudget not implemented")
+}
+func (UnimplementedMetaServer) WatchJobQueue(*WatchJobQueueRequest, grpc.ServerStreamingServer[ChangeBatch]) error {
+	return status.Error(codes.Unimplemented, "method WatchJobQueue not implemented")
 }
 func (UnimplementedMetaServer) RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
@@ -558,6 +585,17 @@ func _Meta_PollBudget_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Meta_WatchJobQueue_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchJobQueueRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(MetaServer).WatchJobQueue(m, &grpc.GenericServerStream[WatchJobQueueRequest, ChangeBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Meta_WatchJobQueueServer = grpc.ServerStreamingServer[ChangeBatch]
+
 func _Meta_RemoveStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveStoreRequest)
 	if err := dec(in); err != nil {
@@ -720,7 +758,13 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Meta_CheckStoreStop_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WatchJobQueue",
+			Handler:       _Meta_WatchJobQueue_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "meta.proto",
 }
 
