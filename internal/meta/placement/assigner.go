@@ -30,17 +30,17 @@ func (candidate *candidateState) getScore(sameZoneCount int) int64 {
 	}
 }
 
-func (candidate *candidateState) isBetterThan(other *candidateState) bool {
+func (candidate *candidateState) IsBetterThan(other *candidateState) bool {
 	return cmp.Or(cmp.Compare(candidate.getScore(0), other.getScore(0)), cmp.Compare(candidate.tieBreaker, other.tieBreaker)) < 0
 }
 
 // minHeap implements heap.Interface, with the best element first.
-type minHeap[Element interface{ isBetterThan(other Element) bool }] []Element
+type minHeap[Element interface{ IsBetterThan(other Element) bool }] []Element
 
 func (elements *minHeap[Element]) Len() int { return len(*elements) }
 
 func (elements *minHeap[Element]) Less(left, right int) bool {
-	return (*elements)[left].isBetterThan((*elements)[right])
+	return (*elements)[left].IsBetterThan((*elements)[right])
 }
 
 func (elements *minHeap[Element]) Swap(left, right int) {
@@ -121,7 +121,7 @@ func newCopysetAssigner(candidates []Candidate, replicaCount int, random *rand.R
 	return assigner
 }
 
-func (assigner *copysetAssigner) isBetterThan(other *copysetAssigner) bool {
+func (assigner *copysetAssigner) IsBetterThan(other *copysetAssigner) bool {
 	return cmp.Or(assigner.next.maxAssignedCount-other.next.maxAssignedCount, assigner.next.otherReplicaCount-other.next.otherReplicaCount) < 0
 }
 
