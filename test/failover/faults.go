@@ -26,8 +26,8 @@ const (
 	throttledPauseDuration = 4 * throttledRunDuration
 )
 
-// action injects a fault into one node, and returns once the node serves again.
-type action func(ctx context.Context, cluster *cluster, nodeName string) error
+// action injects a fault into one node until faultEnd is closed, and returns once the node serves again.
+type action func(ctx context.Context, cluster *cluster, nodeName string, faultEnd <-chan struct{}) error
 
 // target returns the nodes to which an action applies.
 type target func(ctx context.Context, cluster *cluster) ([]localcluster.Node, error)
@@ -39,33 +39,30 @@ type fault struct {
 }
 
 var actions = map[string]action{
-	"none": func(context.Context, *cluster, string) error {
-		time.Sleep(*faultDuration)
+	"none": func(_ context.Context, _ *cluster, _ string, faultEnd <-chan struct{}) error {
+		<-faultEnd
 		return nil
 	},
-	"kill": func(ctx context.Context, cluster *cluster, nodeName string) error {
+	"kill": func(ctx context.Context, cluster *cluster, nodeName string, faultEnd <-chan struct{}) error {
 		err := cluster.KillNode(nodeName)
-		time.Sleep(*faultDuration)
+		<-faultEnd
 		return errors.Join(err, cluster.StartNode(ctx, nodeName))
 	},
-	"stop": func(ctx context.Context, cluster *cluster, nodeName string) error {
+	"stop": func(ctx context.Context, cluster *cluster, nodeName string, faultEnd <-chan struct{}) error {
 		err := cluster.StopNode(ctx, nodeName)
-		time.Sleep(*faultDuration)
+		<-faultEnd
 		return errors.Join(err, cluster.StartNode(ctx, nodeName))
 	},
-	"restart": func(ctx context.Context, cluster *cluster, nodeName string) error {
+	"restart": func(ctx context.Context, cluster *cluster, nodeName string, _ <-chan struct{}) error {
 		return cluster.RestartNode(ctx, nodeName)
 	},
-	"freeze": func(_ context.Context, cluster *cluster, nodeName string) error {
-		return cluster.freezeNode(nodeName, *faultDuration)
+	"freeze": func(_ context.Context, cluster *cluster, nodeName string, faultEnd <-chan struct{}) error {
+		err := cluster.PauseNode(nodeName)
+		<-faultEnd
+		return errors.Join(err, cluster.ResumeNode(nodeName))
 	},
-	"drop": dropPackets,
-	"throttle": func(_ context.Context, cluster *cluster, nodeName string) (err error) {
-		for startTime := time.Now(); err == nil && time.Since(startTime) < *faultDuration; time.Sleep(throttledRunDuration) {
-			err = cluster.freezeNode(nodeName, throttledPauseDuration)
-		}
-		return err
-	},
+	"drop":     dropPackets,
+	"throttle": throttleNode,
 }
 
 var targets = map[string]target{
@@ -90,10 +87,19 @@ func parseFault(name string) (fault, error) {
 	return parsed, nil
 }
 
-func (cluster *cluster) freezeNode(nodeName string, duration time.Duration) error {
-	err := cluster.PauseNode(nodeName)
-	time.Sleep(duration)
-	return errors.Join(err, cluster.ResumeNode(nodeName))
+func throttleNode(_ context.Context, cluster *cluster, nodeName string, faultEnd <-chan struct{}) error {
+	for {
+		err := cluster.PauseNode(nodeName)
+		time.Sleep(throttledPauseDuration)
+		if err := errors.Join(err, cluster.ResumeNode(nodeName)); err != nil {
+			return err
+		}
+		select {
+		case <-faultEnd:
+			return nil
+		case <-time.After(throttledRunDuration):
+		}
+	}
 }
 
 // enterNetworkNamespace restarts the program in a new one, so that dropPackets changes no rule of the host. It requires root.
@@ -107,7 +113,7 @@ func enterNetworkNamespace() error {
 }
 
 // dropPackets affects both directions of the connections that the node has accepted.
-func dropPackets(ctx context.Context, cluster *cluster, nodeName string) error {
+func dropPackets(ctx context.Context, cluster *cluster, nodeName string, faultEnd <-chan struct{}) error {
 	victim, err := cluster.GetNode(nodeName)
 	if err != nil {
 		return err
@@ -123,7 +129,7 @@ func dropPackets(ctx context.Context, cluster *cluster, nodeName string) error {
 		"tcp sport %[1]s numgen random mod 100 < %[2]d drop; tcp dport %[1]s numgen random mod 100 < %[2]d drop; }; }", port, *dropPercent)); err != nil {
 		return err
 	}
-	time.Sleep(*faultDuration)
+	<-faultEnd
 	return runNft("delete table inet loss" + port)
 }
 

@@ -35,7 +35,7 @@ var (
 	rangeCount       = flag.Int("ranges", 200, "number of ranges of the table")
 	storeCount       = flag.Int("stores", 9, "number of stores, in three zones")
 	dropPercent      = flag.Uint("drop-percent", 10, "share of the packets that the action drop loses")
-	shouldBuild      = flag.Bool("build", false, "start an index build just before each fault")
+	shouldBuild      = flag.Bool("build", false, "start an index build just before each fault, which then lasts at least until the build ends")
 	isVerbose        = flag.Bool("v", false, "print the latencies of every window")
 )
 

@@ -22,9 +22,10 @@ func (cluster *cluster) countElections(ctx context.Context, nodes []localcluster
 }
 
 type trialResult struct {
-	faultName                       string
-	samples                         workload.SampleLog
-	faultTime, endTime              time.Time
+	faultName string
+	samples   workload.SampleLog
+	// returnTime is when the failed nodes are resumed or started.
+	faultTime, returnTime, endTime  time.Time
 	electionsBefore, electionsAfter electionCounts
 	// slowCount is the number of statements that took more than a second.
 	slowCount int
@@ -67,6 +68,9 @@ func (result *trialResult) printReport() {
 		result.faultName, result.faultTime.Format("15:04:05.000"), getMaxMilliseconds(total), result.slowCount, total.Reads.FailedCount+total.Writes.FailedCount,
 		result.findRecoveryDuration(baseline).Seconds(), baseline.P99Milliseconds, getMaxMilliseconds(baseline),
 		result.electionsAfter.rangeCount-result.electionsBefore.rangeCount, result.electionsAfter.metaCount-result.electionsBefore.metaCount)
+	afterReturn := result.samples.Summarize(result.returnTime, result.endTime)
+	fmt.Printf(" fault_slowest_ms=%-4.0f return_slowest_ms=%-4.0f return_p99_ms=%-4.0f",
+		getMaxMilliseconds(result.samples.Summarize(startTime, result.returnTime)), getMaxMilliseconds(afterReturn), afterReturn.P99Milliseconds)
 	if result.buildDuration != 0 {
 		fmt.Printf(" build_s=%.1f job_s=%.1f", result.buildDuration.Seconds(), result.jobSeconds)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -104,8 +105,11 @@ func (cluster *cluster) runTrial(ctx context.Context, injected fault, rate float
 	injectFault := func() error {
 		defer stopTraffic()
 		time.Sleep(*settlingDuration - buildLeadDuration)
+		var build sync.WaitGroup
 		if *shouldBuild {
+			build.Add(1)
 			tasks.Go(func() (err error) {
+				defer build.Done()
 				result.buildDuration, err = cluster.buildIndex(tasksContext, listGatewayAddresses(observers))
 				return err
 			})
@@ -113,9 +117,14 @@ func (cluster *cluster) runTrial(ctx context.Context, injected fault, rate float
 		time.Sleep(buildLeadDuration)
 		result.faultTime = time.Now()
 		var injections errgroup.Group
+		faultEnd := make(chan struct{})
 		for _, victim := range victims {
-			injections.Go(func() error { return injected.injectFault(ctx, cluster, victim.Name) })
+			injections.Go(func() error { return injected.injectFault(ctx, cluster, victim.Name, faultEnd) })
 		}
+		time.Sleep(*faultDuration)
+		build.Wait()
+		result.returnTime = time.Now()
+		close(faultEnd)
 		err := injections.Wait()
 		time.Sleep(*settlingDuration)
 		result.endTime = time.Now()
