@@ -299,7 +299,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Further differences from MySQL](further-sql-differences.md)
 - [The default mode stored zero dates](default-mode-stores-zero-dates.md)
 - [A parameter in a write stored another value than in MySQL](parameter-in-write-stores-other-value.md)
-- [The removal of an old disk removed its node (open)](removal-of-old-disk-removes-node.md)
+- [The removal of an old disk removed its node](removal-of-old-disk-removes-node.md)
 - [Arithmetic on a rounded parameter was inexact](rounded-parameter-sum-is-inexact.md)
 - [A second `DROP TABLE IF EXISTS` returned while the table could still be written](second-drop-returns-early.md)
 - [DDL on an unrelated table failed a dump](unrelated-ddl-fails-dump.md)

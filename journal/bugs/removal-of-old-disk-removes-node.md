@@ -1,11 +1,13 @@
-# The removal of an old disk removed its node (open)
+# The removal of an old disk removed its node
 
-Found by seed 9023741 of the simulation, the only failure in 100,000 seeds of 15bbc71. It has not been shown on real processes.
+Found by seed 9023741 of the simulation, the only failure in 100,000 seeds of 15bbc71.
 
-**Symptom.** A store ran on an old copy of its disk and was refused. After `remove-node NAME@ID` it exited as removed, instead of joining as a new store. The file `rejoin` ends that state.
+**Symptom.** A store ran on an old copy of its disk and was refused. After `remove-node NAME@ID` it exited as removed, instead of joining as a new store.
 
-**Cause, from the log and the source.** Meta counted the refused store as alive for 3 s, for an unknown reason. `RemoveStore` therefore began to drain it, and the registration takes a drained store for a removed node.
+**Cause.** Meta counted the refused store as alive for 3 s. `RemoveStore` therefore began to drain it, and the registration takes a drained store for a removed node.
+One delayed heartbeat of the previous process is enough for that. Whether the seed had one is unknown, because later commits changed its schedule.
 
-**No fix was tried.** `RemoveStore` could wait while a refused store counts as alive.
+**Fix.** `NAME@ID` never starts a drain. While the disk counts as alive, the command fails and says so. Waiting only while the store is refused would not suffice,
+since a new meta leader has not seen the refusal yet.
 
-**Test.** `TestKnownBugRemovalOfOldDiskRemovesNode`, expected to fail.
+**Test.** `TestRemovalOfOldDiskKeepsNodeAfterDelayedHeartbeat`. It replaces a test that pinned the seed, and so stopped showing the bug without any fix.

@@ -53,7 +53,7 @@ func (scheduler *Scheduler) detectLostStores(ctx context.Context) {
 	}
 }
 
-// RemoveStore drains a live store, and accepts the loss of a store once it is empty or dead. Each
+// RemoveStore drains a live store, and accepts the loss of a store once it is empty or dead. NAME@ID starts no drain. Each
 // call makes one step. Errors are gRPC statuses.
 func (scheduler *Scheduler) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {
 	if err := scheduler.config.Registry.WaitForCurrentLiveness(ctx); err != nil {
@@ -80,6 +80,10 @@ func (scheduler *Scheduler) RemoveStore(ctx context.Context, request *pb.RemoveS
 	switch {
 	case store.IsLossAccepted:
 		return response, acceptLoss(store.StoreId)
+	case store.IsAlive && !store.IsDraining && request.Name != store.Name:
+		// A drain would remove the node. A delayed heartbeat can make a replaced disk count as alive for LivenessTimeout.
+		return nil, status.Errorf(codes.FailedPrecondition, "disk %s has sent a heartbeat within %s; stop its process and repeat the command, or name %q to remove the node",
+			request.Name, registry.LivenessTimeout, store.Name)
 	case store.IsAlive && !store.IsDraining:
 		return response, scheduler.startDraining(store, stores)
 	case store.IsAlive && response.ReplicaCount > 0:
