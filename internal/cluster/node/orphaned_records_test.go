@@ -55,3 +55,18 @@ func TestRemoveDirectoryRemovesOnlyItsRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
 }
+
+func TestRecordDirectoryLeavesNoOutdatedSharedCounters(t *testing.T) {
+	if _, err := os.Stat(bootIDPath); err != nil {
+		t.Skip("requires Linux")
+	}
+	directory := t.TempDir()
+	defer func(previous string) { recordPathPrefix = previous }(recordPathPrefix)
+	recordPathPrefix = filepath.Join(directory, "record-")
+	for _, recordDirectory := range []string{"", t.TempDir(), ""} {
+		counters, unmap, err := MapSyncCounters(recordDirectory, directory, "store")
+		require.NoError(t, err)
+		require.Zero(t, counters[0].Swap(1))
+		unmap()
+	}
+}

@@ -36,16 +36,38 @@ type SharedCounters [4]atomic.Uint64
 // MapSharedCounters maps the counters with the name. It fails while they have another mapping, whose
 // process may still change them. It may also remove the counters of data directories that no longer exist.
 func MapSharedCounters(dataDirectory, name string) (counters *SharedCounters, unmap func(), err error) {
-	bootID, err := os.ReadFile(bootIDPath)
+	path, err := makeSharedPath(name)
 	if err != nil {
 		return nil, nil, err
 	}
-	path := fmt.Sprintf("%s%.16x", recordPathPrefix, sha256.Sum256(append(bootID, name...)))
 	if counters, unmap, err = mapCounters(path, dataDirectory, name); err == nil {
 		faults.RemoveAtPowerLoss(path)
 		removeOrphanedRecords("", maxRetainedRecordCount)
 	}
 	return counters, unmap, err
+}
+
+func makeSharedPath(name string) (string, error) {
+	bootID, err := os.ReadFile(bootIDPath)
+	return fmt.Sprintf("%s%.16x", recordPathPrefix, sha256.Sum256(append(bootID, name...))), err
+}
+
+// removeSharedCounters has the effect of a reboot on the counters with the name, unless they have a mapping.
+func removeSharedCounters(name string) {
+	path, err := makeSharedPath(name)
+	if err != nil {
+		return
+	}
+	if file, err := openOwnFile(path, os.O_RDONLY); err == nil {
+		removeUnlessMapped(file)
+		_ = file.Close()
+	}
+}
+
+func removeUnlessMapped(file *os.File) {
+	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		_ = os.Remove(file.Name())
+	}
 }
 
 // MapSyncCounters is MapSharedCounters if recordDirectory is empty. Otherwise the counters are in
@@ -54,6 +76,8 @@ func MapSyncCounters(recordDirectory, dataDirectory, name string) (counters *Sha
 	if recordDirectory == "" {
 		return MapSharedCounters(dataDirectory, name)
 	}
+	// A later start without recordDirectory would take outdated counters in shared memory for a sign of an old disk.
+	removeSharedCounters(name)
 	path := filepath.Join(recordDirectory, fmt.Sprintf("%.16x", sha256.Sum256([]byte(name))))
 	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		err = WriteFileAtomically(path, make([]byte, recordBytes))
@@ -126,9 +150,8 @@ func removeOrphanedRecords(pathPrefix string, retainedCount int) {
 		}
 		dataDirectory, _ := io.ReadAll(io.NewSectionReader(file, int64(recordBytes), maxPathBytes))
 		_, err = os.Stat(string(dataDirectory))
-		isOrphaned := len(dataDirectory) > 0 && strings.HasPrefix(string(dataDirectory), pathPrefix) && errors.Is(err, fs.ErrNotExist)
-		if isOrphaned && syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
-			_ = os.Remove(path)
+		if len(dataDirectory) > 0 && strings.HasPrefix(string(dataDirectory), pathPrefix) && errors.Is(err, fs.ErrNotExist) {
+			removeUnlessMapped(file)
 		}
 		_ = file.Close()
 	}
