@@ -58,19 +58,18 @@ func (detector *failureDetector) run(ctx context.Context) error {
 }
 
 func (detector *failureDetector) inspectPeers(ctx context.Context) error {
-	prefix, isBusy := heartbeatPrefix, false
+	prefix := heartbeatPrefix
 	detector.mirror.ReadState(func(state *queue.State) {
 		// Workers that have failed together with the owner thus need no second timeout under its successor.
 		if ownerKey := prefix + string(state.Owner.Value) + "/"; state.Owner.Lease != detector.lease && !detector.monitor.IsLate(ownerKey) {
 			prefix = ownerKey
 		}
-		isBusy = slices.ContainsFunc(state.ListJobs(), func(job *queue.Job) bool { return takeover.IsWorkerBusy(job.GetSubtasks(), detector.lease) })
 	})
 	heartbeats, _, err := detector.Metadata.List(ctx, prefix)
 	if err != nil {
 		return err
 	}
-	for _, heartbeat := range detector.monitor.FindSilentWorkers(heartbeats, isBusy) {
+	for _, heartbeat := range detector.monitor.FindSilentWorkers(heartbeats) {
 		detector.Logger.Warn("revoking the lease of a silent worker", "key", heartbeat.Key, "missed_heartbeat_limit", string(heartbeat.Value))
 		revokeLease(ctx, detector.NodeConfig, heartbeat.Lease)
 	}

@@ -2,11 +2,9 @@ package takeover
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/jobs/queue"
 )
 
 const (
@@ -54,8 +52,8 @@ func (monitor *HeartbeatMonitor) IsLate(heartbeatKey string) bool {
 }
 
 // FindSilentWorkers follows each heartbeat of the observer, and returns those of heartbeats whose leases it
-// revokes. The value of a heartbeat is its worker's missed limit. A busy observer gains nothing from a revocation.
-func (monitor *HeartbeatMonitor) FindSilentWorkers(heartbeats []metakv.Entry, isObserverBusy bool) (silent []metakv.Entry) {
+// revokes. The value of a heartbeat is its worker's missed limit.
+func (monitor *HeartbeatMonitor) FindSilentWorkers(heartbeats []metakv.Entry) (silent []metakv.Entry) {
 	observed := map[string]observedHeartbeat{}
 	for _, heartbeat := range heartbeats {
 		current := observedHeartbeat{modRevision: heartbeat.ModRevision}
@@ -63,18 +61,10 @@ func (monitor *HeartbeatMonitor) FindSilentWorkers(heartbeats []metakv.Entry, is
 			current.missedCount = previous.missedCount + 1
 		}
 		observed[heartbeat.Key] = current
-		if limit, err := metakv.DecodeNumber(heartbeat); err == nil && !isObserverBusy && current.missedCount >= limit {
+		if limit, err := metakv.DecodeNumber(heartbeat); err == nil && current.missedCount >= limit {
 			silent = append(silent, heartbeat)
 		}
 	}
 	monitor.observed = observed
 	return silent
-}
-
-// IsWorkerBusy reports whether lease holds a claim on one of a job's subtasks, and another of that kind is pending.
-func IsWorkerBusy(subtasks []queue.Subtask, lease metakv.LeaseID) bool {
-	position := slices.IndexFunc(subtasks, func(subtask queue.Subtask) bool { return subtask.Lease == lease })
-	return position >= 0 && slices.ContainsFunc(subtasks, func(subtask queue.Subtask) bool {
-		return subtask.IsPending() && subtask.Kind == subtasks[position].Kind
-	})
 }

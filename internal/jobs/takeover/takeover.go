@@ -3,7 +3,7 @@
 //
 //	Fault                             Observer      Decision                    Rule
 //	a worker is dead or paused        etcd          its lease expires           GetNextMissedLimit
-//	the same, and work has run out    other worker  revoke its lease            HeartbeatMonitor
+//	the same, during a job            other worker  revoke its lease            HeartbeatMonitor
 //	a claim commits no checkpoint     owner         revoke the claim            StallMonitor
 //	the same, across several owners   its holder    revoke the claim            ClaimMonitor
 //	a claim's requests keep failing   its holder    yield the slot to a job     ClaimMonitor, BlockedJobs

@@ -30,15 +30,14 @@ func TestLostLeaseDoublesMissedLimit(t *testing.T) {
 
 func TestSilentWorkerLosesItsLease(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		missedLimit                           uint64
-		lastHeartbeat, busyUntil, resetUptime time.Duration
-		expectedSecond                        int
+		missedLimit                uint64
+		lastHeartbeat, resetUptime time.Duration
+		expectedSecond             int
 	}{
-		"dead worker":   {missedLimit: 5, lastHeartbeat: 3 * time.Second, expectedSecond: 8},
-		"raised limit":  {missedLimit: 20, expectedSecond: 20},
-		"live worker":   {missedLimit: 5, lastHeartbeat: time.Hour, expectedSecond: -1},
-		"busy observer": {missedLimit: 5, busyUntil: time.Minute, expectedSecond: 60},
-		"etcd outage":   {missedLimit: 5, resetUptime: 4 * time.Second, expectedSecond: 9},
+		"dead worker":  {missedLimit: 5, lastHeartbeat: 3 * time.Second, expectedSecond: 8},
+		"raised limit": {missedLimit: 20, expectedSecond: 20},
+		"live worker":  {missedLimit: 5, lastHeartbeat: time.Hour, expectedSecond: -1},
+		"etcd outage":  {missedLimit: 5, resetUptime: 4 * time.Second, expectedSecond: 9},
 	} {
 		var monitor HeartbeatMonitor
 		require.Equal(t, testCase.expectedSecond, findFirstSecond(time.Second, func(uptime time.Duration) bool {
@@ -46,7 +45,7 @@ func TestSilentWorkerLosesItsLease(t *testing.T) {
 				monitor.ResetCounts()
 			}
 			heartbeat := metakv.Entry{Key: "worker", CreateRevision: 1, ModRevision: 1 + int64(min(uptime, testCase.lastHeartbeat)), Value: metakv.EncodeNumber(testCase.missedLimit)}
-			return len(monitor.FindSilentWorkers([]metakv.Entry{heartbeat}, uptime < testCase.busyUntil)) > 0
+			return len(monitor.FindSilentWorkers([]metakv.Entry{heartbeat})) > 0
 		}), name)
 	}
 }
