@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -72,16 +73,15 @@ func (change *Change) waitForJobs(ctx *sql.Context, name ast.TableName, privileg
 	}
 }
 
-// waitForGateways returns once every new transaction, on any gateway, uses the current version.
-func (change *Change) waitForGateways(ctx *sql.Context, tableID uint64) error {
-	tables := change.Catalog
-	current, err := tables.GetTableByID(ctx, tableID)
+// waitForGateways calls wait with the table's current version, unless the table has been dropped.
+func (change *Change) waitForGateways(ctx *sql.Context, tableID uint64, wait func(ctx context.Context, tableID, version uint64) error) error {
+	current, err := change.Catalog.GetTableByID(ctx, tableID)
 	if errors.Is(err, catalog.ErrTableNotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return tables.WaitForGateways(ctx, tableID, current.Version)
+	return wait(ctx, tableID, current.Version)
 }
 
 // changeIndexes edits table. It fails if a name has passed to another index since the statement read resolved.

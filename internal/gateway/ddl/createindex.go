@@ -26,6 +26,10 @@ const (
 // addIndexes waits for a job, which continues if the client or this gateway goes away. A statement
 // that repeats an active job returns that job's outcome. The job also drops replaced.
 func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses []*ast.DDL, replaced []*pb.Index) error {
+	waitForGateways := change.Leases.WaitForResponsiveGateways
+	if len(replaced) > 0 || slices.ContainsFunc(clauses, isUniqueClause) {
+		waitForGateways = change.Catalog.WaitForGateways
+	}
 	for {
 		// The jobs are read first, so that none can finish unseen between the two reads.
 		jobs, err := change.Jobs.ListActiveJobs(ctx, table.TableId)
@@ -47,13 +51,17 @@ func (change *Change) addIndexes(ctx *sql.Context, table catalog.Table, clauses 
 		}
 		err = change.buildIndexes(ctx, table, clauses, appendSupersededIndexes(ctx, replaced, table.Table, clauses))
 		if err == nil {
-			return change.waitForGateways(ctx.WithContext(change.ConnectionContext), table.TableId)
+			return change.waitForGateways(ctx.WithContext(change.ConnectionContext), table.TableId, waitForGateways)
 		}
 		// A job that started after the first read has taken a name or changed the columns.
 		if !isFailure(err, pb.FailureKind_FAILURE_KIND_INDEX_EXISTS, pb.FailureKind_FAILURE_KIND_OUTDATED_DEFINITION) || ctx.Err() != nil {
 			return err
 		}
 	}
+}
+
+func isUniqueClause(clause *ast.DDL) bool {
+	return strings.EqualFold(clause.IndexSpec.Type, ast.UniqueStr)
 }
 
 func isFailure(err error, kinds ...pb.FailureKind) bool {
@@ -75,7 +83,7 @@ func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job
 	isRemoving, mustWait := isDrop || job.State == pb.JobState_JOB_STATE_ROLLING_BACK, false
 	var remaining []*ast.DDL
 	for _, clause := range clauses {
-		name, requested := clause.IndexSpec.ToName.String(), &pb.Index{IsUnique: strings.EqualFold(clause.IndexSpec.Type, ast.UniqueStr)}
+		name, requested := clause.IndexSpec.ToName.String(), &pb.Index{IsUnique: isUniqueClause(clause)}
 		position := slices.IndexFunc(job.Indexes, func(index *pb.Index) bool { return strings.EqualFold(index.Name, name) })
 		if mustWait = mustWait || position >= 0; position < 0 || isRemoving {
 			remaining = append(remaining, clause)

@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
@@ -30,7 +31,8 @@ var ErrNotStarted = errors.New("the schema change was not started")
 // it would wait.
 type Change struct {
 	Resolver
-	Jobs *queue.Client
+	Jobs   *queue.Client
+	Leases *catalog.LeaseManager
 	// ConnectionContext ends with the connection, and outlasts KILL QUERY.
 	ConnectionContext context.Context
 	// IsAwaitingJob is set while the statement only waits for a job, which would continue without it.

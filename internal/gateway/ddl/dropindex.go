@@ -31,7 +31,7 @@ func (change *Change) dropIndex(ctx *sql.Context, table catalog.Table, clause *a
 	} else if err != nil {
 		return err
 	}
-	return change.waitForGateways(ctx, table.TableId)
+	return change.waitForGateways(ctx, table.TableId, change.Catalog.WaitForGateways)
 }
 
 // replaceIndexes makes all dropClauses and addClauses take effect in one version of the table.

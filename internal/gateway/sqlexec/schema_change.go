@@ -45,7 +45,7 @@ func (session *Session) waitForStoreMajority(ctx *sql.Context) error {
 
 func (session *Session) newSchemaChange() *ddl.Change {
 	return &ddl.Change{
-		Resolver: session.newResolver(), Jobs: session.executor.jobs, RequireFeature: session.executor.cluster.RequireFeature,
+		Resolver: session.newResolver(), Jobs: session.executor.jobs, Leases: session.executor.cluster.Leases, RequireFeature: session.executor.cluster.RequireFeature,
 		ConnectionContext: session.process.parent, IsAwaitingJob: &session.process.isAwaitingBuild, BindView: session.bindNewView,
 		PlanStatement: func(ctx *sql.Context, statement *sqlparse.Statement) (sql.Node, error) {
 			node, _, err := session.planStatement(ctx, statement, nil)

@@ -131,6 +131,9 @@ func (statement *Statement) resolveTable(ctx *sql.Context, database, name string
 		return schema, unreadable, err
 	}
 	transaction := statement.transaction
+	if err := transaction.cluster.Leases.RefreshIndexes(ctx, database, name, options.HintIndexNames); err != nil {
+		return nil, unreadable, err
+	}
 	used := transaction.findTable(database, name)
 	if !options.IsIndexListing && (!statement.IsMetadataOnly && statement.listedTables == nil || used != nil && used.needsLeasedPlan) {
 		if schema, err = transaction.getSchema(ctx, database, name); err == nil {
