@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"flag"
@@ -36,6 +37,7 @@ var (
 	phaseDuration   = flag.Duration("phase", 10*time.Second, "length of each phase")
 	window          = flag.Duration("window", 5*time.Second, "length of each reported interval")
 	connectionCount = flag.Int("connections", 256, "number of connections; an operation that finds none idle is dropped")
+	closedLoopCount = flag.Int("closed-loop-count", 0, "number of operations in progress in a closed loop, which uses all connections in turn; 0 = -connections")
 	clientTimeout   = flag.Duration("timeout", 0, "time after which a client closes its connection; 0 = none")
 	rowCount        = flag.Int("rows", 1_000_000, "number of loaded rows")
 )
@@ -92,7 +94,7 @@ func runPhases() error {
 		}
 		addresses, *certsDirectory = cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory
 	}
-	current, arrivals := &statistics{failureCounts: map[uint16]int{}}, make(chan struct{})
+	current, arrivals := &statistics{failureCounts: map[uint16]int{}}, make(chan func())
 	var logins errgroup.Group
 	logins.SetLimit(64)
 	for index := range *connectionCount {
@@ -104,40 +106,43 @@ func runPhases() error {
 		}
 		logins.Go(func() error { return pool.PingContext(context.Background()) })
 		go func(pool *sql.DB) {
-			for range arrivals {
+			for finishOperation := range arrivals {
 				startTime := time.Now()
 				current.recordOutcome(startTime, runOperation(context.Background(), pool))
+				finishOperation()
 			}
 		}(pool)
 	}
 	if err := logins.Wait(); err != nil {
 		return err
 	}
+	closedLoopSlots := make(chan struct{}, cmp.Or(*closedLoopCount, *connectionCount))
 	for text := range strings.SplitSeq(*rates, ",") {
 		rate, err := strconv.ParseFloat(text, 64)
 		if err != nil {
 			return err
 		}
 		for range *phaseDuration / *window {
-			current.droppedCount = sendArrivals(arrivals, rate)
+			current.droppedCount = sendArrivals(arrivals, closedLoopSlots, rate)
 			current.printAndReset(rate)
 		}
 	}
 	return nil
 }
 
-// sendArrivals runs a Poisson process for one window.
-func sendArrivals(arrivals chan<- struct{}, rate float64) (droppedCount int) {
+// sendArrivals runs a Poisson process for one window. Each arrival is the function that ends its operation.
+func sendArrivals(arrivals chan<- func(), closedLoopSlots chan struct{}, rate float64) (droppedCount int) {
 	for nextTime, endTime := time.Now(), time.Now().Add(*window); nextTime.Before(endTime); {
 		if rate == 0 {
-			arrivals <- struct{}{}
+			closedLoopSlots <- struct{}{}
+			arrivals <- func() { <-closedLoopSlots }
 			nextTime = time.Now()
 			continue
 		}
 		nextTime = nextTime.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
 		time.Sleep(time.Until(nextTime))
 		select {
-		case arrivals <- struct{}{}:
+		case arrivals <- func() {}:
 		default:
 			droppedCount++
 		}

@@ -61,14 +61,14 @@ run_timeouts() {
   send_load -rates 15000,15000,15000,15000,1000,1000 -connections 4000 -timeout 1s -phase 3s -window 3s
 }
 
-# The nodes get NODE_CORES, and the client the cores of this script.
+# The nodes get NODE_CORES, and the client the cores of this script. The last phase measures the capacity with all connections in use.
 run_overload() {
   GOMAXPROCS=2 start_cluster 3 4 1000000 100
   create_index
   pin_nodes '' "${NODE_CORES:-0-3}"
   local capacity=$(send_load -connections 500 -phase 8s -window 4s | tee /dev/stderr | sed -nE '$s/.*goodput=([0-9]+).*/\1/p')
   local low=$((capacity / 2)) high=$((3 * capacity))
-  send_load -rates $low,$high,$high,$high,$low -connections "${CONNECTIONS:-16000}" -timeout 1s -phase 5s -window 1s
+  send_load -rates $low,$high,$high,$high,$low,0 -closed-loop-count 500 -connections "${CONNECTIONS:-16000}" -timeout 1s -phase 5s -window 1s
 }
 
 run_burst() {
