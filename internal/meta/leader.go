@@ -24,6 +24,12 @@ import (
 
 const takeoverRetryInterval = 100 * time.Millisecond
 
+// timestampSource is the part of a leader that serves timestamps.
+type timestampSource struct {
+	leadership Leadership
+	oracle     *timestamp.Oracle
+}
+
 // leader is the state of one period of leadership. Only the directory outlives the period.
 type leader struct {
 	// ctx ends with the period.
@@ -31,8 +37,7 @@ type leader struct {
 	meta    *metaclient.Client
 	runtime concurrency.Runtime
 
-	leadership  Leadership
-	oracle      *timestamp.Oracle
+	timestampSource
 	registry    *registry.Registry
 	directory   *directory.Directory
 	directoryID uint64
@@ -80,6 +85,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		return cmp.Or(server.member.WaitForLeadership(ctx, false), errors.New("etcd leadership ended"))
 	})
 	group.Go(func() error {
+		defer server.timestamps.Store(nil)
 		leader, err := server.loadLeader(ctx)
 		if err != nil {
 			return err
@@ -129,14 +135,17 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader := &leader{
 		ctx: ctx, meta: server.meta, runtime: server.runtime,
 		directory: server.directory, directoryID: server.runtime.Uint64() | 1, isDirectoryInherited: server.hasRecentDirectory(),
-		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength), leadership: server.member.BeginLeadership(ctx),
+		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength),
 	}
+	leader.leadership = server.member.BeginLeadership(ctx)
 	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{
 		Runtime: server.runtime, Store: server.meta.KV,
 		ConfirmLeadership: leader.leadership.Confirm, ReadAsLeader: server.member.ReadAsLeader,
 	}); err != nil {
 		return nil, err
 	}
+	// Every statement needs a timestamp, and the rest of the takeover takes several syncs.
+	server.timestamps.Store(&leader.timestampSource)
 	if leader.registry, err = registry.Load(ctx, registry.Config{
 		Store: server.meta.KV, Logger: server.logger, GetHighWaterMark: leader.oracle.GetHighWaterMark, CheckRedundancy: leader.checkRedundancy,
 		CheckScrubbedRedundancy: leader.checkScrubbedRedundancy,

@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -61,6 +62,8 @@ type Server struct {
 	containedWriteCounts sync.Map
 	// leader is nil unless this node leads and is ready to serve.
 	leader atomic.Pointer[leader]
+	// timestamps is set earlier than leader, once the oracle has fenced its predecessors.
+	timestamps atomic.Pointer[timestampSource]
 }
 
 // NewServer returns a server that is idle until Run.
@@ -86,9 +89,9 @@ func (server *Server) Run(ctx context.Context) {
 
 // GrantTimestamps is timestamp.Oracle.Grant. Only the leader grants.
 func (server *Server) GrantTimestamps(ctx context.Context, count uint32, finish func(firstTimestamp uint64, err error)) {
-	if leader, err := (service{server: server}).getLeader(); err != nil {
-		finish(0, err)
+	if source := server.timestamps.Load(); source == nil {
+		finish(0, rpc.NewRedirectError(server.member.GetLeaderAddress()))
 	} else {
-		leader.oracle.Grant(ctx, count, finish)
+		source.oracle.Grant(ctx, count, finish)
 	}
 }

@@ -64,13 +64,13 @@ func (service service) serveTimestamps(ctx context.Context, connection *rpc.Fram
 				connection.Close(err)
 			}
 		}
-		leader := service.server.leader.Load()
-		if leader != nil {
-			response.FollowerToken, response.FollowerAddress = leader.leadership.FindFollower()
+		source := service.server.timestamps.Load()
+		if source != nil {
+			response.FollowerToken, response.FollowerAddress = source.leadership.FindFollower()
 		}
 		if request.FollowerToken != 0 && request.FollowerToken == response.FollowerToken {
 			response.IsTentative, response.FollowerToken, response.FollowerAddress = true, 0, ""
-			sendResponse(leader.oracle.GrantTentatively(request.Count))
+			sendResponse(source.oracle.GrantTentatively(request.Count))
 		} else {
 			service.server.GrantTimestamps(ctx, request.Count, sendResponse)
 		}
