@@ -34,3 +34,13 @@ func TestOnlyRepeatedRecentPausesCount(t *testing.T) {
 	}
 	require.False(t, delays.ComputeSummary().IsPausing())
 }
+
+func TestOnlyConsecutiveOutagesLengthenTimeout(t *testing.T) {
+	var timeout Timeout
+	for _, delay := range []time.Duration{4 * time.Second, 0, 4 * time.Second} {
+		timeout.RecordDelay(delay, 0)
+		require.Equal(t, MinTimeout, timeout.GetDuration(0))
+	}
+	timeout.RecordDelay(4*time.Second, 0)
+	require.Equal(t, 2*MinTimeout, timeout.GetDuration(0))
+}

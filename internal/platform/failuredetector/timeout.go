@@ -15,11 +15,14 @@ const (
 	timeoutFactor = 2
 	// A recorded delay halves in each decayInterval.
 	decayInterval = 20 * time.Second
+	// A delay of outageFactor timeouts is an outage, which a longer timeout would not have tolerated either.
+	outageFactor = 8
 )
 
 // Timeout is the silence after which one peer is suspected. The zero value has no recorded delay.
 type Timeout struct {
 	peakDelay, peakUptime time.Duration
+	wasOutage             bool
 }
 
 func (timeout *Timeout) getRecentDelay(uptime time.Duration) time.Duration {
@@ -32,8 +35,12 @@ func (timeout *Timeout) GetDuration(uptime time.Duration) time.Duration {
 }
 
 // RecordDelay records that the peer has responded after delay. That at most doubles the timeout, so a
-// single long pause does not slow the next failover much.
+// single long pause does not slow the next failover much. An outage counts only directly after another, as on a very slow network.
 func (timeout *Timeout) RecordDelay(delay, uptime time.Duration) {
+	followsOutage := timeout.wasOutage
+	if timeout.wasOutage = delay >= outageFactor*timeout.GetDuration(uptime); timeout.wasOutage && !followsOutage {
+		return
+	}
 	if delay = min(delay, timeout.GetDuration(uptime)); delay >= timeout.getRecentDelay(uptime) {
 		timeout.peakDelay, timeout.peakUptime = delay, uptime
 	}
