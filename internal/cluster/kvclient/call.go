@@ -138,7 +138,7 @@ func (client *Client) finishCall(ctx context.Context, call *rangeCall) (*pb.KVRe
 			return nil, err
 		}
 		if needsBackoff {
-			state.backoff.Limit = kvBackoffLimit
+			state.backoff.Limit = min(time.Duration(state.failureCount)*kvBackoffStep, kvBackoffLimit)
 			if pb.GetErrorCode(state.cause) == pb.ErrorCode_ERROR_CODE_OVERLOADED {
 				state.backoff.Limit = overloadBackoffLimit
 			}

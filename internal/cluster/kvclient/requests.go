@@ -12,8 +12,8 @@ import (
 
 const (
 	kvAttemptTimeout = time.Second
-	// kvBackoffLimit bounds the delay between the end of a failover and the next attempt.
-	kvBackoffLimit = 200 * time.Millisecond
+	// The delay between the end of a failover and the next attempt grows by at most kvBackoffStep per failure, up to kvBackoffLimit.
+	kvBackoffStep, kvBackoffLimit = 3 * time.Millisecond, 200 * time.Millisecond
 	// overloadBackoffLimit keeps thousands of waiting sessions from saturating a store with retries.
 	overloadBackoffLimit  = 2 * time.Second
 	maxRequestKeyCount    = 2048
