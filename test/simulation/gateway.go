@@ -44,7 +44,7 @@ type transaction struct {
 	stallsInCommit bool
 	// onCommitTimestamp, if set, runs between a commit timestamp and its first use.
 	onCommitTimestamp func()
-	// firstCommitTimestamp and commitTimestamp are the first and the last one that the commit has tried.
+	// firstCommitTimestamp is the first one that the commit has tried. commitTimestamp is the actual one, or else the last one tried.
 	firstCommitTimestamp, commitTimestamp uint64
 }
 
@@ -173,6 +173,7 @@ func (attempt *transaction) runAndCommit(ctx context.Context, body func(*transac
 			}
 			return err
 		})
+		attempt.commitTimestamp = cmp.Or(attempt.GetCommitTimestamp(), attempt.commitTimestamp)
 	}
 	if attempt.recordOutcome(err); !attempt.isAutocommit {
 		gateway.world.checkSchemaFailure(err)

@@ -77,6 +77,10 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	return commit.runProtocol(ctx, checkTimestamp)
 }
 
+// GetCommitTimestamp follows a successful Commit. It returns 0 without writes, or if a group has committed them.
+// After a lost response, it can precede the last timestamp that Commit has checked.
+func (transaction *Transaction) GetCommitTimestamp() uint64 { return transaction.commitTimestamp }
+
 func getOutcomeLabel(err error) string {
 	switch {
 	case err == nil:
@@ -189,6 +193,7 @@ func (commit *committer) runProtocol(ctx context.Context, checkTimestamp func(ui
 		}
 	}
 	if !errors.Is(err, ErrOutcomeUnknown) {
+		commit.transaction.commitTimestamp = commitTimestamp
 		commit.startCleanup(ctx, commitTimestamp)
 	}
 	if errors.Is(err, errStagingStalled) {

@@ -108,6 +108,8 @@ type Transaction struct {
 	// locks is nil until the first request for a row lock.
 	locks    *rowLocks
 	overlays indexOverlays
+	// commitTimestamp is 0 until this transaction's own protocol has committed.
+	commitTimestamp uint64
 }
 
 // MarkRetryable declares that the transaction writes, and that the caller retries a conflict with
