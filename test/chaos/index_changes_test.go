@@ -223,3 +223,28 @@ func TestFrozenGatewayLosesRetainedLease(t *testing.T) {
 	require.EqualValues(t, history.ConflictErrorNumber, history.GetErrorNumber(err), err)
 	cluster.checkCluster(1)
 }
+
+func TestCreateIndexDoesNotWaitForFrozenGateway(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	// The lease outlasts every timeout of the test.
+	cluster := startCluster(t, clusterOptions{workerCount: 1, leaseTTL: time.Hour, rowCount: 100, rangeCount: 1})
+	worker, session := cluster.controllers["worker-1"], cluster.openSession(1, false)
+	wait := cluster.armTrigger(makeStopTrigger("owner.before_seal"), worker)
+	build := cluster.startBuild(customerIndex)
+	wait()
+	cluster.executeAll(session, "UPDATE shop.orders SET customer_id = -1 WHERE id = 1")
+	require.NoError(t, cluster.PauseNode("gateway-2"))
+	require.NoError(t, cluster.ResumeNode(worker.Name))
+	build.waitForPublic()
+
+	answer := make(chan error, 1)
+	cluster.background.Go(func() {
+		_, err := session.Execute(cluster.ctx, "SELECT id FROM shop.orders FORCE INDEX ("+customerIndex.Name+") WHERE customer_id = -1")
+		answer <- err
+	})
+	cluster.sleep(100 * time.Millisecond)
+	require.NoError(t, cluster.ResumeNode("gateway-2"))
+	require.NoError(t, <-answer)
+	cluster.checkCluster(1)
+}
