@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,6 +48,7 @@ type diskSpaceGuard struct {
 	stopped             <-chan struct{}
 	isFull              atomic.Bool
 	hasCompactionFailed atomic.Bool
+	spareLogMutex       sync.Mutex
 	// lastUsage is nil until a measurement has succeeded.
 	lastUsage atomic.Pointer[vfs.DiskUsage]
 	// manager, once set, learns the result of every check.
@@ -73,21 +75,32 @@ func (guard *diskSpaceGuard) measureFreeSpace() (vfs.DiskUsage, error) {
 	return usage, err
 }
 
-// checkFreeSpace updates the state of the disk, and restores the ballast if there is ample space.
+// checkFreeSpace updates the state of the disk, and restores the ballast and the spare logs if there is space.
 func (guard *diskSpaceGuard) checkFreeSpace() {
 	usage, _ := guard.measureFreeSpace()
-	path := guard.PathJoin(guard.directory, ballastFileName)
-	if _, err := guard.Stat(path); err != nil && usage.AvailBytes > 2*minAvailableBytes {
-		if file, err := guard.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
-			_ = file.Preallocate(0, ballastBytes) // Without support for it, the store has no ballast.
-			_ = file.Close()
+	if usage.AvailBytes > 2*minAvailableBytes {
+		guard.createReserve(guard.PathJoin(guard.directory, ballastFileName), ballastBytes)
+	}
+	guard.restoreSpareLogs()
+}
+
+// createReserve creates an empty file with sizeBytes of allocated space, unless path exists.
+func (guard *diskSpaceGuard) createReserve(path string, sizeBytes int64) {
+	if _, err := guard.Stat(path); err == nil {
+		return
+	}
+	if file, err := guard.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		err = file.Preallocate(0, sizeBytes) // Without support for it, the store has no reserve.
+		if _ = file.Close(); errors.Is(err, syscall.ENOSPC) {
+			_ = guard.FS.Remove(path)
 		}
 	}
 }
 
 // flushIfExhausted keeps Pebble's log short. A flush needs as much space as that log before it frees it, and every deletion needs a flush.
 func (guard *diskSpaceGuard) flushIfExhausted(db *pebble.DB) {
-	if usage := guard.lastUsage.Load(); usage == nil || usage.AvailBytes >= exhaustedAvailableBytes {
+	// A flush also starts a new log, which must get a reserve.
+	if usage := guard.lastUsage.Load(); usage == nil || usage.AvailBytes >= exhaustedAvailableBytes || usage.AvailBytes < logReserveBytes {
 		return
 	}
 	if metrics := db.Metrics(); metrics.WAL.Size > spaceCheckIntervalBytes && metrics.MemTable.Count == 1 {
@@ -121,8 +134,8 @@ func (guard *diskSpaceGuard) retryUntilSpace(operation func() error) error {
 	}
 }
 
-func (guard *diskSpaceGuard) openGuardedFile(open func() (vfs.File, error)) (vfs.File, error) {
-	file := &guardedFile{guard: guard}
+func (guard *diskSpaceGuard) openGuardedFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+	file := &guardedFile{guard: guard, isLog: category == logCategory}
 	err := guard.retryUntilSpace(func() (err error) {
 		file.File, err = open()
 		return err
@@ -138,12 +151,15 @@ func (guard *diskSpaceGuard) Create(name string, category vfs.DiskWriteCategory)
 	if isCompaction := category == "pebble-compaction" || category == "pebble-blob-file-rewrite"; isCompaction || category == files.DiscardableCategory {
 		return guard.createDiscardableFile(name, category, isCompaction)
 	}
-	return guard.openGuardedFile(func() (vfs.File, error) { return guard.FS.Create(name, category) })
+	if sparePath := guard.selectSpareLog(category); sparePath != "" {
+		return guard.ReuseForWrite(sparePath, name, category)
+	}
+	return guard.openGuardedFile(category, func() (vfs.File, error) { return guard.FS.Create(name, category) })
 }
 
 // ReuseForWrite implements vfs.FS.
 func (guard *diskSpaceGuard) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return guard.openGuardedFile(func() (vfs.File, error) { return guard.FS.ReuseForWrite(oldName, newName, category) })
+	return guard.openGuardedFile(category, func() (vfs.File, error) { return guard.FS.ReuseForWrite(oldName, newName, category) })
 }
 
 // Link implements vfs.FS.
@@ -163,6 +179,9 @@ type guardedFile struct {
 	vfs.File
 	guard          *diskSpaceGuard
 	uncheckedBytes int
+	isLog          bool
+	// reservedBytes is the allocated space beyond the end of a log.
+	writtenBytes, reservedBytes int64
 }
 
 // isSpaceCheckDue counts a write. The periodic check alone would let a fast writer use up the reserve.
@@ -188,10 +207,12 @@ func (file *guardedFile) Write(data []byte) (writtenCount int, err error) {
 		_, _ = file.guard.measureFreeSpace()
 	}
 	err = file.guard.retryUntilSpace(func() error {
+		file.extendReserve(int64(len(data)))
 		count, err := file.File.Write(data[writtenCount:])
 		writtenCount += max(count, 0)
 		return err
 	})
+	file.writtenBytes, file.reservedBytes = file.writtenBytes+int64(writtenCount), file.reservedBytes-int64(writtenCount)
 	return writtenCount, err
 }
 

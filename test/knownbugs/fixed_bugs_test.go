@@ -22,6 +22,7 @@ var fixedReproductions = map[string]reproduction{
 	"database_damage_is_not_found":               {},
 	"damaged_revision_prevents_recovery":         {},
 	"drop_database_applies_twice":                {needsRoot: true, programs: []string{"unshare", "ip", "nft"}},
+	"drop_waits_on_exhausted_disks":              {needsRoot: true, programs: []string{"unshare"}},
 	"drop_ignores_former_name":                   {},
 	"empty_locking_read_excludes_nothing":        {},
 	"disjoint_writes_share_guard":                {},

@@ -34,7 +34,6 @@ var reproductions = map[string]reproduction{
 	"many_lock_waiters_overrun_timeout":        {isSlow: true, isRacy: true},
 	"double_power_loss_needs_operator":         {isSlow: true},
 	"backlog_exceeds_full_disk":                {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
-	"drop_waits_on_exhausted_disks":            {isSlow: true, needsRoot: true, programs: []string{"unshare"}},
 	"failed_compaction_retains_all_space":      {isSlow: true, isRacy: true},
 	"unconfirmed_meta_voids_proof":             {isSlow: true},
 	"former_meta_members_exit_after_recovery":  {isSlow: true, isRacy: true},

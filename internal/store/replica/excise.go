@@ -70,7 +70,17 @@ func (manager *Manager) exciseSpan(ctx context.Context, span *pb.Span) error {
 		return nil
 	}
 	for index := 0; index < len(physicalSpans) && err == nil; index++ {
-		err = manager.config.DB.Excise(ctx, physicalSpans[index])
+		if err = manager.waitForFlushes(ctx); err == nil {
+			err = manager.config.DB.Excise(ctx, physicalSpans[index])
+		}
 	}
 	return err
+}
+
+// waitForFlushes precedes an excision, which starts two logs. While a flush waits for space, those would use up the store's spare logs.
+func (manager *Manager) waitForFlushes(ctx context.Context) error {
+	for ctx.Err() == nil && manager.config.DB.Metrics().Flush.NumInProgress > 0 {
+		manager.sleepTicks(ctx, 1)
+	}
+	return ctx.Err()
 }
