@@ -48,6 +48,7 @@ it was written; [docs/](../docs/) describes the current product.
 
 - [index-changes-and-transactions](index-changes-and-transactions.md): why `CREATE INDEX` and `DROP INDEX` fail no transaction.
 - [replacing-indexes](replacing-indexes.md): `DROP INDEX` and `ADD INDEX` in one table version.
+- [foreign-keys](foreign-keys.md): a constraint in the child alone, checks in InnoDB's order with batched reads, and their cost.
 - [table-changes](table-changes.md): missing values stored as NULL, the switch between two definitions, and rewrites.
 - [schema-leases](schema-leases.md): schema versions, their leases, and dropping tables.
 - [one-phase-commit](one-phase-commit.md): one log entry and one timestamp per write.

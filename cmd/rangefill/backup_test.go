@@ -208,6 +208,7 @@ func checkClusterRoundTrip(t *testing.T, fixture backupFixture) {
 	fixture.execute(exampleStatements...)
 	fixture.execute("CREATE TABLE unused.changed (id INT PRIMARY KEY, gone INT)", "INSERT INTO unused.changed VALUES (1, 1)",
 		"ALTER TABLE unused.changed DROP gone, ADD a INT DEFAULT 5 FIRST, ADD v INT AS (a + 1), ADD INDEX (v, a)", "INSERT INTO unused.changed (id, a) VALUES (2, NULL)",
+		"CREATE TABLE unused.aliases (id INT, FOREIGN KEY (id) REFERENCES changed (id))", "INSERT INTO unused.aliases VALUES (2)",
 		"CREATE VIEW unused.summary (total) AS SELECT SUM(id) FROM example.events")
 	name := runForJSON[backupReport](fixture.commandRunner, "backup", "create", "--to", url).Name
 	queries := append(slices.Clone(exampleQueries), "SHOW CREATE TABLE example.events", "SHOW CREATE TABLE example.nothing", "SHOW FULL COLUMNS FROM example.items",
@@ -224,6 +225,10 @@ func checkClusterRoundTrip(t *testing.T, fixture backupFixture) {
 	require.Zero(t, runForJSON[restoreReport](fixture.commandRunner, "backup", "restore", "--from", url, "--backup", emptyName).TableCount)
 	require.Equal(t, name, runForJSON[restoreReport](fixture.commandRunner, "backup", "restore", "--from", url).Name)
 	require.Equal(t, expected, fixture.describeQueries(queries))
+	fixture.requireSQLError("INSERT INTO unused.aliases VALUES (3)", "1452")
+	fixture.requireSQLError("DELETE FROM unused.changed", "1451")
+	fixture.run("backup", "restore", "--from", url, "--table", "unused.aliases", "--as", "unused.old_aliases")
+	fixture.execute("INSERT INTO unused.old_aliases VALUES (3)")
 	fixture.checkRestoredExample()
 
 	fixture.execute("CREATE USER reader IDENTIFIED BY 'other'")

@@ -162,7 +162,7 @@ func (world *world) checkScanRequest(request *pb.ScanBlocksRequest) {
 // checkFileRequest checks G4: a store never receives more than one checkpoint at once.
 func (world *world) checkFileRequest(request *pb.PutFileRequest) {
 	limit := world.config.Sizing.CheckpointRowLimit
-	if request.Kind == pb.FileKind_FILE_KIND_RUN && world.config.RunsRewrites {
+	if request.Kind == pb.FileKind_FILE_KIND_RUN && (world.config.RunsRewrites || world.config.AddsForeignKeys) {
 		limit *= rewrittenKeyspaceCount
 	} else if request.Kind == pb.FileKind_FILE_KIND_RUN {
 		limit *= maxIndexesPerJob

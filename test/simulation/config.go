@@ -51,6 +51,8 @@ type Workload struct {
 	RunsImports bool
 	// RunsRewrites rewrites a second table continuously, while package sqltable reads and writes it.
 	RunsRewrites bool
+	// AddsForeignKeys creates and constrains a child table continuously, while package sqltable writes it and its parent.
+	AddsForeignKeys bool
 	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
 	SwitchStallProbability float64
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.

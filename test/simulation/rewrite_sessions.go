@@ -33,6 +33,14 @@ func (*sqlSession) UsesInvisibleIndexes() bool { return false }
 
 func (*sqlSession) ChecksForeignKeys() bool { return true }
 
+func (*sqlSession) GetBlockScanMode() string { return sqltable.BlockScansOff }
+
+func (*sqlSession) DescribeView(*sql.Context, *pb.View) (sql.Schema, error) {
+	return nil, errors.ErrUnsupported
+}
+
+var _ sqltable.Session = (*sqlSession)(nil)
+
 func (gateway *gateway) newSQLSession() *sqlSession {
 	return &sqlSession{BaseSession: sql.NewBaseSession(), gateway: gateway, cluster: &sqltable.Cluster{
 		Runtime: gateway, Catalog: catalog.New(gateway, gateway.metadata, gateway.meta), Leases: gateway.leases, Transactions: gateway.transactions,
@@ -60,22 +68,26 @@ type sqlRow struct {
 	stored sqltable.StoredRow
 }
 
-func (session *sqlSession) openTable(ctx *sql.Context, transaction *sqltable.Transaction, isWrite bool) (*sqltable.Table, error) {
+func (session *sqlSession) openTable(ctx *sql.Context, transaction *sqltable.Transaction, name string, isWrite bool) (*sqltable.Table, error) {
 	session.statement = transaction.NewStatement(sqltable.StatementKind{IsWrite: isWrite})
 	database, err := session.cluster.Database(ctx, databaseName)
 	if err != nil {
 		return nil, err
 	}
-	table, isFound, err := database.GetTableInsensitive(ctx, rewrittenTableName)
+	table, isFound, err := database.GetTableInsensitive(ctx, name)
 	if !isFound {
 		return nil, cmp.Or(err, catalog.ErrTableNotFound)
 	}
 	return table.(*sqltable.Table), nil
 }
 
-func readAllRows(ctx *sql.Context, table *sqltable.Table, key *accesspath.Key, isWriteTarget bool) (rows []sqlRow, err error) {
+func readAllRows(ctx *sql.Context, table *sqltable.Table, key *accesspath.Key, isWriteTarget bool) ([]sqlRow, error) {
 	path := accesspath.NewFullScan(key)
 	path.IsCovering = key.Encoder == nil
+	return readPath(ctx, table, path, isWriteTarget)
+}
+
+func readPath(ctx *sql.Context, table *sqltable.Table, path *accesspath.Path, isWriteTarget bool) (rows []sqlRow, err error) {
 	reader, err := table.NewReader(ctx, &sqltable.Choice{Path: path}, sqltable.ReadOptions{ColumnIndexes: []int{0, 1, 2}, IsWriteTarget: isWriteTarget, IgnoresGaps: true})
 	for err == nil {
 		next := sqlRow{values: make(sql.Row, 3)}
@@ -91,7 +103,7 @@ func readAllRows(ctx *sql.Context, table *sqltable.Table, key *accesspath.Key, i
 func (session *sqlSession) compareKeys(parent context.Context) error {
 	ctx, transaction := sql.NewContext(parent, sql.WithSession(session)), session.cluster.NewTransaction(false, nil)
 	defer transaction.Rollback()
-	table, err := session.openTable(ctx, transaction, false)
+	table, err := session.openTable(ctx, transaction, rewrittenTableName, false)
 	if err != nil {
 		return err
 	}
@@ -119,7 +131,7 @@ func (session *sqlSession) changeRow(parent context.Context, rowID int) {
 	isAutocommit, minVersions := world.drawChance(0.5), model.acknowledgedVersions
 	ctx, transaction := sql.NewContext(parent, sql.WithSession(session)), session.cluster.NewTransaction(isAutocommit, nil)
 	defer transaction.Rollback()
-	table, err := session.openTable(ctx, transaction, true)
+	table, err := session.openTable(ctx, transaction, rewrittenTableName, true)
 	if err == nil && !isAutocommit && table.GetSchema().Descriptor.Change.GetState() != pb.IndexState_INDEX_STATE_WRITE_ONLY && world.drawFault(world.config.SwitchStallProbability) {
 		// The next statement uses the same version, perhaps after the pause of a switch, or after a write of its row under a newer one.
 		_ = session.gateway.sleep(ctx, world.drawDuration(0, 2*time.Second))
@@ -128,7 +140,7 @@ func (session *sqlSession) changeRow(parent context.Context, rowID int) {
 		}
 		minVersions = model.acknowledgedVersions
 		if err = transaction.BeginStatement(ctx); err == nil {
-			table, err = session.openTable(ctx, transaction, true)
+			table, err = session.openTable(ctx, transaction, rewrittenTableName, true)
 		}
 	}
 	if err != nil {

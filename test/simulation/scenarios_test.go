@@ -83,6 +83,15 @@ var scenarios = map[string]scenario{
 		adjust:    func(config *Config) { config.RunsImports, config.BuildCount, config.SessionCount = true, 0, 1 },
 		getCounts: func(total Statistics) []int { return []int{total.ImportCount, total.ImportRollbackCount} },
 	},
+	"new_foreign_keys": {
+		faults: Faults{
+			ChurnInterval: 300 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1, GatewayWeight: 2,
+			CommitFaultProbability: 0.02, LostResolveProbability: 0.3,
+		},
+		adjust:    makeForeignKeyAdjustment(0.1),
+		getCounts: getForeignKeyCounts,
+	},
+	"new_foreign_keys_with_slow_writers": {faults: Faults{ChurnInterval: 300 * time.Millisecond}, adjust: makeForeignKeyAdjustment(0.4), getCounts: getForeignKeyCounts},
 	"rewrites": {
 		faults: Faults{
 			ChurnInterval: 300 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1, GatewayWeight: 2,
@@ -412,4 +421,15 @@ func makeRewriteAdjustment(duplicateProbability, stallProbability float64) func(
 
 func getRewriteCounts(total Statistics) []int {
 	return []int{total.RewriteCount, total.RewriteRollbackCount, total.CopiedWriteCount}
+}
+
+func makeForeignKeyAdjustment(stallProbability float64) func(*Config) {
+	return func(config *Config) {
+		makeRewriteAdjustment(0, stallProbability)(config)
+		config.RunsRewrites, config.AddsForeignKeys = false, true
+	}
+}
+
+func getForeignKeyCounts(total Statistics) []int {
+	return []int{total.RewriteCount, total.RewriteRollbackCount, total.ReferenceCheckCount}
 }

@@ -236,6 +236,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.RunsRewrites {
 		world.startClient(checker.runRewrites)
 	}
+	if world.config.AddsForeignKeys {
+		world.startClient(checker.cycleChildTables)
+	}
 	if world.config.RunsBackups {
 		world.startClient(checker.runBackups)
 	}

@@ -31,6 +31,9 @@ func (world *world) runGateway(gatewayIndex int, node *nodeProcess) {
 	if world.config.RunsRewrites {
 		gateway.startRewriteSessions(gatewayIndex)
 	}
+	if world.config.AddsForeignKeys {
+		gateway.startRelatedSessions()
+	}
 	for range world.config.SessionCount {
 		gateway.tasks.Go(func() {
 			for node.sleep(node.context, world.drawDuration(0, 2*world.getStatementInterval())) == nil {

@@ -17,6 +17,8 @@ var operations = map[string]func(context.Context, *sql.DB) error{
 	"update":        updateRow,
 	"insert":        func(ctx context.Context, pool *sql.DB) error { return insertRows(ctx, pool, 1) },
 	"batch-insert":  func(ctx context.Context, pool *sql.DB) error { return insertRows(ctx, pool, 500) },
+	"child-insert":  makeChildInserter(1),
+	"child-batch":   makeChildInserter(500),
 	"mixed":         runMixedOperation,
 	"locking":       runLockingTransaction,
 	"index-fetch":   fetchThroughIndex,

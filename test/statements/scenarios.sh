@@ -33,6 +33,19 @@ run_locking() {
   send_load -kind locking -rates 500 -phase 20s -window 20s
 }
 
+run_children() {
+  start_cluster 3 1 1000000 16
+  for _ in 1 2 3; do
+    for constraint in '' ', FOREIGN KEY (order_id) REFERENCES orders (id)'; do
+      run_sql 'DROP TABLE IF EXISTS shop.order_items'
+      run_sql "CREATE TABLE shop.order_items (id BIGINT PRIMARY KEY, order_id BIGINT, KEY (order_id)$constraint)"
+      for arguments in 'child-insert -connections 1' 'child-insert -connections 64' 'child-insert -connections 64 -rows 1' 'child-batch -connections 4'; do
+        echo "foreign_key=${constraint:+yes} $arguments: $(send_load -phase 3s -window 3s -kind $arguments | head -1)"
+      done
+    done
+  done
+}
+
 run_append() {
   GOMAXPROCS=4 start_cluster 3 8 100000 1
   for index in 1 2 3; do pin_nodes "store-$index" "$((index * 4))-$((index * 4 + 3))"; done

@@ -100,8 +100,8 @@ func (change *Change) prepareForeignKeys(ctx *sql.Context, table catalog.Table, 
 		joining = append(joining, child)
 	}
 	next := table.CloneVT()
-	// With joining tables, only the switch can check the new names.
-	if next.Change = tableChange; len(joining) == 0 {
+	// A constraint that a recovery has broken must stay droppable. With joining tables, only the switch can check the new names.
+	if next.Change, next.ForeignKeys = tableChange, nil; len(joining) == 0 {
 		if err := change.Catalog.PrepareForeignKeys(ctx, table.Table, next); ctx.Err() != nil {
 			return nil, ErrNotStarted
 		} else if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -86,10 +87,15 @@ func addForeignKeys(ctx *sql.Context, table *pb.Table, constraints []*ast.Constr
 		return strings.Compare(strings.ToUpper(left.Name), strings.ToUpper(right.Name))
 	})
 	for _, key := range table.ForeignKeys {
+		required := &pb.Index{}
 		for _, name := range key.ColumnNames {
 			if err := checkReferencingColumn(table, key, table.FindColumn(name)); err != nil {
 				return err
 			}
+			required.Parts = append(required.Parts, &pb.KeyPart{ColumnIndex: uint32(table.FindColumn(name))})
+		}
+		if !beginsWithColumns(table.PrimaryKey, required) && !slices.ContainsFunc(table.Indexes, func(index *pb.Index) bool { return beginsWithColumns(index.Parts, required) }) {
+			return rowcodec.MakeMissingIndexError(table, key)
 		}
 	}
 	return nil

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/txn"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/platform/faults"
@@ -100,20 +98,6 @@ func (graph *referenceGraph) leaseTable(ctx context.Context, name *pb.TableName)
 	return schema, statement.recordError(err)
 }
 
-// leaseChild returns nil only if the table was missing after the statement took its timestamp. The rows of a table that
-// is created later then share their parents above that timestamp.
-func (graph *referenceGraph) leaseChild(ctx context.Context, parent *Schema, name *pb.TableName) (*Schema, error) {
-	if child, err := graph.leaseTable(ctx, name); child != nil || err != nil || faults.IsDisabled(faults.MissingChildTimestamp) {
-		return child, err
-	}
-	// A speculative write has no timestamp until it scans. No row has this key.
-	prefix := keys.AppendPrefix(nil, parent.Descriptor.KeyspaceId)
-	if _, _, err := graph.statement.transaction.started.Scan(&pb.Span{StartKey: prefix, EndKey: keys.MakeSuccessor(prefix)}, txn.ScanOptions{}).Next(ctx); err != nil {
-		return nil, err
-	}
-	return graph.leaseTable(ctx, name)
-}
-
 // resolveParent fails with error 1452 if the parent table does not exist.
 func (graph *referenceGraph) resolveParent(ctx context.Context, declared *declaredKey) (*reference, error) {
 	if key := graph.outgoing[declared]; key != nil {
@@ -134,7 +118,7 @@ func (graph *referenceGraph) resolveChildren(ctx context.Context, parent *Schema
 	}
 	children := []*Schema{parent}
 	for _, name := range parent.Descriptor.ChildTables {
-		child, err := graph.leaseChild(ctx, parent, name)
+		child, err := graph.leaseTable(ctx, name)
 		if err != nil {
 			return nil, err
 		}

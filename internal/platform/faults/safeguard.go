@@ -114,7 +114,6 @@ const (
 	ImmediateRetry Safeguard = "immediate_retry"
 
 	ParentLeaseWait       Safeguard = "parent_lease_wait"
-	MissingChildTimestamp Safeguard = "missing_child_timestamp"
 	UnvalidatedForeignKey Safeguard = "unvalidated_foreign_key"
 	ChildSearchTimestamp  Safeguard = "child_search_timestamp"
 )

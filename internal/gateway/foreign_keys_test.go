@@ -1,0 +1,40 @@
+package gateway_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/operator/localcluster/clustertest"
+)
+
+func init() { protocolTests["foreign_key_tools"] = testToolsKeepForeignKeys }
+
+func testToolsKeepForeignKeys(fixture *fixture) {
+	importRows := func(table, rows string) (string, error) {
+		path := filepath.Join(fixture.TempDir(), "rows.csv")
+		require.NoError(fixture, os.WriteFile(path, []byte(rows), 0o600))
+		output, err := exec.CommandContext(fixture.Context(), clustertest.BuildBinary(fixture),
+			"import", "--dir", fixture.cluster.Directory, "--table", fixture.database+"."+table, path).CombinedOutput()
+		return string(output), err
+	}
+	fixture.execute("CREATE TABLE parent (id INT PRIMARY KEY, code CHAR(2) UNIQUE)",
+		"CREATE TABLE child (id INT PRIMARY KEY, up INT, code CHAR(2), FOREIGN KEY (code) REFERENCES parent (code) ON DELETE CASCADE, FOREIGN KEY (up) REFERENCES child (id) ON DELETE SET NULL)")
+	for _, step := range []struct{ table, rows, expectedError string }{
+		{"parent", "id,code\n1,a\n2,b\n", ""},
+		{"child", "id,up,code\n1,2,a\n2,1,c\n", "child_ibfk_1.*the row 2 has no parent"},
+		{"child", "id,up,code\n1,3,a\n2,1,b\n", "child_ibfk_2.*the row 1 has no parent"},
+		{"child", "id,up,code\n1,2,A\n2,\\N,b\n", ""},
+	} {
+		output, err := importRows(step.table, step.rows)
+		require.Equal(fixture, step.expectedError == "", err == nil, output)
+		require.Regexp(fixture, step.expectedError, output)
+	}
+	expected := fixture.query("SHOW CREATE TABLE child")
+	fixture.runClientProgram("mariadb", fixture.runClientProgram("mariadb-dump", "", "--single-transaction", "--databases", fixture.database))
+	require.Equal(fixture, expected, fixture.query("SHOW CREATE TABLE child"))
+	fixture.execute("DELETE FROM parent WHERE id = 2")
+	require.Equal(fixture, "1,NULL,A", fixture.query("SELECT * FROM child"))
+}

@@ -1,0 +1,59 @@
+# Foreign keys
+
+## Problem
+
+All seven frameworks that we tried stopped at their first foreign key. Under snapshot isolation a child's insert and its parent's deletion both commit, and two adjacent versions of each table are in use at any time.
+
+## Options
+
+| Question | Design | Outcome |
+|---|---|---|
+| Where the constraint lives | A copy in both tables | Not built. Every state of a job would need two publications and two lease waits. |
+| | Table ids in place of names | Not built. A rename would be free, but leases, dumps, backups and MySQL's missing parents all work by name. |
+| | **In the child; the parent lists the names of its children** | The parent's writers lease the child, so the child's versions alone order the states. A rename needs a switch of the related tables. |
+| When rows are checked | At the end of the statement | Simple, but MySQL checks row by row: `IGNORE`, `REPLACE` and self-references differ. Used only while a constraint is being validated. |
+| | **Row by row, with postponed reads** | A stored parent is read later, in a batch, since the statement knows which values it has removed. Actions are postponed, and their reads prefetched level by level, unless they can reach the statement's own table or it has `IGNORE`. |
+| An action during the validation | Cascade at once | A rolled-back constraint would have deleted rows. |
+| | **Repeat the statement until the job ends** | As for an upsert during the validation of a unique index. |
+
+The engine's own enforcement wraps its table editors, which our writes do not use.
+
+## Safety argument
+
+**Rows.** A child's write reads its parent row and [shares](shared-locks.md) it. A statement that removes a referenced value writes that row, and searches the children at the same timestamp x.
+If the child commits below x, the search finds it. Otherwise the share and the write conflict. Row locks only turn that conflict into a wait. Cascaded rows are ordinary writes.
+This holds if both writers know the constraint, which the rest shows. It uses no clock and no bound on pauses: a lease bounds the commit timestamp, and each etcd transaction is conditional on all that it has read.
+
+1. **Stale leases on the parent.** A version with a new constraint, also as a job's target, is published only while the parent's current version lists the child, and after all older leases on the parent have ended (`parent_lease_wait`).
+   Those leases are retained, so an older transaction delays the statement and does not fail. A name leaves the list only on the condition that the child's current version has no such constraint.
+2. **A listed child that does not exist yet.** The remover finds it missing after its read, and so after x. Any later child row shares its parent above x.
+3. **Transactions that began before the constraint.** A remover pins the child's version, as the child's writers do. The validation starts when only the `validating` version has leases, so all later commits
+   to either table enforce the constraint (`unvalidated_foreign_key`). A row that has its parent at one later timestamp then keeps it, and each checkpoint may read at its own. A row that moves behind the scan has a new key, and is checked as an insert.
+4. **The new index.** Enforcement begins after the seal. A statement may have taken x before the backfill and lease the child afterwards; it then runs again (`child_search_timestamp`).
+5. **Concurrent schema changes.** Each publication that changes a definition, drops an index or takes a name checks the constraints in both directions, for every outcome of the running jobs, and is conditional on the other tables' versions.
+   A drop is conditional on its children's. A truncation checks while the parent is offline, when no constraint on it is published. An import checks while the child is offline, when no remover gets its lease.
+6. **Renames** switch all related tables together. Otherwise a remover could try the child's new name before the rename, and its old one afterwards.
+
+The scenarios `new_foreign_keys*` run `sqltable`, the catalog and the job, and report an orphan without each named safeguard within 16 seeds.
+
+**A wrong guess.** I expected case 2 to fail for a speculative deletion, which has no snapshot, and made it take one. 2,000 seeds passed without that. Its x is just above the row's newest version and share marker at its read, so I removed the code.
+
+## Checks
+
+- `TestTableChanges/foreign_keys` in `test/differential` compares errors, affected rows, contents and `information_schema` with MySQL 8.4.2. It found the name of a superseded implicit index, and that `IGNORE` must not skip a duplicate from a cascade.
+  One difference stays, and the generator avoids it: with two constraints from one column to one parent, InnoDB fails an update's cascade with 1452, because it has yet to store the parent's new value.
+- `UPDATE p SET id = id + 1` may hold duplicates until it ends, which would have merged the children of two rows. It is error 1062 for a referenced key, as in MySQL.
+- `TestNoOrphanUnderFaults` in `test/chaos` adds and drops a constraint throughout. Its seed 1 had 25 additions, 27,806 successful writes, 12,230 violations and no orphan.
+
+## Cost
+
+Measured with `test/statements/scenarios.sh BINARY STATEMENTS children` on 10 threads of a Xeon, with 3 stores on one disk that other work shared. Three alternating runs of 3 s; both tables have the index.
+
+| Inserts | Without the constraint | With it |
+|---|---|---|
+| One connection, median | 1.7 to 1.9 ms | 3.6 to 4.6 ms |
+| 64 connections, a million parents | 9,438 to 9,939 rows/s | 5,046 to 5,552 |
+| 64 connections, one parent | 10,148 to 10,348 rows/s | 5,137 to 5,221 |
+| 4 connections, 500 rows each | 35,000 to 39,500 rows/s | 24,500 to 27,000 |
+
+The share is a second Raft round, in sequence with the commit. A table without a constraint tests one flag for each row.
