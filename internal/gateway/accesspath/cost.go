@@ -8,6 +8,9 @@ const (
 	SpanCost = 40.0
 	// sortedRowCost is that of sorting a row.
 	sortedRowCost = 0.5
+	// In a scan on column blocks, a row costs BlockRowCost plus BlockByteCost for each byte that it may have, and an index
+	// entry costs BlockEntryCost. One that passes the filter adds BlockMatchCost. They count CPU time, which threads do not reduce.
+	BlockRowCost, BlockByteCost, BlockEntryCost, BlockMatchCost = 0.02, 0.001, 0.1, 0.2
 )
 
 // maxCheapSpanCount is the most spans whose seeks are not worth an estimate.

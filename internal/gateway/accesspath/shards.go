@@ -40,3 +40,6 @@ func (path *Path) HaveSameValues(left, right *pb.Span) bool {
 
 // NeedsMerge reports whether the order of the path requires a merge of the spans that have the same values.
 func (path *Path) NeedsMerge() bool { return path.IsOrdered && path.Key.Keyspace.ShardCount > 1 }
+
+// FollowsSpanOrder reports whether the path reads one span after another, each in ascending order.
+func (path *Path) FollowsSpanOrder() bool { return !path.IsReverse && !path.NeedsMerge() }

@@ -6,10 +6,8 @@ import (
 	"math/bits"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 )
 
@@ -53,20 +51,23 @@ func newAggregateState(owner *worker, aggregate Aggregate, items []Item) aggrega
 	if aggregate.Function == nil {
 		return &countState{field: field, argument: scalar.CopyExpression(argument), inputs: scan.findInputs(items, argument)}
 	}
-	if scan.isWord(field) {
-		switch name, column := aggregate.Function.FunctionName(), scan.getColumn(field); {
-		case name == "min":
-			return &extremumState{field: field, inversion: math.MaxUint64}
-		case name == "max":
-			return &extremumState{field: field}
-		case name != "sum" && name != "avg" || !types.IsInteger(column.Type) && !types.IsDecimal(column.Type):
-		case column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_UNSIGNED:
-			return &sumState{field: field}
-		default:
-			return &sumState{field: field, zeroWord: binary.BigEndian.Uint64(rowcodec.AppendInteger(nil, 0))}
+	switch name := aggregate.Function.FunctionName(); {
+	case name == "min" && scan.isWord(field):
+		return &extremumState{field: field, inversion: math.MaxUint64}
+	case name == "max" && scan.isWord(field):
+		return &extremumState{field: field}
+	}
+	var summand *scalar.FixedPoint
+	if name := aggregate.Function.FunctionName(); name == "sum" || name == "avg" {
+		if summand = scalar.NewFixedPoint(owner.ctx, aggregate.Function.Children()[0]); summand != nil && scan.isWord(field) {
+			return &sumState{field: field, zeroWord: getZeroWord(scan.getColumn(field)), scale: summand.Scale}
 		}
 	}
-	return &bufferState{owner: owner, function: aggregate.Function.CopyAggregate(), inputs: scan.findInputs(items, argument)}
+	buffers := &bufferState{owner: owner, function: aggregate.Function.CopyAggregate(), inputs: scan.findInputs(items, argument)}
+	if summand != nil && len(buffers.inputs.items) == 0 {
+		return &arithmeticSumState{bufferState: buffers, argument: arithmetic{FixedPoint: summand, fields: buffers.inputs.fields}}
+	}
+	return buffers
 }
 
 // distinctState is empty, because all rows of a partial group have the same arguments.
@@ -146,6 +147,7 @@ func (state *countState) flushGroup(_ *evaluator, group int32, target Accumulato
 type sumState struct {
 	field    int
 	zeroWord uint64
+	scale    int
 	sums     []wordSum
 }
 
@@ -176,13 +178,16 @@ func (state *sumState) mergeGroup(group int32, other aggregateState, otherGroup 
 }
 
 func (state *sumState) flushGroup(_ *evaluator, group int32, target Accumulator) error {
-	sum := state.sums[group]
+	return state.sums[group].addToBuffer(target, state.zeroWord, state.scale)
+}
+
+func (sum *wordSum) addToBuffer(target Accumulator, zeroWord uint64, scale int) error {
 	if sum.count == 0 {
 		return nil
 	}
-	excessHigh, excessLow := bits.Mul64(sum.count, state.zeroWord)
+	excessHigh, excessLow := bits.Mul64(sum.count, zeroWord)
 	low, borrow := bits.Sub64(sum.low, excessLow, 0)
-	return target.(scalar.MergeableBuffer).AddSum(int64(sum.count), int64(sum.high-excessHigh-borrow), low)
+	return target.(scalar.MergeableBuffer).AddSum(int64(sum.count), int64(sum.high-excessHigh-borrow), low, scale)
 }
 
 // extremumState is MAX of a word, or MIN if inversion has all bits set.

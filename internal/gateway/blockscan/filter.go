@@ -22,18 +22,21 @@ type selector interface {
 	selectRows(current *worker, candidates []int32) ([]int32, error)
 }
 
-func (scan *Scan) newSelector(condition sql.Expression) selector {
+func (worker *worker) newSelector(condition sql.Expression) selector {
+	scan := worker.scan
 	test := rowTest{condition, scan.findInputs(nil, condition)}
 	if fields := test.inputs.fields; len(fields) == 1 && scan.isWord(fields[0]) && scalar.IsStepFunction(condition) {
 		return &stepSelector{rowTest: test}
+	} else if difference, results := scalar.SplitFixedPointComparison(worker.ctx, condition); difference != nil {
+		return &arithmeticSelector{rowSelector{rowTest: test}, arithmetic{FixedPoint: difference, fields: fields}, [3]int{toInteger(results[0]), toInteger(results[1]), toInteger(results[2])}}
 	} else if len(fields) == 1 {
 		return &rowSelector{rowTest: test, results: map[string]bool{}}
 	}
 	switch node := condition.(type) {
 	case *expression.And:
-		return conjunction{scan.newSelector(node.LeftChild), scan.newSelector(node.RightChild)}
+		return conjunction{worker.newSelector(node.LeftChild), worker.newSelector(node.RightChild)}
 	case *expression.Or:
-		return &disjunction{left: scan.newSelector(node.LeftChild), right: scan.newSelector(node.RightChild)}
+		return &disjunction{left: worker.newSelector(node.LeftChild), right: worker.newSelector(node.RightChild)}
 	}
 	return &rowSelector{rowTest: test}
 }
@@ -59,23 +62,30 @@ func (operands *disjunction) selectRows(current *worker, candidates []int32) ([]
 		if err != nil {
 			return nil, err
 		}
-		operands.rejected = appendDifference(operands.rejected[:0], rejected, selection)
+		operands.rejected = subtractRows(operands.rejected, rejected, selection)
 		rejected = operands.rejected
 	}
-	operands.selection = appendDifference(operands.selection[:0], candidates, rejected)
+	operands.selection = subtractRows(operands.selection, candidates, rejected)
 	return operands.selection, nil
 }
 
-// appendDifference appends the rows that are not in their subsequence excluded. destination may be rows[:0].
-func appendDifference(destination, rows, excluded []int32) []int32 {
-	for _, row := range rows {
-		if len(excluded) > 0 && excluded[0] == row {
-			excluded = excluded[1:]
-		} else {
-			destination = append(destination, row)
-		}
+// subtractRows returns the rows that are not in their subsequence excluded. It overwrites buffer, which may be rows.
+func subtractRows(buffer, rows, excluded []int32) []int32 {
+	buffer = slices.Grow(buffer[:0], len(rows))[:len(rows)]
+	index, excludedCount := 0, 0
+	for ; excludedCount < len(excluded); index++ {
+		row := rows[index]
+		buffer[index-excludedCount] = row
+		excludedCount += toInteger(row == excluded[excludedCount])
 	}
-	return destination
+	return append(buffer[:index-excludedCount], rows[index:]...)
+}
+
+func toInteger(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 // rowTest evaluates a condition for one row.

@@ -3,14 +3,12 @@ package blockscan
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/encoding/block"
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
@@ -18,7 +16,6 @@ import (
 const (
 	// maxGroupTableBytes is the size at which a worker passes its groups to the statement.
 	maxGroupTableBytes = 64 << 20
-	recentWordBits     = 10
 )
 
 // Grouping is GROUP BY, or without keys the aggregation of all rows.
@@ -39,26 +36,20 @@ type groupTable struct {
 	computedKeys keyEncoder
 	// hasWordKey is set if the only key is a word. Its values other than NULL are then in groupsByWord.
 	hasWordKey    bool
-	groupsByWord  map[uint64]int32
+	groupsByWord  wordTable
 	groupsByBytes map[string]int32
-	// recentWords is a direct-mapped cache of groupsByWord.
-	recentWords [1 << recentWordBits]recentWord
+	// truncatedField is noField unless all computed keys are results of scalar.FindTruncatedColumn for that word.
+	truncatedField int
 
 	groups    []partialGroup
 	firstRows block.Rows
 	states    []aggregateState
 	keyBytes  int
 	// chargedBytes is the part of the worker's stateMemory that estimateBytes covers.
-	chargedBytes int64
-	buffer       []byte
+	chargedBytes     int64
+	buffer, batchKey []byte
 	// groupIndexes has the group of each selected row of the batch.
 	groupIndexes []int32
-}
-
-type recentWord struct {
-	word    uint64
-	group   int32
-	isValid bool
 }
 
 type partialGroup struct {
@@ -98,7 +89,7 @@ func (scan *Scan) AggregateRows(ctx *sql.Context, grouping *Grouping) error {
 }
 
 func (scan *Scan) newGroupTable(owner *worker, grouping *Grouping) *groupTable {
-	table := &groupTable{groupsByWord: map[uint64]int32{}, groupsByBytes: map[string]int32{}}
+	table := &groupTable{groupsByWord: newWordTable(), groupsByBytes: map[string]int32{}}
 	var computedKeys []Key
 	for _, key := range grouping.Keys {
 		if field := scan.findField(key.Value); field == noField {
@@ -107,6 +98,7 @@ func (scan *Scan) newGroupTable(owner *worker, grouping *Grouping) *groupTable {
 			table.keyFields, table.hasWordKey = append(table.keyFields, field), len(grouping.Keys) == 1 && scan.isWord(field)
 		}
 	}
+	table.truncatedField = scan.findTruncatedField(computedKeys, grouping.Items)
 	table.computedKeys = scan.newKeyEncoder(computedKeys, grouping.Items)
 	for _, aggregate := range grouping.Aggregates {
 		table.states = append(table.states, newAggregateState(owner, aggregate, grouping.Items))
@@ -139,17 +131,12 @@ func (table *groupTable) setFirstRow(group int32, rows *block.Rows, row int32, p
 
 func (table *groupTable) addRows(current *worker, selection []int32) (err error) {
 	table.groupIndexes = slices.Grow(table.groupIndexes[:0], len(selection))[:len(selection)]
-	located := selection
-	// Without keys, all elements of groupIndexes stay 0.
-	if len(table.keyFields)+len(table.computedKeys.keys) == 0 {
-		located = selection[:1]
+	locatedCount, err := table.findGroups(current, selection)
+	if err != nil {
+		return err
 	}
-	for index, row := range located {
-		group, err := table.findGroup(current, row)
-		if err != nil {
-			return err
-		}
-		if table.groupIndexes[index] = group; current.position+uint64(row) < table.groups[group].position {
+	for index, row := range selection[:locatedCount] {
+		if group := table.groupIndexes[index]; current.position+uint64(row) < table.groups[group].position {
 			table.setFirstRow(group, current.batch, row, current.position+uint64(row))
 		}
 	}
@@ -163,60 +150,29 @@ func (table *groupTable) addRows(current *worker, selection []int32) (err error)
 	return current.stateMemory.AddBytes(current.ctx, addedBytes)
 }
 
-// findGroup returns the group of a row of the worker's batch, which it adds if necessary.
-func (table *groupTable) findGroup(current *worker, row int32) (_ int32, err error) {
-	key := table.buffer[:0]
-	for _, field := range table.keyFields {
-		value := current.batch.Fields[field].At(int(row))
-		if !table.hasWordKey || value == nil {
-			key = keys.AppendField(key, value)
-			continue
+func (table *groupTable) mergeTable(other *groupTable) (err error) {
+	for _, entry := range other.groupsByWord.entries {
+		if entry.isUsed && err == nil {
+			added := other.groups[entry.group]
+			err = table.mergeGroup(table.findWordGroup(entry.word, &other.firstRows, added.firstRow, added.position), other, added)
 		}
-		const fibonacciMultiplier = 0x9e3779b97f4a7c15
-		word := binary.BigEndian.Uint64(value)
-		recent := &table.recentWords[word*fibonacciMultiplier>>(64-recentWordBits)]
-		if recent.word != word || !recent.isValid {
-			group, isKnown := table.groupsByWord[word]
-			if !isKnown {
-				group = table.addGroup(current.batch, row, current.position+uint64(row))
-				table.groupsByWord[word] = group
-			}
-			*recent = recentWord{word, group, true}
+	}
+	for key, group := range other.groupsByBytes {
+		if added := other.groups[group]; err == nil {
+			err = table.mergeGroup(table.findBytesGroup([]byte(key), &other.firstRows, added.firstRow, added.position), other, added)
 		}
-		return recent.group, nil
 	}
-	if table.buffer, err = table.computedKeys.appendKeys(current, key, row); err != nil {
-		return 0, err
-	}
-	group, isKnown := table.groupsByBytes[string(table.buffer)]
-	if !isKnown {
-		group = table.addGroup(current.batch, row, current.position+uint64(row))
-		table.groupsByBytes[string(table.buffer)], table.keyBytes = group, table.keyBytes+len(table.buffer)
-	}
-	return group, nil
+	return err
 }
 
-func (table *groupTable) mergeTable(other *groupTable) error {
-	return cmp.Or(mergeGroups(table, other, table.groupsByWord, other.groupsByWord), mergeGroups(table, other, table.groupsByBytes, other.groupsByBytes))
-}
-
-func mergeGroups[Key comparable](table, other *groupTable, groupsByKey, otherGroupsByKey map[Key]int32) error {
-	for key, otherGroup := range otherGroupsByKey {
-		added := other.groups[otherGroup]
-		group, isKnown := groupsByKey[key]
-		if !isKnown {
-			group = table.addGroup(&other.firstRows, added.firstRow, added.position)
-			groupsByKey[key] = group
-		} else if added.position < table.groups[group].position {
-			table.setFirstRow(group, &other.firstRows, added.firstRow, added.position)
-		}
-		for index, state := range table.states {
-			if err := state.mergeGroup(group, other.states[index], otherGroup); err != nil {
-				return err
-			}
-		}
+func (table *groupTable) mergeGroup(group int32, other *groupTable, added partialGroup) (err error) {
+	if added.position < table.groups[group].position {
+		table.setFirstRow(group, &other.firstRows, added.firstRow, added.position)
 	}
-	return nil
+	for index := 0; index < len(table.states) && err == nil; index++ {
+		err = table.states[index].mergeGroup(group, other.states[index], added.index)
+	}
+	return err
 }
 
 // flushGroups adds the groups of table, which it invalidates, to those of the statement.

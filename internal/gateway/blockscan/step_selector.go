@@ -1,11 +1,14 @@
 package blockscan
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
 
+	"rangefill/internal/encoding/block"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/sqlengine/scalar"
 )
 
@@ -14,11 +17,19 @@ import (
 type stepSelector struct {
 	rowTest
 	selection []int32
+	// marks has 0 for a candidate that is in no interval.
+	marks []byte
 	// intervals ascend, and have one element for each step that has been seen.
 	intervals []wordInterval
 	// nullResult is nil until a NULL has been evaluated.
 	nullResult *wordInterval
 }
+
+const (
+	rejectedMark, selectedMark = 1, 2
+	// Up to this number of intervals, a pass over the batch for each is faster than a search for each row.
+	maxScannedIntervalCount = 6
+)
 
 type wordInterval struct {
 	// low and high are inclusive.
@@ -44,6 +55,13 @@ func findInterval(intervals []wordInterval, word uint64) *wordInterval {
 func (selector *stepSelector) selectRows(current *worker, candidates []int32) (_ []int32, err error) {
 	selector.selection = slices.Grow(selector.selection[:0], len(candidates))
 	values, selection, count := &current.batch.Fields[selector.inputs.fields[0]], selector.selection[:len(candidates)], 0
+	if words, _, isUniform := values.GetUniform(); isUniform && len(selector.intervals) <= maxScannedIntervalCount && selector.markRows(words, candidates) {
+		for index, row := range candidates {
+			selection[count] = row
+			count += int(selector.marks[index] / selectedMark)
+		}
+		return selection[:count], nil
+	}
 	hasExtremes := false
 	for _, row := range candidates {
 		found := selector.nullResult
@@ -67,21 +85,44 @@ func (selector *stepSelector) selectRows(current *worker, candidates []int32) (_
 	return selection[:count], nil
 }
 
-// evaluateExtremes keeps a sorted column from extending an interval with each row.
-func (selector *stepSelector) evaluateExtremes(current *worker, candidates []int32) error {
-	values := &current.batch.Fields[selector.inputs.fields[0]]
-	leastRow, greatestRow, least, greatest := candidates[0], candidates[0], ^uint64(0), uint64(0)
-	for _, row := range candidates {
-		if value := values.At(int(row)); value != nil {
-			word := binary.BigEndian.Uint64(value)
-			if word < least {
-				leastRow, least = row, word
-			}
-			if word > greatest {
-				greatestRow, greatest = row, word
-			}
+// markRows sets marks, and reports whether each candidate is in an interval.
+func (selector *stepSelector) markRows(words []byte, candidates []int32) bool {
+	marks := slices.Grow(selector.marks[:0], len(candidates))[:len(candidates)]
+	clear(marks)
+	for _, interval := range selector.intervals {
+		low, length, mark := interval.low, interval.high-interval.low, byte(rejectedMark+interval.matchCount)
+		for index, row := range candidates {
+			offset := int(row) * rowcodec.FixedFieldBytes
+			marks[index] |= mark * byte(toInteger(binary.BigEndian.Uint64(words[offset:offset+rowcodec.FixedFieldBytes])-low <= length))
 		}
 	}
+	selector.marks = marks
+	return bytes.IndexByte(marks, 0) < 0
+}
+
+// findExtremeRows returns those of rows that have the least and the greatest word. It ignores NULLs, unless all are.
+func findExtremeRows(values *block.Vector, rows []int32) (leastRow, greatestRow int32) {
+	leastRow, greatestRow = rows[0], rows[0]
+	least, greatest := ^uint64(0), uint64(0)
+	for _, row := range rows {
+		value := values.At(int(row))
+		if value == nil {
+			continue
+		}
+		word := binary.BigEndian.Uint64(value)
+		if word < least {
+			leastRow, least = row, word
+		}
+		if word >= greatest {
+			greatestRow, greatest = row, word
+		}
+	}
+	return leastRow, greatestRow
+}
+
+// evaluateExtremes keeps a sorted column from extending an interval with each row.
+func (selector *stepSelector) evaluateExtremes(current *worker, candidates []int32) error {
+	leastRow, greatestRow := findExtremeRows(&current.batch.Fields[selector.inputs.fields[0]], candidates)
 	_, leastErr := selector.evaluateRow(current, leastRow)
 	_, greatestErr := selector.evaluateRow(current, greatestRow)
 	return cmp.Or(leastErr, greatestErr)

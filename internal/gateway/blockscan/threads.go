@@ -3,6 +3,7 @@ package blockscan
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -10,9 +11,12 @@ import (
 // threadRetention is how long GOMAXPROCS stays at its limit after the start of an evaluation.
 const threadRetention = 500 * time.Millisecond
 
+// timeSlice is how long a worker keeps its thread, checked after each batch.
+const timeSlice = 5 * time.Millisecond
+
 var (
 	maxThreadCount = runtime.GOMAXPROCS(0)
-	// threadSlots admits the evaluations of all scans, one chunk each, in order of arrival. The runtime polls the network
+	// threadSlots admits the evaluations of all scans in order of arrival. The runtime polls the network
 	// promptly only on an idle processor, so a quarter of them is left to the other statements.
 	threadSlots = make(chan struct{}, max(maxThreadCount*3/4, 1))
 
@@ -43,20 +47,24 @@ type workerPool struct {
 	all   []*worker
 	mutex sync.Mutex
 	idle  []*worker
+	// slots has an element for each worker that is not idle.
+	slots chan struct{}
 }
 
 func (pool *workerPool) createWorkers(scan *Scan) {
 	for index := range cap(threadSlots) {
 		pool.all = append(pool.all, newWorker(scan, index))
 	}
-	pool.idle = append(pool.idle, pool.all...)
+	pool.idle, pool.slots = slices.Clone(pool.all), make(chan struct{}, len(pool.all))
 }
 
 // acquireWorker waits for a thread. It returns nil if ctx has ended.
 func (pool *workerPool) acquireWorker(ctx context.Context) (acquired *worker) {
-	select {
-	case threadSlots <- struct{}{}:
-	case <-ctx.Done():
+	if !acquireSlot(ctx, pool.slots) {
+		return nil
+	}
+	if !acquireSlot(ctx, threadSlots) {
+		<-pool.slots
 		return nil
 	}
 	raiseThreadCount()
@@ -65,9 +73,11 @@ func (pool *workerPool) acquireWorker(ctx context.Context) (acquired *worker) {
 	// A worker's state is invalid after a failure.
 	if ctx.Err() != nil {
 		<-threadSlots
+		<-pool.slots
 		return nil
 	}
 	acquired, pool.idle = pool.idle[len(pool.idle)-1], pool.idle[:len(pool.idle)-1]
+	acquired.sliceEnd, acquired.hasThread = time.Now().Add(timeSlice), true
 	return acquired
 }
 
@@ -75,5 +85,26 @@ func (pool *workerPool) releaseWorker(released *worker) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.idle = append(pool.idle, released)
-	<-threadSlots
+	if <-pool.slots; released.hasThread {
+		<-threadSlots
+	}
+}
+
+func acquireSlot(ctx context.Context, slots chan<- struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// yieldThread keeps a scan with expensive expressions from starving the others. It fails if the scan has ended.
+func (worker *worker) yieldThread() error {
+	if time.Until(worker.sliceEnd) < 0 {
+		<-threadSlots
+		worker.hasThread = acquireSlot(worker.ctx, threadSlots)
+		worker.sliceEnd = time.Now().Add(timeSlice)
+	}
+	return worker.ctx.Err()
 }

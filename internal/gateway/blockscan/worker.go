@@ -2,6 +2,7 @@ package blockscan
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -18,6 +19,9 @@ type worker struct {
 	warnings *scalar.WarningList
 	// stateMemory is that of the worker's groups or first rows.
 	stateMemory sqlmemory.Reservation
+	// hasThread is set while the worker holds one of threadSlots.
+	hasThread bool
+	sliceEnd  time.Time
 
 	// decoder and filter are nil until the first chunk.
 	decoder *decoder
@@ -53,7 +57,7 @@ func (worker *worker) filterChunk(chunk *pb.ScanChunk, consume func(selection []
 	if worker.decoder == nil {
 		worker.decoder = newDecoder(&scan.Source)
 		for _, conjunct := range scan.Conjuncts {
-			worker.filter = append(worker.filter, scan.newSelector(scalar.CopyExpression(conjunct)))
+			worker.filter = append(worker.filter, worker.newSelector(scalar.CopyExpression(conjunct)))
 		}
 	}
 	err = worker.decoder.visitBatches(chunk, func(batch *block.Rows) error {
@@ -67,7 +71,7 @@ func (worker *worker) filterChunk(chunk *pb.ScanChunk, consume func(selection []
 		if worker.position, selectedCount = worker.position+uint64(batch.Len()), selectedCount+len(selection); err != nil {
 			return err
 		}
-		return worker.ctx.Err()
+		return worker.yieldThread()
 	})
 	return selectedCount, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -164,11 +163,9 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	}
 	for blockScanStart := reader.GetBlockScanStart(); err == nil; {
 		if rowCount >= max(blockScanStart, choice.RowBudget) {
-			source, isPossible, err := reader.ContinueOnBlocks(ctx)
-			if blockScanStart = math.MaxInt64; isPossible {
-				blockRowCount, err = access.scanBlocks(ctx, source, row, emit)
-			}
-			if isPossible || err != nil {
+			attempt := blockScanAttempt{access: access, reader: reader, path: path, readRowCount: rowCount}
+			err := attempt.scanBlocks(ctx, row, emit)
+			if blockScanStart, blockRowCount = attempt.nextStart, attempt.rowCount; attempt.isComplete || err != nil {
 				return err
 			}
 		}

@@ -4,16 +4,22 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/blockscan"
+	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 )
 
 // maxRankedRowCount is the greatest LIMIT for which each thread of a block scan keeps its own first rows.
 const maxRankedRowCount = 10_000
+
+// A reverse or merged scan gives way to such a ranking once it has cost this share of one.
+const rankingDelayShare = 0.1
 
 // reducer runs an operator inside a block scan, after the projection items. It returns false if it cannot.
 // emit passes a row through the operators as usual.
@@ -26,6 +32,8 @@ type scanPipeline struct {
 	// measurements count the rows after the filter.
 	measurements []*measured
 	reduce       reducer
+	// isSorted is set if the consumer is a sort, whose reducer restores the order of any path.
+	isSorted bool
 }
 
 // findScanPipeline returns nil if input has other operators.
@@ -87,29 +95,59 @@ func (pipeline *scanPipeline) reduceScan(scan *blockscan.Scan, emit func() error
 	return isReduced, err
 }
 
-// scanBlocks produces the rows of source, and returns their number before any filter.
-func (access *tableAccess) scanBlocks(ctx *sql.Context, source blockscan.Source, row sql.Row, emit func() error) (rowCount int64, err error) {
+// blockScanAttempt tries to produce the remaining rows of reader from blocks.
+type blockScanAttempt struct {
+	access       *tableAccess
+	reader       *sqltable.Reader
+	path         *accesspath.Path
+	readRowCount int64
+
+	// Unless isComplete is set, reader continues, and the next attempt follows nextStart rows.
+	isComplete bool
+	nextStart  int64
+	// rowCount is the number of rows in the blocks, before any filter.
+	rowCount int64
+}
+
+func (attempt *blockScanAttempt) scanBlocks(ctx *sql.Context, row sql.Row, emit func() error) error {
+	access := attempt.access
+	if attempt.nextStart = math.MaxInt64; !attempt.path.FollowsSpanOrder() {
+		if access.pipeline == nil || !access.pipeline.isSorted {
+			return nil
+		}
+		// A ranking reads all remaining rows, although the next few may reach the limit.
+		if start := int64(access.table.EstimateBlockScanCost(ctx, attempt.path, access.query.ColumnIndexes) * rankingDelayShare); attempt.readRowCount < start {
+			attempt.nextStart = start
+			return nil
+		}
+	}
+	source, isPossible, err := attempt.reader.ContinueOnBlocks(ctx)
+	if !isPossible {
+		return err
+	}
 	scan := &blockscan.Scan{Source: source, Row: row, FirstSlot: int(access.member.columns[0].slot)}
 	serial, parallel := partitionSlice(access.filterConjuncts, func(conjunct *predicate) bool { return isSerial(conjunct.Expression) })
 	for _, conjunct := range parallel {
 		scan.Conjuncts = append(scan.Conjuncts, conjunct.Expression)
 	}
-	isReduced := false
-	if access.hasReadBlocks = access.isMeasured; access.pipeline != nil && len(serial) == 0 {
+	if access.pipeline != nil && len(serial) == 0 {
 		access.untestedConjuncts = nil
-		isReduced, err = access.pipeline.reduceScan(scan, emit)
-		rowCount = scan.SelectedRowCount.Load()
+		attempt.isComplete, err = access.pipeline.reduceScan(scan, emit)
+		attempt.rowCount, access.untestedConjuncts = scan.SelectedRowCount.Load(), access.filterConjuncts
 	}
-	if !isReduced {
+	if !attempt.isComplete && attempt.path.FollowsSpanOrder() {
+		attempt.isComplete = true
 		err = scan.ProduceRows(ctx, func(isFiltered bool) error {
-			if rowCount, access.untestedConjuncts = rowCount+1, access.filterConjuncts; isFiltered {
+			if attempt.rowCount, access.untestedConjuncts = attempt.rowCount+1, access.filterConjuncts; isFiltered {
 				access.untestedConjuncts = serial
 			}
 			return emit()
 		})
 	}
+	access.hasReadBlocks = access.hasReadBlocks || attempt.isComplete && access.isMeasured
 	access.unemittedRowCount += scan.RejectedRowCount.Load()
-	return rowCount + scan.RejectedRowCount.Load(), err
+	attempt.rowCount += scan.RejectedRowCount.Load()
+	return err
 }
 
 // convertKeys returns false if a key cannot be computed in a block scan.

@@ -171,7 +171,11 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 	if len(block.order) > 0 {
 		live, sortLimit := stages.getLiveSlots(), rowLimit
 		stages.addStage(findKeySlots(block.order), func(input operator) operator {
-			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver), pipeline: findScanPipeline(input)}
+			pipeline := findScanPipeline(input)
+			if pipeline != nil {
+				pipeline.isSorted = true
+			}
+			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver), pipeline: pipeline}
 		})
 	}
 	if block.isDistinct {
@@ -179,7 +183,14 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 		for _, selected := range block.items {
 			selected.stage, keys = min(selected.stage, beforeSorting), append(keys, planner.makeSortKey(selected.output.makeField(), ""))
 		}
-		stages.addStage(findKeySlots(keys), func(input operator) operator { return &distinct{input, keys} })
+		live, readsAllRows := stages.getLiveSlots(), rowLimit == 0 && !consumer.isRepeated
+		stages.addStage(findKeySlots(keys), func(input operator) operator {
+			created := &distinct{input: input, keys: keys}
+			if pipeline := findScanPipeline(input); pipeline != nil && readsAllRows {
+				created.grouping = &grouping{input: input, keys: keys, live: live, pipeline: pipeline}
+			}
+			return created
+		})
 	}
 	stages.addProjection(beforeSorting)
 	if !sortsBeforeWindows {

@@ -23,6 +23,8 @@ type batchConsumer struct {
 	firstSize    int
 	prepareBatch func(batch []sql.Row) error
 	consumeRow   func(index int) error
+	// needsNoBatch may be nil. Once it returns true, consumeRow receives each row at once, with any index.
+	needsNoBatch func() bool
 }
 
 // produceBatches leaves the slots of input as input wrote them, since its current row is the last of a batch.
@@ -43,6 +45,9 @@ func produceBatches(ctx *sql.Context, input operator, row sql.Row, consumer batc
 		return err
 	}
 	err := input.produceRows(ctx, row, func() error {
+		if len(batch) == 0 && consumer.needsNoBatch != nil && consumer.needsNoBatch() {
+			return consumer.consumeRow(0)
+		}
 		batch = append(batch, consumer.live.saveRow(row))
 		batchBytes += sqlmemory.EstimateRowBytes(batch[len(batch)-1])
 		if err := memory.SetBytes(ctx, batchBytes); err != nil || len(batch) < batchSize && batchBytes < maxBatchBytes {
@@ -74,7 +79,7 @@ func (join *join) produceRows(ctx *sql.Context, row sql.Row, emit func() error) 
 	// A constant condition may keep the driver from running.
 	defer func() { driver.nextChoice = nil }()
 	return produceBatches(ctx, join.outer, row, batchConsumer{
-		live: join.outerSlots, firstSize: firstJoinBatchSize,
+		live: join.outerSlots, firstSize: firstJoinBatchSize, needsNoBatch: func() bool { return driver.isHashing },
 		prepareBatch: func(batch []sql.Row) error {
 			choices = make([]*sqltable.Choice, len(batch))
 			for index := 0; index < len(batch) && !driver.isHashing; index++ {
@@ -84,7 +89,9 @@ func (join *join) produceRows(ctx *sql.Context, row sql.Row, emit func() error) 
 			return driver.prefetchPaths(ctx, choices)
 		},
 		consumeRow: func(index int) error {
-			driver.nextChoice = choices[index]
+			if !driver.isHashing {
+				driver.nextChoice = choices[index]
+			}
 			return join.matchRow(ctx, row, emit)
 		},
 	})
@@ -125,35 +132,34 @@ type hashLookup struct {
 	// exactConjuncts are equalities that hold for all rows with equal keys.
 	exactConjuncts []*predicate
 
-	// rowsByKey is nil until input has been read.
-	rowsByKey map[string][]sql.Row
-	buffer    []byte
-	memory    sqlmemory.Reservation
-	probes    *probedKeys
+	// rows is nil until input has been read.
+	rows   *rowHashTable
+	buffer []byte
+	memory sqlmemory.Reservation
+	probes *probedKeys
 }
 
 func (lookup *hashLookup) produceRows(ctx *sql.Context, row sql.Row, emit func() error) (err error) {
 	var hasNull bool
-	if lookup.rowsByKey == nil {
-		rowsByKey := map[string][]sql.Row{}
+	if lookup.rows == nil {
+		rows := &rowHashTable{live: lookup.live}
 		err := lookup.input.produceRows(ctx, row, func() (err error) {
 			if lookup.buffer, hasNull, err = appendKeys(ctx, lookup.buffer[:0], lookup.storedKeys, row); hasNull || err != nil {
 				return err
 			}
-			saved, err := lookup.live.keepRow(ctx, row, &lookup.memory, len(lookup.buffer))
-			rowsByKey[string(lookup.buffer)] = append(rowsByKey[string(lookup.buffer)], saved)
-			return err
+			return rows.addRow(ctx, lookup.buffer, row, &lookup.memory)
 		})
 		if err != nil {
 			return err
 		}
-		lookup.rowsByKey = rowsByKey
+		rows.linkRows()
+		lookup.rows = rows
 	}
 	if lookup.buffer, hasNull, err = appendKeys(ctx, lookup.buffer[:0], lookup.probeKeys, row); hasNull || err != nil {
 		return err
 	}
 	lookup.probes.addKey(lookup.buffer)
-	return lookup.live.emitRows(ctx, row, lookup.rowsByKey[string(lookup.buffer)], emit)
+	return lookup.rows.emitMatches(ctx, lookup.buffer, row, emit)
 }
 
 func (lookup *hashLookup) describePlan(*sql.Context) (string, []operator) {

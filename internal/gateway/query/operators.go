@@ -226,9 +226,14 @@ func (set *keySet) omitDuplicates(ctx *sql.Context, keys []sortKey, row sql.Row,
 type distinct struct {
 	input operator
 	keys  []sortKey
+	// grouping, unless nil, has the same result and can run inside a block scan.
+	grouping *grouping
 }
 
 func (distinct *distinct) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	if distinct.grouping != nil {
+		return distinct.grouping.produceRows(ctx, row, emit)
+	}
 	var seen keySet
 	defer seen.memory.ReleaseAll(ctx)
 	return distinct.input.produceRows(ctx, row, seen.omitDuplicates(ctx, distinct.keys, row, emit))

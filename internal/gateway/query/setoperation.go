@@ -159,7 +159,7 @@ func (operation *setOperation) makePlan(planner *planner, consumer request) subp
 		// One of several consecutive operators removes the duplicates for all.
 		following := operation.operands[min(index+1, len(operation.operands)-1)]
 		if operand.isDistinct && (operand.kind != ast.UnionStr || following.boundQuery == operand.boundQuery || !following.isDistinct) {
-			inputs = concatenation{planner.measureOperator(&distinct{inputs, operation.keys})}
+			inputs = concatenation{planner.measureOperator(&distinct{input: inputs, keys: operation.keys})}
 		}
 		if operand.kind != ast.UnionStr {
 			inputs = concatenation{planner.measureOperator(&matching{inputs, next, operation.keys, operand.kind == ast.IntersectStr,

@@ -133,7 +133,11 @@ func (sort *sort) produceRows(ctx *sql.Context, row sql.Row, emit func() error) 
 		return sort.sortRows(ctx, row, &memory, emit)
 	case choice.IsOrderInexact:
 		return sort.sortFirstRows(ctx, row, &memory, emit)
-	case choice.RowBudget == 0:
+	case !choice.FollowsSpanOrder():
+		sort.pipeline.setReducer(sort.makeReducer(ctx))
+		defer sort.pipeline.clearReducer()
+	}
+	if choice.RowBudget == 0 {
 		return sort.input.produceRows(ctx, row, emit)
 	}
 	// The path is cheap only if the filters accept enough of its first rows, which no estimate can tell.

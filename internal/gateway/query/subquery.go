@@ -88,7 +88,7 @@ func (subquery *subquery) refreshRows(ctx *sql.Context, row sql.Row) (hasRun boo
 	subquery.inputs, subquery.rows = nil, nil
 	subquery.memory.ReleaseAll(ctx)
 	for _, cache := range subquery.tableCaches {
-		cache.rowsByKey = nil
+		cache.rows = nil
 		cache.memory.ReleaseAll(ctx)
 	}
 	err = produceWhile(ctx, subquery.getRoot(), row, func() (bool, error) {

@@ -5,7 +5,6 @@ package sqltable
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -37,7 +36,7 @@ const (
 // getBlockScanStart returns the number of rows of path after which a scan may continue on blocks, or math.MaxInt64.
 func (table *Table) getBlockScanStart(path *accesspath.Path) int64 {
 	switch mode := table.session.GetBlockScanMode(); {
-	case mode == BlockScansOff || path.IsRowKeyList || !path.IsCovering || path.IsReverse || path.NeedsMerge() || !table.session.GetStatement().readsSnapshot(table.isLocking):
+	case mode == BlockScansOff || path.IsRowKeyList || !path.IsCovering || !table.session.GetStatement().readsSnapshot(table.isLocking):
 		return math.MaxInt64
 	case mode == BlockScansEager:
 		return 1
@@ -69,8 +68,7 @@ func (reader *Reader) GetBlockScanStart() int64 {
 	return start
 }
 
-// ContinueOnBlocks returns the rows after the one that ReadRow has just returned, and invalidates the reader.
-// If isPossible is false, the reader remains valid.
+// ContinueOnBlocks returns the rows after the one that ReadRow has just returned. They are in the order of the path only if that FollowsSpanOrder.
 func (reader *Reader) ContinueOnBlocks(ctx *sql.Context) (source blockscan.Source, isPossible bool, err error) {
 	statement, schema, key := reader.statement, reader.table.schema, reader.path.Key
 	if !reader.table.canReadBlocks(key) || !blockscan.HasMemory(ctx) {
@@ -79,14 +77,65 @@ func (reader *Reader) ContinueOnBlocks(ctx *sql.Context) (source blockscan.Sourc
 	if reader.recordsSnapshotRows {
 		statement.transaction.started.RecordSnapshotScan(schema.Descriptor.KeyspaceId)
 	}
-	spans := slices.Clone(reader.path.Spans[len(reader.path.Spans)-len(reader.spans)-len(reader.scans):])
-	spans[0] = &pb.Span{StartKey: keys.MakeSuccessor(reader.scans[0].key), EndKey: spans[0].EndKey}
 	blocks, err := reader.view.NewBlockReader(ctx)
 	return blockscan.Source{
 		Reader: pageReader{blocks, key, statement.findLease(schema)}, RecordError: statement.recordError,
 		UsesSmallLimits: reader.table.session.GetBlockScanMode() == BlockScansEager,
-		Spans:           spans, Table: schema.Codec, Index: key.Encoder, ColumnIndexes: reader.options.ColumnIndexes,
+		Spans:           reader.listUnreadSpans(), Table: schema.Codec, Index: key.Encoder, ColumnIndexes: reader.options.ColumnIndexes,
 	}, err == nil, statement.recordError(err)
+}
+
+func (reader *Reader) listUnreadSpans() (spans []*pb.Span) {
+	for _, scan := range reader.scans {
+		bound := scan.key
+		if scan.isReturned != reader.path.IsReverse {
+			bound = keys.MakeSuccessor(bound)
+		}
+		switch {
+		case scan.key == nil:
+		case reader.path.IsReverse:
+			spans = append(spans, &pb.Span{StartKey: scan.span.StartKey, EndKey: bound})
+		default:
+			spans = append(spans, &pb.Span{StartKey: bound, EndKey: scan.span.EndKey})
+		}
+	}
+	return append(spans, reader.spans...)
+}
+
+// EstimateBlockScanCost returns the cost of reading all of path, which is covering, on blocks.
+func (table *Table) EstimateBlockScanCost(ctx context.Context, path *accesspath.Path, columnIndexes []int) float64 {
+	return table.getEstimator().estimatePaths(ctx, []*accesspath.Path{path})[0] * table.getBlockRowCost(path.Key, columnIndexes)
+}
+
+func (table *Table) getBlockRowCost(key *accesspath.Key, columnIndexes []int) float64 {
+	if key.Encoder != nil && len(columnIndexes) > 0 {
+		return accesspath.BlockEntryCost
+	}
+	cost := accesspath.BlockRowCost
+	for _, index := range columnIndexes {
+		column := table.schema.Codec.Columns[index]
+		byteCount := int64(column.GetWidth())
+		if text, isText := column.Type.(sql.StringType); isText {
+			byteCount = text.MaxCharacterLength()
+		} else if byteCount == 0 {
+			return 1
+		}
+		cost += float64(byteCount) * accesspath.BlockByteCost
+	}
+	return min(cost, 1)
+}
+
+// estimateCompleteCost returns the cost of reading all rowCount rows of path, of which matchCount satisfy the query.
+func (table *Table) estimateCompleteCost(query *accesspath.Query, path *accesspath.Path, rowCount, matchCount float64) float64 {
+	cost, blockRowCount := path.EstimateCost(query, rowCount), rowCount-float64(max(table.getBlockScanStart(path), minBlockScanRowCount))
+	if transaction := table.session.GetStatement().transaction; !transaction.isAutocommit {
+		blockRowCount -= txn.MaxSnapshotRowCount
+	}
+	if blockRowCount <= 0 || !path.FollowsSpanOrder() || !table.canReadBlocks(path.Key) {
+		return cost
+	}
+	rowCost := min(table.getBlockRowCost(path.Key, query.ColumnIndexes)+accesspath.BlockMatchCost*matchCount/rowCount, 1)
+	return cost - (1-rowCost)*(cost-path.EstimateCost(query, rowCount-blockRowCount))
 }
 
 // pageReader counts and checks pages as a Reader does.

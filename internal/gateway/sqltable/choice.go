@@ -127,7 +127,7 @@ func (table *Table) EstimateChoice(ctx context.Context, choice *Choice) {
 	complete := Choice{query: choice.query, paths: choice.paths, IsFinal: true, IsEstimated: true, Cost: math.Inf(1), MatchCount: slices.Min(rowCounts)}
 	limited := complete
 	for index, path := range choice.paths {
-		if cost := path.EstimateCost(choice.query, rowCounts[index]); cost < complete.Cost {
+		if cost := table.estimateCompleteCost(choice.query, path, rowCounts[index], complete.MatchCount); cost < complete.Cost {
 			complete.Path, complete.Cost = path, cost
 		}
 		// This assumes that the matching rows are spread evenly over the path.

@@ -234,6 +234,7 @@ type spanScan struct {
 	// iterator is nil if the span's remaining pairs are in prefetched.
 	iterator   *txn.Iterator
 	prefetched []keyValue
+	span       *pb.Span
 	read       *txn.SpanRead
 	key, value []byte
 	isReturned bool
@@ -269,7 +270,7 @@ func (reader *Reader) startScans(ctx context.Context) error {
 			pairs = slices.Clone(pairs)
 			slices.Reverse(pairs)
 		}
-		scan := &spanScan{prefetched: pairs, read: reader.record.AddSpan(span, options)}
+		scan := &spanScan{prefetched: pairs, span: span, read: reader.record.AddSpan(span, options)}
 		if reader.lastSpan != nil && reader.path.HaveSameValues(reader.lastSpan, span) {
 			scan.read.JoinGap(reader.lastRead)
 		}

@@ -147,26 +147,31 @@ func computeWithDoubles(in *invocation, left, right float64) any {
 }
 
 func computeWithIntegers(in *invocation, left, right integer) any {
-	var result integer
-	var hasOverflowed bool
-	switch {
-	case in.name == "+", in.name == "-":
-		result, hasOverflowed = addIntegers(left, attachSign(right.magnitude, right.isNegative != (in.name == "-")))
-	case in.name == "*":
-		high, low := bits.Mul64(left.magnitude, right.magnitude)
-		result, hasOverflowed = attachSign(low, left.isNegative != right.isNegative), high != 0
-	case right.magnitude == 0:
-		return in.warnOfZeroDivisor()
-	case in.name == "div":
-		result = attachSign(left.magnitude/right.magnitude, left.isNegative != right.isNegative)
-		hasOverflowed = result == makeInteger(math.MinInt64)
-	default:
-		result = attachSign(left.magnitude%right.magnitude, left.isNegative)
-	}
-	if value := result.makeValue(in.result.kind == kindUnsigned); value != nil && !hasOverflowed {
+	result, isValid := applyIntegerOperator(in.name[0], left, right)
+	if value := result.makeValue(in.result.kind == kindUnsigned); value != nil && isValid {
 		return value
+	} else if !isValid && right.magnitude == 0 {
+		return in.warnOfZeroDivisor()
 	}
 	return in.reportOverflow()
+}
+
+// applyIntegerOperator takes the first byte of +, -, *, div or %. It returns false for an overflow or a zero divisor.
+func applyIntegerOperator(operator byte, left, right integer) (result integer, isValid bool) {
+	switch {
+	case operator == '+', operator == '-':
+		result, hasOverflowed := addIntegers(left, attachSign(right.magnitude, right.isNegative != (operator == '-')))
+		return result, !hasOverflowed
+	case operator == '*':
+		high, low := bits.Mul64(left.magnitude, right.magnitude)
+		return attachSign(low, left.isNegative != right.isNegative), high == 0
+	case right.magnitude == 0:
+		return result, false
+	case operator == 'd':
+		result = attachSign(left.magnitude/right.magnitude, left.isNegative != right.isNegative)
+		return result, result != makeInteger(math.MinInt64)
+	}
+	return attachSign(left.magnitude%right.magnitude, left.isNegative), true
 }
 
 // maxIntermediateDigits is the length up to which MySQL does not truncate an intermediate decimal.

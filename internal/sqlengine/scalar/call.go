@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
@@ -107,8 +108,6 @@ type call struct {
 	result operand
 	// lastPattern saves compiling a regular expression for each row.
 	lastPattern measuredRegexp
-	// reusedInvocation is nil unless the call belongs to one goroutine.
-	reusedInvocation *invocation
 }
 
 var _ sql.FunctionExpression = (*call)(nil)
@@ -271,12 +270,9 @@ func (bound *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 }
 
 func (bound *call) computeValue(ctx *sql.Context, row sql.Row) (any, error) {
-	in := bound.reusedInvocation
-	if in == nil {
-		in = new(invocation)
-	}
-	in.evaluation, in.call, in.row = evaluation{ctx: ctx}, bound, row
-	defer in.releaseBytes()
+	in := invocationPool.Get().(*invocation)
+	in.ctx, in.call, in.row = ctx, bound, row
+	defer in.finishInvocation()
 	if in.values = in.storage[:0]; !bound.function.isLazy {
 		for index := range bound.operands {
 			in.values = append(in.values, in.evaluateArgument(index))
@@ -290,6 +286,16 @@ func (bound *call) computeValue(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, in.err
 	}
 	return value, nil
+}
+
+var invocationPool = sync.Pool{New: func() any { return new(invocation) }}
+
+func (in *invocation) finishInvocation() {
+	// A document may refer to the arguments.
+	if in.releaseBytes(); in.result.kind != kindJSON {
+		*in = invocation{}
+		invocationPool.Put(in)
+	}
 }
 
 // finishValue gives a result the Go type and the precision of the call's type.

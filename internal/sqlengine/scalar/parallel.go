@@ -42,10 +42,6 @@ func (state *copier) copyNode(source sql.Expression) sql.Expression {
 	case *call:
 		copied := *node
 		copied.operands, state.hasFailed = state.copyOperands(node.operands), state.hasFailed || node.function.isVolatile
-		// A document may refer to the arguments of its invocation.
-		if node.result.kind != kindJSON {
-			copied.reusedInvocation = new(invocation)
-		}
 		return &copied
 	case *comparison:
 		copied := *node
@@ -145,13 +141,23 @@ func FindStep(ctx *sql.Context, condition sql.Expression, row sql.Row) (step int
 	return step, state.err
 }
 
+// FindTruncatedColumn returns the column of which value is the date or the year, or nil. If two rows have equal values, so have all between them in that column.
+func FindTruncatedColumn(value sql.Expression) sql.Expression {
+	if bound, isCall := value.(*call); isCall && (bound.name == "date" || bound.name == "year" || bound.name == "cast to date") && bound.operands[0].kind.hasDate() {
+		if column, isColumn := bound.operands[0].source.(*expression.GetField); isColumn {
+			return column
+		}
+	}
+	return nil
+}
+
 // MergeableBuffer is the buffer of an Aggregate for which IsMergeable holds.
 type MergeableBuffer interface {
 	sql.AggregationBuffer
 	// MergeBuffer adds the rows of a buffer of the same aggregate, or of a copy.
 	MergeBuffer(other MergeableBuffer) error
-	// AddSum adds valueCount values to a SUM or an AVG. Their sum is the 128-bit integer (high, low), in units of the operand's last digit.
-	AddSum(valueCount, high int64, low uint64) error
+	// AddSum adds valueCount values to a SUM or an AVG. Their sum is the 128-bit integer (high, low) divided by 10^scale.
+	AddSum(valueCount, high int64, low uint64, scale int) error
 }
 
 // IsMergeable reports whether the result is independent of the order of the rows, except for the choice among equal strings.
@@ -189,9 +195,9 @@ func (state *accumulator) MergeBuffer(other MergeableBuffer) error {
 	return state.err
 }
 
-func (state *accumulator) AddSum(valueCount, high int64, low uint64) error {
+func (state *accumulator) AddSum(valueCount, high int64, low uint64, scale int) error {
 	var lowPart apd.BigInt
-	sum := apd.Decimal{Exponent: int32(-state.operands[0].scale), Negative: high < 0}
+	sum := apd.Decimal{Exponent: int32(-scale), Negative: high < 0}
 	sum.Coeff.Lsh(sum.Coeff.SetInt64(high), 64)
 	sum.Coeff.Abs(sum.Coeff.Add(&sum.Coeff, lowPart.SetUint64(low)))
 	state.valueCount += valueCount
