@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -52,23 +53,37 @@ type ranker struct {
 func (scan *Scan) ProduceFirstRows(ctx *sql.Context, ranking *Ranking, emit func() error) error {
 	scan.startScan(ctx)
 	defer scan.finishScan()
-	rankers := make([]*ranker, len(scan.workers.all))
+	var mergeMutex sync.Mutex
+	var mergedMemory sqlmemory.Reservation
+	defer mergedMemory.ReleaseAll(ctx)
+	rankers, merged := make([]*ranker, len(scan.workers.all)), scan.newRanker(ranking)
+	mergeCandidates := func(current *worker) error {
+		mergeMutex.Lock()
+		defer mergeMutex.Unlock()
+		added := rankers[current.index]
+		merged.candidates, added.candidates = append(merged.candidates, added.candidates...), nil
+		current.stateMemory.ReleaseAll(ctx)
+		err := merged.keepFirstRows(ctx, &mergedMemory)
+		added.cutoff = merged.cutoff
+		return err
+	}
 	err := scan.reduceBatches(func(current *worker, selection []int32) error {
 		if rankers[current.index] == nil {
 			rankers[current.index] = scan.newRanker(ranking)
 		}
-		return rankers[current.index].addRows(current, selection)
+		if err := rankers[current.index].addRows(current, selection); err != nil || !current.isStateFull() {
+			return err
+		}
+		return mergeCandidates(current)
 	})
-	var merged []candidate
-	for _, current := range rankers {
-		if current != nil {
-			merged = append(merged, current.candidates...)
+	for _, current := range scan.workers.all {
+		if rankers[current.index] != nil && err == nil {
+			err = mergeCandidates(current)
 		}
 	}
-	slices.SortFunc(merged, compareCandidates)
-	for index := 0; index < min(len(merged), ranking.RowLimit) && err == nil; index++ {
+	for index := 0; index < len(merged.candidates) && err == nil; index++ {
 		for field, columnIndex := range scan.ColumnIndexes {
-			scan.Row[scan.FirstSlot+columnIndex] = merged[index].values[field]
+			scan.Row[scan.FirstSlot+columnIndex] = merged.candidates[index].values[field]
 		}
 		err = emit()
 	}
@@ -134,11 +149,16 @@ func (ranker *ranker) addRow(current *worker, row int32, word uint64) (err error
 	if ranker.candidates = append(ranker.candidates, added); len(ranker.candidates) < 2*ranker.RowLimit {
 		return current.stateMemory.AddBytes(current.ctx, added.estimateBytes())
 	}
-	slices.SortFunc(ranker.candidates, compareCandidates)
-	ranker.candidates, ranker.cutoff = slices.Delete(ranker.candidates, ranker.RowLimit, len(ranker.candidates)), ranker.candidates[ranker.RowLimit-1]
+	return ranker.keepFirstRows(current.ctx, &current.stateMemory)
+}
+
+func (ranker *ranker) keepFirstRows(ctx *sql.Context, memory *sqlmemory.Reservation) error {
+	if slices.SortFunc(ranker.candidates, compareCandidates); len(ranker.candidates) >= ranker.RowLimit {
+		ranker.candidates, ranker.cutoff = slices.Delete(ranker.candidates, ranker.RowLimit, len(ranker.candidates)), ranker.candidates[ranker.RowLimit-1]
+	}
 	var sizeBytes int64
 	for index := range ranker.candidates {
 		sizeBytes += ranker.candidates[index].estimateBytes()
 	}
-	return current.stateMemory.SetBytes(current.ctx, sizeBytes)
+	return memory.SetBytes(ctx, sizeBytes)
 }

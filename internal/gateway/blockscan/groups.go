@@ -13,11 +13,6 @@ import (
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
-const (
-	// maxGroupTableBytes is the size at which a worker passes its groups to the statement.
-	maxGroupTableBytes = 64 << 20
-)
-
 // Grouping is GROUP BY, or without keys the aggregation of all rows.
 type Grouping struct {
 	Items []Item
@@ -64,12 +59,18 @@ func (scan *Scan) AggregateRows(ctx *sql.Context, grouping *Grouping) error {
 	defer scan.finishScan()
 	var flushMutex sync.Mutex
 	tables := make([]*groupTable, len(scan.workers.all))
+	newTable := func(owner *worker) *groupTable {
+		// A flush evaluates the expressions that a table copies.
+		flushMutex.Lock()
+		defer flushMutex.Unlock()
+		return scan.newGroupTable(owner, grouping)
+	}
 	err := scan.reduceBatches(func(current *worker, selection []int32) error {
 		if tables[current.index] == nil {
-			tables[current.index] = scan.newGroupTable(current, grouping)
+			tables[current.index] = newTable(current)
 		}
 		table := tables[current.index]
-		if err := table.addRows(current, selection); err != nil || current.stateMemory.GetBytes() < min(scan.scaleLimit(maxGroupTableBytes), scan.spareBytes/int64(len(tables))) {
+		if err := table.addRows(current, selection); err != nil || !current.isStateFull() {
 			return err
 		}
 		flushMutex.Lock()

@@ -6,7 +6,6 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 // filteredChunk is the selected rows of a chunk, in the smaller of two forms.
@@ -22,10 +21,6 @@ type filteredChunk struct {
 // ProduceRows writes each selected row to Row, in the order of Spans, and calls emit. Near a row for which a conjunct fails
 // or warns, it emits all rows with isFiltered=false, so that the caller reports only what precedes its LIMIT.
 func (scan *Scan) ProduceRows(ctx *sql.Context, emit func(isFiltered bool) error) error {
-	// Workers copy the conjuncts while emit may evaluate the originals.
-	for index, conjunct := range scan.Conjuncts {
-		scan.Conjuncts[index] = scalar.CopyExpression(conjunct)
-	}
 	scan.startScan(ctx)
 	defer scan.finishScan()
 	output := rowOutput{evaluator{scan: scan, ctx: ctx, row: scan.Row}, inputs{fields: scan.listAllFields()}, newDecoder(&scan.Source), emit}

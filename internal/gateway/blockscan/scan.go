@@ -21,6 +21,7 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
@@ -34,8 +35,10 @@ const (
 	maxPageBytes                       = 4 << 20
 	// streamBytes is the memory of a stream's current page and undelivered rows.
 	streamBytes = 2 * maxPageBytes
-	// The streams of a scan, and again its partial groups, take at most the gateway's free memory divided by memoryDivisor.
+	// The streams of a scan, and again its workers' states, take at most the gateway's free memory divided by memoryDivisor.
 	memoryDivisor = 8
+	// maxStateBytes is the size at which a worker passes on its groups or first rows.
+	maxStateBytes = 64 << 20
 	// A position orders the rows of a scan. It is the number of the piece, from 1, followed by pieceRowBits bits for the row.
 	pieceRowBits = 40
 )
@@ -93,7 +96,11 @@ func HasMemory(ctx *sql.Context) bool {
 
 // startScan must be followed by finishScan.
 func (scan *Scan) startScan(ctx *sql.Context) {
-	scan.ctx, scan.spareBytes = ctx, sqlmemory.GetFreeBytes(ctx)/memoryDivisor
+	// Workers copy the conjuncts while the statement may evaluate the originals.
+	for index, conjunct := range scan.Conjuncts {
+		scan.Conjuncts[index] = scalar.CopyExpression(conjunct)
+	}
+	scan.ctx, scan.memory, scan.spareBytes = ctx, sqlmemory.NewDetachedReservation(ctx), sqlmemory.GetFreeBytes(ctx)/memoryDivisor
 	scan.taskContext, scan.cancel = context.WithCancelCause(ctx.Context)
 	scan.workers.createWorkers(scan)
 }

@@ -51,6 +51,11 @@ func (worker *worker) releaseMemory() {
 	worker.documentMemory.ReleaseAll(worker.ctx)
 }
 
+func (worker *worker) isStateFull() bool {
+	scan := worker.scan
+	return worker.stateMemory.GetBytes() >= min(scan.scaleLimit(maxStateBytes), scan.spareBytes/int64(len(scan.workers.all)))
+}
+
 // filterChunk calls consume for each batch of chunk in which the scan's conjuncts select a row.
 func (worker *worker) filterChunk(chunk *pb.ScanChunk, consume func(selection []int32) error) (selectedCount int, err error) {
 	scan := worker.scan

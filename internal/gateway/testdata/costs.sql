@@ -7,6 +7,12 @@ EXPLAIN SELECT SUM(note) FROM t WHERE status = 1 ~> index: PRIMARY
 EXPLAIN SELECT SUM(note) FROM t WHERE status = 1 AND customer BETWEEN 7 AND 8 ~> index: by_customer
 EXPLAIN SELECT COUNT(*) FROM t WHERE status = 1 ~> index: by_status
 
+-- A scan on column blocks costs less than the lookups of 8% of the rows.
+EXPLAIN ANALYZE SELECT SUM(note) FROM t WHERE customer BETWEEN 7 AND 11 ~> rows=300 .*index: PRIMARY.*column blocks.*rows=3600
+SET block_scan_mode = 'OFF'
+EXPLAIN SELECT SUM(note) FROM t WHERE customer BETWEEN 7 AND 11 ~> index: by_customer
+SET block_scan_mode = DEFAULT
+
 -- An ordered key is given up if few of its rows match.
 EXPLAIN ANALYZE SELECT * FROM t WHERE note >= 0 ORDER BY customer LIMIT 5 ~> index: by_customer.*rows=5 loops=1
 EXPLAIN ANALYZE SELECT * FROM t WHERE note < 0 ORDER BY customer LIMIT 5 ~> index: PRIMARY.*loops=2
