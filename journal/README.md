@@ -75,6 +75,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [query-planner](query-planner.md): why the gateway binds and runs statements itself; supersedes the corrections in the three entries above.
 - [key-choice](key-choice.md): asking the ranges against a histogram, and changing course while a statement runs.
 - [join-order](join-order.md): cardinalities without statistics, and conditions that follow from an OR.
+- [block-scans](block-scans.md): filters, groups and top-N on column blocks without a second evaluator, and why they stay in the gateway.
 - [constant-propagation](constant-propagation.md): deriving constants through the equalities of a join.
 - [quotient-digits](quotient-digits.md): where MySQL rounds a quotient, and how the planner follows it.
 - [differential-fuzzer](differential-fuzzer.md): what random statements found, and where MySQL is no oracle.

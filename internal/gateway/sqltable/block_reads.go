@@ -31,6 +31,8 @@ const (
 	minBlockScanRowCount = 5 * unlimitedPageRowCount
 	// A block scan has a request for each span, so it starts minBlockScanRowCount rows later for every spansPerDelay of them.
 	spansPerDelay = 16
+	// For a LIMIT up to maxPagedRowLimit, the read-ahead of a block scan costs more than it saves.
+	maxPagedRowLimit = 16 << 10
 )
 
 // getBlockScanStart returns the number of rows of path after which a scan may continue on blocks, or math.MaxInt64.
@@ -41,7 +43,7 @@ func (table *Table) getBlockScanStart(path *accesspath.Path) int64 {
 	case mode == BlockScansEager:
 		return 1
 	}
-	return int64(minBlockScanRowCount * (1 + len(path.Spans)/spansPerDelay))
+	return max(int64(minBlockScanRowCount*(1+len(path.Spans)/spansPerDelay)), min(path.RowLimit, maxPagedRowLimit))
 }
 
 // canReadBlocks reports whether the transaction and the cluster allow a block scan of key.
