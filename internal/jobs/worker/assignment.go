@@ -79,6 +79,9 @@ func (worker *worker) updateLoad(state *queue.State) {
 			continue
 		}
 		current, isReadyToIngest := &jobLoad{job: job}, job.IsReadyToIngest()
+		if index := len(load.jobs); index < len(worker.load.jobs) {
+			current.claimable = worker.load.jobs[index].claimable[:0]
+		}
 		for _, subtask := range job.GetSubtasks() {
 			kind := subtask.Kind
 			if subtask.FencingToken != 0 {
