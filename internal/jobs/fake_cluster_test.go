@@ -376,6 +376,10 @@ func (cluster *fakeCluster) Seal(ctx context.Context, storeID uint64, _ *pb.Seal
 	return &pb.BulkResponse{Results: []*pb.RangeResult{{}}}, cluster.waitForMessage(ctx, storeID, &cluster.writeDelay, buildTimeout)
 }
 
+func (*fakeCluster) DescribeLeaderships(context.Context, uint64, *pb.DescribeLeadershipsRequest) (*pb.DescribeLeadershipsResponse, error) {
+	return &pb.DescribeLeadershipsResponse{}, nil
+}
+
 func (*fakeCluster) ProbeLocks(context.Context, uint64, *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
 	return &pb.ProbeLocksResponse{AreLockFree: []bool{true}}, nil
 }

@@ -121,6 +121,7 @@ func (world *world) checkSubtaskWrite(previous, next *pb.Subtask, claim metakv.E
 func (world *world) checkRequest(request any) {
 	switch request := request.(type) {
 	case *pb.ScanBlocksRequest:
+		world.countConfirmedSpans(request)
 		if request.JobId != 0 {
 			world.checkScanRequest(request)
 		}

@@ -39,6 +39,10 @@ type Config struct {
 // Workload describes the table and its transactions.
 type Workload struct {
 	RowCount, MaxPayloadBytes int
+	// RowsPerRange applies to the new table. 0 = initialRowsPerRange.
+	RowsPerRange int
+	// BlockScanProbability replaces a transaction with compareBlockScans.
+	BlockScanProbability float64
 	// ShardCount is that of the table and of the built indexes.
 	ShardCount uint32
 	// IsBulkLoaded puts the first rows in base instead of delta.
@@ -186,7 +190,8 @@ type Statistics struct {
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
 	LockingCommitCount, DeadlockCount, ReferenceCheckCount                            int
 	InteractiveCommitCount, GapCheckCount, RedoCount                                  int
-	ConfirmedReadCount, StagedCheckCount, ExpiredStagedCheckCount                     int
+	ConfirmedReadCount, ConfirmedSpanCount                                            int
+	StagedCheckCount, ExpiredStagedCheckCount                                         int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
 	EmptyDiskCount, RemovedStoreCount                                                 int

@@ -198,6 +198,14 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ConfirmedReadCount} },
 	},
+	"confirmed_scans": {
+		faults: Faults{FaultInterval: 1500 * time.Millisecond, DeposedLeaderWeight: 6, StoreWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.05},
+		adjust: func(config *Config) {
+			config.StoreCount, config.RowCount, config.RowsPerRange, config.ShardCount, config.IsBulkLoaded = 3, 27, 3, 0, true
+			config.SessionCount, config.BlockScanProbability, config.LargeTransactionProbability, config.StallProbability = 4, 0.3, 0, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ConfirmedSpanCount} },
+	},
 	"interactive_transactions": {
 		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
 		adjust: func(config *Config) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -133,7 +134,8 @@ func (world *world) createTable(ctx context.Context, loader *gateway) error {
 	}
 	defer load.Close(ctx)
 	var splitSuffixes [][]byte
-	for rowID := initialRowsPerRange; rowID < world.config.RowCount; rowID += initialRowsPerRange {
+	rowsPerRange := cmp.Or(world.config.RowsPerRange, initialRowsPerRange)
+	for rowID := rowsPerRange; rowID < world.config.RowCount; rowID += rowsPerRange {
 		splitSuffixes = append(splitSuffixes, encodeInteger(rowID))
 	}
 	if world.table = makeTableDefinition(); world.config.ShardCount > 0 {

@@ -79,6 +79,8 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 	switch choice := world.random.IntN(23); {
 	case world.config.EnforcesForeignKey:
 		gateway.runForeignKeyTransaction(ctx)
+	case world.config.BlockScanProbability > 0 && world.drawChance(world.config.BlockScanProbability):
+		_ = gateway.compareBlockScans(ctx)
 	case world.isReadOnly && world.areFaultsActive:
 		_ = gateway.runExplicit(ctx, readRandomRows)
 	case world.drawChance(world.config.HotRowProbability):

@@ -49,6 +49,9 @@ var ImportJob = Feature{Name: "an import", MinVersion: 6}
 // JobQueueFeed is pb.MetaClient.WatchJobQueue.
 var JobQueueFeed = Feature{Name: "the feed of the job queue", MinVersion: 6}
 
+// ScanConfirmations is pb.BulkClient.DescribeLeaderships and pb.RangeSpan.Confirmation.
+var ScanConfirmations = Feature{Name: "a scan that followers confirm in batches", MinVersion: 6}
+
 // WriteRates covers pb.StoreStatistics.PeakWriteBytesPerSecond, without which no job has pb.JobPlan.EstimatedWriteSeconds
 // or pb.Subtask.LastRunBytes.
 var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 6}

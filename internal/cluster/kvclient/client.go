@@ -44,6 +44,7 @@ type Transport interface {
 	DeleteRuns(ctx context.Context, storeID uint64, request *pb.DeleteRunsRequest) (*pb.BulkResponse, error)
 	SampleRows(ctx context.Context, storeID uint64, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error)
 	ProbeLocks(ctx context.Context, storeID uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error)
+	DescribeLeaderships(ctx context.Context, storeID uint64, request *pb.DescribeLeadershipsRequest) (*pb.DescribeLeadershipsResponse, error)
 	Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error)
 	Seal(ctx context.Context, storeID uint64, request *pb.SealRequest) (*pb.BulkResponse, error)
 	ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error)

@@ -53,9 +53,13 @@ func (client *Client) tryConfirmedRead(call *rangeCall, request *pb.KVRequest) (
 	}
 	answer := confirmation.pollResponse(max(minConfirmationTimeout, client.runtime.GetUptime()-startUptime))
 	if answer == nil {
-		client.getStoreReport(followerID).nextConfirmationUptime.Store(int64(client.runtime.GetUptime() + confirmationPause))
+		client.pauseConfirmations(followerID)
 	}
 	return response, response.Leadership.EqualVT(answer.GetLeadership()) || faults.IsDisabled(faults.FollowerConfirmation), nil
+}
+
+func (client *Client) pauseConfirmations(followerID uint64) {
+	client.getStoreReport(followerID).nextConfirmationUptime.Store(int64(client.runtime.GetUptime() + confirmationPause))
 }
 
 var confirmLeaderRequest = &pb.KVRequest_ConfirmLeader{ConfirmLeader: &pb.Empty{}}

@@ -293,3 +293,7 @@ func (cluster *fakeCluster) Seal(ctx context.Context, storeID uint64, request *p
 	}
 	return response, nil
 }
+
+func (*fakeCluster) DescribeLeaderships(context.Context, uint64, *pb.DescribeLeadershipsRequest) (*pb.DescribeLeadershipsResponse, error) {
+	return &pb.DescribeLeadershipsResponse{}, nil
+}

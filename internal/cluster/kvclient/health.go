@@ -94,14 +94,19 @@ func (health *storeHealth) selectLeader(target route, state *retryState) uint64 
 // selectVoter returns the least loaded replica, or the leader of a small range, where a follower's
 // extra round trip for the read index would cost more than the rows.
 func (health *storeHealth) selectVoter(target route, state *retryState) uint64 {
-	const maxSmallRangeRowCount = 4096
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
-	if leaderStoreID := target.leaderStoreID; target.rowCount > 0 && target.rowCount <= maxSmallRangeRowCount &&
-		state.failureCount == 0 && leaderStoreID != 0 && leaderStoreID != state.avoidedStoreID && !health.isSuspectLocked(leaderStoreID) {
+	if leaderStoreID := target.leaderStoreID; target.isScannedByLeader() &&
+		state.failureCount == 0 && leaderStoreID != state.avoidedStoreID && !health.isSuspectLocked(leaderStoreID) {
 		return leaderStoreID
 	}
 	return health.selectVoterLocked(target.descriptor, state)
+}
+
+// isScannedByLeader is true for a range so small that a follower's request for a read index would be much of its cost.
+func (route route) isScannedByLeader() bool {
+	const maxSmallRangeRowCount = 4096
+	return route.rowCount > 0 && route.rowCount <= maxSmallRangeRowCount && route.leaderStoreID != 0
 }
 
 func (health *storeHealth) selectVoterLocked(descriptor *pb.RangeDescriptor, state *retryState) uint64 {

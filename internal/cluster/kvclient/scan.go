@@ -78,6 +78,9 @@ type blockScan struct {
 	remainingRowCount uint64
 	rangeCountLimit   int
 	startTime         time.Time
+	// smallRoutes and confirmations belong to the current window.
+	smallRoutes   []route
+	confirmations *scanConfirmations
 
 	// condition guards the fields below.
 	condition  *concurrency.Condition
@@ -111,6 +114,7 @@ func (scan *blockScan) resizeWindow(rangeCount int, duration time.Duration) {
 // because rows requested beyond the limit are served and then discarded.
 func (scan *blockScan) selectWindow(ctx context.Context) (window *pb.Span, wholeRangeCount int, err error) {
 	window = &pb.Span{StartKey: scan.reachedKey, EndKey: scan.reachedKey}
+	scan.smallRoutes = scan.smallRoutes[:0]
 	var expectedRowCount uint64
 	for rangeCount := 0; rangeCount < scan.rangeCountLimit && bytes.Compare(window.EndKey, scan.options.Span.EndKey) < 0; rangeCount++ {
 		current, err := scan.client.locateRange(ctx, routingKey{key: window.EndKey, prefetchEndKey: scan.options.Span.EndKey}, spanLookupLimit)
@@ -123,6 +127,9 @@ func (scan *blockScan) selectWindow(ctx context.Context) (window *pb.Span, whole
 		}
 		if bytes.Equal(current.startKey, window.EndKey) {
 			wholeRangeCount++
+		}
+		if current.isScannedByLeader() {
+			scan.smallRoutes = append(scan.smallRoutes, current)
 		}
 		window.EndKey = current.clipSpan(scan.options.Span).EndKey
 	}
@@ -140,6 +147,7 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 	if scan.options.RowLimit > 0 {
 		rowLimit = scan.remainingRowCount
 	}
+	scan.confirmations = scan.client.confirmLeaders(ctx, scan.smallRoutes)
 	startTime := scan.client.runtime.Now()
 	windowContext, cancel := context.WithCancel(ctx)
 	scan.client.runtime.Go(func() {
@@ -232,6 +240,7 @@ func (scan *blockScan) receiveBatch(ctx context.Context, batch Batch, rowLimit u
 		Timestamp: scan.options.Timestamp, Spans: batch.MakeRangeSpans(),
 		FieldIndexes: scan.options.FieldIndexes, RowLimit: rowLimit, JobId: scan.options.JobID, IsQuery: scan.options.IsQuery,
 	}
+	scan.confirmations.attachToSpans(request.Spans)
 	rowCounts := make([]uint64, len(batch.Pieces))
 	err := scan.client.transport.ScanBlocks(ctx, batch.StoreID, request, batch.GetTimeout(scanIdleTimeout), func(response *pb.ScanBlocksResponse) error {
 		scan.condition.Lock()

@@ -82,6 +82,10 @@ func (transport *networkTransport) ProbeLocks(ctx context.Context, storeID uint6
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ProbeLocks)
 }
 
+func (transport *networkTransport) DescribeLeaderships(ctx context.Context, storeID uint64, request *pb.DescribeLeadershipsRequest) (*pb.DescribeLeadershipsResponse, error) {
+	return callBulk(ctx, transport, storeID, request, pb.BulkClient.DescribeLeaderships)
+}
+
 func (transport *networkTransport) Ingest(ctx context.Context, storeID uint64, request *pb.IngestRequest) (*pb.BulkResponse, error) {
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Ingest)
 }

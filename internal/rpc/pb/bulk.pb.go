@@ -220,6 +220,166 @@ func (x *ExportRowsResponse) GetHasNewerVersion() []bool {
 	return nil
 }
 
+type DescribeLeadershipsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each names the presumed leader in peer_store_id.
+	Ranges []*RangeHeader `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// As in ProbeLocksRequest.
+	StoreId       uint64 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeLeadershipsRequest) Reset() {
+	*x = DescribeLeadershipsRequest{}
+	mi := &file_bulk_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeLeadershipsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeLeadershipsRequest) ProtoMessage() {}
+
+func (x *DescribeLeadershipsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeLeadershipsRequest.ProtoReflect.Descriptor instead.
+func (*DescribeLeadershipsRequest) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DescribeLeadershipsRequest) GetRanges() []*RangeHeader {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *DescribeLeadershipsRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+type DescribeLeadershipsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per range. It is empty unless the replica confirms the leader.
+	Leaderships   []*Leadership `protobuf:"bytes,1,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeLeadershipsResponse) Reset() {
+	*x = DescribeLeadershipsResponse{}
+	mi := &file_bulk_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeLeadershipsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeLeadershipsResponse) ProtoMessage() {}
+
+func (x *DescribeLeadershipsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeLeadershipsResponse.ProtoReflect.Descriptor instead.
+func (*DescribeLeadershipsResponse) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DescribeLeadershipsResponse) GetLeaderships() []*Leadership {
+	if x != nil {
+		return x.Leaderships
+	}
+	return nil
+}
+
+// LeaderConfirmation is a follower's answer to DescribeLeaderships.
+type LeaderConfirmation struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	LeaderStoreId   uint64                 `protobuf:"varint,1,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	FollowerStoreId uint64                 `protobuf:"varint,2,opt,name=follower_store_id,json=followerStoreId,proto3" json:"follower_store_id,omitempty"`
+	Leadership      *Leadership            `protobuf:"bytes,3,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LeaderConfirmation) Reset() {
+	*x = LeaderConfirmation{}
+	mi := &file_bulk_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderConfirmation) ProtoMessage() {}
+
+func (x *LeaderConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderConfirmation.ProtoReflect.Descriptor instead.
+func (*LeaderConfirmation) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeaderConfirmation) GetLeaderStoreId() uint64 {
+	if x != nil {
+		return x.LeaderStoreId
+	}
+	return 0
+}
+
+func (x *LeaderConfirmation) GetFollowerStoreId() uint64 {
+	if x != nil {
+		return x.FollowerStoreId
+	}
+	return 0
+}
+
+func (x *LeaderConfirmation) GetLeadership() *Leadership {
+	if x != nil {
+		return x.Leadership
+	}
+	return nil
+}
+
 type ProbeLocksRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Ranges       []*RangeHeader         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -232,7 +392,7 @@ type ProbeLocksRequest struct {
 
 func (x *ProbeLocksRequest) Reset() {
 	*x = ProbeLocksRequest{}
-	mi := &file_bulk_proto_msgTypes[2]
+	mi := &file_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +404,7 @@ func (x *ProbeLocksRequest) String() string {
 func (*ProbeLocksRequest) ProtoMessage() {}
 
 func (x *ProbeLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[2]
+	mi := &file_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +417,7 @@ func (x *ProbeLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLocksRequest.ProtoReflect.Descriptor instead.
 func (*ProbeLocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{2}
+	return file_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProbeLocksRequest) GetRanges() []*RangeHeader {
@@ -291,7 +451,7 @@ type ProbeLocksResponse struct {
 
 func (x *ProbeLocksResponse) Reset() {
 	*x = ProbeLocksResponse{}
-	mi := &file_bulk_proto_msgTypes[3]
+	mi := &file_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +463,7 @@ func (x *ProbeLocksResponse) String() string {
 func (*ProbeLocksResponse) ProtoMessage() {}
 
 func (x *ProbeLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[3]
+	mi := &file_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +476,7 @@ func (x *ProbeLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLocksResponse.ProtoReflect.Descriptor instead.
 func (*ProbeLocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{3}
+	return file_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProbeLocksResponse) GetAreLockFree() []bool {
@@ -328,16 +488,18 @@ func (x *ProbeLocksResponse) GetAreLockFree() []bool {
 
 // RangeSpan is a span within one range.
 type RangeSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *RangeHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Span          *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *RangeHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Span   *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// If set, it was requested for this header after the read began, and lets the leader omit its read index round.
+	Confirmation  *LeaderConfirmation `protobuf:"bytes,3,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeSpan) Reset() {
 	*x = RangeSpan{}
-	mi := &file_bulk_proto_msgTypes[4]
+	mi := &file_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +511,7 @@ func (x *RangeSpan) String() string {
 func (*RangeSpan) ProtoMessage() {}
 
 func (x *RangeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[4]
+	mi := &file_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +524,7 @@ func (x *RangeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpan.ProtoReflect.Descriptor instead.
 func (*RangeSpan) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{4}
+	return file_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeSpan) GetHeader() *RangeHeader {
@@ -375,6 +537,13 @@ func (x *RangeSpan) GetHeader() *RangeHeader {
 func (x *RangeSpan) GetSpan() *Span {
 	if x != nil {
 		return x.Span
+	}
+	return nil
+}
+
+func (x *RangeSpan) GetConfirmation() *LeaderConfirmation {
+	if x != nil {
+		return x.Confirmation
 	}
 	return nil
 }
@@ -392,7 +561,7 @@ type BulkResponse struct {
 
 func (x *BulkResponse) Reset() {
 	*x = BulkResponse{}
-	mi := &file_bulk_proto_msgTypes[5]
+	mi := &file_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +573,7 @@ func (x *BulkResponse) String() string {
 func (*BulkResponse) ProtoMessage() {}
 
 func (x *BulkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[5]
+	mi := &file_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +586,7 @@ func (x *BulkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkResponse.ProtoReflect.Descriptor instead.
 func (*BulkResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{5}
+	return file_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BulkResponse) GetError() *Error {
@@ -450,7 +619,7 @@ type RangeResult struct {
 
 func (x *RangeResult) Reset() {
 	*x = RangeResult{}
-	mi := &file_bulk_proto_msgTypes[6]
+	mi := &file_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +631,7 @@ func (x *RangeResult) String() string {
 func (*RangeResult) ProtoMessage() {}
 
 func (x *RangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[6]
+	mi := &file_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +644,7 @@ func (x *RangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResult.ProtoReflect.Descriptor instead.
 func (*RangeResult) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{6}
+	return file_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeResult) GetError() *Error {
@@ -503,7 +672,7 @@ type ScanBlocksRequest struct {
 
 func (x *ScanBlocksRequest) Reset() {
 	*x = ScanBlocksRequest{}
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +684,7 @@ func (x *ScanBlocksRequest) String() string {
 func (*ScanBlocksRequest) ProtoMessage() {}
 
 func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +697,7 @@ func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{7}
+	return file_bulk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanBlocksRequest) GetTimestamp() uint64 {
@@ -585,7 +754,7 @@ type RowBlock struct {
 
 func (x *RowBlock) Reset() {
 	*x = RowBlock{}
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +766,7 @@ func (x *RowBlock) String() string {
 func (*RowBlock) ProtoMessage() {}
 
 func (x *RowBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +779,7 @@ func (x *RowBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBlock.ProtoReflect.Descriptor instead.
 func (*RowBlock) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{8}
+	return file_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RowBlock) GetData() []byte {
@@ -644,7 +813,7 @@ type ScanChunk struct {
 
 func (x *ScanChunk) Reset() {
 	*x = ScanChunk{}
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +825,7 @@ func (x *ScanChunk) String() string {
 func (*ScanChunk) ProtoMessage() {}
 
 func (x *ScanChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +838,7 @@ func (x *ScanChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChunk.ProtoReflect.Descriptor instead.
 func (*ScanChunk) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{9}
+	return file_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanChunk) GetSpanIndex() uint32 {
@@ -723,7 +892,7 @@ type ScanBlocksResponse struct {
 
 func (x *ScanBlocksResponse) Reset() {
 	*x = ScanBlocksResponse{}
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +904,7 @@ func (x *ScanBlocksResponse) String() string {
 func (*ScanBlocksResponse) ProtoMessage() {}
 
 func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +917,7 @@ func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ScanBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{10}
+	return file_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanBlocksResponse) GetChunks() []*ScanChunk {
@@ -775,7 +944,7 @@ type SampleRowsRequest struct {
 
 func (x *SampleRowsRequest) Reset() {
 	*x = SampleRowsRequest{}
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +956,7 @@ func (x *SampleRowsRequest) String() string {
 func (*SampleRowsRequest) ProtoMessage() {}
 
 func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +969,7 @@ func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsRequest.ProtoReflect.Descriptor instead.
 func (*SampleRowsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{11}
+	return file_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SampleRowsRequest) GetSpans() []*RangeSpan {
@@ -857,7 +1026,7 @@ type SampleRowsResponse struct {
 
 func (x *SampleRowsResponse) Reset() {
 	*x = SampleRowsResponse{}
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1038,7 @@ func (x *SampleRowsResponse) String() string {
 func (*SampleRowsResponse) ProtoMessage() {}
 
 func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1051,7 @@ func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsResponse.ProtoReflect.Descriptor instead.
 func (*SampleRowsResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{12}
+	return file_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SampleRowsResponse) GetBlocks() [][]byte {
@@ -910,7 +1079,7 @@ type SpanEstimate struct {
 
 func (x *SpanEstimate) Reset() {
 	*x = SpanEstimate{}
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1091,7 @@ func (x *SpanEstimate) String() string {
 func (*SpanEstimate) ProtoMessage() {}
 
 func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1104,7 @@ func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanEstimate.ProtoReflect.Descriptor instead.
 func (*SpanEstimate) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{13}
+	return file_bulk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpanEstimate) GetError() *Error {
@@ -984,7 +1153,7 @@ type PutFileRequest struct {
 
 func (x *PutFileRequest) Reset() {
 	*x = PutFileRequest{}
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1165,7 @@ func (x *PutFileRequest) String() string {
 func (*PutFileRequest) ProtoMessage() {}
 
 func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1178,7 @@ func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFileRequest.ProtoReflect.Descriptor instead.
 func (*PutFileRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{14}
+	return file_bulk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutFileRequest) GetFile() *FileReference {
@@ -1093,7 +1262,7 @@ type FileExtent struct {
 
 func (x *FileExtent) Reset() {
 	*x = FileExtent{}
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1274,7 @@ func (x *FileExtent) String() string {
 func (*FileExtent) ProtoMessage() {}
 
 func (x *FileExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1287,7 @@ func (x *FileExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileExtent.ProtoReflect.Descriptor instead.
 func (*FileExtent) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{15}
+	return file_bulk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FileExtent) GetName() string {
@@ -1156,7 +1325,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1337,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1350,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{16}
+	return file_bulk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadFilesRequest) GetKind() FileKind {
@@ -1224,7 +1393,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1405,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1418,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{17}
+	return file_bulk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadFilesResponse) GetData() []byte {
@@ -1286,7 +1455,7 @@ type DeleteRunsRequest struct {
 
 func (x *DeleteRunsRequest) Reset() {
 	*x = DeleteRunsRequest{}
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1467,7 @@ func (x *DeleteRunsRequest) String() string {
 func (*DeleteRunsRequest) ProtoMessage() {}
 
 func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1480,7 @@ func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRunsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRunsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{18}
+	return file_bulk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteRunsRequest) GetJobId() uint64 {
@@ -1353,7 +1522,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1534,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1547,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{19}
+	return file_bulk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Segment) GetSpan() *Span {
@@ -1434,7 +1603,7 @@ type RangeIngest struct {
 
 func (x *RangeIngest) Reset() {
 	*x = RangeIngest{}
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1615,7 @@ func (x *RangeIngest) String() string {
 func (*RangeIngest) ProtoMessage() {}
 
 func (x *RangeIngest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1628,7 @@ func (x *RangeIngest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeIngest.ProtoReflect.Descriptor instead.
 func (*RangeIngest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{20}
+	return file_bulk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeIngest) GetHeader() *RangeHeader {
@@ -1486,7 +1655,7 @@ type IngestRequest struct {
 
 func (x *IngestRequest) Reset() {
 	*x = IngestRequest{}
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1667,7 @@ func (x *IngestRequest) String() string {
 func (*IngestRequest) ProtoMessage() {}
 
 func (x *IngestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1680,7 @@ func (x *IngestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestRequest.ProtoReflect.Descriptor instead.
 func (*IngestRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{21}
+	return file_bulk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IngestRequest) GetClaim() *Claim {
@@ -1539,7 +1708,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_bulk_proto_msgTypes[22]
+	mi := &file_bulk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1720,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[22]
+	mi := &file_bulk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1733,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{22}
+	return file_bulk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SealRequest) GetClaim() *Claim {
@@ -1593,7 +1762,7 @@ type ChecksumRangesRequest struct {
 
 func (x *ChecksumRangesRequest) Reset() {
 	*x = ChecksumRangesRequest{}
-	mi := &file_bulk_proto_msgTypes[23]
+	mi := &file_bulk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1774,7 @@ func (x *ChecksumRangesRequest) String() string {
 func (*ChecksumRangesRequest) ProtoMessage() {}
 
 func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[23]
+	mi := &file_bulk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1787,7 @@ func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{23}
+	return file_bulk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChecksumRangesRequest) GetTimestamp() uint64 {
@@ -1652,7 +1821,7 @@ type ChecksumRangesResponse struct {
 
 func (x *ChecksumRangesResponse) Reset() {
 	*x = ChecksumRangesResponse{}
-	mi := &file_bulk_proto_msgTypes[24]
+	mi := &file_bulk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1833,7 @@ func (x *ChecksumRangesResponse) String() string {
 func (*ChecksumRangesResponse) ProtoMessage() {}
 
 func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[24]
+	mi := &file_bulk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1846,7 @@ func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{24}
+	return file_bulk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChecksumRangesResponse) GetChecksums() []*RangeChecksum {
@@ -1699,7 +1868,7 @@ type RangeChecksum struct {
 
 func (x *RangeChecksum) Reset() {
 	*x = RangeChecksum{}
-	mi := &file_bulk_proto_msgTypes[25]
+	mi := &file_bulk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1880,7 @@ func (x *RangeChecksum) String() string {
 func (*RangeChecksum) ProtoMessage() {}
 
 func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[25]
+	mi := &file_bulk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1893,7 @@ func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksum.ProtoReflect.Descriptor instead.
 func (*RangeChecksum) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{25}
+	return file_bulk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RangeChecksum) GetError() *Error {
@@ -1774,16 +1943,28 @@ const file_bulk_proto_rawDesc = "" +
 	"isBaseOnly\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\a \x01(\x04R\tsafePoint\x12*\n" +
-	"\x11has_newer_version\x18\b \x03(\bR\x0fhasNewerVersionJ\x04\b\x03\x10\x04\"\x83\x01\n" +
+	"\x11has_newer_version\x18\b \x03(\bR\x0fhasNewerVersionJ\x04\b\x03\x10\x04\"g\n" +
+	"\x1aDescribeLeadershipsRequest\x12.\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x04R\astoreId\"V\n" +
+	"\x1bDescribeLeadershipsResponse\x127\n" +
+	"\vleaderships\x18\x01 \x03(\v2\x15.rangefill.LeadershipR\vleaderships\"\x9f\x01\n" +
+	"\x12LeaderConfirmation\x12&\n" +
+	"\x0fleader_store_id\x18\x01 \x01(\x04R\rleaderStoreId\x12*\n" +
+	"\x11follower_store_id\x18\x02 \x01(\x04R\x0ffollowerStoreId\x125\n" +
+	"\n" +
+	"leadership\x18\x03 \x01(\v2\x15.rangefill.LeadershipR\n" +
+	"leadership\"\x83\x01\n" +
 	"\x11ProbeLocksRequest\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\x12#\n" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x04R\astoreId\"8\n" +
 	"\x12ProbeLocksResponse\x12\"\n" +
-	"\rare_lock_free\x18\x01 \x03(\bR\vareLockFree\"`\n" +
+	"\rare_lock_free\x18\x01 \x03(\bR\vareLockFree\"\xa3\x01\n" +
 	"\tRangeSpan\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12#\n" +
-	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\"\x98\x01\n" +
+	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12A\n" +
+	"\fconfirmation\x18\x03 \x01(\v2\x1d.rangefill.LeaderConfirmationR\fconfirmation\"\x98\x01\n" +
 	"\fBulkResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.rangefill.RangeResultR\aresults\x12.\n" +
@@ -1888,7 +2069,7 @@ const file_bulk_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\x06R\bchecksum*4\n" +
 	"\bFileKind\x12\x15\n" +
 	"\x11FILE_KIND_SEGMENT\x10\x00\x12\x11\n" +
-	"\rFILE_KIND_RUN\x10\x012\xd1\x05\n" +
+	"\rFILE_KIND_RUN\x10\x012\xb7\x06\n" +
 	"\x04Bulk\x12K\n" +
 	"\n" +
 	"ScanBlocks\x12\x1c.rangefill.ScanBlocksRequest\x1a\x1d.rangefill.ScanBlocksResponse0\x01\x12I\n" +
@@ -1900,7 +2081,8 @@ const file_bulk_proto_rawDesc = "" +
 	"DeleteRuns\x12\x1c.rangefill.DeleteRunsRequest\x1a\x17.rangefill.BulkResponse\x12;\n" +
 	"\x06Ingest\x12\x18.rangefill.IngestRequest\x1a\x17.rangefill.BulkResponse\x127\n" +
 	"\x04Seal\x12\x16.rangefill.SealRequest\x1a\x17.rangefill.BulkResponse\x12U\n" +
-	"\x0eChecksumRanges\x12 .rangefill.ChecksumRangesRequest\x1a!.rangefill.ChecksumRangesResponse\x12I\n" +
+	"\x0eChecksumRanges\x12 .rangefill.ChecksumRangesRequest\x1a!.rangefill.ChecksumRangesResponse\x12d\n" +
+	"\x13DescribeLeaderships\x12%.rangefill.DescribeLeadershipsRequest\x1a&.rangefill.DescribeLeadershipsResponse\x12I\n" +
 	"\n" +
 	"ProbeLocks\x12\x1c.rangefill.ProbeLocksRequest\x1a\x1d.rangefill.ProbeLocksResponse\x12I\n" +
 	"\n" +
@@ -1919,104 +2101,114 @@ func file_bulk_proto_rawDescGZIP() []byte {
 }
 
 var file_bulk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_bulk_proto_goTypes = []any{
-	(FileKind)(0),                  // 0: rangefill.FileKind
-	(*ExportRowsRequest)(nil),      // 1: rangefill.ExportRowsRequest
-	(*ExportRowsResponse)(nil),     // 2: rangefill.ExportRowsResponse
-	(*ProbeLocksRequest)(nil),      // 3: rangefill.ProbeLocksRequest
-	(*ProbeLocksResponse)(nil),     // 4: rangefill.ProbeLocksResponse
-	(*RangeSpan)(nil),              // 5: rangefill.RangeSpan
-	(*BulkResponse)(nil),           // 6: rangefill.BulkResponse
-	(*RangeResult)(nil),            // 7: rangefill.RangeResult
-	(*ScanBlocksRequest)(nil),      // 8: rangefill.ScanBlocksRequest
-	(*RowBlock)(nil),               // 9: rangefill.RowBlock
-	(*ScanChunk)(nil),              // 10: rangefill.ScanChunk
-	(*ScanBlocksResponse)(nil),     // 11: rangefill.ScanBlocksResponse
-	(*SampleRowsRequest)(nil),      // 12: rangefill.SampleRowsRequest
-	(*SampleRowsResponse)(nil),     // 13: rangefill.SampleRowsResponse
-	(*SpanEstimate)(nil),           // 14: rangefill.SpanEstimate
-	(*PutFileRequest)(nil),         // 15: rangefill.PutFileRequest
-	(*FileExtent)(nil),             // 16: rangefill.FileExtent
-	(*ReadFilesRequest)(nil),       // 17: rangefill.ReadFilesRequest
-	(*ReadFilesResponse)(nil),      // 18: rangefill.ReadFilesResponse
-	(*DeleteRunsRequest)(nil),      // 19: rangefill.DeleteRunsRequest
-	(*Segment)(nil),                // 20: rangefill.Segment
-	(*RangeIngest)(nil),            // 21: rangefill.RangeIngest
-	(*IngestRequest)(nil),          // 22: rangefill.IngestRequest
-	(*SealRequest)(nil),            // 23: rangefill.SealRequest
-	(*ChecksumRangesRequest)(nil),  // 24: rangefill.ChecksumRangesRequest
-	(*ChecksumRangesResponse)(nil), // 25: rangefill.ChecksumRangesResponse
-	(*RangeChecksum)(nil),          // 26: rangefill.RangeChecksum
-	(*Error)(nil),                  // 27: rangefill.Error
-	(*RangeHeader)(nil),            // 28: rangefill.RangeHeader
-	(*Span)(nil),                   // 29: rangefill.Span
-	(*Lock)(nil),                   // 30: rangefill.Lock
-	(*FileReference)(nil),          // 31: rangefill.FileReference
-	(*Claim)(nil),                  // 32: rangefill.Claim
+	(FileKind)(0),                       // 0: rangefill.FileKind
+	(*ExportRowsRequest)(nil),           // 1: rangefill.ExportRowsRequest
+	(*ExportRowsResponse)(nil),          // 2: rangefill.ExportRowsResponse
+	(*DescribeLeadershipsRequest)(nil),  // 3: rangefill.DescribeLeadershipsRequest
+	(*DescribeLeadershipsResponse)(nil), // 4: rangefill.DescribeLeadershipsResponse
+	(*LeaderConfirmation)(nil),          // 5: rangefill.LeaderConfirmation
+	(*ProbeLocksRequest)(nil),           // 6: rangefill.ProbeLocksRequest
+	(*ProbeLocksResponse)(nil),          // 7: rangefill.ProbeLocksResponse
+	(*RangeSpan)(nil),                   // 8: rangefill.RangeSpan
+	(*BulkResponse)(nil),                // 9: rangefill.BulkResponse
+	(*RangeResult)(nil),                 // 10: rangefill.RangeResult
+	(*ScanBlocksRequest)(nil),           // 11: rangefill.ScanBlocksRequest
+	(*RowBlock)(nil),                    // 12: rangefill.RowBlock
+	(*ScanChunk)(nil),                   // 13: rangefill.ScanChunk
+	(*ScanBlocksResponse)(nil),          // 14: rangefill.ScanBlocksResponse
+	(*SampleRowsRequest)(nil),           // 15: rangefill.SampleRowsRequest
+	(*SampleRowsResponse)(nil),          // 16: rangefill.SampleRowsResponse
+	(*SpanEstimate)(nil),                // 17: rangefill.SpanEstimate
+	(*PutFileRequest)(nil),              // 18: rangefill.PutFileRequest
+	(*FileExtent)(nil),                  // 19: rangefill.FileExtent
+	(*ReadFilesRequest)(nil),            // 20: rangefill.ReadFilesRequest
+	(*ReadFilesResponse)(nil),           // 21: rangefill.ReadFilesResponse
+	(*DeleteRunsRequest)(nil),           // 22: rangefill.DeleteRunsRequest
+	(*Segment)(nil),                     // 23: rangefill.Segment
+	(*RangeIngest)(nil),                 // 24: rangefill.RangeIngest
+	(*IngestRequest)(nil),               // 25: rangefill.IngestRequest
+	(*SealRequest)(nil),                 // 26: rangefill.SealRequest
+	(*ChecksumRangesRequest)(nil),       // 27: rangefill.ChecksumRangesRequest
+	(*ChecksumRangesResponse)(nil),      // 28: rangefill.ChecksumRangesResponse
+	(*RangeChecksum)(nil),               // 29: rangefill.RangeChecksum
+	(*Error)(nil),                       // 30: rangefill.Error
+	(*RangeHeader)(nil),                 // 31: rangefill.RangeHeader
+	(*Leadership)(nil),                  // 32: rangefill.Leadership
+	(*Span)(nil),                        // 33: rangefill.Span
+	(*Lock)(nil),                        // 34: rangefill.Lock
+	(*FileReference)(nil),               // 35: rangefill.FileReference
+	(*Claim)(nil),                       // 36: rangefill.Claim
 }
 var file_bulk_proto_depIdxs = []int32{
-	20, // 0: rangefill.ExportRowsRequest.damaged_segment:type_name -> rangefill.Segment
-	27, // 1: rangefill.ExportRowsResponse.error:type_name -> rangefill.Error
-	28, // 2: rangefill.ProbeLocksRequest.ranges:type_name -> rangefill.RangeHeader
-	28, // 3: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
-	29, // 4: rangefill.RangeSpan.span:type_name -> rangefill.Span
-	27, // 5: rangefill.BulkResponse.error:type_name -> rangefill.Error
-	7,  // 6: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
-	27, // 7: rangefill.RangeResult.error:type_name -> rangefill.Error
-	5,  // 8: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
-	9,  // 9: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
-	27, // 10: rangefill.ScanChunk.error:type_name -> rangefill.Error
-	30, // 11: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
-	10, // 12: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
-	5,  // 13: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
-	14, // 14: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
-	27, // 15: rangefill.SpanEstimate.error:type_name -> rangefill.Error
-	31, // 16: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
-	0,  // 17: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
-	32, // 18: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
-	0,  // 19: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
-	16, // 20: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
-	27, // 21: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
-	32, // 22: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
-	29, // 23: rangefill.Segment.span:type_name -> rangefill.Span
-	31, // 24: rangefill.Segment.file:type_name -> rangefill.FileReference
-	31, // 25: rangefill.Segment.patch_file:type_name -> rangefill.FileReference
-	28, // 26: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
-	20, // 27: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
-	32, // 28: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
-	21, // 29: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
-	32, // 30: rangefill.SealRequest.claim:type_name -> rangefill.Claim
-	28, // 31: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
-	5,  // 32: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
-	26, // 33: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
-	27, // 34: rangefill.RangeChecksum.error:type_name -> rangefill.Error
-	30, // 35: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
-	8,  // 36: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
-	12, // 37: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
-	15, // 38: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
-	17, // 39: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
-	19, // 40: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
-	22, // 41: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
-	23, // 42: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
-	24, // 43: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
-	3,  // 44: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
-	1,  // 45: rangefill.Bulk.ExportRows:input_type -> rangefill.ExportRowsRequest
-	11, // 46: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
-	13, // 47: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
-	6,  // 48: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
-	18, // 49: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
-	6,  // 50: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
-	6,  // 51: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
-	6,  // 52: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
-	25, // 53: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
-	4,  // 54: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
-	2,  // 55: rangefill.Bulk.ExportRows:output_type -> rangefill.ExportRowsResponse
-	46, // [46:56] is the sub-list for method output_type
-	36, // [36:46] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	23, // 0: rangefill.ExportRowsRequest.damaged_segment:type_name -> rangefill.Segment
+	30, // 1: rangefill.ExportRowsResponse.error:type_name -> rangefill.Error
+	31, // 2: rangefill.DescribeLeadershipsRequest.ranges:type_name -> rangefill.RangeHeader
+	32, // 3: rangefill.DescribeLeadershipsResponse.leaderships:type_name -> rangefill.Leadership
+	32, // 4: rangefill.LeaderConfirmation.leadership:type_name -> rangefill.Leadership
+	31, // 5: rangefill.ProbeLocksRequest.ranges:type_name -> rangefill.RangeHeader
+	31, // 6: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
+	33, // 7: rangefill.RangeSpan.span:type_name -> rangefill.Span
+	5,  // 8: rangefill.RangeSpan.confirmation:type_name -> rangefill.LeaderConfirmation
+	30, // 9: rangefill.BulkResponse.error:type_name -> rangefill.Error
+	10, // 10: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
+	30, // 11: rangefill.RangeResult.error:type_name -> rangefill.Error
+	8,  // 12: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
+	12, // 13: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
+	30, // 14: rangefill.ScanChunk.error:type_name -> rangefill.Error
+	34, // 15: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
+	13, // 16: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
+	8,  // 17: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
+	17, // 18: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
+	30, // 19: rangefill.SpanEstimate.error:type_name -> rangefill.Error
+	35, // 20: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
+	0,  // 21: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
+	36, // 22: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
+	0,  // 23: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
+	19, // 24: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
+	30, // 25: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
+	36, // 26: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
+	33, // 27: rangefill.Segment.span:type_name -> rangefill.Span
+	35, // 28: rangefill.Segment.file:type_name -> rangefill.FileReference
+	35, // 29: rangefill.Segment.patch_file:type_name -> rangefill.FileReference
+	31, // 30: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
+	23, // 31: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
+	36, // 32: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
+	24, // 33: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
+	36, // 34: rangefill.SealRequest.claim:type_name -> rangefill.Claim
+	31, // 35: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
+	8,  // 36: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
+	29, // 37: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
+	30, // 38: rangefill.RangeChecksum.error:type_name -> rangefill.Error
+	34, // 39: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
+	11, // 40: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
+	15, // 41: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
+	18, // 42: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
+	20, // 43: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
+	22, // 44: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
+	25, // 45: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
+	26, // 46: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
+	27, // 47: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
+	3,  // 48: rangefill.Bulk.DescribeLeaderships:input_type -> rangefill.DescribeLeadershipsRequest
+	6,  // 49: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
+	1,  // 50: rangefill.Bulk.ExportRows:input_type -> rangefill.ExportRowsRequest
+	14, // 51: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
+	16, // 52: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
+	9,  // 53: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
+	21, // 54: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
+	9,  // 55: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
+	9,  // 56: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
+	9,  // 57: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
+	28, // 58: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
+	4,  // 59: rangefill.Bulk.DescribeLeaderships:output_type -> rangefill.DescribeLeadershipsResponse
+	7,  // 60: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
+	2,  // 61: rangefill.Bulk.ExportRows:output_type -> rangefill.ExportRowsResponse
+	51, // [51:62] is the sub-list for method output_type
+	40, // [40:51] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_bulk_proto_init() }
@@ -2032,7 +2224,7 @@ func file_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulk_proto_rawDesc), len(file_bulk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,16 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Bulk_ScanBlocks_FullMethodName     = "/rangefill.Bulk/ScanBlocks"
-	Bulk_SampleRows_FullMethodName     = "/rangefill.Bulk/SampleRows"
-	Bulk_PutFile_FullMethodName        = "/rangefill.Bulk/PutFile"
-	Bulk_ReadFiles_FullMethodName      = "/rangefill.Bulk/ReadFiles"
-	Bulk_DeleteRuns_FullMethodName     = "/rangefill.Bulk/DeleteRuns"
-	Bulk_Ingest_FullMethodName         = "/rangefill.Bulk/Ingest"
-	Bulk_Seal_FullMethodName           = "/rangefill.Bulk/Seal"
-	Bulk_ChecksumRanges_FullMethodName = "/rangefill.Bulk/ChecksumRanges"
-	Bulk_ProbeLocks_FullMethodName     = "/rangefill.Bulk/ProbeLocks"
-	Bulk_ExportRows_FullMethodName     = "/rangefill.Bulk/ExportRows"
+	Bulk_ScanBlocks_FullMethodName          = "/rangefill.Bulk/ScanBlocks"
+	Bulk_SampleRows_FullMethodName          = "/rangefill.Bulk/SampleRows"
+	Bulk_PutFile_FullMethodName             = "/rangefill.Bulk/PutFile"
+	Bulk_ReadFiles_FullMethodName           = "/rangefill.Bulk/ReadFiles"
+	Bulk_DeleteRuns_FullMethodName          = "/rangefill.Bulk/DeleteRuns"
+	Bulk_Ingest_FullMethodName              = "/rangefill.Bulk/Ingest"
+	Bulk_Seal_FullMethodName                = "/rangefill.Bulk/Seal"
+	Bulk_ChecksumRanges_FullMethodName      = "/rangefill.Bulk/ChecksumRanges"
+	Bulk_DescribeLeaderships_FullMethodName = "/rangefill.Bulk/DescribeLeaderships"
+	Bulk_ProbeLocks_FullMethodName          = "/rangefill.Bulk/ProbeLocks"
+	Bulk_ExportRows_FullMethodName          = "/rangefill.Bulk/ExportRows"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -52,6 +53,8 @@ type BulkClient interface {
 	Seal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*BulkResponse, error)
 	// ChecksumRanges hashes the visible contents of this store's replicas at one timestamp.
 	ChecksumRanges(ctx context.Context, in *ChecksumRangesRequest, opts ...grpc.CallOption) (*ChecksumRangesResponse, error)
+	// DescribeLeaderships is a batch of KVRequest.confirm_leader. It wakes no Raft group.
+	DescribeLeaderships(ctx context.Context, in *DescribeLeadershipsRequest, opts ...grpc.CallOption) (*DescribeLeadershipsResponse, error)
 	// ProbeLocks inspects this store's replicas without waking their Raft groups.
 	ProbeLocks(ctx context.Context, in *ProbeLocksRequest, opts ...grpc.CallOption) (*ProbeLocksResponse, error)
 	// ExportRows returns rows of this store's replica, for a peer that rebuilds a damaged segment.
@@ -167,6 +170,16 @@ func (c *bulkClient) ChecksumRanges(ctx context.Context, in *ChecksumRangesReque
 	return out, nil
 }
 
+func (c *bulkClient) DescribeLeaderships(ctx context.Context, in *DescribeLeadershipsRequest, opts ...grpc.CallOption) (*DescribeLeadershipsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DescribeLeadershipsResponse)
+	err := c.cc.Invoke(ctx, Bulk_DescribeLeaderships_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *bulkClient) ProbeLocks(ctx context.Context, in *ProbeLocksRequest, opts ...grpc.CallOption) (*ProbeLocksResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbeLocksResponse)
@@ -208,6 +221,8 @@ type BulkServer interface {
 	Seal(context.Context, *SealRequest) (*BulkResponse, error)
 	// ChecksumRanges hashes the visible contents of this store's replicas at one timestamp.
 	ChecksumRanges(context.Context, *ChecksumRangesRequest) (*ChecksumRangesResponse, error)
+	// DescribeLeaderships is a batch of KVRequest.confirm_leader. It wakes no Raft group.
+	DescribeLeaderships(context.Context, *DescribeLeadershipsRequest) (*DescribeLeadershipsResponse, error)
 	// ProbeLocks inspects this store's replicas without waking their Raft groups.
 	ProbeLocks(context.Context, *ProbeLocksRequest) (*ProbeLocksResponse, error)
 	// ExportRows returns rows of this store's replica, for a peer that rebuilds a damaged segment.
@@ -245,6 +260,9 @@ func (UnimplementedBulkServer) Seal(context.Context, *SealRequest) (*BulkRespons
 }
 func (UnimplementedBulkServer) ChecksumRanges(context.Context, *ChecksumRangesRequest) (*ChecksumRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChecksumRanges not implemented")
+}
+func (UnimplementedBulkServer) DescribeLeaderships(context.Context, *DescribeLeadershipsRequest) (*DescribeLeadershipsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeLeaderships not implemented")
 }
 func (UnimplementedBulkServer) ProbeLocks(context.Context, *ProbeLocksRequest) (*ProbeLocksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeLocks not implemented")
@@ -392,6 +410,24 @@ func _Bulk_ChecksumRanges_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_DescribeLeaderships_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeLeadershipsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).DescribeLeaderships(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_DescribeLeaderships_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).DescribeLeaderships(ctx, req.(*DescribeLeadershipsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Bulk_ProbeLocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ProbeLocksRequest)
 	if err := dec(in); err != nil {
@@ -454,6 +490,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChecksumRanges",
 			Handler:    _Bulk_ChecksumRanges_Handler,
+		},
+		{
+			MethodName: "DescribeLeaderships",
+			Handler:    _Bulk_DescribeLeaderships_Handler,
 		},
 		{
 			MethodName: "ProbeLocks",

@@ -114,6 +114,14 @@ func (*singleRange) RunOnWorker(task func()) { task() }
 
 func (*singleRange) DescribeLeadership(_ *pb.RangeHeader, finish func(*pb.Leadership)) { finish(nil) }
 
+func (*singleRange) DescribeLeaderships(_ context.Context, headers []*pb.RangeHeader) ([]*pb.Leadership, error) {
+	return make([]*pb.Leadership, len(headers)), nil
+}
+
+func (*singleRange) AdmitConfirmedReads(_ context.Context, spans []*pb.RangeSpan, _ timestampcache.Scope) ([]replica.ViewOpener, error) {
+	return make([]replica.ViewOpener, len(spans)), nil
+}
+
 func (*singleRange) FindFullyAppliedReplicas(_ context.Context, headers []*pb.RangeHeader, _ timestampcache.Scope) ([]bool, error) {
 	return make([]bool, len(headers)), nil
 }

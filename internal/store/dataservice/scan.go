@@ -55,7 +55,7 @@ func (opened *openedView) waitUntilOpened() openedView {
 
 // visitViews calls visit, in order, with a linearizable view of each span or the error from opening
 // it, until visit returns false. visit must close the view.
-func (service *Service) visitViews(ctx context.Context, spans []*pb.RangeSpan, visit func(index int, opened openedView) bool) {
+func (service *Service) visitViews(ctx context.Context, spans []*pb.RangeSpan, timestamp uint64, visit func(index int, opened openedView) bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pending []*openedView
 	defer func() {
@@ -66,17 +66,25 @@ func (service *Service) visitViews(ctx context.Context, spans []*pb.RangeSpan, v
 			}
 		}
 	}()
-	for index := range spans {
-		for len(pending) < viewPrefetchCount && index+len(pending) < len(spans) {
-			result, header := &openedView{isOpened: service.runtime.NewEvent()}, spans[index+len(pending)].Header
+	openers := service.admitConfirmedSpans(ctx, spans, timestamp)
+	for index, prefetchIndex := 0, 0; index < len(spans); index++ {
+		for ; len(pending) < viewPrefetchCount && prefetchIndex < len(spans); prefetchIndex++ {
+			if openers[prefetchIndex] != nil {
+				continue
+			}
+			result, header := &openedView{isOpened: service.runtime.NewEvent()}, spans[prefetchIndex].Header
 			pending = append(pending, result)
 			service.runtime.Go(func() {
 				result.view, result.err = service.openView(ctx, header, replica.ReadFromAnyReplica, timestampcache.UnknownScope)
 				result.isOpened.Set()
 			})
 		}
-		opened := pending[0].waitUntilOpened()
-		pending = pending[1:]
+		var opened openedView
+		if openers[index] != nil {
+			opened.view, opened.err = openers[index]()
+		} else {
+			opened, pending = pending[0].waitUntilOpened(), pending[1:]
+		}
 		if !visit(index, opened) {
 			return
 		}
@@ -113,7 +121,7 @@ func (server *bulkServer) ScanBlocks(request *pb.ScanBlocksRequest, stream pb.Bu
 	if request.RowLimit == 0 {
 		scan.remainingRowCount = math.MaxUint64
 	}
-	server.visitViews(stream.Context(), request.Spans, func(index int, opened openedView) bool {
+	server.visitViews(stream.Context(), request.Spans, request.Timestamp, func(index int, opened openedView) bool {
 		err := server.consumeOpenedView(opened, func(view mvcc.View) error { return scan.scanSpan(view, index) })
 		if err != nil {
 			scan.addChunk(&pb.ScanChunk{Error: server.makeRejection(err)}, index)
@@ -195,7 +203,7 @@ func (scan *blockScan) countServedRows() {
 // ChecksumRanges implements pb.BulkServer.
 func (server *bulkServer) ChecksumRanges(ctx context.Context, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
 	checksums := make([]*pb.RangeChecksum, len(request.Spans))
-	server.visitViews(ctx, request.Spans, func(index int, opened openedView) bool {
+	server.visitViews(ctx, request.Spans, request.Timestamp, func(index int, opened openedView) bool {
 		err := server.consumeOpenedView(opened, func(view mvcc.View) (err error) {
 			checksums[index], err = server.engine.ComputeChecksum(view, request.Spans[index].Span, request.Timestamp, request.TrimsTuples, makeUnitRunner(ctx, server.admission.Limiter))
 			return err

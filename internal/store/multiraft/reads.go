@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/timestampcache"
 )
 
 // readRound is a batch of reads that share one confirmation of leadership.
@@ -55,9 +56,15 @@ func (queue *requestQueue) startTentativeRead(read *Request) (isStarted bool) {
 	}
 	queue.readRounds = append(queue.readRounds, &readRound{
 		sentTick: replica.core.tick, reads: []*Request{read}, leadership: leadership,
-		index: max(replica.election.clampReadIndex(replica.log.Record.CommitIndex), queue.recordRead(leadership.Term, read.Scope)),
+		index: queue.recordLeaderRead(read.Scope),
 	})
 	return true
+}
+
+// recordLeaderRead returns the index that a leader must apply before a read, if a follower confirms it.
+func (queue *requestQueue) recordLeaderRead(scope timestampcache.Scope) (readIndex uint64) {
+	record := queue.replica.log.Record
+	return max(queue.replica.election.clampReadIndex(record.CommitIndex), queue.recordRead(record.Term, scope))
 }
 
 func (queue *requestQueue) startReadRound(reads []*Request) {

@@ -103,6 +103,10 @@ type Ranges interface {
 	// WaitUntilReplicated returns, on the leader, once everything that it has applied is applied
 	// and synced on every live voter and on a quorum. It may ignore the commands that follow a seal.
 	WaitUntilReplicated(ctx context.Context, header *pb.RangeHeader) error
+	// DescribeLeaderships returns the result of DescribeLeadership for each header.
+	DescribeLeaderships(ctx context.Context, headers []*pb.RangeHeader) ([]*pb.Leadership, error)
+	// AdmitConfirmedReads returns, per span, the opener of a linearizable view if its confirmation suffices, and otherwise nil.
+	AdmitConfirmedReads(ctx context.Context, spans []*pb.RangeSpan, scope timestampcache.Scope) ([]ViewOpener, error)
 	// FindFullyAppliedReplicas reports, per header, whether the local replica is a voter at that epoch, is
 	// in no range change, and has applied every entry that it has ever acknowledged. A leader counts that as a read of scope.
 	FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) ([]bool, error)

@@ -193,10 +193,7 @@ func (manager *Manager) RunOnWorker(task func()) {
 // DescribeLeadership implements Ranges.
 func (manager *Manager) DescribeLeadership(header *pb.RangeHeader, finish func(*pb.Leadership)) {
 	manager.events.addEvents(func() {
-		var leadership *pb.Leadership
-		if replica := manager.registry.FindReplica(header.GetRangeId()); replica != nil {
-			leadership = replica.DescribeLeadership(header.Epoch, header.PeerStoreId)
-		}
+		leadership := manager.describeLeadership(header)
 		manager.scheduler.addTask(true, true, func() { finish(leadership) })
 	})
 }
