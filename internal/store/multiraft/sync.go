@@ -127,7 +127,8 @@ func (core *Core) advanceCheckpoint() {
 			replica.replication.evictEntries()
 		}
 	}
-	core.replicasInWAL = slices.Delete(core.replicasInWAL, 0, count)
+	clear(core.replicasInWAL[:count])
+	core.replicasInWAL = core.replicasInWAL[count:]
 	if core.unsavedCount -= count; core.unsavedCount > 0 {
 		return
 	}
