@@ -93,6 +93,7 @@ type Core struct {
 	// tickingReplicas also holds the replicas that have quiesced since the last tick.
 	tickingReplicas    []*Replica
 	deferredUnquiesces []*Replica
+	idleFollowers      []idleFollower
 	// deferredApplies is indexed by the tick at which its replicas apply.
 	deferredApplies    [applyDeferralTicks][]*Replica
 	recoveringReplicas map[*Replica]struct{}
@@ -209,6 +210,7 @@ func (core *Core) handleTick() {
 	core.startDeferredApplies()
 	core.measureApplyLags()
 	core.tickReplicas()
+	core.unloadIdleFollowers()
 	core.auditNextReplica()
 	core.auditRetainedSpans()
 	core.requestPeerTimestamps()

@@ -21,7 +21,7 @@ type Replica struct {
 	// applied follows published, which an ApplyTask changes first.
 	applied AppliedState
 	log     *raftlog.Log
-	// node is nil until the group first has work.
+	// node is nil until the group first has work, and on an idle follower.
 	node *raft.RawNode
 	// mayHaveOutput is set by loadNode, through which node gets all its input.
 	mayHaveOutput bool
@@ -33,8 +33,8 @@ type Replica struct {
 	isInstalling bool
 	isDestroyed  bool
 	isTicking    bool
-	// These mean that the replica is in dirtyReplicas, tickingReplicas, deferredUnquiesces and replicasInWAL.
-	isDirty, isInTickList, isUnquiesceDeferred, isInWAL bool
+	// These mean that the replica is in dirtyReplicas, tickingReplicas, deferredUnquiesces, replicasInWAL and idleFollowers.
+	isDirty, isInTickList, isUnquiesceDeferred, isInWAL, isUnloadScheduled bool
 
 	election    election
 	replication logReplication

@@ -164,6 +164,7 @@ func (replication *logReplication) handleLeaderMessage(message receivedMessage) 
 		return true
 	}
 	replication.quiescedIndex = message.CommitIndex
+	replica.scheduleUnload()
 	replica.markDirty()
 	if message.Term > record.Term || message.CommitIndex > record.CommitIndex {
 		replica.stepReceivedMessage(message.RaftMessage, 0)
