@@ -38,6 +38,8 @@ const (
 	maxPassInterval = 3 * time.Second
 	// idlePassInterval catches the changes that have no version, such as free disk space.
 	idlePassInterval = 30 * time.Second
+	// cycleDelayPerRange follows a cycle without work, since any traffic changes the sizes in the directory.
+	cycleDelayPerRange = 500 * time.Microsecond
 	// warmUpDuration lets the stores refill the directory before its counts are used for balancing.
 	warmUpDuration = 10 * time.Second
 	// A directory that gains minFillRangeCount ranges between two passes is still being filled.
@@ -139,7 +141,11 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		// Loads have no version.
 		hasWork = hasWork || len(collectRangeLoads(stores)) > 0 && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) > loadCooldown/4
 		if selector.isAtStartOfCycle() {
-			if !hasWork && snapshot.Version == directoryVersion && currentStoreVersion == storeVersion && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) < idlePassInterval {
+			cycleDelay := idlePassInterval
+			if snapshot.Version != directoryVersion {
+				cycleDelay = min(time.Duration(lastRangeCount)*cycleDelayPerRange, idlePassInterval)
+			}
+			if !hasWork && currentStoreVersion == storeVersion && concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime) < cycleDelay {
 				continue
 			}
 			directoryVersion, storeVersion, hasWork = snapshot.Version, currentStoreVersion, false
