@@ -203,6 +203,7 @@ var scenarios = map[string]scenario{
 		adjust: func(config *Config) {
 			config.StoreCount, config.RowCount, config.RowsPerRange, config.ShardCount, config.IsBulkLoaded = 3, 27, 3, 0, true
 			config.SessionCount, config.BlockScanProbability, config.LargeTransactionProbability, config.StallProbability = 4, 0.3, 0, 0
+			config.FaultDuration = 10 * time.Second
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ConfirmedSpanCount} },
 	},
