@@ -29,7 +29,7 @@ const (
 	RetiredKeyspacePrefix = "gc/retired-keyspaces/"
 
 	minCollectionInterval = 500 * time.Millisecond
-	// A sweep pauses for intervalPerRange each, once per probedRangeCount.
+	// A sweep pauses once per probedRangeCount, for at most intervalPerRange each.
 	intervalPerRange    = 500 * time.Microsecond
 	probedRangeCount    = 8192
 	lockScanParallelism = 16
@@ -299,13 +299,27 @@ func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Gr
 		span = &pb.Span{StartKey: page[len(page)-1].Span.EndKey, EndKey: span.EndKey}
 		if sweep.rangeCount += len(page); isPaced && len(page) == probedRangeCount {
 			// If ctx has ended, resolveSpan reports it.
-			_ = concurrency.Sleep(ctx, sweep.kv.GetRuntime(), probedRangeCount*intervalPerRange)
+			_ = concurrency.Sleep(ctx, sweep.kv.GetRuntime(), computeSweepPause(page))
 		}
 		for _, piece := range sweep.kv.RemoveLockFreePieces(ctx, page, sweep.maxTimestamp) {
 			group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
 		}
 	}
 	return nil
+}
+
+// computeSweepPause lets each of many stores probe 100 replicas per second. The minimum bounds the collector's own CPU.
+func computeSweepPause(page []*kvclient.Piece) time.Duration {
+	const intervalPerReplica, minIntervalPerRange = 10 * time.Millisecond, 100 * time.Microsecond
+	replicaCounts, maxReplicaCount := map[uint64]int{}, 0
+	for _, piece := range page {
+		for _, replica := range piece.Range.Replicas {
+			replicaCounts[replica.StoreId]++
+			maxReplicaCount = max(maxReplicaCount, replicaCounts[replica.StoreId])
+		}
+	}
+	rangeCount := time.Duration(len(page))
+	return min(max(time.Duration(maxReplicaCount)*intervalPerReplica, rangeCount*minIntervalPerRange), rangeCount*intervalPerRange)
 }
 
 func (sweep *lockSweep) resolveSpan(ctx context.Context, span *pb.Span) error {
