@@ -15,7 +15,7 @@ Only the chosen options were built.
 | Unit of a file | Many extents per file, one file per checkpoint | One file per extent costs a sync or a request for each 1% of every small table. |
 | Rows of a restore | Ingested directly, since they are sorted | The pipeline would write them twice more as runs. |
 | Indexes of a restore | One job per table, on the pipeline | A pipeline's layout assumes one record per row and target, so it cannot span tables. |
-| Publication | One transaction that also makes the job irreversible; more if there are over about 100 tables | etcd allows 1,024 operations. |
+| Publication | One transaction that also makes the job irreversible; more if there are over about 100 tables, which then stay offline until the last one | etcd allows 1,024 operations. |
 | Cancellation against the manifest | A rollback in the last step deletes nothing | A deposed owner could write a manifest after the deletion. An irreversible last step could never end at an unwritable destination. |
 
 A data file's name holds the subtask, the fencing token and a counter, because the claims of one transaction share their token. The manifest is built only from checkpoints that tile every table.

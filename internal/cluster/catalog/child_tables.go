@@ -111,7 +111,7 @@ func (catalog *Catalog) setChildTable(ctx context.Context, pending change, paren
 	return err
 }
 
-// linkParent returns readRelatedTable of parentName once that is online and lists childName.
+// linkParent returns readRelatedTable of parentName once that lists childName and is not being replaced.
 func (catalog *Catalog) linkParent(ctx context.Context, pending *change, parentName, childName *pb.TableName) (Table, error) {
 	for {
 		attempt := change{conditions: slices.Clone(pending.conditions)}
@@ -120,7 +120,7 @@ func (catalog *Catalog) linkParent(ctx context.Context, pending *change, parentN
 		if err == nil && parent.Table == nil {
 			childTables, err = catalog.readMissingParent(ctx, &attempt, parentName)
 		}
-		if err != nil || containsTable(childTables, childName) && !parent.GetIsOffline() {
+		if err != nil || containsTable(childTables, childName) && (!parent.GetIsOffline() || isHeldOffline(parent.Table)) {
 			pending.conditions = attempt.conditions
 			return parent, err
 		}

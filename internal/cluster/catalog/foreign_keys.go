@@ -72,8 +72,8 @@ func (linker linker) includesTable(table Table) bool {
 
 func (linker linker) inheritChildTables(ctx context.Context, version versionChange) error {
 	next := version.next
-	if !linker.pending.setsChildTables {
-		next.ChildTables = version.current.GetChildTables()
+	if version.current != nil && !linker.pending.setsChildTables {
+		next.ChildTables = version.current.ChildTables
 	}
 	for _, other := range linker.versions {
 		if len(next.ChildTables) > 0 && other.hasNewName() {

@@ -137,7 +137,7 @@ func (catalog *Catalog) RepairNames(ctx context.Context) error {
 
 // restoreName omits a table that is offline for a drop, and one whose name belongs to another table.
 func (catalog *Catalog) restoreName(ctx context.Context, table Table) error {
-	if table.IsOffline {
+	if table.IsOffline && !isHeldOffline(table.Table) {
 		if marker, err := catalog.store.Get(ctx, makeIDKey(replacingPrefix, table.TableId)); err != nil || !marker.Exists() {
 			return err
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
@@ -50,6 +51,27 @@ func (batch *TableBatch) MakeTransaction(ctx context.Context) ([]metakv.Conditio
 	batch.pending.isRepair = true
 	err := batch.catalog.addVersions(ctx, &batch.pending, batch.versions)
 	return batch.pending.conditions, batch.pending.operations, err
+}
+
+// HoldOffline makes statements on the batch's tables wait for ReleaseTable. Such a table has no marker, so nothing else brings it online.
+func (batch *TableBatch) HoldOffline() {
+	for _, version := range batch.versions {
+		version.next.IsOffline = true
+	}
+}
+
+// isHeldOffline accepts a nil table. Only HoldOffline makes a first version offline.
+func isHeldOffline(table *pb.Table) bool { return table.GetIsOffline() && table.Version == 1 }
+
+// ReleaseTable ends HoldOffline, and has no effect on any other table.
+func (catalog *Catalog) ReleaseTable(ctx context.Context, tableID uint64) error {
+	table, err := catalog.readTable(ctx, tableID)
+	if isHeldOffline(table.Table) {
+		_, err = catalog.publishOnline(ctx, table, table.Table, change{})
+	} else if errors.Is(err, ErrTableNotFound) {
+		return nil
+	}
+	return err
 }
 
 // CopyForRestore returns the first version of a new table with a definition from ListTablesAt. It keeps everything

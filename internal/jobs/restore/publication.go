@@ -11,6 +11,7 @@ import (
 	"rangefill/internal/jobs/backupformat"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -31,8 +32,11 @@ func publishSelection(ctx context.Context, driver *owner.Driver, selection *pb.B
 			if !driver.Job.IsIrreversible {
 				return backupformat.NewFailure("%v", err)
 			}
-			return errors.Join(err, driver.SetWaitReason(ctx, "some tables are published, and the others wait: "+err.Error()))
+			return errors.Join(err, driver.SetWaitReason(ctx, "the restored tables are offline until all are published: "+err.Error()))
 		}
+		return err
+	}
+	if err := releaseTables(ctx, driver); err != nil {
 		return err
 	}
 	if err := publishViews(ctx, driver, selection.Views); err != nil {
@@ -61,7 +65,7 @@ func preparePublication(ctx context.Context, driver *owner.Driver, selection *pb
 	return faults.Reach(ctx, "owner.before_publish")
 }
 
-// publishTables adds as many tables as one transaction holds.
+// publishTables adds as many tables as one transaction holds. Unless those are the last, statements on them wait for releaseTables.
 func publishTables(ctx context.Context, driver *owner.Driver, selection *pb.BackupManifest) error {
 	indexKeyspaceIDs, err := listIndexKeyspaces(ctx, driver)
 	if err != nil {
@@ -88,11 +92,22 @@ func publishTables(ctx context.Context, driver *owner.Driver, selection *pb.Back
 			return err
 		}
 	}
+	if int(next.GetRestore().PublishedTableCount) < len(selection.Tables) {
+		batch.HoldOffline()
+	}
 	conditions, operations, err := batch.MakeTransaction(ctx)
 	if err != nil {
 		return err
 	}
 	return driver.WriteJob(ctx, next, conditions, operations...)
+}
+
+func releaseTables(ctx context.Context, driver *owner.Driver) error {
+	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, sealParallelism)
+	for _, keyspaceID := range driver.Job.GetRestore().KeyspaceIds {
+		group.Go(func() error { return driver.Catalog.ReleaseTable(ctx, uint64(keyspaceID)) })
+	}
+	return group.Wait()
 }
 
 // publishViews omits a view whose name is taken, as by an earlier attempt, or whose database has been dropped since.

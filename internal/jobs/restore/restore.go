@@ -120,8 +120,8 @@ func readSelection(ctx context.Context, job *pb.Job) (*pb.BackupManifest, error)
 	if len(manifest.Tables) == 0 {
 		return nil, backupformat.NewFailure("backup %s has no table %s.%s", details.Name, source.Database, source.Name)
 	}
-	// The parents have changed since the backup.
-	manifest.Tables[0].Definition.ForeignKeys = nil
+	// The related tables may have changed since the backup.
+	manifest.Tables[0].Definition.ForeignKeys, manifest.Tables[0].Definition.ChildTables = nil, nil
 	if definition := manifest.Tables[0].Definition; details.TargetTable != nil {
 		// The target's database must exist, so that only SQL chooses new names of databases.
 		manifest.Databases = slices.DeleteFunc(manifest.Databases, func(database *pb.Database) bool { return !catalog.IsSameName(database.Name, target.Database) })
