@@ -28,20 +28,20 @@ This holds if both writers know the constraint, which the rest shows. It uses no
    Those leases are retained, so an older transaction delays the statement and does not fail. A name leaves the list only on the condition that the child's current version has no such constraint.
 2. **A listed child that does not exist yet.** The remover finds it missing after its read, and so after x. Any later child row shares its parent above x.
 3. **Transactions that began before the constraint.** A remover pins the child's version, as the child's writers do. The validation starts when only the `validating` version has leases, so all later commits
-   to either table enforce the constraint (`unvalidated_foreign_key`). A row that has its parent at one later timestamp then keeps it, and each checkpoint may read at its own. A row that moves behind the scan has a new key, and is checked as an insert.
+   to either table enforce the constraint (`unvalidated_foreign_key`). A row that has its parent at one later timestamp then keeps it, and each checkpoint may read at its own. A row or entry that moves, perhaps behind the scan, is checked as an insert.
 4. **The new index.** Enforcement begins after the seal. A statement may have taken x before the backfill and lease the child afterwards; it then runs again (`child_search_timestamp`).
 5. **Concurrent schema changes.** Each publication that changes a definition, drops an index or takes a name checks the constraints in both directions, for every outcome of the running jobs, and is conditional on the other tables' versions.
    A drop is conditional on its children's. A truncation checks while the parent is offline, when no constraint on it is published. An import checks while the child is offline, when no remover gets its lease.
 6. **Renames** switch all related tables together. Otherwise a remover could try the child's new name before the rename, and its old one afterwards.
 
-The scenarios `new_foreign_keys*` run `sqltable`, the catalog and the job, and report an orphan without each named safeguard within 16 seeds.
+The scenarios `new_foreign_keys*` run `sqltable`, the catalog and the job, and report an orphan without each named safeguard.
 
 **A wrong guess.** I expected case 2 to fail for a speculative deletion, which has no snapshot, and made it take one. 2,000 seeds passed without that. Its x is just above the row's newest version and share marker at its read, so I removed the code.
 
 ## Checks
 
-- `TestTableChanges/foreign_keys` in `test/differential` compares errors, affected rows, contents and `information_schema` with MySQL 8.4.2. It found the name of a superseded implicit index, and that `IGNORE` must not skip a duplicate from a cascade.
-  One difference stays, and the generator avoids it: with two constraints from one column to one parent, InnoDB fails an update's cascade with 1452, because it has yet to store the parent's new value.
+- `TestTableChanges/foreign_keys` in `test/differential` compares errors, affected rows, contents and `information_schema` with MySQL 8.4.2. It found a wrong name of an implicit index, and that an upsert checks the foreign keys of the unique keys before its duplicate's.
+  The test avoids three differences. InnoDB cascades before it stores the parent's new value, so it fails with 1452 if one column has two constraints to that parent, and with 1761 for a duplicate parent that `IGNORE` would skip. MySQL also rejects a column that references itself.
 - `UPDATE p SET id = id + 1` may hold duplicates until it ends, which would have merged the children of two rows. It is error 1062 for a referenced key, as in MySQL.
 - `TestNoOrphanUnderFaults` in `test/chaos` adds and drops a constraint throughout. Its seed 1 had 25 additions, 27,806 successful writes, 12,230 violations and no orphan.
 
@@ -57,3 +57,12 @@ Measured with `test/statements/scenarios.sh BINARY STATEMENTS children` on 10 th
 | 4 connections, 500 rows each | 35,000 to 39,500 rows/s | 24,500 to 27,000 |
 
 The share is a second Raft round, in sequence with the commit. A table without a constraint tests one flag for each row.
+
+`ALTER TABLE shop.orders ADD FOREIGN KEY (customer_id)` on 10 million rows from `workload init` with 100,001 parents, measured on the same threads, three runs of one design and then of the other:
+
+| The validation reads | Seconds, with the index build | `CREATE INDEX` alone |
+|---|---|---|
+| The rows, with a cache of the found values (4c3b8e13) | 8.1, 11.0, 9.1 | 1.4, 1.0, 0.7 |
+| **The index,** in which equal values are adjacent | 3.2, 2.6, 2.3 | 1.6, 1.0, 0.8 |
+
+The rows still serve for an import, a primary key and a new unique index. Deleting 1,000 of those parents cascaded to about 51,000 rows on average, in 0.8 to 2.3 s.

@@ -3,6 +3,7 @@ package main
 import (
 	"database/sql"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -137,6 +138,7 @@ func TestBackup(t *testing.T) {
 		})
 	}
 	runCase("whole cluster", checkClusterRoundTrip)
+	runCase("several transactions", checkRestoreInSeveralTransactions)
 	runCase("fixtures", checkBackupFixtures)
 	runCase("as of", checkPastReads)
 	runCase("retention", checkRetention)
@@ -235,6 +237,23 @@ func checkClusterRoundTrip(t *testing.T, fixture backupFixture) {
 	require.Contains(t, fixture.run("backup", "restore", "--from", url), "The accounts were not restored")
 	require.Len(t, fixture.queryLines("SHOW GRANTS FOR reader"), 1)
 	fixture.execute(exampleRemoval...)
+}
+
+// checkRestoreInSeveralTransactions has few tables, whose many foreign keys fill a catalog.TableBatch.
+func checkRestoreInSeveralTransactions(t *testing.T, fixture backupFixture) {
+	const tableCount = 9
+	_, url := makeCollection(t)
+	fixture.execute("CREATE DATABASE ring", "SET foreign_key_checks = 0")
+	for index := range tableCount {
+		constraint := fmt.Sprintf(", FOREIGN KEY (id) REFERENCES t%d (id) ON DELETE CASCADE", (index+1)%tableCount)
+		fixture.execute(fmt.Sprintf("CREATE TABLE ring.t%d (id INT PRIMARY KEY%s)", index, strings.Repeat(constraint, 64)), fmt.Sprintf("INSERT INTO ring.t%d VALUES (1), (2)", index))
+	}
+	fixture.run("backup", "create", "--to", url)
+	fixture.execute("SET foreign_key_checks = 1", "DROP DATABASE ring")
+	fixture.run("backup", "restore", "--from", url)
+	fixture.execute("DELETE FROM ring.t0 WHERE id = 1")
+	require.Equal(t, []string{"2"}, fixture.queryLines("SELECT id FROM ring.t1"))
+	fixture.execute("DROP DATABASE ring")
 }
 
 // A fixture is never changed or removed. A release that writes anything new adds one, with -write-backup-fixture.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,9 +9,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
-func init() { protocolTests["foreign_key_tools"] = testToolsKeepForeignKeys }
+func init() {
+	protocolTests["foreign_key_tools"] = testToolsKeepForeignKeys
+	protocolTests["foreign_key_validation"] = testUnvalidatedForeignKeyChangesNoRow
+}
+
+func testUnvalidatedForeignKeyChangesNoRow(fixture *fixture) {
+	fixture.execute("CREATE TABLE p (id INT PRIMARY KEY)", "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, n INT, KEY (a, b))",
+		"INSERT INTO p VALUES (1)", "INSERT INTO t VALUES (1, 1, 0, 0), (2, 99, 0, 0)")
+	writer, connectionID := fixture.startWriter("INSERT INTO t (id) VALUES (3)")
+	_, waitForChange := fixture.startStatement("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES p (id) ON DELETE CASCADE")
+	fixture.waitUntilJobNames(connectionID)
+	for statement, expected := range map[string]sqlerror.Code{
+		"INSERT INTO t VALUES (4, 98, 0, 0)": sqlerror.NoReferencedRow,
+		"UPDATE t SET n = 1 WHERE id = 2":    0,
+		// The orphan's entry could pass the validation's scan.
+		"UPDATE t SET b = 1 WHERE id = 2": sqlerror.NoReferencedRow,
+	} {
+		_, waitForResult := fixture.startStatement(statement)
+		require.EqualValues(fixture, expected, waitForResult(), statement)
+	}
+	waitForDelete := fixture.startBlockedStatement(fixture.getSession("a"), "DELETE FROM p")
+	waitForInsert := fixture.startBlockedStatement(fixture.getSession("b"), "INSERT IGNORE INTO t VALUES (5, 97, 0, 0)")
+	require.NoError(fixture, writer.Commit())
+	require.EqualValues(fixture, sqlerror.NoReferencedRow, waitForChange())
+	_, deleteError := waitForDelete()
+	_, insertError := waitForInsert()
+	require.NoError(fixture, errors.Join(deleteError, insertError))
+	require.Equal(fixture, "1 | 2 | 3 | 5", fixture.query("SELECT id FROM t ORDER BY id"))
+}
 
 func testToolsKeepForeignKeys(fixture *fixture) {
 	importRows := func(table, rows string) (string, error) {

@@ -87,6 +87,10 @@ func (trial *foreignKeyTrial) compareOutcomes(text string, mayViolateSeveral boo
 		if errs[index], numbers[index] = err, sqlclient.GetErrorNumber(err); err == nil {
 			rowCounts[index], _ = result.RowsAffected()
 		}
+		if numbers[0] == 1761 && strings.Contains(text, "IGNORE") {
+			// InnoDB cascades before it finds the duplicate parent row that IGNORE would skip.
+			return false
+		}
 	}
 	if numbers[0] != 0 || rowCounts[0] > 0 {
 		trial.outcomeCounts[numbers[0]]++
@@ -161,7 +165,7 @@ func (trial *foreignKeyTrial) makeForeignKey(childIndex int, column string) stri
 	switch draw := trial.IntN(10); {
 	case draw == 0 && parentIndex < childIndex:
 		column, actions = "id", actions[:5]
-	case draw == 1:
+	case draw == 1 && parentIndex != childIndex:
 		column = "u"
 	case draw == 2:
 		column, parentColumns = "a, b", "id, u"

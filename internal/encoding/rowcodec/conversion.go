@@ -142,6 +142,9 @@ func (conversion *Conversion) selectNeededColumns() {
 		for _, name := range key.ColumnNames {
 			inputs = append(inputs, uint32(conversion.Target.Descriptor.FindColumn(name)))
 		}
+		if lookup := conversion.Target.FindLookup(key.ColumnNames, false); lookup != nil && lookup.Encoder != nil {
+			inputs = append(inputs, lookup.Encoder.columnIndexes...)
+		}
 	}
 	isNeeded := func(columnIndex int) bool {
 		return conversion.Source.Descriptor.IsRewriting() || conversion.columns[columnIndex].mayFail || slices.Contains(inputs, uint32(columnIndex))

@@ -17,8 +17,9 @@ import (
 // Lookup finds the rows of a table by the values of the leading columns of a key.
 type Lookup struct {
 	Table *Table
-	// Index is nil for the primary key.
+	// Index and Encoder are nil for the primary key.
 	Index         *pb.Index
+	Encoder       *IndexEncoder
 	ColumnIndexes []int
 	parts         []*KeyPart
 	keyspace      *keycodec.Keyspace
@@ -46,7 +47,7 @@ func (table *Table) FindLookup(columnNames []string, isUnique bool) *Lookup {
 			continue
 		}
 		if encoder, err := table.NewIndexEncoder(index); err == nil && isSuitable(encoder.Parts) {
-			found = &Lookup{Table: table, Index: index, ColumnIndexes: columnIndexes, parts: encoder.Parts, keyspace: encoder.Keyspace}
+			found = &Lookup{Table: table, Index: index, Encoder: encoder, ColumnIndexes: columnIndexes, parts: encoder.Parts, keyspace: encoder.Keyspace}
 		}
 	}
 	return found

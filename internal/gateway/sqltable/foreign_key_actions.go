@@ -44,8 +44,11 @@ func (enforcer *enforcer) prefetchChildren(ctx *sql.Context, operations []*rowOp
 	for depth := 0; depth < maxCascadeDepth && len(operations) > 0; depth++ {
 		var searches []*childSearch
 		var causes []*rowOperation
+		// Constraints on the same columns would otherwise multiply the searches of each level.
+		isSearched := map[string]bool{}
 		err := enforcer.visitSearches(ctx, operations, func(operation *rowOperation, search *childSearch) error {
-			if _, isCached := enforcer.children.cache[search.prefix]; !isCached {
+			if _, isCached := enforcer.children.cache[search.prefix]; !isCached && !isSearched[search.prefix] {
+				isSearched[search.prefix] = true
 				searches, causes = append(searches, search), append(causes, operation)
 			}
 			return nil

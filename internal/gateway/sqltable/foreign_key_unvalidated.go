@@ -4,6 +4,7 @@ package sqltable
 // after a statement's changes have reached the transaction, including the target's keyspaces.
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -40,25 +41,29 @@ func waitForValidation(ctx *sql.Context, violation error) error {
 		fmt.Errorf("%w: the statement depends on a foreign key that is being validated: %s", catalog.ErrSchemaChanged, sql.CastSQLError(violation).Message))
 }
 
-func (enforcer *enforcer) requireUnvalidatedParents(ctx *sql.Context, parents *parentChecker, schema *Schema, change *rowChange) (err error) {
+func (enforcer *enforcer) requireUnvalidatedParents(ctx *sql.Context, parents *parentChecker, schema *Schema, change *rowChange) error {
 	if len(schema.unvalidatedForeignKeys) == 0 || change.after == nil {
 		return nil
 	}
-	// A row with a new primary key has no before. It is checked, because it may have moved behind the validation's scan.
-	var converted rowOperation
-	if _, converted.after, err = schema.pending.ConvertRow(change.rowKey, change.after); err != nil {
+	newKey, after, err := schema.pending.ConvertRow(change.rowKey, change.after)
+	if err != nil {
 		return err
 	}
+	// A row whose key or entry changes is checked even with the same values, because it may move behind the validation's scan.
+	var before [][]byte
 	if change.before != nil {
-		if _, before, err := schema.pending.ConvertRow(change.rowKey, change.before); err == nil {
-			converted.before = before
+		if oldKey, fields, err := schema.pending.ConvertRow(change.rowKey, change.before); err == nil && bytes.Equal(oldKey, newKey) {
+			before = fields
 		}
 	}
 	for _, declared := range schema.unvalidatedForeignKeys {
 		if declared.lookup == nil {
 			return rowcodec.MakeMissingIndexError(schema.Descriptor, declared.descriptor)
 		}
-		if values := converted.selectChangedValues(declared.lookup, converted.after); values != nil {
+		if encoder := declared.lookup.Encoder; before != nil && (encoder == nil || hasEqualFields(before, after, encoder.GetColumnIndexes())) {
+			continue
+		}
+		if values := declared.lookup.SelectValues(after); values != nil {
 			key, err := enforcer.graph.resolveParent(ctx, declared)
 			if err != nil {
 				return err
@@ -83,7 +88,8 @@ func (enforcer *enforcer) checkUnvalidatedChildren(ctx *sql.Context, editor *edi
 		}
 		err = enforcer.statement.scanLookup(ctx, key.Child, search.prefix, func([]byte) (bool, error) {
 			violation := rowcodec.MakeReferencedRowError(key.child.Descriptor, key.Descriptor)
-			if search.needsAllRows {
+			// A change without a new row may be the update of a primary key.
+			if search.needsAllRows || key.Descriptor.OnUpdate.ChangesChildren() && len(editor.writtenRows.log) > 0 {
 				return false, waitForValidation(ctx, violation)
 			}
 			return false, violation

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -77,19 +78,40 @@ func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [
 		}
 	}
 	enforcer.lastEditor = editor
-	change, err := editor.recordChange(ctx, oldKey, before, after)
-	if err != nil {
-		return nil, err
+	operation := &rowOperation{editor: editor, before: before, after: after}
+	change, recordError := editor.recordChange(ctx, oldKey, before, after)
+	var err error
+	switch {
+	case recordError == nil:
+		err = enforcer.enforceOperation(ctx, operation, change)
+	case editor.duplicate != nil && before == nil:
+		err = enforcer.requireParents(ctx, operation, editor.listKeysBeforeDuplicate())
+	default:
+		return nil, recordError
 	}
-	if err = enforcer.enforceOperation(ctx, &rowOperation{editor: editor, before: before, after: after}, change); err == nil && statement.IsIgnoring {
+	if err == nil && statement.IsIgnoring {
 		err = enforcer.runPostponedChecks(ctx)
 	}
+	if err == nil {
+		return change, recordError
+	}
+	editor.duplicate = nil
 	if statement.IsIgnoring && isForeignKeyViolation(err) {
 		if err := enforcer.undoRow(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return change, err
+	return nil, err
+}
+
+// listKeysBeforeDuplicate returns the foreign keys that InnoDB checks for a new row before it finds its duplicate. A row that is
+// not inserted cannot be its own parent, so references to the table itself are omitted.
+func (editor *editor) listKeysBeforeDuplicate() []*declaredKey {
+	schema := editor.schema
+	earlierKeys := schema.duplicateSearchKeys[:slices.Index(schema.duplicateSearchKeys, editor.duplicateKey)]
+	return slices.DeleteFunc(slices.Clone(schema.foreignKeys), func(declared *declaredKey) bool {
+		return declared.lookup == nil || !slices.Contains(earlierKeys, schema.getLookupKey(declared.lookup)) || catalog.IsSameTable(declared.descriptor.Parent, schema.Descriptor.GetTableName())
+	})
 }
 
 func isForeignKeyViolation(err error) bool {
@@ -106,10 +128,13 @@ func (enforcer *enforcer) enforceOperation(ctx *sql.Context, operation *rowOpera
 			return err
 		}
 	}
-	schema := operation.editor.schema
-	for _, declared := range schema.foreignKeys {
+	return enforcer.requireParents(ctx, operation, operation.editor.schema.foreignKeys)
+}
+
+func (enforcer *enforcer) requireParents(ctx *sql.Context, operation *rowOperation, foreignKeys []*declaredKey) error {
+	for _, declared := range foreignKeys {
 		if declared.lookup == nil {
-			return rowcodec.MakeMissingIndexError(schema.Descriptor, declared.descriptor)
+			return rowcodec.MakeMissingIndexError(declared.child.Descriptor, declared.descriptor)
 		}
 		values := operation.selectChangedValues(declared.lookup, operation.after)
 		if values == nil || operation.cause != nil && operation.causingKey.Descriptor == declared.descriptor {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/kvclient"
@@ -22,8 +21,8 @@ const (
 	// maxCachedValueBytes bounds the values of which a parentCheck remembers that they have a parent row.
 	maxCachedValueBytes = 8 << 20
 	// maxReadParentCount bounds the rows of one response.
-	maxReadParentCount      = 256
-	maxConcurrentIndexReads = 32
+	maxReadParentCount = 256
+	maxConcurrentReads = 32
 )
 
 // parentCheck validates one foreign key at one timestamp.
@@ -89,47 +88,87 @@ func (validator *ForeignKeyValidator) CheckRows(ctx context.Context, rowKeys *bl
 	return err
 }
 
-func (check *parentCheck) checkRows(ctx context.Context, rowKeys *block.Vector, columns []*block.Vector) error {
-	unchecked, chunkLength, checkChunk := check.listUncheckedValues(rowKeys, columns), maxReadParentCount, check.readParentRows
-	if check.Parent.Index != nil {
-		chunkLength, checkChunk = 1, check.readParentEntry
+// CheckEntries is CheckRows for consecutive entries of the index that all the foreign keys use.
+func (validator *ForeignKeyValidator) CheckEntries(ctx context.Context, entries *block.Vector) (err error) {
+	for position := 0; position < len(validator.checks) && err == nil; position++ {
+		err = validator.checks[position].checkEntries(ctx, entries)
 	}
-	group, ctx := concurrency.NewGroup(ctx, check.kv.GetRuntime(), maxConcurrentIndexReads)
-	for chunk := range slices.Chunk(unchecked, chunkLength) {
-		group.Go(func() error { return checkChunk(ctx, chunk) })
-	}
-	return group.Wait()
+	return err
 }
 
-// listUncheckedValues returns distinct values in the order of the parent's keys.
-func (check *parentCheck) listUncheckedValues(rowKeys *block.Vector, columns []*block.Vector) (unchecked []referencedValue) {
-	if check.cachedBytes > maxCachedValueBytes {
-		check.isChecked, check.cachedBytes = map[string]bool{}, 0
+// checkEntries decodes only the first entry with each value.
+func (check *parentCheck) checkEntries(ctx context.Context, entries *block.Vector) error {
+	lookup, encoder := check.Child, check.Child.Encoder
+	var unchecked []referencedValue
+	var lastValues []byte
+	fields := make([][]byte, len(lookup.Table.Columns))
+	for position := range entries.Len() {
+		entry := entries.At(position)
+		if len(lastValues) > 0 && bytes.HasPrefix(encoder.TrimPrefix(entry), lastValues) {
+			continue
+		}
+		rowKey, err := lookup.GetRowKey(entry)
+		if err = cmp.Or(err, encoder.DecodeEntry(fields, entry)); err != nil {
+			return err
+		}
+		if values := lookup.SelectValues(fields); values != nil {
+			unchecked, lastValues = check.appendUnchecked(unchecked, values, rowKey), encoder.TrimPrefix([]byte(lookup.EncodeValues(values)))
+		}
 	}
+	return check.readParents(ctx, unchecked, lookup.Table)
+}
+
+func (check *parentCheck) checkRows(ctx context.Context, rowKeys *block.Vector, columns []*block.Vector) error {
+	var unchecked []referencedValue
 	values := make([][]byte, len(check.Child.ColumnIndexes))
 	for row := range rowKeys.Len() {
 		for position, columnIndex := range check.Child.ColumnIndexes {
 			values[position] = columns[columnIndex].At(row)
 		}
-		if slices.ContainsFunc(values, func(field []byte) bool { return field == nil }) {
-			continue
+		if !slices.ContainsFunc(values, func(field []byte) bool { return field == nil }) {
+			unchecked = check.appendUnchecked(unchecked, values, rowKeys.At(row))
 		}
-		value := referencedValue{prefix: check.Parent.EncodeValues(values), childRowKey: rowKeys.At(row)}
-		if check.isChecked[value.prefix] {
-			continue
-		}
-		if check.Parent.Index == nil {
-			value.parentRowKey = check.Parent.MakeRowKey(values)
-		}
-		check.isChecked[value.prefix], check.cachedBytes, unchecked = true, check.cachedBytes+len(value.prefix), append(unchecked, value)
 	}
-	slices.SortFunc(unchecked, func(left, right referencedValue) int {
-		return cmp.Or(bytes.Compare(left.parentRowKey, right.parentRowKey), strings.Compare(left.prefix, right.prefix))
-	})
-	return unchecked
+	return check.readParents(ctx, unchecked, check.source)
 }
 
-func (check *parentCheck) readParentRows(ctx context.Context, values []referencedValue) error {
+func (check *parentCheck) appendUnchecked(unchecked []referencedValue, values [][]byte, childRowKey []byte) []referencedValue {
+	value := referencedValue{prefix: check.Parent.EncodeValues(values), childRowKey: childRowKey}
+	if check.isChecked[value.prefix] {
+		return unchecked
+	}
+	if check.Parent.Index == nil {
+		value.parentRowKey = check.Parent.MakeRowKey(values)
+	}
+	check.isChecked[value.prefix], check.cachedBytes = true, check.cachedBytes+len(value.prefix)
+	return append(unchecked, value)
+}
+
+// readParents is given distinct values, whose child rows have the keys of table.
+func (check *parentCheck) readParents(ctx context.Context, values []referencedValue, table *rowcodec.Table) error {
+	if check.cachedBytes > maxCachedValueBytes {
+		check.isChecked, check.cachedBytes = map[string]bool{}, 0
+	}
+	slices.SortStableFunc(values, func(left, right referencedValue) int { return bytes.Compare(left.parentRowKey, right.parentRowKey) })
+	chunkLength, findOrphan := maxReadParentCount, check.findMissingRow
+	if check.Parent.Index != nil {
+		chunkLength, findOrphan = 1, check.findMissingEntry
+	}
+	group, ctx := concurrency.NewGroup(ctx, check.kv.GetRuntime(), maxConcurrentReads)
+	for chunk := range slices.Chunk(values, chunkLength) {
+		group.Go(func() error {
+			orphan, err := findOrphan(ctx, chunk)
+			if orphan == nil {
+				return err
+			}
+			code, message := rowcodec.DescribeError(rowcodec.MakeOrphanError(table.Descriptor, check.Descriptor))
+			return MakeRowFailure(code.New("%s; the row %s has no parent", message, table.FormatRowKey(orphan.childRowKey)))
+		})
+	}
+	return group.Wait()
+}
+
+func (check *parentCheck) findMissingRow(ctx context.Context, values []referencedValue) (*referencedValue, error) {
 	rowKeys := make([][]byte, len(values))
 	for position, value := range values {
 		rowKeys[position] = value.parentRowKey
@@ -137,26 +176,21 @@ func (check *parentCheck) readParentRows(ctx context.Context, values []reference
 	pairs, err := check.kv.Get(ctx, check.timestamp, rowKeys)
 	for position := 0; position < len(values) && err == nil; position++ {
 		if position >= len(pairs) || !bytes.Equal(pairs[position].Key, rowKeys[position]) {
-			return check.makeOrphanFailure(values[position])
+			return &values[position], nil
 		}
 	}
-	return err
+	return nil, err
 }
 
-// readParentEntry takes one value, which is in one shard of a unique index.
-func (check *parentCheck) readParentEntry(ctx context.Context, values []referencedValue) error {
+// findMissingEntry takes one value, which is in one shard of a unique index.
+func (check *parentCheck) findMissingEntry(ctx context.Context, values []referencedValue) (*referencedValue, error) {
 	for span := check.Parent.ListSpans(values[0].prefix)[0]; !span.IsEmpty(); {
 		pairs, remainingSpan, err := check.kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: check.timestamp, Span: span, RowLimit: 1, IsKeysOnly: true})
 		if span = remainingSpan; err != nil || len(pairs) > 0 {
-			return err
+			return nil, err
 		}
 	}
-	return check.makeOrphanFailure(values[0])
-}
-
-func (check *parentCheck) makeOrphanFailure(value referencedValue) error {
-	code, message := rowcodec.DescribeError(rowcodec.MakeOrphanError(check.source.Descriptor, check.Descriptor))
-	return MakeRowFailure(code.New("%s; the row %s has no parent", message, check.source.FormatRowKey(value.childRowKey)))
+	return &values[0], nil
 }
 
 // MakeRowFailure returns nil, or the failure for a row that a definition does not admit.

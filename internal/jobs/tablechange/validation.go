@@ -23,7 +23,7 @@ import (
 // CHECK, which a backfill has done already.
 func needsRowScan(conversion *rowcodec.Conversion) bool {
 	table := conversion.Source.Descriptor
-	return conversion.MayRejectRows() && len(table.ListNewKeys()) == 0 || len(table.Change.ListUnvalidatedForeignKeys()) > 0
+	return conversion.MayRejectRows() && len(table.ListNewKeys()) == 0 || len(groupForeignKeys(conversion)[table.KeyspaceId]) > 0
 }
 
 // validationKinds lists the kinds of subtask in JOB_STEP_VALIDATE.
@@ -41,8 +41,11 @@ func listValidatedKeyspaces(conversion *rowcodec.Conversion, kind pb.SubtaskKind
 	if needsRowScan(conversion) {
 		keyspaceIDs = append(keyspaceIDs, sourceID)
 	}
-	for _, index := range conversion.ListUnprovenIndexes() {
-		keyspaceIDs = append(keyspaceIDs, index.KeyspaceId)
+	unprovenIndexes, foreignKeys := conversion.ListUnprovenIndexes(), groupForeignKeys(conversion)
+	for _, index := range conversion.Target.Descriptor.Indexes {
+		if slices.ContainsFunc(unprovenIndexes, index.HasSameKeyspace) || len(foreignKeys[index.KeyspaceId]) > 0 {
+			keyspaceIDs = append(keyspaceIDs, index.KeyspaceId)
+		}
 	}
 	return keyspaceIDs
 }
@@ -143,8 +146,11 @@ func finishValidation(ctx context.Context, driver *owner.Driver, subtasks []queu
 }
 
 func runValidation(ctx context.Context, task *worker.Execution, conversion *rowcodec.Conversion) error {
-	if keys.GetKeyspaceID(task.Subtask.Span.StartKey) == conversion.Source.Descriptor.KeyspaceId {
+	switch keyspaceID := keys.GetKeyspaceID(task.Subtask.Span.StartKey); {
+	case keyspaceID == conversion.Source.Descriptor.KeyspaceId:
 		return validateRows(ctx, task, conversion)
+	case len(groupForeignKeys(conversion)[keyspaceID]) > 0:
+		return validateEntries(ctx, task, conversion)
 	}
 	encoder, err := entries.NewEncoder(ctx, conversion.Target.Descriptor, conversion.ListUnprovenIndexes())
 	if err != nil {
@@ -157,13 +163,8 @@ func runValidation(ctx context.Context, task *worker.Execution, conversion *rowc
 // so a row that satisfies them once does so from then on.
 func validateRows(ctx context.Context, task *worker.Execution, conversion *rowcodec.Conversion) error {
 	converter := conversion.NewBlockConverter()
-	table := conversion.Source.Descriptor
-	target, err := rowcodec.NewCompletedTarget(table)
-	if err != nil {
-		return err
-	}
 	for {
-		validator, err := schemachange.NewForeignKeyValidator(ctx, task.Metadata, task.KV, conversion.Source, target, table.Change.ListUnvalidatedForeignKeys())
+		validator, err := newValidator(ctx, task, conversion)
 		if err != nil {
 			return err
 		}
