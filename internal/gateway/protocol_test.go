@@ -315,7 +315,7 @@ func testRejectedSchemaChanges(fixture *fixture) {
 	_, err := queryText(fixture.Context(), fixture.getSession("a"), "ALTER TABLE t ORDER BY id")
 	require.EqualValues(fixture, 1235, sqlclient.GetErrorNumber(err))
 	fixture.execute("ROLLBACK", "BEGIN", "INSERT INTO t VALUES (2)")
-	_, err = queryText(fixture.Context(), fixture.getSession("a"), "CREATE TABLE u AS SELECT ? AS id", 1)
+	_, err = queryText(fixture.Context(), fixture.getSession("a"), "CREATE TABLE u (n INT) AS SELECT ? AS id", 1)
 	require.Error(fixture, err)
 	fixture.execute("INSERT INTO t VALUES (3)", "ROLLBACK")
 	assert.Equal(fixture, "1", fixture.query("SELECT id FROM t"))

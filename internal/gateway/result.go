@@ -69,7 +69,7 @@ func (writer *resultWriter) WriteRow(ctx *sql.Context, row sql.Row) error {
 		}
 		valueType := column.Type
 		if _, isFixed := scalar.GetFixedScale(valueType); isFixed && encoder.IsBinary {
-			valueType = types.Float64
+			valueType = scalar.GetColumnType(valueType)
 		}
 		value, err := scalar.FormatResult(ctx, valueType, writer.scratch[:0], row[index])
 		if err == nil && len(encoder.Payload)+value.Len() > flushBytes {

@@ -87,7 +87,7 @@ func (cluster versionedCluster) createGatedObjects(t *testing.T) (results []erro
 	for _, statement := range []string{
 		"CREATE TABLE app.sharded (id INT PRIMARY KEY) PARTITION BY KEY () PARTITIONS 2",
 		`CREATE INDEX sharded ON app.items (amount) SECONDARY_ENGINE_ATTRIBUTE '{"shards": 2}'`,
-		"CREATE VIEW app.amounts AS SELECT amount FROM app.items",
+		"CREATE VIEW app.amounts AS SELECT amount FROM app.items", "CREATE TABLE app.prices (price FLOAT(8,2))",
 	} {
 		_, err := clustertest.OpenDatabase(t, cluster.Cluster).ExecContext(t.Context(), statement)
 		results = append(results, err)

@@ -85,3 +85,6 @@ var QueryScans = Feature{Name: "a query on column blocks", MinVersion: 6}
 
 // ForeignKeys covers pb.Table.ForeignKeys, pb.Table.ChildTables and pb.Index.IsImplicit.
 var ForeignKeys = Feature{Name: "a foreign key", MinVersion: 6}
+
+// NumberModifiers are the parts of pb.Column.SqlType that scalar.NumberModifiers describes.
+var NumberModifiers = Feature{Name: "UNSIGNED on a fractional type, or (M,D) on a floating-point one", MinVersion: 6}

@@ -50,6 +50,8 @@ func compareTypes(source, target *Column) (keepsFields, admitsAll bool) {
 		return true, true
 	case kind != target.Descriptor.Kind || source.width != target.width || source.scale != target.scale:
 		return false, false
+	case scalar.GetModifiers(target.Type) != scalar.GetModifiers(source.Type) && (kind != pb.ColumnKind_COLUMN_KIND_DECIMAL || scalar.GetModifiers(target.Type).IsUnsigned):
+		return false, false
 	case source.isInteger() && target.isInteger():
 		return true, integerBitCounts[sourceType] <= integerBitCounts[targetType]
 	case kind == pb.ColumnKind_COLUMN_KIND_DECIMAL:

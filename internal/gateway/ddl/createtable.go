@@ -64,7 +64,7 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 	if err := cmp.Or(sqlparse.CheckIdentifier(definition.Name), applyPartitioning(definition, statement.Partitioning), checkDefinition(definition)); err != nil {
 		return err
 	}
-	if err := change.checkShardsEnabled(ctx, definition); err != nil {
+	if err := cmp.Or(change.checkShardsEnabled(ctx, definition), change.checkModifiersEnabled(ctx, definition)); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(definition.Columns, (*pb.Column).IsGenerated) {
@@ -144,7 +144,7 @@ func resolveDeclarations(ctx *sql.Context, planStatement Planner, statement *sql
 	}
 	statement.Tree.(*ast.DDL).Auth = ast.AuthInformation{AuthType: ast.AuthType_IGNORE}
 	spec := statement.Tree.(*ast.DDL).TableSpec
-	if err := checkColumnCount(len(spec.Columns)); err != nil {
+	if err := cmp.Or(checkColumnCount(len(spec.Columns)), checkEngine(ctx, spec)); err != nil {
 		return nil, err
 	}
 	declared := &declarations{spec: spec, foreignKeys: extractForeignKeys(spec)}
@@ -159,6 +159,7 @@ func resolveDeclarations(ctx *sql.Context, planStatement Planner, statement *sql
 	var autoIncrementColumns []int
 	// timeTypes has the TIME columns by their indexes. The engine knows only TIME(6).
 	timeTypes := map[int]sql.Type{}
+	modifiers := make([]scalar.NumberModifiers, len(spec.Columns))
 	for columnIndex, column := range spec.Columns {
 		if err := sqlparse.CheckIdentifier(column.Name.String()); err != nil {
 			return nil, err
@@ -167,6 +168,7 @@ func resolveDeclarations(ctx *sql.Context, planStatement Planner, statement *sql
 			return nil, sqlerror.NewNotSupported("SERIAL; write BIGINT UNSIGNED NOT NULL AUTO_INCREMENT UNIQUE")
 		}
 		resolveTypeSynonym(ctx, &column.Type)
+		modifiers[columnIndex] = extractModifiers(&column.Type)
 		if length := cmp.Or(column.Type.Length, ast.NewIntVal([]byte("0"))).Val; strings.EqualFold(column.Type.Type, "time") && len(length) == 1 && length[0] < '6' {
 			timeTypes[columnIndex], column.Type.Length = scalar.MakeTimeType(int(length[0]-'0')), nil
 		}
@@ -190,7 +192,11 @@ func resolveDeclarations(ctx *sql.Context, planStatement Planner, statement *sql
 		definition.Columns[columnIndex].SqlType = timeType.String()
 	}
 	for columnIndex, column := range spec.Columns {
-		resizeTextColumn(definition.Columns[columnIndex], column.Type, create.PkSchema().Schema[columnIndex].Type)
+		boundType := create.PkSchema().Schema[columnIndex].Type
+		resizeTextColumn(definition.Columns[columnIndex], column.Type, boundType)
+		if err := addModifiers(definition.Columns[columnIndex], boundType, modifiers[columnIndex]); err != nil {
+			return nil, err
+		}
 	}
 	for _, columnIndex := range autoIncrementColumns {
 		definition.Columns[columnIndex].IsAutoIncrement, definition.Columns[columnIndex].IsNullable = true, false
@@ -198,6 +204,19 @@ func resolveDeclarations(ctx *sql.Context, planStatement Planner, statement *sql
 	declared.definition, declared.expressions.columns = definition, slices.Clone(definition.Columns)
 	declared.autoIncrement, _ = create.TableOpts["auto_increment"].(uint64)
 	return declared, nil
+}
+
+// checkEngine follows a MySQL server that has only InnoDB, which replaces another engine unless NO_ENGINE_SUBSTITUTION is set.
+func checkEngine(ctx *sql.Context, spec *ast.TableSpec) error {
+	for _, option := range spec.TableOpts {
+		if !strings.EqualFold(option.Name, "engine") || strings.EqualFold(option.Value, "innodb") {
+			continue
+		} else if sql.LoadSqlMode(ctx).ModeEnabled("NO_ENGINE_SUBSTITUTION") {
+			return sqlerror.UnknownEngine.New("Unknown storage engine '%s'; write ENGINE=InnoDB, or remove NO_ENGINE_SUBSTITUTION from sql_mode", option.Value)
+		}
+		ctx.Warn(int(sqlerror.UnknownEngine), "Unknown storage engine '%s'; using InnoDB", option.Value)
+	}
+	return nil
 }
 
 func checkColumnCount(columnCount int) error {

@@ -2,6 +2,7 @@ package introspection
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
@@ -9,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/sqlengine/scalar"
 )
 
@@ -30,6 +32,9 @@ func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.Ro
 	for _, row := range rows {
 		column := columns[columns.IndexOfColName(row[0].(string))]
 		row[fields.IndexOfColName("Default")] = scalar.DescribeDefault(ctx, column)
+		if index := fields.IndexOfColName("Privileges"); index >= 0 {
+			row[index] = listColumnPrivileges(ctx, column)
+		}
 		if indexes := listing.Node.(*plan.ShowColumns).Indexes; len(indexes) > 0 {
 			row[fields.IndexOfColName("Key")] = describeColumnKey(indexes, column.Name)
 		}
@@ -41,6 +46,16 @@ func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.Ro
 		}
 	}
 	return sql.RowsToRowIter(rows...), err
+}
+
+func listColumnPrivileges(ctx *sql.Context, column *sql.Column) string {
+	var names []string
+	for _, privilege := range []sql.PrivilegeType{sql.PrivilegeType_Select, sql.PrivilegeType_Insert, sql.PrivilegeType_Update, sql.PrivilegeType_References} {
+		if accounts.GetAccount(ctx).RequirePrivileges(sql.PrivilegeCheckSubject{Database: column.DatabaseSource, Table: column.Source}, privilege) == nil {
+			names = append(names, strings.ToLower(privilege.String()))
+		}
+	}
+	return strings.Join(names, ",")
 }
 
 // information_schema.columns has the same defaults as SHOW COLUMNS.
@@ -71,6 +86,9 @@ func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schem
 	for _, row := range rows {
 		if column := columnsByName[[3]any{row[findField("table_schema")], row[findField("table_name")], row[findField("column_name")]}]; column != nil {
 			row[findField("column_default")] = scalar.DescribeDefault(ctx, column)
+			if modifiers := scalar.GetModifiers(column.Type); modifiers.DigitCount > 0 {
+				row[findField("numeric_precision")], row[findField("numeric_scale")] = uint64(modifiers.DigitCount), uint64(modifiers.FractionDigitCount)
+			}
 			if column.Generated != nil {
 				row[findField("generation_expression")] = column.Generated.Expr.String()
 			}

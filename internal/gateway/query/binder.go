@@ -161,6 +161,9 @@ func (planner *planner) bindExpression(names *scope, syntax ast.Expr) sql.Expres
 
 // resolveNode binds the nodes that depend on the query. It returns nil for the others.
 func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression {
+	if key := planner.resolveRollupNode(names, node); key != nil {
+		return key
+	}
 	switch node := node.(type) {
 	case ast.InjectedExpr:
 		if leaf, isBound := node.Expression.(injected); isBound {
@@ -314,7 +317,7 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 	if disjunction, isDisjunction := written.(*ast.OrExpr); isDisjunction && names != nil && planner.spansTables(created.slots) {
 		conjuncts = planner.appendImpliedConjuncts(conjuncts, names, disjunction)
 	}
-	for _, bound := range scalar.ListTimestampBounds(planner.ctx, created.Expression) {
+	for _, bound := range scalar.ListImpliedBounds(planner.ctx, created.Expression) {
 		conjuncts = append(conjuncts, &predicate{Expression: bound, slots: created.slots})
 	}
 	if planner.joinsOnQuotient(names, created) {

@@ -187,6 +187,7 @@ func (planner *planner) bindNamedTable(syntax *ast.AliasedTableExpr, name string
 	created.database, created.tableName, created.privileges = table.Database, table.Name, []sql.PrivilegeType{sql.PrivilegeType_Select}
 	for _, description := range table.Columns {
 		added := planner.addColumn(*description)
+		added.Type = scalar.GetValueType(added.Type)
 		setOrigin(added.Column, table.Name)
 		added.Source, created.columns = name, append(created.columns, added)
 	}

@@ -137,7 +137,7 @@ func (block *block) storesItems() bool {
 // aggregatesInTemporaryTable reports whether MySQL, given no secondary index, keeps the state of each
 // group in a table. Otherwise it reads or sorts the rows in the order of GROUP BY.
 func (block *block) aggregatesInTemporaryTable() bool {
-	if len(block.groupKeys) == 0 || slices.ContainsFunc(block.aggregates, func(call *aggregate) bool {
+	if len(block.groupKeys) == 0 || block.rollup != nil || slices.ContainsFunc(block.aggregates, func(call *aggregate) bool {
 		return call.isDistinct && call.name != "min" && call.name != "max" || call.name == "group_concat" || strings.HasPrefix(call.name, "json_")
 	}) {
 		return false

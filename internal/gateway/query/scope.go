@@ -69,6 +69,9 @@ func (planner *planner) bindUnchecked(names *scope, syntax ast.Expr) sql.Express
 func (planner *planner) resolveColumn(names *scope, name *ast.ColName) *column {
 	for current := names; current != nil; current = current.parent {
 		if found := planner.findInScope(current, name, current != names); found != nil {
+			if current != names && current.block.rollup != nil && current.isAfterGrouping() {
+				checkError(sqlerror.NewNotSupported("a subquery that reads %s after WITH ROLLUP; use a derived table", formatName(name)))
+			}
 			planner.references.Add(found.slot)
 			return found
 		}

@@ -36,6 +36,8 @@ type block struct {
 	items []*item
 
 	groupKeys []sql.Expression
+	// rollup is nil without WITH ROLLUP.
+	rollup *rollup
 	// keySlots are the slots that are keys of GROUP BY.
 	keySlots sql.ColSet
 	// namedKeys are the columns that GROUP BY names. Others can share their slots.
@@ -166,6 +168,7 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 		block.from.conjuncts = planner.appendConjuncts(block.from.conjuncts, names.enterClause(whereClause), syntax.Where.Expr)
 	}
 	block.from.simplifyOuterJoins()
+	syntax = planner.bindRollup(names, syntax)
 	bound := &boundQuery{body: block, outputs: planner.bindItems(names.enterClause(selectClause), syntax)}
 	for _, key := range syntax.GroupBy {
 		block.groupKeys = append(block.groupKeys, planner.bindKey(names.enterClause(groupClause), key, nil))
@@ -180,6 +183,9 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	wasGrouped := block.isGrouped()
 	for _, key := range syntax.OrderBy {
 		block.order = append(block.order, planner.makeSortKey(scalar.NewSortValue(planner.ctx, planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
+	}
+	if block.rollup != nil && len(block.windows) > 0 {
+		checkError(sqlerror.NewNotSupported("a window function with WITH ROLLUP; use a derived table"))
 	}
 	if block.isGrouped() && !wasGrouped {
 		checkError(sqlerror.AggregateInOrder.New("ORDER BY contains an aggregate function and applies to the result of a non-aggregated query"))
@@ -324,6 +330,9 @@ func (planner *planner) bindKey(names *scope, key ast.Expr, groupKeys ast.GroupB
 
 // bindGrouped exempts an expression from ONLY_FULL_GROUP_BY if it is one of groupKeys.
 func (planner *planner) bindGrouped(names *scope, syntax ast.Expr, groupKeys ast.GroupBy) sql.Expression {
+	if key := planner.resolveRollupNode(names, syntax); key != nil {
+		return key
+	}
 	// A whole item or key is rounded to its type.
 	if name, isName := removeParentheses(syntax).(*ast.ColName); isName && len(names.findCandidates(name)) > 0 {
 		return planner.resolveColumn(names, name).makeField()

@@ -118,6 +118,9 @@ func (changed *target) makeAssignment(index int, value sql.Expression) assignmen
 func (planner *planner) bindAssignedValue(names *scope, changed *target, index int, syntax ast.Expr) sql.Expression {
 	var value sql.Expression
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
+	if declared := changed.table.GetSchema().Columns.Schema[index]; scalar.GetModifiers(declared.Type) != (scalar.NumberModifiers{}) {
+		assigned = &column{Column: declared, slot: assigned.slot}
+	}
 	switch keyword, isDefault := syntax.(*ast.Default); {
 	case changed.table.GetSchema().Descriptor.Columns[index].IsGenerated():
 		// mariadb-dump writes the values of generated columns.

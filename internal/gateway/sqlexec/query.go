@@ -248,6 +248,9 @@ func (session *Session) explainQuery(ctx *sql.Context, explain *ast.Explain, bin
 		return err
 	}
 	lines, err := bound.DescribePlan(ctx)
+	if err == nil && explain.ExplainFormat == "JSON" {
+		lines = []string{formatPlanAsJSON(lines)}
+	}
 	writer.StartRows(ctx, plan.DescribePlanSchema)
 	for index := 0; index < len(lines) && err == nil; index++ {
 		err = writer.WriteRow(ctx, sql.Row{lines[index]})

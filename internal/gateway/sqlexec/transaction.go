@@ -290,6 +290,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 			session.requireRollback()
 		}
 		// Error 1213 tells the client that its whole transaction was rolled back.
+		err = session.transaction.NameConflict(err)
 		session.rollBackTransaction()
 		session.removeExpiredTableLocks(ctx, err)
 	}

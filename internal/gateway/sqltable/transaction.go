@@ -200,7 +200,7 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 			}
 		}
 	}
-	return err
+	return transaction.NameConflict(err)
 }
 
 // Abort ends the transaction after its statement has failed with cause, and returns the error to
@@ -210,7 +210,7 @@ func (transaction *Transaction) Abort(cause error) error {
 	if transaction.started == nil {
 		return cause
 	}
-	return transaction.started.Abort(cause)
+	return transaction.NameConflict(transaction.started.Abort(cause))
 }
 
 // Rollback ends the transaction and releases its leases. Further calls have no effect.

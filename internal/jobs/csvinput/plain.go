@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 const (
@@ -47,6 +48,7 @@ func newPlainParser(column *rowcodec.Column) plainParser {
 	wireType := column.Type.Type()
 	parser := plainParser{isWordColumn: column.IsWord(), bitCount: integerBitCounts[wireType]}
 	switch decimal, isDecimal := column.Type.(sql.DecimalType); {
+	case scalar.GetModifiers(column.Type) != scalar.NumberModifiers{}:
 	case parser.bitCount > 0 && sqltypes.IsSigned(wireType):
 		parser.kind = plainSigned
 	case parser.bitCount > 0:

@@ -25,6 +25,7 @@ import (
 type assignment struct {
 	from, to   operand
 	columnName string
+	modifiers  NumberModifiers
 }
 
 // NewAssignment returns source as it is stored in a column.
@@ -40,7 +41,7 @@ func (binder binder) bindAssignment(source sql.Expression, columnName string, co
 	if types.IsTimestampType(columnType) {
 		source = RemoveLocalTime(source)
 	}
-	bound := &assignment{describeOperand(binder.ctx, source), describeType(columnType), columnName}
+	bound := &assignment{describeOperand(binder.ctx, source), describeType(columnType), columnName, GetModifiers(columnType)}
 	bound.from.isAssigned = true
 	if candidate := (signature{"assignment", bound.to.kind.String(), bound.from.kind}); !binder.isAccepted(candidate) {
 		return nil, sqlerror.NewNotSupported("assigning a value of type %s to the %s column %s; %s", bound.from.kind, bound.to.kind, columnName, suggestCasts(candidate))
@@ -85,7 +86,12 @@ func (bound *assignment) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case kindSigned, kindUnsigned:
 		stored = state.assignInteger()
 	case kindDecimal:
-		number, isInRange := fitDecimal(state.readNumber(), bound.to.digitCount, bound.to.scale)
+		number := state.readNumber()
+		if bound.modifiers.IsUnsigned && number.Sign() < 0 {
+			state.checkRange(false)
+			number = new(apd.Decimal)
+		}
+		number, isInRange := fitDecimal(number, bound.to.digitCount, bound.to.scale)
 		state.checkRange(isInRange)
 		stored = number
 	case kindFloat, kindDouble:
@@ -182,7 +188,8 @@ func (state *assigner) assignFloat() any {
 		number, _ = strconv.ParseFloat(digits, 64)
 	}
 	limit := selectValue(state.to.kind == kindFloat, math.MaxFloat32, math.MaxFloat64)
-	state.checkRange(math.Abs(number) <= limit)
+	number, isInRange := state.modifiers.fitFloat(number)
+	state.checkRange(isInRange && math.Abs(number) <= limit)
 	number = max(min(number, limit), -limit)
 	return selectValue[any](state.to.kind == kindFloat, float32(number), number)
 }

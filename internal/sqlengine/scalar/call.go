@@ -145,7 +145,7 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 			return nil, err
 		}
 	}
-	if err := cmp.Or(binder.checkOperands(name, untyped), checkComposition(binder.ctx, bound), checkExtremum(bound), checkBitOperands(bound)); err != nil {
+	if err := cmp.Or(binder.checkOperands(name, untyped), checkComposition(binder.ctx, bound), checkExtremum(bound), checkBitOperands(bound), checkFixedTimes(bound)); err != nil {
 		return nil, err
 	}
 	if bound.shared, err = selectValue(slices.Contains(mixedCollationFunctions, name), mergeResultDerivations, mergeDerivations)(binder.ctx, texts...); err != nil {

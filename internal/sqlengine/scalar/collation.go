@@ -60,7 +60,7 @@ func GetColumnType(valueType sql.Type) sql.Type {
 	case derivedText:
 		return derived.StringType
 	case fixedDouble:
-		return types.Float64
+		return derived.NumberType
 	case computedYear:
 		return types.Year
 	}

@@ -156,10 +156,18 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 	if containsKind(operands, kind.hasDate) {
 		markAmbiguousOffsets(operands[:1])
 	}
+	if operands[0].kind == kindJSON && !slices.ContainsFunc(operands[1:], func(limit operand) bool { return limit.kind != kindText || !limit.isConstant }) {
+		// MySQL compares the text of the document.
+		operands[0] = describeOperand(binder.ctx, NewText(binder.ctx, operands[0].source))
+	}
 	value, lower, upper := operands[0], operands[1], operands[2]
 	if err := cmp.Or(checkListKinds(operands), checkThreeTypes("BETWEEN", operands), checkRepetition(value.source, 2),
 		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
+	}
+	if findTolerance(value, lower) != 0 && areEqualNumbers(binder.ctx, &lower, &upper) {
+		// MySQL rewrites this to an equality, which has a tolerance.
+		return binder.bindComparison("=", value.source, lower.source)
 	}
 	if value.kind == kindTime && (lower.kind == kindNull || upper.kind == kindNull) {
 		return nil, newTimeListError(value)

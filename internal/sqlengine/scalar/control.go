@@ -312,9 +312,9 @@ func FindCommonType(ctx *sql.Context, sources ...sql.Expression) (sql.Type, erro
 	}
 	commonType, _, err := findCommonType(ctx, operands)
 	if _, isFixed := findFixedScale(operands...); (isFixed || commonType != types.Float64) &&
-		slices.ContainsFunc(operands, func(described operand) bool { return described.kind == kindDouble && described.differsInDefinition() }) {
+		slices.ContainsFunc(operands, func(described operand) bool { return described.kind.isApproximate() && described.differsInDefinition() }) {
 		// MySQL rounds the stored value, but not its text.
-		return nil, sqlerror.NewNotSupported("arithmetic on PI() as a column of a set operation, or beside the default of LAG or LEAD; CAST it to DOUBLE")
+		return nil, sqlerror.NewNotSupported("PI(), a FLOAT(M,D) or a DOUBLE(M,D) in a column of a set operation, or beside the default of LAG or LEAD; CAST it to DOUBLE")
 	}
 	return selectValue[sql.Type](commonType == computedYear{YearType: types.Year}, types.Year, commonType), err
 }
@@ -333,4 +333,16 @@ func NewText(ctx *sql.Context, source sql.Expression) sql.Expression {
 		return source
 	}
 	return NewConversion(ctx, source, makeStringType(selectValue(described.kind == kindBit, sql.Collation_binary, described.collation)))
+}
+
+var nullIfTrue = defineFunction("xx", nil, func(in *invocation) any {
+	if in.evaluateArgument(1) == true {
+		return nil
+	}
+	return in.evaluateUnrounded(&in.operands[0], in.row)
+}).markLazy().setSyntax("%s unless %s")
+
+// NewNullIfTrue returns source in its own type, or NULL where condition, a comparison, holds.
+func NewNullIfTrue(ctx *sql.Context, source, condition sql.Expression) sql.Expression {
+	return newInternalCall(ctx, "null if true", nullIfTrue, source.Type(ctx), source, condition)
 }

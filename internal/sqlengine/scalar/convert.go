@@ -95,12 +95,15 @@ func (state *evaluation) convertToText(value any, from *operand) string {
 		return from.roundToScale(value).Text('f')
 	case float64:
 		if fixed, isFixed := from.valueType.(fixedDouble); fixed.isSum {
-			state.rejectValue("a SUM or an AVG of arithmetic on PI() as a string; CAST it to DOUBLE first")
+			state.rejectValue("a SUM or an AVG of PI() or of a FLOAT(M,D) or DOUBLE(M,D) as a string; CAST it to DOUBLE first")
 		} else if isFixed {
 			return formatFixedDouble(value, fixed.scale)
 		}
 		return shortenDouble(value, maxDoubleLength)
 	case float32:
+		if scale, isFixed := GetFixedScale(from.valueType); isFixed {
+			return formatFixedDouble(float64(value), scale)
+		}
 		return shortenDouble(roundFloat(value), maxFloatLength)
 	case time.Time:
 		return formatDatetime(value, from.kind == kindDate, from.scale)
@@ -227,6 +230,9 @@ func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any
 			return sqltypes.MakeTrusted(sqltypes.Set, bytes.TrimPrefix(members.Raw(), []byte(","))), err
 		}
 	case float32:
+		if scale, isFixed := GetFixedScale(valueType); isFixed {
+			return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, formatFixedDouble(float64(value), scale)...)), nil
+		}
 		if valueType.Type() == sqltypes.Float32 {
 			return sqltypes.MakeTrusted(sqltypes.Float32, append(buffer, formatDouble(roundFloat(value))...)), nil
 		}

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -24,7 +23,7 @@ func (number ExactFloat) String() string {
 // AdaptLiteral returns the syntax of a value for a column. For a FLOAT or a DOUBLE column it adds an exponent
 // to a literal that may be too long for a DECIMAL, such as a result of formatDouble with 31 fractional digits.
 func AdaptLiteral(tree ast.Expr, columnType sql.Type) ast.Expr {
-	if !types.IsFloat(columnType) {
+	if !describeType(columnType).kind.isApproximate() {
 		return tree
 	}
 	switch node := tree.(type) {

@@ -33,7 +33,7 @@ type jsonTemporal struct {
 }
 
 func makeJSONInstant(instant time.Time, from *operand) jsonTemporal {
-	valueType := selectValue(from.valueType.Type() == sqltypes.Timestamp, temporalTimestamp, temporalDatetime)
+	valueType := selectValue(from.valueType.Type() == sqltypes.Timestamp || from.isCallOf(localTimeName), temporalTimestamp, temporalDatetime)
 	return jsonTemporal{selectValue(from.kind == kindDate, temporalDate, valueType), instant.UnixMicro()}
 }
 

@@ -127,6 +127,7 @@ type operand struct {
 type constant interface{ Value() any }
 
 func describeType(valueType sql.Type) operand {
+	valueType = GetValueType(valueType)
 	described := operand{valueType: valueType, kind: kindNull, derivation: derivation{defaultCollation, ignorableCoercibility}}
 	// A parameter has no type while its statement is prepared.
 	if _, isDeferred := valueType.(sql.DeferredType); isDeferred || valueType == nil || valueType == types.Null {
@@ -316,5 +317,11 @@ func ParseColumnType(definition string) (sql.Type, error) {
 			return candidate, nil
 		}
 	}
-	return planbuilder.ParseColumnTypeString(context.Background(), definition)
+	plain, err := planbuilder.ParseColumnTypeString(context.Background(), definition)
+	if err != nil {
+		return nil, err
+	}
+	return AddModifiers(plain, parseModifiers(definition))
 }
+
+func (group kind) isApproximate() bool { return group == kindFloat || group == kindDouble }

@@ -106,7 +106,14 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 				flags += setting
 			}
 		}
-		if !IsPrintableASCII(text) && (len(text) != utf8.RuneCountInString(text) && asciiClassPattern.MatchString(source) ||
+		translated := source
+		if len(source) <= maxRegexpBytes && !in.operands[1].isInDefinition {
+			// Both forms have one meaning on ASCII, so the compiled one is kept.
+			if translated = translateRegexp(source); len(text) != utf8.RuneCountInString(text) || in.lastPattern.Regexp != nil && strings.Contains(in.lastPattern.String(), `\p{`) {
+				translated = translateUnicodeClasses(translated)
+			}
+		}
+		if !IsPrintableASCII(text) && (len(text) != utf8.RuneCountInString(text) && asciiClassPattern.MatchString(translated) ||
 			strings.Contains(text, "\v") && strings.Contains(strings.ToLower(source), `\s`) && !in.operands[0].isInTable ||
 			strings.ContainsAny(text, "\r\v\f\u0085\u2028\u2029") && containsMetacharacter(source, ".^$") || strings.HasSuffix(text, "\n") && containsMetacharacter(source, "$")) {
 			return in.rejectValue("the regular expression %.64q on text with line terminators or characters outside of ASCII; list the characters in brackets", source)
@@ -117,10 +124,6 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 		if strings.Contains(source, `-\v`) && !in.operands[1].isInTable {
 			// For ICU, such a range ends with the letter v.
 			return in.rejectValue(`\v after a hyphen in the regular expression %.64q; write \x0B`, source)
-		}
-		translated := source
-		if !in.operands[1].isInDefinition {
-			translated = translateRegexp(source)
 		}
 		if in.lastPattern.Regexp == nil || in.lastPattern.String() != flags+translated {
 			pattern, err := compileRegexp(flags + translated)

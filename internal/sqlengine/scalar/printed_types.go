@@ -7,13 +7,17 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // These types have the values of a column type, and another text. The expressions of a table definition
 // do not use them, because existing index entries hold the text of the column type.
 
-// fixedDouble is the type of arithmetic on PI() and exact numbers, which MySQL prints with scale fractional digits.
+// fixedDouble is the type of PI(), of a FLOAT(M,D) or DOUBLE(M,D), and of arithmetic on those and exact numbers.
+// MySQL prints it with scale fractional digits.
 type fixedDouble struct {
 	sql.NumberType
 	scale int
@@ -53,20 +57,30 @@ func findFixedScale(operands ...operand) (scale int, isFixed bool) {
 // derivePrintedType refines the inferred type of a call.
 func derivePrintedType(ctx *sql.Context, bound *call, inferred sql.Type) sql.Type {
 	switch {
-	case inferred != types.Float64 && inferred != types.Year, isDefinition(ctx):
+	case !types.IsFloat(inferred) && inferred != types.Year, isDefinition(ctx):
 		return inferred
 	case inferred == types.Year:
 		return computedYear{types.Year, isStoredDefinition(ctx)}
 	case bound.name == "pi":
 		return fixedDouble{types.Float64, piScale, false}
-	case !slices.Contains(fixedScaleFunctions, bound.name) || !containsKind(bound.listOperands(classAny), func(group kind) bool { return group == kindDouble }):
+	case !slices.Contains(fixedScaleFunctions, bound.name) || !containsKind(bound.listOperands(classAny), kind.isApproximate):
 		return inferred
 	}
 	scale, isFixed := findFixedScale(bound.listOperands(classAny)...)
 	if scale += selectValue(bound.name == "/" || bound.name == "avg", divisionExtraScale, 0); !isFixed || scale > maxScale {
 		return inferred
 	}
-	return fixedDouble{types.Float64, scale, bound.name == "sum" || bound.name == "avg"}
+	return fixedDouble{inferred.(sql.NumberType), scale, bound.name == "sum" || bound.name == "avg"}
+}
+
+// checkFixedTimes rejects a FLOAT(M,D) or a DOUBLE(M,D) as a time, which MySQL rounds or truncates to D digits, depending on the function.
+func checkFixedTimes(bound *call) error {
+	for _, described := range bound.operands {
+		if _, isFixed := GetFixedScale(described.valueType); isFixed && !described.isConstant && strings.Contains(bound.name, "time") {
+			return sqlerror.NewNotSupported("a FLOAT(M,D) or a DOUBLE(M,D) in %s; CAST it to DECIMAL", strings.ToUpper(bound.name))
+		}
+	}
+	return nil
 }
 
 // formatFixedDouble pads or rounds the shortest digits of number.
@@ -81,7 +95,14 @@ func formatFixedDouble(number float64, scale int) string {
 // findTolerance returns the difference below which MySQL's binary comparisons consider two DOUBLE values equal.
 func findTolerance(left, right operand) float64 {
 	scale, isFixed := findFixedScale(left, right)
-	return selectValue(isFixed && (left.kind == kindDouble || right.kind == kindDouble), 5/math.Pow10(scale+1), 0)
+	return selectValue(isFixed && (left.kind.isApproximate() || right.kind.isApproximate()), 5/math.Pow10(scale+1), 0)
+}
+
+// areEqualNumbers reports false for a parameter, whose value a cached plan replaces.
+func areEqualNumbers(ctx *sql.Context, left, right *operand) bool {
+	_, isLeftLiteral := left.source.(*expression.Literal)
+	_, isRightLiteral := right.source.(*expression.Literal)
+	return isLeftLiteral && isRightLiteral && evaluateConstant(ctx, left, classDouble) == evaluateConstant(ctx, right, classDouble)
 }
 
 // NewComputedValue returns source, a column, as the result of an aggregate or a subquery.

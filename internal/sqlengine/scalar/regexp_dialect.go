@@ -23,8 +23,7 @@ func translateRegexp(source string) string {
 	if !strings.Contains(source, "punct:]") && !strings.Contains(source, `\v`) && !strings.Contains(source, `\0`) {
 		return source
 	}
-	isInBrackets := false
-	return regexpTokenPattern.ReplaceAllStringFunc(source, func(token string) string {
+	return replaceRegexpTokens(source, func(token string, isInBrackets bool) string {
 		switch {
 		case isInBrackets && strings.HasSuffix(token, "punct:]") && token[0] == '[':
 			return selectValue(token[2] == '^', `\P{P}`, `\p{P}`)
@@ -32,10 +31,35 @@ func translateRegexp(source string) string {
 			return selectValue(isInBrackets, verticalSpaceMembers, "["+verticalSpaceMembers+"]")
 		case strings.HasPrefix(token, `\0`) && len(token) > 2:
 			return `\` + token[2:]
-		case token[0] != '\\' && !strings.HasPrefix(token, "[:"):
-			isInBrackets = token != "]"
 		}
 		return token
+	})
+}
+
+// unicodeClassMembers has the characters of ICU's classes. Those of RE2 have only ASCII.
+var unicodeClassMembers = map[string]string{
+	`\d`: `\p{Nd}`, `\s`: `\t-\r\x{85}\p{Z}`,
+	`\w`: `\x{200C}\x{200D}\x{24B6}-\x{24E9}\x{1F130}-\x{1F149}\x{1F150}-\x{1F169}\x{1F170}-\x{1F189}\p{L}\p{M}\p{Nl}\p{Nd}\p{Pc}`,
+}
+
+// translateUnicodeClasses replaces \d, \s and \w, and outside brackets also their complements.
+func translateUnicodeClasses(source string) string {
+	return replaceRegexpTokens(source, func(token string, isInBrackets bool) string {
+		members, isComplement := unicodeClassMembers[strings.ToLower(token)], token != strings.ToLower(token)
+		if members == "" || isInBrackets && isComplement {
+			return token
+		}
+		return selectValue(isInBrackets, members, selectValue(isComplement, "[^", "[")+members+"]")
+	})
+}
+
+func replaceRegexpTokens(source string, replace func(token string, isInBrackets bool) string) string {
+	isInBrackets := false
+	return regexpTokenPattern.ReplaceAllStringFunc(source, func(token string) string {
+		if token[0] != '\\' && !strings.HasPrefix(token, "[:") {
+			isInBrackets = token != "]"
+		}
+		return replace(token, isInBrackets)
 	})
 }
 

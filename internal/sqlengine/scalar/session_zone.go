@@ -6,12 +6,10 @@ package scalar
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/sqlengine/sqlerror"
@@ -116,50 +114,4 @@ func (described *operand) applyZone(instant time.Time, text string) time.Time {
 func (described operand) dependsOnZone() bool {
 	return described.zone != nil && !described.kind.isTemporal() && !described.kind.isNumber() &&
 		(!described.isTextLiteral() || hasOffset(fmt.Sprint(described.source.(constant).Value())))
-}
-
-// minBoundedTime is later than the first TIMESTAMP in every zone.
-var minBoundedTime = makeDate(1970, 1, 3)
-
-// defineUniversalBound returns the function of a local time that gives a bound for the TIMESTAMP values on one side of it.
-func defineUniversalBound(isUpper bool) *definition {
-	return defineFunction("x", nil, func(in *invocation) any {
-		value, from := in.evaluateArgument(0), &in.operands[0]
-		if value == nil {
-			return nil
-		}
-		local, _, status := in.readDatetimeInAnyMode(value, from)
-		if status != parseValid || local.Before(minBoundedTime) || local.Year() == maxYear {
-			return selectValue(isUpper, makeDate(maxYear, 1, 1), types.ZeroTime)
-		}
-		earlier, later := getAdjacentOffsets(local, from.zone)
-		return local.Add(-selectValue(isUpper, min(earlier, later), max(earlier, later)))
-	}).markLazy().setSyntax(selectValue(isUpper, "latest", "earliest") + " UTC of %s")
-}
-
-// ListTimestampBounds returns conditions on bare TIMESTAMP columns, which a key can serve, that condition implies.
-func ListTimestampBounds(ctx *sql.Context, condition sql.Expression) (bounds []sql.Expression) {
-	if conjunction, isConjunction := condition.(*expression.And); isConjunction {
-		return append(ListTimestampBounds(ctx, conjunction.LeftChild), ListTimestampBounds(ctx, conjunction.RightChild)...)
-	}
-	test, isComparison := condition.(*comparison)
-	if !isComparison || len(test.operands) != 2 || test.operator == "<=>" {
-		return nil
-	}
-	index := slices.IndexFunc(test.operands, func(described operand) bool { return described.isColumn && described.isCallOf(localTimeName) })
-	if index < 0 {
-		return nil
-	}
-	other := test.operands[1-index]
-	for _, isUpper := range []bool{false, true} {
-		if !other.isConstant || !other.kind.hasDate() && other.kind != kindText || strings.HasPrefix(test.operator, selectValue(isUpper == (index == 0), ">", "<")) {
-			continue
-		}
-		limit := newInternalCall(ctx, "universal bound", defineUniversalBound(isUpper), types.DatetimeMaxPrecision, other.source)
-		limit.result.isConstant = true
-		if bound, err := NewCall(ctx, selectValue(isUpper, "<=", ">="), RemoveLocalTime(test.operands[index].source), limit); err == nil {
-			bounds = append(bounds, bound)
-		}
-	}
-	return bounds
 }

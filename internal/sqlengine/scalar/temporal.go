@@ -324,10 +324,11 @@ func (state *evaluation) readTime(value any, from *operand) (span types.Timespan
 
 // parseTimeText is parseTime for a string, which MySQL rounds by its last fractional digit instead of its seventh, unless it has a date.
 func (state *evaluation) parseTimeText(text string, from *operand) (types.Timespan, parseStatus) {
-	if from.zone != nil && hasOffset(text) {
-		return 0, parseUnsupported
-	}
 	span, status := parseTime(text)
+	if from.zone != nil && status == parseValid && hasOffset(text) {
+		instant, _, _ := parseDatetime(text)
+		return getTimeOfDay(ConvertToLocal(instant, from.zone)), status
+	}
 	whole, fraction, _ := strings.Cut(text, ".")
 	digitCount := countDigits(fraction)
 	if digitCount <= maxFractionDigits+1 || from.isInDefinition {

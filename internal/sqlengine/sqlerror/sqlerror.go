@@ -84,6 +84,7 @@ const (
 	GroupConcatCut             Code = 1260
 	DataTruncated              Code = 1265
 	WrongIndexName             Code = 1280
+	UnknownEngine              Code = 1286
 	NotUpdatable               Code = 1288
 	TruncatedValue             Code = 1292
 	UnknownTimeZone            Code = 1298
@@ -100,7 +101,10 @@ const (
 	AccountOperationFailed     Code = 1396
 	DefinitionChanged          Code = 1412
 	NoOpenCursor               Code = 1421
+	TooBigScale                Code = 1425
+	ScaleAbovePrecision        Code = 1427
 	StatementTooDeep           Code = 1436
+	TooBigDisplayWidth         Code = 1439
 	NoSuchDefiner              Code = 1449
 	RowIsReferenced            Code = 1451
 	NoReferencedRow            Code = 1452
@@ -146,6 +150,7 @@ const (
 	WrongWindow                Code = 3579
 	WindowMisused              Code = 3593
 	WindowAliasMisused         Code = 3594
+	GroupingArgument           Code = 3602
 	RecursionTooDeep           Code = 3636
 	ParentNotDropped           Code = 3730
 	VirtualForeignKey          Code = 3733

@@ -13,7 +13,7 @@ import (
 // acceptedTableOptions maps an option to its accepted values; nil accepts any.
 var acceptedTableOptions = map[string][]string{
 	"character set": nil, "collate": nil, "comment": nil, "auto_increment": nil,
-	"engine": {"innodb"}, "row_format": {"default", "dynamic", "compact"},
+	"engine": nil, "row_format": {"default", "dynamic", "compact"},
 }
 
 func checkDDL(ddl *ast.DDL, source *source) error {
@@ -23,7 +23,7 @@ func checkDDL(ddl *ast.DDL, source *source) error {
 	case ddl.Temporary:
 		return sqlerror.NewNotSupported("temporary tables")
 	case ddl.OptSelect != nil:
-		return sqlerror.NewNotSupported("CREATE TABLE ... SELECT; use CREATE TABLE and INSERT ... SELECT")
+		return sqlerror.NewNotSupported("column definitions in CREATE TABLE ... SELECT; use CREATE TABLE and INSERT ... SELECT")
 	case ddl.TableSpec != nil:
 		return checkTableSpec(ddl.TableSpec, source)
 	}
@@ -58,15 +58,9 @@ func checkTableSpec(spec *ast.TableSpec, source *source) error {
 }
 
 func checkColumnType(name string, columnType *ast.ColumnType) error {
-	typeName := strings.ToLower(columnType.Type)
-	isFloat := strings.HasPrefix(typeName, "double") || typeName == "float" || typeName == "real"
 	switch {
 	case bool(columnType.Zerofill):
 		return sqlerror.NewNotSupported("ZEROFILL (column %s)", name)
-	case isFloat && (columnType.Scale != nil || bool(columnType.Unsigned)):
-		return sqlerror.NewNotSupported("a scale or UNSIGNED on a floating-point type (column %s)", name)
-	case bool(columnType.Unsigned) && !strings.Contains(typeName, "int") && typeName != "serial":
-		return sqlerror.NewNotSupported("UNSIGNED on %s (column %s); use a CHECK constraint", typeName, name)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func parseWithFunctionSpellings(ctx context.Context, statement *Statement) (ast.
 	return ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
 }
 
-// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM and CAST that the grammar lacks.
+// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM, CAST, GROUPING and EXPLAIN that the grammar lacks.
 // It adds a nesting level only to a generation expression, where the grammar requires parentheses around a condition.
 func rewriteFunctionSpellings(source *source) {
 	definesColumns := source.matchesAt(0, "CREATE|ALTER", "TABLE") && source.countMatches("SELECT") == 0
@@ -43,6 +43,8 @@ func rewriteFunctionSpellings(source *source) {
 			delimiters[last] = append(delimiters[last], index)
 		case source.matchesAt(index, "TRIM", "(", "LEADING|TRAILING|BOTH", "FROM"):
 			source.replaceTokens(index+3, 1, "' ' FROM")
+		case source.matchesAt(index, "GROUPING", "("), source.matchesAt(index-2, "FORMAT", "=", "JSON"):
+			source.replaceTokens(index, 1, QuoteIdentifier(text))
 		case source.matchesAt(index, "SIGNED|UNSIGNED", "INT", ")"):
 			source.replaceTokens(index+1, 1, "INTEGER")
 		}

@@ -44,6 +44,8 @@ type Statement struct {
 	ChainsTransaction, ReleasesConnection bool
 	// Partitioning is nil unless a CREATE TABLE or an ALTER TABLE has that clause, which Text and Tree lack.
 	Partitioning *Partitioning
+	// TableCopy is nil except for CREATE TABLE ... SELECT.
+	TableCopy *TableCopy
 	// View is nil except for CREATE VIEW and ALTER VIEW, whose Tree is an empty *ast.DDL.
 	View          *ViewDefinition
 	isForwardable bool
@@ -101,7 +103,9 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 		statement.isForwardable = !source.usesConnectionState()
 		err = statement.annotateTree(tree)
 	case *ast.DDL:
-		err = checkDDL(tree, source)
+		if statement.TableCopy == nil {
+			err = checkDDL(tree, source)
+		}
 	case *ast.AlterTable:
 		if len(tree.Statements) == 1 && len(tree.Statements[0].ToTables) == 1 {
 			statement.Tree = &ast.DDL{Action: ast.RenameStr, FromTables: ast.TableNames{tree.Table}, ToTables: tree.Statements[0].ToTables}
@@ -109,8 +113,8 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 		}
 		err = checkAlterTable(statement, tree, optionCount)
 	case *ast.Explain:
-		if tree.ExplainFormat != "" && !strings.EqualFold(tree.ExplainFormat, ast.TreeStr) {
-			return nil, "", sqlerror.NewNotSupported("EXPLAIN FORMAT=%s", tree.ExplainFormat)
+		if tree.ExplainFormat = strings.ToUpper(tree.ExplainFormat); tree.ExplainFormat != "" && tree.ExplainFormat != "TREE" && tree.ExplainFormat != "JSON" {
+			return nil, "", sqlerror.NewNotSupported("EXPLAIN FORMAT=%s; use TREE or JSON", tree.ExplainFormat)
 		}
 		// Without PLAN the engine returns a placeholder row.
 		tree.Plan = true

@@ -13,6 +13,9 @@ const (
 	AllFunction = "all subquery"
 )
 
+// RollupFunction is called by a last key of GROUP BY, which stands for WITH ROLLUP.
+const RollupFunction = "with rollup"
+
 // acceptedOption stands in an ALTER TABLE for a clause that rewriteSource has handled.
 const acceptedOption = " ALGORITHM=DEFAULT "
 
@@ -58,6 +61,9 @@ func rewriteSource(ctx context.Context, source *source, statement *Statement) (o
 		statement.UnlocksAccount = true
 		source.replaceTokens(len(source.tokens)-2, 2, "")
 	case source.matchesAt(0, "CREATE", "TABLE"):
+		if statement.TableCopy = extractTableCopy(source); statement.TableCopy != nil {
+			break
+		}
 		statement.Partitioning = extractPartitioning(source)
 		wrapKeyExpressions(source, 2)
 		separateUniqueKeys(source)
@@ -153,9 +159,7 @@ func rewriteQuerySyntax(source *source) error {
 		case source.matchesAt(index, "ROW", "(") && !isInValues[depth]:
 			source.replaceTokens(index, 1, " ")
 		default:
-			if err := rewriteClause(source, index); err != nil {
-				return err
-			}
+			rewriteClause(source, index)
 		}
 	}
 	return nil
@@ -177,7 +181,7 @@ func rewriteStringPrefix(source *source, index int) {
 	}
 }
 
-func rewriteClause(source *source, index int) error {
+func rewriteClause(source *source, index int) {
 	switch {
 	case source.matchesAt(index, "USE", "INDEX|KEY", "(", ")"):
 		source.replaceTokens(index+1, 3, "INDEX (`PRIMARY`)")
@@ -202,7 +206,6 @@ func rewriteClause(source *source, index int) error {
 	case source.matchesAt(index-1, "IS", "UNKNOWN"), source.matchesAt(index-2, "IS", "NOT", "UNKNOWN"):
 		source.replaceTokens(index, 1, "NULL")
 	case source.matchesAt(index, "WITH", "ROLLUP") && !source.matchesAt(index+2, "AS|("):
-		return sqlerror.NewNotSupported("WITH ROLLUP; add the totals with UNION ALL")
+		source.replaceTokens(index, 2, ", `"+RollupFunction+"`()")
 	}
-	return nil
 }

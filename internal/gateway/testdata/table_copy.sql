@@ -1,0 +1,25 @@
+-- The results are those of MySQL 8.4, except for error 1235.
+CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_bin NOT NULL DEFAULT 'x' COMMENT 'note', plain TEXT, price DECIMAL(5,2) UNSIGNED, doubled INT AS (price * 2), UNIQUE (name))
+INSERT INTO t (name, price) VALUES ('a', 1.5), ('b', NULL)
+BEGIN
+INSERT INTO t (name) VALUES ('c')
+CREATE TABLE whole AS SELECT * FROM t
+SELECT ROW_COUNT() => 3
+ROLLBACK
+b> SELECT * FROM whole ORDER BY id => 1,a,NULL,1.50,3 | 2,b,NULL,NULL,NULL | 3,c,NULL,NULL,NULL
+SHOW FULL COLUMNS FROM whole => id,int,NULL,NO,,0,,select,insert,update,references, | name,varchar(9),utf8mb4_bin,NO,,x,,select,insert,update,references,note | plain,text,utf8mb4_0900_ai_ci,YES,,NULL,,select,insert,update,references, | price,decimal(5,2) unsigned,NULL,YES,,NULL,,select,insert,update,references, | doubled,int,NULL,YES,,NULL,,select,insert,update,references,
+SET autocommit = 0
+CREATE TABLE IF NOT EXISTS table_copy.joined CHARSET = latin1 COMMENT 'as select' SELECT t.plain, u.name AS other FROM t LEFT JOIN t u ON u.id = t.id + 1
+b> SELECT * FROM joined ORDER BY other => NULL,NULL | NULL,b | NULL,c
+SET autocommit = 1
+SHOW FULL COLUMNS FROM joined => plain,text,utf8mb4_0900_ai_ci,YES,,NULL,,select,insert,update,references, | other,varchar(9),utf8mb4_bin,YES,,x,,select,insert,update,references,note
+CREATE TABLE IF NOT EXISTS whole SELECT * FROM t
+SELECT COUNT(*) FROM whole => 3
+CREATE TABLE whole SELECT * FROM t => error 1050
+CREATE TABLE failed SELECT * FROM t WHERE id = (SELECT id FROM t) => error 1242
+CREATE TABLE failed SELECT id, id FROM t => error 1060
+SHOW TABLES => joined | t | whole
+CREATE TABLE failed SELECT id + 1 FROM t => error 1235
+CREATE TABLE failed (PRIMARY KEY (id)) SELECT id FROM t => error 1235
+CREATE TABLE parenthesized AS (SELECT id FROM t WHERE id = 1)
+SELECT * FROM parenthesized => 1
