@@ -29,7 +29,7 @@ SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.De
 # These tests have one goroutine, and the race detector would only slow them.
 MODEL_TEST := EngineMatchesReference
 
-.PHONY: build demo test lint test-unit test-process test-deterministic test-models test-race chaos simulate bench-peers bench-plans generate clean
+.PHONY: build demo test lint test-unit test-process test-deterministic test-models test-race chaos frameworks simulate bench-peers bench-plans generate clean
 
 build:
 	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
@@ -78,6 +78,11 @@ chaos: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/knownbugs -parallel $(or $(PARALLEL),2) -args -full
 
+# Django, Rails, Sequelize and Knex against MySQL 8.4. Requires micromamba, npm, and Debian's ruby-rails and ruby-mysql2.
+frameworks: $(RANGEFILL_MYSQLD) $(TOOLS)/django/bin/django-admin $(TOOLS)/node/package-lock.json
+	PATH=$(TOOLS)/django/bin:$(TOOLS)/node/node_modules/.bin:$$PATH NODE_PATH=$(TOOLS)/node/node_modules \
+		CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -v ./test/frameworks -args -installed
+
 # The deterministic simulation. Example: make simulate SEED=1 SEEDS=1000
 simulate:
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/simulation -run 'TestSimulation$$' \
@@ -97,6 +102,12 @@ $(TOOLS)/mysql/bin/mysqld:
 
 $(TOOLS)/rclone/bin/rclone:
 	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/rclone 'rclone>=1.69'
+
+$(TOOLS)/django/bin/django-admin:
+	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/django django=6.0 mysqlclient
+
+$(TOOLS)/node/package-lock.json: test/frameworks/package.json
+	install -D $< $(@D)/package.json && npm install --prefix $(@D) && touch $@
 
 $(TOOLS)/ruff/bin/ruff:
 	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/ruff ruff

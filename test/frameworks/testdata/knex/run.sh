@@ -1,0 +1,4 @@
+knex migrate:latest
+node queries.js
+knex migrate:rollback --all
+knex migrate:latest
