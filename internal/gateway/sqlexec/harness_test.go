@@ -71,7 +71,8 @@ func (harness *harness) resetData(t *testing.T, scripts ...[]setup.SetupScript) 
 	for _, group := range scripts {
 		for _, script := range group {
 			for _, statement := range script {
-				if strings.Contains(statement, "comp_vector_index") {
+				// MySQL 8.4 also rejects that foreign key, whose parent has no unique key.
+				if strings.Contains(statement, "comp_vector_index") || strings.HasPrefix(statement, "ALTER TABLE fk_tbl") {
 					continue
 				}
 				if _, _, _, err := harness.Query(ctx, foreignKeyPattern.ReplaceAllString(statement, "")); !isNotSupported(err) {
