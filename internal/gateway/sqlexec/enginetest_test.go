@@ -178,6 +178,7 @@ var skipReasons = []skipReason{
 	makeSkip(`^alter auto_increment value to float`, "the table option AUTO_INCREMENT must be an integer"),
 	makeSkip(`myview|_view\b`, "the harness does not create the views of the suite"),
 	makeSkip(`show create view`, "the suite omits the clauses that MySQL prints before VIEW"),
+	makeSkip(`\nshow (extended )?full (columns|fields)`, "the suite expects no privileges, unlike MySQL"),
 	makeSkip(`vector|\bpoint\(`, "vector and spatial values are not supported"),
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
 	makeSkip(`sum\(.?c3.?\) \+ +min\(`, "the suite expects SUM of integers to have the type DOUBLE"),
