@@ -83,6 +83,9 @@ it was written; [docs/](../docs/) describes the current product.
 - [frozen-encodings](frozen-encodings.md): stored bytes that do not depend on the SQL engine.
 - [collations](collations.md): the default collation and the defects that it exposed.
 - [scalar-expressions](scalar-expressions.md): an evaluator checked against MySQL by a generated matrix.
+- [views](views.md): a view as one etcd key, bound as a derived table.
+- [session-time-zones](session-time-zones.md): where a `TIMESTAMP` is converted, so that no index depends on a session.
+- [framework-forms](framework-forms.md): the forms that stopped frameworks, and four frameworks compared with MySQL.
 - [wire-protocol](wire-protocol.md): why the gateway implements the MySQL protocol, and how a cursor lost writes.
 - [privileges](privileges.md): checking the tables that the binder resolves, and account statements.
 - [import-ambiguity](import-ambiguity.md): numbers and backslashes that only the whole input decides.
