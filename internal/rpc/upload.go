@@ -53,6 +53,8 @@ type UploadConn struct {
 	header [recordHeaderBytes]byte
 	// hasHeader means that header is that of the next record to read.
 	hasHeader bool
+	// unreadDataBytes is the remainder of a recordData.
+	unreadDataBytes int
 	// err ends the requests.
 	err error
 	// release is set on a client.
@@ -89,7 +91,8 @@ func (connection *UploadConn) writeMessage(message Message) error {
 	return connection.writeRecord(recordMessage, body)
 }
 
-// Receive merges the next request into message. It returns io.EOF only after the last one.
+// Receive merges the next request into message. It returns io.EOF only after the last one. A request with only data
+// arrives in several parts if it exceeds the capacity of message's data, unless that is 0.
 func (connection *UploadConn) Receive(message UploadMessage) error {
 	if connection.err == nil {
 		connection.extendDeadline()
@@ -111,6 +114,9 @@ func (connection *UploadConn) readBytes(buffer []byte) error {
 }
 
 func (connection *UploadConn) readMessage(message generatedMessage) error {
+	if connection.unreadDataBytes > 0 {
+		return connection.readData(message.(dataCarrier))
+	}
 	if !connection.hasHeader {
 		if err := connection.readBytes(connection.header[:]); err != nil {
 			return err
@@ -122,9 +128,8 @@ func (connection *UploadConn) readMessage(message generatedMessage) error {
 	case kind == recordEnd && length == 0:
 		return io.EOF
 	case kind == recordData && isCarrier && length <= MaxMessageBytes:
-		_, data := carrier.LocateData()
-		*data = slices.Grow((*data)[:0], length)[:length]
-		return connection.readBytes(*data)
+		connection.unreadDataBytes = length
+		return connection.readData(carrier)
 	case kind == recordMessage && length <= MaxMessageBytes:
 		body := AcquireBuffer(length)
 		defer ReleaseBuffer(body)
@@ -135,6 +140,16 @@ func (connection *UploadConn) readMessage(message generatedMessage) error {
 	default:
 		return fmt.Errorf("invalid upload record: kind=%d, length=%d", kind, length)
 	}
+}
+
+func (connection *UploadConn) readData(carrier dataCarrier) error {
+	_, data := carrier.LocateData()
+	if cap(*data) == 0 {
+		*data = make([]byte, connection.unreadDataBytes)
+	}
+	*data = (*data)[:min(cap(*data), connection.unreadDataBytes)]
+	connection.unreadDataBytes -= len(*data)
+	return connection.readBytes(*data)
 }
 
 // CloseAndReceive ends a client's requests and reads the response.

@@ -32,22 +32,23 @@ var (
 
 // PutFile implements pb.BulkServer.
 func (server *bulkServer) PutFile(stream pb.Bulk_PutFileServer) error {
-	return stream.SendAndClose(server.answerUpload(stream.Context(), func(request rpc.UploadMessage) error { return stream.RecvMsg(request) }))
+	return stream.SendAndClose(server.answerUpload(stream.Context(), func(request rpc.UploadMessage) error { return stream.RecvMsg(request) }, false))
 }
 
 // ServeUploads is PutFile for a connection of rpc.UploadProtocol.
 func (service *Service) ServeUploads(ctx context.Context, connection *rpc.FrameConn) {
-	rpc.ServeUploads(connection, new(pb.PutFileRequest), func(upload *rpc.UploadConn) rpc.Message { return service.answerUpload(ctx, upload.Receive) })
+	rpc.ServeUploads(connection, new(pb.PutFileRequest), func(upload *rpc.UploadConn) rpc.Message { return service.answerUpload(ctx, upload.Receive, true) })
 }
 
-func (service *Service) answerUpload(ctx context.Context, receiveRequest func(rpc.UploadMessage) error) *pb.BulkResponse {
+func (service *Service) answerUpload(ctx context.Context, receiveRequest func(rpc.UploadMessage) error, isInPlace bool) *pb.BulkResponse {
 	response := new(pb.BulkResponse)
-	response.Error = service.makeRejection(service.receiveFile(ctx, receiveRequest, response))
+	response.Error = service.makeRejection(service.receiveFile(ctx, receiveRequest, isInPlace, response))
 	countIngestRejection(response.Error)
 	return response
 }
 
-func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc.UploadMessage) error, response *pb.BulkResponse) error {
+// receiveFile decrypts into the file's write buffer if isInPlace, which requires that receiveRequest fills any capacity.
+func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc.UploadMessage) error, isInPlace bool, response *pb.BulkResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := putRequestPool.Get().(*pb.PutFileRequest)
@@ -80,13 +81,18 @@ func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc
 		}
 		return nil
 	}
+	if pooledData := request.Data; isInPlace {
+		defer func() { request.Data = pooledData }()
+	}
 	peers := service.startForwarding(ctx, request)
 	for err == nil {
 		peers.sendData(request.Data)
 		if err := appendData(request.Data); err != nil {
 			return err
 		}
-		request.Data = request.Data[:0]
+		if request.Data = request.Data[:0]; isInPlace {
+			request.Data = writer.GetAvailableBuffer()
+		}
 		err = receiveRequest(request)
 	}
 	if !errors.Is(err, io.EOF) {

@@ -125,6 +125,9 @@ func (writer *Writer) resetBuffer() {
 	writer.buffer = writer.pooledBuffer[:0:getRequestBytes(writer.disk)]
 }
 
+// GetAvailableBuffer returns an empty slice. If the next Append gets bytes within its capacity, it does not copy them.
+func (writer *Writer) GetAvailableBuffer() []byte { return writer.buffer[len(writer.buffer):] }
+
 // Append adds the next bytes of the file. It does not retain data, but may overwrite that of a run.
 func (writer *Writer) Append(data []byte) error {
 	if writer.writtenBytes += uint64(len(data)); writer.writtenBytes > writer.target.sizeBytes {
