@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,25 +44,28 @@ func (client *Client) EstimateSize(ctx context.Context, span *pb.Span, rangeLimi
 	if err != nil {
 		return nil, err
 	}
-	size := &SizeEstimate{Parts: parts, IsSampled: len(parts) > 0}
+	size := &SizeEstimate{IsSampled: len(parts) > 0}
 	if !size.IsSampled {
 		pieces, err := client.CutSpan(ctx, span)
 		if err != nil {
 			return nil, err
 		}
 		for _, piece := range pieces {
-			size.Parts = append(size.Parts, SpanEstimate{Span: piece.Span, Scale: 1})
+			parts = append(parts, SpanEstimate{Span: piece.Span, Scale: 1})
 		}
 	}
-	return size, client.sampleSpans(ctx, size.Parts, broadcastParallelism, func(Batch) *pb.SampleRowsRequest { return &pb.SampleRowsRequest{} }, func(batch Batch, response *pb.SampleRowsResponse) {
+	// A cached range may have split. SampleRows would ask each of its pieces for the share of the whole.
+	err = client.sampleSpans(ctx, parts, broadcastParallelism, func(Batch) *pb.SampleRowsRequest { return &pb.SampleRowsRequest{} }, func(batch Batch, response *pb.SampleRowsResponse) {
 		for index, piece := range batch.Pieces {
-			if estimate, part := response.Estimates[index], &size.Parts[piece.SpanIndex]; piece.Err == nil {
-				rowCount, sizeBytes := uint64(math.Round(part.Scale*float64(estimate.RowCount))), uint64(part.Scale*float64(estimate.SizeBytes))
-				part.RowCount, part.SizeBytes = part.RowCount+rowCount, part.SizeBytes+sizeBytes
+			if estimate, scale := response.Estimates[index], parts[piece.SpanIndex].Scale; piece.Err == nil {
+				rowCount, sizeBytes := uint64(math.Round(scale*float64(estimate.RowCount))), uint64(scale*float64(estimate.SizeBytes))
+				size.Parts = append(size.Parts, SpanEstimate{Span: piece.Span, RowCount: rowCount, SizeBytes: sizeBytes, Scale: scale})
 				size.RowCount, size.SizeBytes = size.RowCount+rowCount, size.SizeBytes+sizeBytes
 			}
 		}
 	})
+	slices.SortFunc(size.Parts, func(left, right SpanEstimate) int { return bytes.Compare(left.Span.StartKey, right.Span.StartKey) })
+	return size, err
 }
 
 // drawRanges returns the directory's sample of span, without sizes, or nothing if it has none.
