@@ -37,7 +37,9 @@ func (server *bulkServer) PutFile(stream pb.Bulk_PutFileServer) error {
 
 // ServeUploads is PutFile for a connection of rpc.UploadProtocol.
 func (service *Service) ServeUploads(ctx context.Context, connection *rpc.FrameConn) {
-	rpc.ServeUploads(connection, new(pb.PutFileRequest), func(upload *rpc.UploadConn) rpc.Message { return service.answerUpload(ctx, upload.Receive, true) })
+	const discardBufferBytes = 16 << 10
+	discarded := &pb.PutFileRequest{Data: make([]byte, 0, discardBufferBytes)}
+	rpc.ServeUploads(connection, discarded, func(upload *rpc.UploadConn) rpc.Message { return service.answerUpload(ctx, upload.Receive, true) })
 }
 
 func (service *Service) answerUpload(ctx context.Context, receiveRequest func(rpc.UploadMessage) error, isInPlace bool) *pb.BulkResponse {
