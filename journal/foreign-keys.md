@@ -26,7 +26,9 @@ This holds if both writers know the constraint, which the rest shows. It uses no
 
 1. **Stale leases on the parent.** A version with a new constraint, also as a job's target, is published only while the parent's current version lists the child, and after all older leases on the parent have ended (`parent_lease_wait`).
    Those leases are retained, so an older transaction delays the statement and does not fail. A name leaves the list only on the condition that the child's current version has no such constraint.
-2. **A listed child that does not exist yet.** The remover finds it missing after its read, and so after x. Any later child row shares its parent above x.
+2. **A listed child that does not exist yet.** The remover finds it missing after its read, and so after x. If the table is created with the constraint, its rows share their parents above x.
+   If it gets a constraint or an import later, the wait of case 1 includes the remover, because the parent's version must be newer than the child's name (`parent_republication`).
+   My first version lacked that. Seed 66 found the orphan, after 60 seeds and a run on real processes had passed: a rolled-back job had left the name in the list, and the table was dropped and created again.
 3. **Transactions that began before the constraint.** A remover pins the child's version, as the child's writers do. The validation starts when only the `validating` version has leases, so all later commits
    to either table enforce the constraint (`unvalidated_foreign_key`). A row that has its parent at one later timestamp then keeps it, and each checkpoint may read at its own. A row or entry that moves, perhaps behind the scan, is checked as an insert.
 4. **The new index.** Enforcement begins after the seal. A statement may have taken x before the backfill and lease the child afterwards; it then runs again (`child_search_timestamp`).

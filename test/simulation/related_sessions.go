@@ -43,18 +43,24 @@ func (session *sqlSession) changeRelatedRow(parent context.Context, tableName st
 			_ = session.gateway.sleep(ctx, world.drawDuration(0, 2*time.Second))
 		}
 	}
-	stallSometimes()
 	code := int64(world.random.IntN(parentRowCount))
+	if world.isParentPresent[code] && world.drawChance(0.3) {
+		stallSometimes()
+	}
 	values, acceptRow := sql.Row{code, code, int64(0)}, func(*sql.Context) error { return nil }
 	if tableName == childTableName {
 		values[rewrittenID] = int64(world.random.IntN(childRowCount))
+		// Otherwise most validations would fail.
+		if !world.isParentPresent[code] && len(table.GetSchema().Descriptor.ForeignKeys) == 0 && world.drawChance(0.95) {
+			return false
+		}
 	}
 	rows, err := readPath(ctx, table, world.drawRowPath(ctx, table.GetSchema(), values), true)
 	switch {
 	case err != nil:
 	case len(rows) == 0:
 		err = table.StartInsert(1).InsertRow(ctx, values, &sqltable.InsertOptions{Check: acceptRow})
-	case world.drawChance(0.25):
+	case world.drawChance(0.4):
 		stallSometimes()
 		_, err = table.DeleteRow(ctx, &rows[0].stored)
 	case tableName == childTableName:
@@ -63,8 +69,13 @@ func (session *sqlSession) changeRelatedRow(parent context.Context, tableName st
 	if err != nil || session.statement.Apply(ctx) != nil || !transaction.HasWrites() {
 		return false
 	}
-	stallSometimes()
-	return transaction.Commit(ctx) == nil
+	if len(rows) > 0 {
+		stallSometimes()
+	}
+	if err = transaction.Commit(ctx); err == nil && tableName == parentTableName {
+		world.isParentPresent[code] = len(rows) == 0
+	}
+	return err == nil
 }
 
 // drawRowPath returns a scan of one row, or a lookup, which locks the row and may be speculative.

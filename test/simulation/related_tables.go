@@ -33,7 +33,7 @@ func (gateway *gateway) cycleChildTables(ctx context.Context) {
 	_, err := world.tables.CreateTable(ctx, makeRelatedTable(parentTableName))
 	for world.areFaultsActive && err == nil {
 		if err = world.createChildTable(ctx); err == nil {
-			_ = gateway.sleep(ctx, world.drawDuration(0, 2*time.Second))
+			_ = gateway.sleep(ctx, world.drawDuration(0, time.Second))
 			err = cmp.Or(world.retryUntilSuccess(ctx, "look for orphans", gateway.newSQLSession().checkReferences), world.tables.DropTable(ctx, databaseName, childTableName))
 		}
 	}
@@ -49,6 +49,15 @@ func (world *world) createChildTable(ctx context.Context) error {
 		ParentColumnNames: []string{drawElement(world.scheduler, []string{"id", "code"})},
 		OnDelete:          drawElement(world.scheduler, []pb.ReferentialAction{pb.ReferentialAction_REFERENTIAL_ACTION_RESTRICT, pb.ReferentialAction_REFERENTIAL_ACTION_CASCADE}),
 	}
+	if world.drawChance(0.5) {
+		// An interrupted CREATE TABLE leaves its name in the parent's list.
+		abandoned := definition.CloneVT()
+		abandoned.ForeignKeys, abandoned.Indexes[0].State = []*pb.ForeignKey{key}, pb.IndexState_INDEX_STATE_PUBLIC
+		if err := world.tables.PrepareForeignKeys(ctx, nil, abandoned); err != nil {
+			return err
+		}
+		_ = world.client.sleep(ctx, world.drawDuration(0, time.Second))
+	}
 	if world.drawChance(0.4) {
 		definition.ForeignKeys = []*pb.ForeignKey{key}
 	} else if world.drawChance(0.6) {
@@ -58,7 +67,7 @@ func (world *world) createChildTable(ctx context.Context) error {
 	if err != nil || len(table.ForeignKeys) > 0 {
 		return err
 	}
-	_ = world.client.sleep(ctx, world.drawDuration(0, time.Second))
+	_ = world.client.sleep(ctx, world.drawDuration(0, 500*time.Millisecond))
 	return world.addForeignKey(ctx, table, key)
 }
 

@@ -85,6 +85,7 @@ type world struct {
 
 	forwardedStatements []*forwardedStatement
 	rewritten           rewrittenTable
+	isParentPresent     [parentRowCount]bool
 	// cancellingRound, if set, is an import that is cancelled at the last moment.
 	cancellingRound *importRound
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -128,6 +129,23 @@ func (catalog *Catalog) linkParent(ctx context.Context, pending *change, parentN
 			return Table{}, err
 		}
 	}
+}
+
+// republishOlderParent replaces a version that listed childName before its table had that name. A transaction under
+// that version may have found no such table, and so holds no lease on it.
+func (catalog *Catalog) republishOlderParent(ctx context.Context, parent Table, childName *pb.TableName) error {
+	entry, err := catalog.store.Get(ctx, makeNameKey(childName.Database, childName.Name))
+	if err == nil && containsTable(parent.GetChildTables(), childName) && parent.Revision < entry.ModRevision && !faults.IsDisabled(faults.ParentRepublication) {
+		_, err = catalog.republishTable(ctx, parent, false, change{})
+	}
+	return err
+}
+
+// WaitForParentWriters returns once every transaction that can still commit the removal of a parent row of child holds a lease on child.
+func (catalog *Catalog) WaitForParentWriters(ctx context.Context, child *pb.Table) error {
+	withoutKeys := child.CloneVT()
+	withoutKeys.ForeignKeys = nil
+	return catalog.PrepareForeignKeys(ctx, withoutKeys, child)
 }
 
 // UnlinkParents removes a table from the lists of those parents of formerKeys that it no longer references. It

@@ -147,7 +147,7 @@ func (linker linker) linkParents(ctx context.Context, version versionChange) err
 		}
 		linked = append(linked, key.Parent)
 		hasNewKey := slices.ContainsFunc(SelectForeignKeys(version.next.ListAllForeignKeys(), key.Parent), func(key *pb.ForeignKey) bool {
-			return !slices.ContainsFunc(SelectForeignKeys(version.current.ListAllForeignKeys(), key.Parent), func(existing *pb.ForeignKey) bool {
+			return key.NeedsValidation || !slices.ContainsFunc(SelectForeignKeys(version.current.ListAllForeignKeys(), key.Parent), func(existing *pb.ForeignKey) bool {
 				return slices.Equal(existing.ParentColumnNames, key.ParentColumnNames)
 			})
 		})
@@ -178,10 +178,14 @@ func (linker linker) linkParent(ctx context.Context, child *pb.Table, parentName
 		return cmp.Or(checkDefinitions(child, parentName, parent.Table, !hasNewKey), checkReferencedColumns(child, parent.Table, parent.GetChange()))
 	}
 	// An invalid constraint must not change the parent.
-	if err := checkParent(linker.catalog.readRelatedTable(ctx, &change{}, parentName)); err != nil {
+	parent, err := linker.catalog.readRelatedTable(ctx, &change{}, parentName)
+	if err = checkParent(parent, err); err == nil && hasNewKey {
+		err = linker.catalog.republishOlderParent(ctx, parent, child.GetTableName())
+	}
+	if err != nil {
 		return err
 	}
-	parent, err := linker.catalog.linkParent(ctx, linker.pending, parentName, child.GetTableName())
+	parent, err = linker.catalog.linkParent(ctx, linker.pending, parentName, child.GetTableName())
 	if err := checkParent(parent, err); err != nil || parent.Table == nil || !hasNewKey || faults.IsDisabled(faults.ParentLeaseWait) {
 		return err
 	}

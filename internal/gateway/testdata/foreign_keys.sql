@@ -64,6 +64,22 @@ b> COMMIT
 WAIT ~> 1452.*the row 2 has no parent
 SHOW CREATE TABLE late !~> KEY `a`|FOREIGN
 
+-- The parent still lists a name when a deletion finds no such table. A later constraint waits for that deletion.
+SET foreign_key_checks = 0
+CREATE TABLE reused (a INT, FOREIGN KEY (a) REFERENCES q (id))
+RENAME TABLE reused TO moved
+SET foreign_key_checks = 1
+CREATE TABLE q (id INT PRIMARY KEY)
+INSERT INTO q VALUES (1)
+b> BEGIN
+b> DELETE FROM q
+CREATE TABLE reused (a INT PRIMARY KEY, b INT, FOREIGN KEY (b) REFERENCES q (id))
+INSERT INTO reused VALUES (1, NULL)
+ALTER TABLE reused ADD FOREIGN KEY (a) REFERENCES q (id) &
+b> SELECT SLEEP(1)
+b> COMMIT
+WAIT => error 1452
+
 -- Another session's table lock delays a cascade.
 b> LOCK TABLES c READ
 INSERT INTO p VALUES (8, 8, 0)

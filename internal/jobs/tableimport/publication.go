@@ -42,6 +42,10 @@ func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) er
 	if !current.HasDefinition(driver.Job.GetImport().Table) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "the schema of %s changed during the import", driver.Job.TableName)
 	}
+	err = driver.RunWithWaitReason(ctx, "an old transaction has written a parent table", func() error { return driver.Catalog.WaitForParentWriters(ctx, current.Table) })
+	if err != nil {
+		return err
+	}
 	err = replaceKeyspaces(ctx, driver, current, findings.GetNextAutoIncrement())
 	if errors.Is(err, catalog.ErrTableNotEmpty) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "%v", err)

@@ -117,6 +117,7 @@ const (
 	ImmediateRetry Safeguard = "immediate_retry"
 
 	ParentLeaseWait       Safeguard = "parent_lease_wait"
+	ParentRepublication   Safeguard = "parent_republication"
 	UnvalidatedForeignKey Safeguard = "unvalidated_foreign_key"
 	ChildSearchTimestamp  Safeguard = "child_search_timestamp"
 )
