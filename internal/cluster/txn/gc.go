@@ -318,8 +318,8 @@ func computeSweepPause(page []*kvclient.Piece) time.Duration {
 			maxReplicaCount = max(maxReplicaCount, replicaCounts[replica.StoreId])
 		}
 	}
-	rangeCount := time.Duration(len(page))
-	return min(max(time.Duration(maxReplicaCount)*intervalPerReplica, rangeCount*minIntervalPerRange), rangeCount*intervalPerRange)
+	pause := max(time.Duration(maxReplicaCount)*intervalPerReplica, time.Duration(len(page))*minIntervalPerRange)
+	return min(pause, time.Duration(len(page))*intervalPerRange)
 }
 
 func (sweep *lockSweep) resolveSpan(ctx context.Context, span *pb.Span) error {
