@@ -111,6 +111,9 @@ it was written; [docs/](../docs/) describes the current product.
 - [upload-connections](upload-connections.md): large files bypass gRPC, and where the stores' CPU time goes.
 - [build-forecast](build-forecast.md): predicting the ingest from the CPU and from the disks' write rate.
 - [run-copies](run-copies.md): one unsynced copy of a run against two synced ones, and the roofline of an idle build.
+- [key-filters](key-filters.md): a Bloom filter for the inserts of random keys, and more runs in memory.
+- [fewer-passes](fewer-passes.md): narrowed sort batches, and six other attempts to halve a build's CPU time.
+- [two-level-shuffle](two-level-shuffle.md): coarse runs and wide combines for more runs than one merge can read.
 - [large-partitions](large-partitions.md): resuming and splitting a partition, and the requests of the shuffle.
 - [early-takeover](early-takeover.md): replacing a dead or paused worker before its lease expires.
 - [stale-epoch-retry](stale-epoch-retry.md): retrying a rejected ingest without backoff.

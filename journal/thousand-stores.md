@@ -128,7 +128,7 @@ It is worth another look if CPU per write grows with the number of machines.
 
 Small slices are cheap; a wide merge is not. Two levels of partitions would save about 120 ns per row, a projected 15 s on 800 cores, and 5% of the bytes. The benchmark's
 coarse partition holds only 4 fine ones, and it has no requests or disk reads, so it understates the gain. A wider combine gets part of it without a new format, but a lost run then costs more rescans.
-Either way the second pass doubles the runs' traffic per row.
+Either way the second pass doubles the runs' traffic per row. Both were [built later](two-level-shuffle.md).
 
 ## The slowdown of 20 s
 

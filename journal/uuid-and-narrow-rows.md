@@ -55,6 +55,8 @@ Applying every command on a worker goroutine gave builds of 4.21, 5.53 and 13.62
 
 ### Proposed, in this order
 
+Both were [built later](key-filters.md).
+
 1. Time the large build on an idle host with limits of 1 GiB and 25 s. Without its runs it would take about 24 s (projected), which barely fits, and Linux writes dirty pages after 30 s anyway.
    Larger tables would gain nothing, and a power failure would discard more work.
 2. A Bloom filter per file whose keys are sparse. At 10 bits per row it adds 3% to this table and avoids 99% of the checks' reads (projected), with or without a build.

@@ -23,7 +23,7 @@ const (
 	// A scan whose runs do not reach the disks measures only the CPU, of which an ingest needs less. Stores
 	// defer their syncs for about unsyncedScanSeconds.
 	ingestCPUFactor     = 0.75
-	unsyncedScanSeconds = 15
+	unsyncedScanSeconds = 25
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.45
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as

@@ -8,7 +8,7 @@ import (
 )
 
 // narrowing omits the bytes that some keys of one width share, which keeps their order. An entry of three
-// integers shrinks from 28 bytes to about 10. The zero value stands for keys that are not narrowed.
+// integers shrinks from 28 bytes to about 10. The zero value stands for keys that are not narrowed. See journal/fewer-passes.md.
 type narrowing struct {
 	width int
 	// keptBytes has bit i if a narrowed key has byte i. sample is one of the keys.
