@@ -21,9 +21,9 @@ const (
 	narrowReadShare   = 0.53
 	minIndexSizeRatio = 0.4
 	// A scan whose runs do not reach the disks measures only the CPU, of which an ingest needs less. Stores
-	// defer their syncs for about unsyncedScanSeconds.
+	// defer their syncs for at least unsyncedScanSeconds.
 	ingestCPUFactor     = 0.75
-	unsyncedScanSeconds = 25
+	unsyncedScanSeconds = 15
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.45
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
