@@ -92,6 +92,7 @@ func (task *Execution) run() {
 	ctx, worker := task.context, task.worker
 	logger := worker.Logger.With("job_id", task.id.jobID, "subtask_id", task.id.subtaskID, "fencing_token", task.Claim.FencingToken)
 	defer task.reportRejections()
+	task.resizeTransferLimits(ctx)
 	var backoff concurrency.Backoff
 	for {
 		err := task.runAttempt(ctx)

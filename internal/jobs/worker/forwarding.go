@@ -29,12 +29,17 @@ func (task *Execution) ShouldForwardUploads(ctx context.Context) bool {
 	if mode := task.ForwardingMode; mode == ForwardAlways || mode == ForwardNever {
 		return mode == ForwardAlways
 	}
+	storeHostCount, workerCount := task.countStoreHostsAndWorkers(ctx)
+	return storeHostCount > workerCount
+}
+
+func (task *Execution) countStoreHostsAndWorkers(ctx context.Context) (storeHostCount, workerCount int) {
 	// After a failure, the list is empty.
 	stores, _ := task.Stores.ListStores(ctx)
-	hostCount := countHosts(stores)
+	storeHostCount = countHosts(stores)
 	task.Mirror.Lock()
 	defer task.Mirror.Unlock()
-	return hostCount > max(len(task.worker.load.workers), 1)
+	return storeHostCount, max(len(task.worker.load.workers), 1)
 }
 
 func countHosts(stores []*pb.StoreStatus) int {

@@ -9,8 +9,10 @@ import (
 
 const (
 	// One in slotsPerTransfer slots may fetch at once, and as many may write.
-	slotsPerTransfer          = 4
-	minTransferCount          = 4
+	slotsPerTransfer = 4
+	minTransferCount = 4
+	// A transfer to another machine mostly waits for round trips and for one disk, so each of the stores' hosts may have this many.
+	transfersPerHost          = 4
 	maxTransferPermitDuration = 250 * time.Millisecond
 )
 
@@ -26,6 +28,19 @@ type StageLimits struct{ Fetch, Compute, Write StageLimit }
 
 func newStageLimit(runtime concurrency.Runtime, maxCount int) StageLimit {
 	return StageLimit{concurrency.NewSemaphore(runtime, maxCount)}
+}
+
+// countTransfers returns the limit of the Fetch and Write stages.
+func countTransfers(slotCount uint32, storeHostCount, workerCount int) int {
+	return max(int(slotCount)/slotsPerTransfer, transfersPerHost*storeHostCount/workerCount, minTransferCount)
+}
+
+// resizeTransferLimits follows the numbers of stores and workers.
+func (task *Execution) resizeTransferLimits(ctx context.Context) {
+	storeHostCount, workerCount := task.countStoreHostsAndWorkers(ctx)
+	transferCount := countTransfers(task.worker.Registration.SlotCount, storeHostCount, workerCount)
+	task.Limits.Fetch.SetSlotCount(transferCount)
+	task.Limits.Write.SetSlotCount(transferCount)
 }
 
 // RunLimited calls run once fewer than the limit are running.

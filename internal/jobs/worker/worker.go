@@ -91,7 +91,7 @@ type subtaskID struct{ jobID, subtaskID uint64 }
 // Run registers a worker under lease and executes subtasks until ctx ends. The claims end when the
 // caller revokes the lease.
 func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
-	transferCount := max(int(config.Registration.SlotCount)/slotsPerTransfer, minTransferCount)
+	transferCount := countTransfers(config.Registration.SlotCount, 0, 1)
 	worker := &worker{
 		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
 		limits: StageLimits{
