@@ -26,10 +26,6 @@ const (
 	// The effects of work at a higher budget than this may outlast a probe.
 	maxTrustedBudget = InitialBudget / 2
 
-	// Work that has lasted longWorkWindowCount windows runs at least at the budget that effectEstimate finds harmless. Probes then
-	// follow every comparedWindowCount windows while the classes' own budget is below that one or InitialBudget.
-	longWorkWindowCount = 100
-
 	// The work may have caused a backlog, so it resumes at resumedBudgetShare of its earlier budget.
 	resumedBudgetShare = 0.7
 	// After a backlog the cluster is near its capacity, so the budget stays within maxCautiousLead of its moving average.
@@ -44,10 +40,7 @@ const (
 // change. So probes measure the baseline during the work.
 type policy struct {
 	classes [classCount]latencyControl
-	effects [classCount]effectEstimate
 	backlog backlogControl
-	// totalWindowCount counts the windows with work.
-	totalWindowCount int
 	// meanBudget is the moving average of the budgets that classes have set.
 	meanBudget Budget
 	// probeWindowCount is the number of the running probe's current window, or 0.
@@ -73,7 +66,7 @@ func (state *policy) applyWindow(latencies *[classCount]Histogram, hasWork bool)
 	}
 	switch {
 	case state.backlog.isActive():
-		state.probeWindowCount, state.effects = 0, [classCount]effectEstimate{}
+		state.probeWindowCount = 0
 	case !hasWork:
 		*state = policy{classes: state.classes, backlog: state.backlog, probeIntervalWindowCount: firstProbeWindowCount, meanBudget: InitialBudget}
 		for index := range state.classes {
@@ -104,34 +97,16 @@ func (state *policy) getBudget() Budget {
 	if state.backlog.isActive() {
 		return state.backlog.budget
 	}
-	budget := Unlimited
-	for index := range state.classes {
-		budget = min(budget, max(state.classes[index].getBudget(), state.getHarmlessBudget(index)))
-	}
-	return budget
-}
-
-// getClassBudget returns the budget that the classes' baselines alone permit.
-func (state *policy) getClassBudget() Budget {
 	return min(state.classes[ClassRead].getBudget(), state.classes[ClassWrite].getBudget(), Unlimited)
 }
 
-func (state *policy) getHarmlessBudget(classIndex int) Budget {
-	if state.totalWindowCount < longWorkWindowCount {
-		return 0
-	}
-	return state.effects[classIndex].getHarmlessBudget(state.classes[classIndex].getAllowedIncrease())
-}
-
 func (state *policy) controlWork(latencies *[classCount]Histogram) {
-	state.totalWindowCount++
-	usedBudget := state.getBudget()
 	for index := range state.classes {
 		if class := &state.classes[index]; class.isActive() && (!class.hasBaseline() || class.adjustBudget(&latencies[index], state.meanBudget)) {
 			state.isLimiting[index] = true
 		}
 	}
-	budget := state.getClassBudget()
+	budget := state.getBudget()
 	state.meanBudget += (budget - state.meanBudget) / baselineWindowCount
 	for index := range state.classes {
 		if state.classes[index].limitBudget(maxBudgetLead * budget); state.classes[index].isCautious {
@@ -140,8 +115,6 @@ func (state *policy) controlWork(latencies *[classCount]Histogram) {
 		// A build does not use its budget while it plans, so low latency then says nothing about a higher one.
 		if state.probeCount == 0 {
 			state.classes[index].capBudget(maxUnprobedBudget)
-		} else {
-			state.effects[index].addWorkWindow(latencies[index], usedBudget)
 		}
 	}
 	state.workWindowCount++
@@ -163,15 +136,7 @@ func (state *policy) isProbeDue(budget Budget) bool {
 			return true
 		}
 	}
-	return state.getBudget() == MinBudget || state.workWindowCount >= state.probeIntervalWindowCount || state.isComparisonDue()
-}
-
-func (state *policy) isComparisonDue() bool {
-	if state.totalWindowCount < longWorkWindowCount || state.workWindowCount < comparedWindowCount {
-		return false
-	}
-	budget := state.getClassBudget()
-	return budget < state.getBudget() || budget < InitialBudget
+	return budget == MinBudget || state.workWindowCount >= state.probeIntervalWindowCount
 }
 
 func (state *policy) continueProbe(latencies *[classCount]Histogram) {
@@ -191,10 +156,7 @@ func (state *policy) continueProbe(latencies *[classCount]Histogram) {
 	state.probeCount++
 	isTrusted := state.probeCount <= pooledProbeCount || state.getBudget() <= maxTrustedBudget
 	for index := range state.classes {
-		class := &state.classes[index]
-		if class.finishProbe(isTrusted); class.hasBaseline() {
-			state.effects[index].addProbe(&class.samples, state.probeWindowCount-1-delayWindowCount, class.getAllowedIncrease())
-		}
+		state.classes[index].finishProbe(isTrusted)
 	}
 	state.probeIntervalWindowCount = probeIntervalFactor * state.probeWindowCount
 	state.probeWindowCount, state.workWindowCount, state.isLimiting = 0, 0, [classCount]bool{}
