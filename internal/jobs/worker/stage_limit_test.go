@@ -51,3 +51,9 @@ func TestFinishedTransferReleasesItsPermitAtOnce(t *testing.T) {
 		require.Zero(t, time.Since(startTime))
 	})
 }
+
+func TestTransferLimitGrowsWithStoreHostsPerWorker(t *testing.T) {
+	require.Equal(t, 24, countTransfers(96, 0, 4), "one host with 32 cores")
+	require.Equal(t, 4, countTransfers(12, 3, 6))
+	require.Equal(t, 20, countTransfers(12, 300, 60))
+}

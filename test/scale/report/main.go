@@ -136,6 +136,9 @@ func printIntervals(intervals []*interval) {
 		case "job":
 			job = summary
 		case "baseline":
+			if job.Writes.ServedCount == 0 || summary.Writes.ServedCount == 0 {
+				log.Fatal("no served write in the job or its baseline; pass the clients' output directories")
+			}
 			fmt.Printf("is_guard_held=%t\n", bench.IsWithinGuard(job.Reads, summary.Reads) && bench.IsWithinGuard(job.Writes, summary.Writes))
 		}
 	}
