@@ -29,3 +29,8 @@ SELECT SEC_TO_TIME(f) FROM t => error 1235
 CREATE TABLE invalid (f FLOAT(2,3)) => error 1427
 CREATE TABLE invalid (f DOUBLE(256,3)) => error 1439
 CREATE TABLE invalid (f REAL(60,31)) => error 1425
+CREATE TABLE checked (f FLOAT(8,2) CHECK (f > 1.1))
+INSERT INTO checked VALUES (1.1) => error 3819
+INSERT INTO checked VALUES (1.11)
+ALTER TABLE checked ADD CHECK (f * 2 > 2.2) => error 1235
+SELECT f FROM t UNION SELECT f FROM checked => error 1235

@@ -312,7 +312,10 @@ func FindCommonType(ctx *sql.Context, sources ...sql.Expression) (sql.Type, erro
 	}
 	commonType, _, err := findCommonType(ctx, operands)
 	if _, isFixed := findFixedScale(operands...); (isFixed || commonType != types.Float64) &&
-		slices.ContainsFunc(operands, func(described operand) bool { return described.kind.isApproximate() && described.differsInDefinition() }) {
+		slices.ContainsFunc(operands, func(described operand) bool {
+			_, hasFixedScale := GetFixedScale(described.valueType)
+			return hasFixedScale
+		}) {
 		// MySQL rounds the stored value, but not its text.
 		return nil, sqlerror.NewNotSupported("PI(), a FLOAT(M,D) or a DOUBLE(M,D) in a column of a set operation, or beside the default of LAG or LEAD; CAST it to DOUBLE")
 	}

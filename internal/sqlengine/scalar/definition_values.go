@@ -54,7 +54,7 @@ func hasOtherValueInDefinition(ctx *sql.Context, node sql.Expression) bool {
 	switch node := node.(type) {
 	case *comparison:
 		return slices.ContainsFunc(node.operands, operand.hasUnappliedOffset) || slices.ContainsFunc(node.rules, func(rule comparator) bool {
-			return rule.tolerance != 0 || rule.domain == kindText && slices.ContainsFunc(node.operands, operand.differsInDefinition)
+			return (rule.tolerance != 0 || rule.domain == kindText) && slices.ContainsFunc(node.operands, operand.differsInDefinition)
 		})
 	case *call:
 		for index, described := range node.operands {

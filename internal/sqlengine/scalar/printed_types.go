@@ -116,7 +116,9 @@ func NewComputedValue(ctx *sql.Context, source sql.Expression) sql.Expression {
 // differsInDefinition reports whether a table definition may give the operand another text than a statement does.
 func (described operand) differsInDefinition() bool {
 	switch typed := described.valueType.(type) {
-	case fixedDouble, computedYear:
+	case fixedDouble:
+		return !described.isColumn
+	case computedYear:
 		return true
 	case sql.SetType:
 		return !described.isInDefinition && slices.Contains(typed.Values(), "")
