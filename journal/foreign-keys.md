@@ -31,10 +31,13 @@ This holds if both writers know the constraint, which the rest shows. It uses no
    My first version lacked that. Seed 66 found the orphan, after 60 seeds and a run on real processes had passed: a rolled-back job had left the name in the list, and the table was dropped and created again.
 3. **Transactions that began before the constraint.** A remover pins the child's version, as the child's writers do. The validation starts when only the `validating` version has leases, so all later commits
    to either table enforce the constraint (`unvalidated_foreign_key`). A row that has its parent at one later timestamp then keeps it, and each checkpoint may read at its own. A row or entry that moves, perhaps behind the scan, is checked as an insert.
+   That alone is not enough, as seed 96 showed: a remover under that version misses a child that the previous version commits above x without a share, and may itself commit after the validation.
+   So the job publishes `validating` a second time and waits again (`validation_republication`). Every remaining remover has an x above that version's activation, or above the switch, and all children that commit later share.
 4. **The new index.** Enforcement begins after the seal. A statement may have taken x before the backfill and lease the child afterwards; it then runs again (`child_search_timestamp`).
 5. **Concurrent schema changes.** Each publication that changes a definition, drops an index or takes a name checks the constraints in both directions, for every outcome of the running jobs, and is conditional on the other tables' versions.
    A drop is conditional on its children's. A truncation checks while the parent is offline, when no constraint on it is published. An import checks while the child is offline, when no remover gets its lease.
 6. **Renames** switch all related tables together. Otherwise a remover could try the child's new name before the rename, and its old one afterwards.
+   Children are paused first. In the other order, a rename was unfinished after 25 s beside six clients with explicit transactions. Those that write a parent and then its child can still make it repeat.
 
 The scenarios `new_foreign_keys*` run `sqltable`, the catalog and the job, and report an orphan without each named safeguard.
 

@@ -15,6 +15,18 @@ import (
 func init() {
 	protocolTests["foreign_key_tools"] = testToolsKeepForeignKeys
 	protocolTests["foreign_key_validation"] = testUnvalidatedForeignKeyChangesNoRow
+	protocolTests["foreign_key_older_writer"] = testValidationFollowsOverlappingDeletion
+}
+
+func testValidationFollowsOverlappingDeletion(fixture *fixture) {
+	fixture.execute("CREATE TABLE p (id INT PRIMARY KEY)", "CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO p VALUES (1)")
+	writer, connectionID := fixture.startWriter("INSERT INTO t VALUES (1)")
+	_, waitForChange := fixture.startStatement("ALTER TABLE t ADD FOREIGN KEY (id) REFERENCES p (id)")
+	fixture.waitUntilJobNames(connectionID)
+	fixture.execute("BEGIN", "DELETE FROM p")
+	require.NoError(fixture, writer.Commit())
+	fixture.execute("SELECT SLEEP(1)", "COMMIT")
+	require.EqualValues(fixture, sqlerror.NoReferencedRow, waitForChange())
 }
 
 func testUnvalidatedForeignKeyChangesNoRow(fixture *fixture) {

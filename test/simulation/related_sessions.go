@@ -71,6 +71,9 @@ func (session *sqlSession) changeRelatedRow(parent context.Context, tableName st
 	}
 	if len(rows) > 0 {
 		stallSometimes()
+	} else if tableName == childTableName && world.drawFault(world.config.SwitchStallProbability) {
+		// The insert may commit after a deletion that enforces the constraint has searched.
+		_ = session.gateway.sleep(ctx, world.drawDuration(0, 700*time.Millisecond))
 	}
 	if err = transaction.Commit(ctx); err == nil && tableName == parentTableName {
 		world.isParentPresent[code] = len(rows) == 0

@@ -79,6 +79,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SignOfLoss:               "confirmation_after_disk_loss",
 		faults.EarlierSignOfLoss:        "confirmation_after_disk_loss",
 		faults.ParentRepublication:      "new_foreign_keys_with_slow_writers",
+		faults.ValidationRepublication:  "new_foreign_keys_with_slow_writers",
 		faults.ParentLeaseWait:          "new_foreign_keys_with_slow_writers",
 		faults.UnvalidatedForeignKey:    "new_foreign_keys_with_slow_writers",
 		faults.ChildSearchTimestamp:     "new_foreign_keys_with_slow_writers",

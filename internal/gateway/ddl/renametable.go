@@ -90,6 +90,10 @@ func (change *Change) addRelatedTables(ctx *sql.Context, renames []catalog.Renam
 			}
 		}
 	}
+	// A child's writer leases the parent next. Pausing the parent first would block it, and so the child's pause.
+	slices.SortFunc(renames, func(left, right catalog.Rename) int {
+		return cmp.Or(cmp.Compare(min(len(left.Table.ChildTables), 1), min(len(right.Table.ChildTables), 1)), cmp.Compare(right.Table.TableId, left.Table.TableId))
+	})
 	return renames, nil
 }
 

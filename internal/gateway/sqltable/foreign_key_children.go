@@ -48,8 +48,10 @@ func (rows *writtenRows) findChanges(lookup *rowcodec.Lookup, prefix string) []*
 func (statement *Statement) scanLookup(ctx context.Context, lookup *rowcodec.Lookup, prefix string, visit func(rowKey []byte) (bool, error)) error {
 	options, table := txn.ScanOptions{IsKeysOnly: true}, lookup.Table.Descriptor
 	schema := statement.transaction.findTable(table.Database, table.Name).schema
+	// The last switch may have added the constraint, and older writers shared no parent.
+	options.MinTimestamp = schema.Descriptor.SwitchTimestamp
 	if index := lookup.Index; index != nil {
-		options.MinTimestamp = max(index.PublicTimestamp, index.VerifiedTimestamp)
+		options.MinTimestamp = max(options.MinTimestamp, index.PublicTimestamp, index.VerifiedTimestamp)
 		for _, key := range schema.publicKeys[1:] {
 			if !key.Descriptor.HasSameKeyspace(index) {
 				continue

@@ -116,8 +116,9 @@ const (
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 
-	ParentLeaseWait       Safeguard = "parent_lease_wait"
-	ParentRepublication   Safeguard = "parent_republication"
-	UnvalidatedForeignKey Safeguard = "unvalidated_foreign_key"
-	ChildSearchTimestamp  Safeguard = "child_search_timestamp"
+	ParentLeaseWait         Safeguard = "parent_lease_wait"
+	ValidationRepublication Safeguard = "validation_republication"
+	ParentRepublication     Safeguard = "parent_republication"
+	UnvalidatedForeignKey   Safeguard = "unvalidated_foreign_key"
+	ChildSearchTimestamp    Safeguard = "child_search_timestamp"
 )
