@@ -3,15 +3,22 @@
 package simulation
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/platform/faults"
+)
+
+var (
+	rareSafeguards       = []faults.Safeguard{faults.ParentRepublication, faults.ValidationRepublication, faults.ChildSearchTimestamp}
+	checksRareSafeguards = flag.Bool("rare-safeguards", false, "also remove the safeguards whose loss takes hundreds of seeds to show")
 )
 
 // TestSimulationFailsWithoutSafeguard shows that each safeguard is needed, and that the simulation would
@@ -109,6 +116,9 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {
 			if os.Getenv(childVariable) == "" {
+				if slices.Contains(rareSafeguards, safeguard) && !*checksRareSafeguards {
+					t.Skip("needs -rare-safeguards")
+				}
 				runInChildProcess(t)
 				return
 			}
