@@ -1,8 +1,8 @@
 # The limits of 2 million ranges and 1,000 stores, found on one host
 
 Six limits had been computed for 100 billion rows, and none measured. The directory, the scheduler and the route cache were confirmed and
-changed, with a seventh that nobody had predicted: the creation of a keyspace. The watches, the placement and the shuffle cost something, and stay.
-None of it made a build over a million ranges faster.
+changed, with a seventh that nobody had predicted: the creation of a keyspace. None of that made a build over a million ranges faster.
+The watches, the [placement](copysets.md) and the stores' cost per range followed.
 
 Unless stated, figures are measured on a 32-core Xeon virtual machine whose load average was 30 to 150 from other work. "Reserved" means 10 cores
 that ran nothing else, but shared memory and caches: one load took 69 s on them, and 185 s at a busier time. "Before" is c8e8d15f.
@@ -20,11 +20,38 @@ that ran nothing else, but shared memory and caches: one load took 69 s on them,
 The first two verified; the third was stopped during its verification. All miss the guard. The ratio of 1.44 meets the aim of 1.5 only because the build over 1,000 ranges is slow:
 an earlier pair of runs of 3983302, on another host, took 102 and 42 s.
 
-**d05abc0 may have regressed.** Its virtual CPUs waited 379 s for the host in that run, against 10 s for 3983302, so one pair cannot tell. It also has other changes, to commits, elections and pacing.
+**The suspected regression of d05abc0 did not reproduce.** Its virtual CPUs had waited 379 s for the host, against 10 s for 3983302. These runs alternated on such a machine, with 150 million rows in 1,000 ranges and `--baseline-duration 5s`:
+
+| Commit | Build (s) | Workers' CPU seconds | Stores' CPU seconds | Stores' CPU per statement (ms) | p99 during / baseline (ms) |
+|---|---|---|---|---|---|
+| 3983302 | 27.3, 13.7, 17.4 | 47, 38, 39 | 340, 178, 225 | 1.60, 1.42, 1.46 | 82/13, 24/13, 25/11 |
+| 67d79872 without copysets | 12.6, 9.1, 10.2 | 33, 33, 33 | 182, 134, 148 | 1.59, 1.78, 1.76 | 20/284, 55/17, 31/15 |
+| 67d79872 | 8.2, 11.2, 11.0 | 33, 33, 33 | 118, 160, 154 | 1.71, 1.64, 1.57 | 37/14, 30/28, 18/10 |
+
+All verified, and only two held the guard, both by a slow baseline. A statement does cost the stores 12 to 21% more than in 3983302; the cause was not found.
+
+**Why 60 stores build at 14 million rows/s:** the same 7,000 statements/s take 15 of the 32 cores, and pacing ends the build's share at about 23. Of the stores' 154 CPU seconds in the last run, about 120 are traffic.
+A store then serves about 120 statements/s, so nothing batches and each message wakes a process. The profile of 30 stores is flat: a third is system calls, 11% Go's `sysmon`, and nothing spins.
+An idle store takes 1% of a core, of which 5% reads its sockets' counters; that is the only idle cost per peer that the profile shows. No affinity is set above 10 stores on 32 cores.
 
 Wrong guess: that the garbage collections of meta and the gateways caused the latency. The host is at its capacity: with the index public, the traffic alone takes 2.6 to 2.9 ms of the stores' CPU per
 statement, or about 19 cores, against 1.8 ms with 1,000 ranges. A store with 50,000 replicas, profiled during a build over 150,000 ranges, spent 15% of its CPU on one garbage collection and 3% on a check
-of its logs at every tick, which now runs less often. Each scanned range still costs a read index round.
+of its logs at every tick, which now runs less often.
+
+## The cost of a range
+
+These changes have not been timed at a million ranges.
+
+| Cost | Change | Effect |
+|---|---|---|
+| A read index round per scanned range | [Followers confirm leaders in batches](scan-confirmations.md). | 97% fewer rounds. The stores' CPU per range in a build fell from about 0.4 to 0.2 ms. |
+| Garbage collection, which marked 65 objects per replica | A follower frees its Raft state machine after 10 s without an append. That was [once dropped](raft-scheduling.md) because it frees little memory. | 51 objects, measured together with the above |
+| A checkpoint of the WAL moved its whole list for every 16 logs. | It reslices the list. | That was 0.18 of 4.7 CPU seconds of traffic after a load of 50,000 replicas per store. |
+| The lock sweep's 0.5 ms per range, which is a pause and not CPU | The pause follows the busiest store's share, down to 0.1 ms. | Projected: a safe point every 200 s instead of 1,000 s at 2 million ranges on 1,000 stores |
+| Size reports started a cycle of the scheduler twice a second. | A cycle without work is followed by 0.5 ms per range, up to 30 s. | Not measured. It was 10% of the meta leader's CPU at 8,000 ranges. |
+
+What remains: a statement on 3 stores costs them 1.7 ms with 50,000 ranges, against 1.1 ms with 50; a third of the difference was garbage collection. A write to a quiescent range takes 7.6 frames, where its appends need 4.
+The first scan after a restart elects every leader, at about 0.6 ms each. The scrub of tiny files took more CPU than their scan.
 
 ## The meta leader
 
@@ -92,29 +119,27 @@ real store that leads many of the lost store's ranges would cause the same tail.
 A cold descriptor costs a microsecond to decode; the last 8,192 stay decoded. The sweep for locks held a route and a piece for every range, as much memory on the meta leader as
 the directory itself. It now cuts one page at a time.
 
+## Watches
+
+`-bench JobQueue` runs 200 real workers with a scan that only sleeps, at up to 620 checkpoints/s, on reserved cores. Without coordination it would take 31 s.
+All workers share one process, which makes the seconds and the timestamp latency pessimistic.
+
+| Variant | Seconds | Meta leader's CPU seconds | Its MB written | Timestamp p99 (ms) | Claim conflicts |
+|---|---|---|---|---|---|
+| An etcd watch per worker | 65, 43, 43 | 91, 65, 64 | 2,258, 2,083, 2,022 | 3,895, 716, 673 | 22, 2, 9 |
+| The same without checkpoints within a subtask | 41 | 51 | 1,067 | 400 | 2 |
+| One feed | 53, 50, 45 | 42, 31, 32 | 521, 516, 511 | 454, 263, 94 | 2,147, 2,971, 2,090 |
+
+The plan was to let only the owner watch progress. The second row is an upper bound on its gain, since it does not even write the progress. Workers still need every claim, to divide the subtasks,
+and every run, to merge it. A second prefix would also end the mirror's single revision, on which claims rely. So it was not built.
+
+Instead, the leader watches the queue once, and sends all workers the same compressed batches, 4,000 a second in total. A worker that is behind the feed, or cannot reach the leader, watches etcd meanwhile.
+
+- **The conflicts are not explained.** With 140 workers on 22 cores there were 2. The guess is that 200 workers that wake together overload the benchmark's process, and those that finish early then take others' subtasks.
+- Before the third runs, a worker stopped allocating its list of claimable subtasks in each pass: 259 became 213 CPU seconds.
+- Wrong guess: that the bytes left the first `--join` address. A client's etcd calls follow the leader, so rotating the list changes nothing.
+
 ## Not changed
-
-**Watches** (`-bench JobQueue`, shared cores). Real workers with a scan that only sleeps, at up to 620 checkpoints/s for 200 workers. Without coordination it would take 31 s.
-
-| Workers | Seconds | All meta nodes: CPU seconds; MB written | CPU seconds per worker | Claim conflicts |
-|---|---|---|---|---|
-| 60 | 36 | 25; 227 | 0.7 | 0 of 1,920 subtasks |
-| 200 | 66; on reserved cores 42.5 | 101; 2,084 | 1.3 | 75 of 6,400; 2 |
-
-That is at most 67 MB/s at full speed, not the computed 124, and claims rarely collide. All workers share one process, which makes the seconds pessimistic and
-its timestamp latency (a p99 of 1.1 s on reserved cores) uninformative. A second prefix would end the mirror's single revision, on which claims rely. Still open: three quarters of the bytes left
-one meta node, because clients begin at the first `--join` address, and that node may be the leader.
-
-**Copysets.** 60 real stores on reserved cores, 3,000 ranges, `workload run --rate 3000 --read-share 0 --updates-only --uniform-share 1`, balancing off, three alternating runs.
-The variant placed range i on the stores a, 20 + (a + k) mod 20 and 40 + (a + 2k) mod 20, with a = i mod 20 and k = i / 20 mod 2.
-
-| Peers per store | Stores' CPU per write (ms) | Write p50 (ms) | Stores' memory (GB) |
-|---|---|---|---|
-| Up to 59 | 1.29, 1.30, 1.21 | 3.2, 3.2, 2.9 | 7.2 |
-| 4 | 0.98, 1.03, 1.03 | 1.9, 2.3, 2.1 | 6.4 |
-
-The gain is 20%, at the extreme. With 32 peers, a lost store's 400 GB would come from 32 disks: a projected 83 s instead of 12. Every keyspace, repair and move would also have to keep the sets.
-It is worth another look if CPU per write grows with the number of machines.
 
 **The shuffle.** `go test ./internal/jobs/sortrun -run '^$' -bench Shuffle -benchtime 1x -cpu 2` encodes and merges four partitions with the real slice sizes; three runs.
 
