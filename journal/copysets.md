@@ -44,8 +44,8 @@ All figures are measured, with variants alternating. "Without" is the same commi
 |---|---|---|---|---|
 | 60 stores, without | 59 | 1.59, 1.78, 1.76 | | |
 | 60 stores | 29 | 1.71, 1.64, 1.57 | | |
-| 96 stores, without | 64 | 2.16 | 9.2 | 12.3 |
-| 96 stores | 16 | 2.37, 1.88 | 7.6, 7.6 | 11.1, 11.2 |
+| 96 stores, without | 64 | 2.16, 2.44, 2.10 | 9.2, 9.0, 9.2 | 12.2 to 12.4 |
+| 96 stores | 16 | 2.37, 1.88, 2.00 | 7.6, 7.6, 7.6 | 11.0 to 11.2 |
 | An earlier prototype on 60 stores, without | 59 | 1.29, 1.30, 1.21 | | 7.2 |
 | The prototype, with fixed triples | 4 | 0.98, 1.03, 1.03 | | 6.4 |
 
