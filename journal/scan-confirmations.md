@@ -24,7 +24,7 @@ The oracle issued the scan's timestamp r before step 1. The scan must see every 
 | An entry that is committed, or an admitted one-phase commit, but is not applied | The leader requires its applied index to cover its commit index, its term's first entry and every admitted commit. | `confirmed_scan_index` |
 | A one-phase or staged commit at or below r that arrives later | The cache has recorded a read of the span at r, and refuses it. | `confirmed_scan_read` |
 | Pauses between the steps; clocks | Only the order "r, then each answer" matters. The view is of the admitted replica object, whose state only advances, and which refuses views once a snapshot replaces it. The timeout of 250 ms only selects the round. | |
-| A split, merge or move | Both answers and the view require the same epoch. A frozen range is refused at steps 3 and at the view. | |
+| A split, merge or move | Both answers and the view require the same epoch. A frozen range is refused at step 3 and at the view. | |
 | An old disk, a copied disk or an accepted loss | `DescribeLeadership` is unchanged: a recovering replica gives no answer, both name the same two start sequences, and neither counts a store whose loss was accepted. | |
 | Another store at the follower's address | The request names the store id. | |
 | Lost replies and retries | A confirmation is used for one attempt. A retry, also after the resolution of a lock, takes a round. | |
@@ -40,8 +40,8 @@ The scenario `confirmed_scans` scans a table of nine ranges under writes and dep
 | The lock sweep's rule: every replica has applied its whole log | Rejected. It would need no leader, and so spare the elections after a restart, but it is unsafe: see below. |
 | Followers confirm the leader | Kept. |
 
-**The sweep's rule has a gap,** found by reading and not reproduced. Its probes are not simultaneous. Probe both followers; then the leader sends them an entry, loses it in a crash before its own sync,
-restarts and is probed. All three were fully applied, yet the entry can commit. For the sweep, that needs a staged prewrite whose timestamp is older than the retention and has no reader hold.
+**The sweep's rule has a gap,** which `TestKnownBugLockProbesMissEntryOfRestartedLeader` shows in the replication core; no wrong answer has been reproduced. Its probes are not simultaneous. Probe both followers; then the leader sends them an entry, loses it in a crash before its own sync,
+restarts and is probed. All three were fully applied, yet the entry can commit. It matters for a staged prewrite at or below the sweep's timestamp, which is recent in `ResolveKeyspaceLocks` and after `DROP TABLE`.
 A fix would require each replica to know, at its probe, the start sequences under which the others answer.
 
 ## Figures
