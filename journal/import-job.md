@@ -148,3 +148,26 @@ The ingest takes 0.95 s, of which the disk needs 0.8 for three replicas of about
 the survey and the scan each read the file from the disk: they took 1.15 and 1.6 s. That the survey reads all input a second time is a cost of this design. Its requests now end with its subtask.
 
 Two earlier imports had taken 5 s longer. That recurred neither in the 24 imports above nor in 75 small ones on an overloaded host, and its cause is unknown.
+
+## The rate against workers
+
+More workers had gained nothing because two already use all cores of one host. On 10 cores of a busy Xeon, each worker got one core (`taskset`, `GOMAXPROCS=2`), and all other nodes shared four.
+Measured with `go run ./test/imports -rows 8000000 -cluster-flags '--workers N'`, in two rounds:
+
+| Workers | 1 | 2 | 3 | 6 |
+|---|---|---|---|---|
+| Seconds | 9.43, 11.32 | 5.96, 5.39 | 3.36, 4.73 | 2.31, 2.58 |
+| Million rows per second | 0.77 | 1.41 | 1.98 | 3.27 |
+
+## A bound for entries from the merge
+
+That design was still not built, but its parts exist: it must at least import the rows alone, and then ingest two indexes. Measured alternately on 22 shared cores of that Xeon, with 20 million rows:
+
+| Variant | Seconds |
+|---|---|
+| 3983302 | 9.45, 7.14, 8.02 |
+| The import | 3.86, 2.85, 3.01 |
+| Without indexes, plus only the ingest phase of a later build of both | 2.08 + 0.75, 1.87 + 0.69, 4.12 + 1.60 |
+
+Even if computing and sorting the entries cost nothing, the best run would gain a tenth, and be 2.8 times as fast as the best of 3983302.
+[Narrowed batches](fewer-passes.md) gained nothing measurable here: 3.31, 3.11, 2.98 s, against 3.32, 2.76, 3.20 without. The survey still reads the input a second time.
