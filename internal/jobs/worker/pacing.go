@@ -33,10 +33,14 @@ func (worker *worker) followBudget(ctx context.Context) {
 }
 
 func (worker *worker) applyBudget(budget pacing.Budget) {
+	if budget == pacing.Paused {
+		// A pause is too short to release claims for. The running sorts keep their threads, so that they end before the probe measures.
+		worker.limits.Compute.SetSlotCount(0)
+		return
+	}
 	mirror, share := worker.Mirror, budget.GetShare()
 	mirror.Lock()
-	// A pause is too short to release claims for.
-	if budget != pacing.Paused && share != worker.pacedShare {
+	if share != worker.pacedShare {
 		worker.pacedShare, worker.isChanged = share, true
 		mirror.Broadcast()
 	}

@@ -1,7 +1,11 @@
 package worker
 
 import (
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/concurrency"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,4 +19,22 @@ func TestSlotCountFollowsBudget(t *testing.T) {
 		load := clusterLoad{workers: []*pb.WorkerRegistration{registration, registration}, pacedShare: budget.GetShare()}
 		require.Equal(t, expectedSlotCount, load.getSlotCount(registration, pb.SubtaskKind_SUBTASK_KIND_SCAN), "budget=%v", budget)
 	}
+}
+
+func TestPauseAdmitsNoComputationAndKeepsTheThreads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runtime := concurrency.System
+		var shares []float64
+		limitCPU := func(share float64) int {
+			shares = append(shares, share)
+			return 1
+		}
+		paced := &worker{Config: Config{Mirror: queue.NewMirror(runtime, nil, nil), LimitCPU: limitCPU}, limits: StageLimits{Compute: newStageLimit(runtime, 1)}}
+		paced.applyBudget(pacing.Paused)
+		startTime := time.Now()
+		time.AfterFunc(time.Second, func() { paced.applyBudget(1) })
+		require.NoError(t, paced.limits.Compute.Acquire(t.Context()))
+		require.Equal(t, time.Second, time.Since(startTime))
+		require.Equal(t, []float64{0.5}, shares)
+	})
 }
