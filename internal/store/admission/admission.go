@@ -30,6 +30,8 @@ const (
 	followDuration = 500 * time.Millisecond
 	// maintenanceBudget applies while the store has foreground requests.
 	maintenanceBudget pacing.Budget = 0.3
+	// So does deletionBudget. A file system that is mounted with discard occupies the disk while it deletes a file.
+	deletionBudget pacing.Budget = 0.05
 	// The foreground p99 covers about latencyInterval/(1-latencyRetention).
 	latencyInterval  = 250 * time.Millisecond
 	latencyRetention = 0.75
@@ -45,6 +47,7 @@ type Controller struct {
 	*Limiter
 	Maintenance *Limiter
 	Queries     *Limiter
+	Deletions   *Limiter
 	Disk        *DiskScheduler
 	// CPUResource takes the times for which events waited for the event loop, and DiskResource the durations of the log's syncs.
 	CPUResource, DiskResource Resource
@@ -67,7 +70,10 @@ func NewController(runtime concurrency.Runtime, diskLock DiskLock) *Controller {
 	disk := &DiskScheduler{limiter: newLimiter(runtime), lock: diskLock}
 	disk.lockRetryUptime.Store(int64(runtime.GetUptime()))
 	disk.setBudget(pacing.Unlimited)
-	return &Controller{Limiter: newLimiter(runtime), Maintenance: newLimiter(runtime), Queries: newLimiter(runtime), Disk: disk, clusterBudget: pacing.Unlimited, share: 1}
+	return &Controller{
+		Limiter: newLimiter(runtime), Maintenance: newLimiter(runtime), Queries: newLimiter(runtime), Deletions: newLimiter(runtime),
+		Disk: disk, clusterBudget: pacing.Unlimited, share: 1,
+	}
 }
 
 // computeCeilings gives the disk a budget of 1 at pacing.InitialBudget. A unit holds its slot while it waits for the disk, so it takes
@@ -142,11 +148,14 @@ func (controller *Controller) Run(ctx context.Context, pollBudget pacing.PollFun
 func (controller *Controller) trackForeground(ctx context.Context) {
 	var recent pacing.Histogram
 	for concurrency.SleepUntilTick(ctx, controller.runtime, latencyInterval) == nil {
-		counts, budget := controller.Latencies.DrainCounts(), pacing.Unlimited
+		counts := controller.Latencies.DrainCounts()
 		if counts != nil {
-			budget = maintenanceBudget
+			controller.Maintenance.setBudget(maintenanceBudget)
+			controller.Deletions.setBudget(deletionBudget)
+		} else {
+			controller.Maintenance.setBudget(pacing.Unlimited)
+			controller.Deletions.setBudget(pacing.Unlimited)
 		}
-		controller.Maintenance.setBudget(budget)
 		controller.Queries.setBudget(computeQueryBudget(counts))
 		controller.adaptBudgets()
 		recent.ScaleCounts(latencyRetention)

@@ -153,6 +153,7 @@ func (service *Service) Run(ctx context.Context) error {
 	group.Go(func() { service.runResolveTimer(ctx) })
 	group.Go(func() { service.runRowSweeper(ctx) })
 	group.Go(func() { service.forwardResolves(ctx) })
+	service.files.RunDeletion = makeUnitRunner(ctx, service.admission.Deletions)
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
 	group.Go(func() { service.runPeriodically(ctx, "sync of runs failed", service.syncOldRuns) })

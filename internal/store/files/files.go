@@ -109,6 +109,8 @@ func (file *entry) updateLastUse(runtime concurrency.Runtime) {
 type Store struct {
 	// Disk runs the bulk requests. It may be replaced before the first one.
 	Disk DiskScheduler
+	// RunDeletion paces the deletions of a sweep. It may be replaced before the first one.
+	RunDeletion func(deleteFile func() error) error
 
 	runtime        concurrency.Runtime
 	database       *pebble.DB
@@ -133,6 +135,7 @@ type Store struct {
 func Open(runtime concurrency.Runtime, database *pebble.DB, fileSystem vfs.FS, directory string) (*Store, error) {
 	store := &Store{
 		Disk:         unscheduledDisk{},
+		RunDeletion:  unscheduledDisk{}.RunRequest,
 		runtime:      runtime,
 		database:     database,
 		fileSystem:   fileSystem,

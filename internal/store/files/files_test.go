@@ -169,3 +169,23 @@ func TestHandleOutlivesDeletionOfItsRun(t *testing.T) {
 	_, err = store.Acquire(ID{testJobID, "run"})
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND, pb.GetErrorCode(err))
 }
+
+func TestFileThatIsTouchedWhileItsDeletionWaitsIsKept(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), "")
+	dropped, droppedData := makeFile("dropped", maxInlineBytes+1)
+	touched, touchedData := makeFile("touched", maxInlineBytes+1)
+	require.NoError(t, writeFile(store, 0, dropped, droppedData))
+	require.NoError(t, writeFile(store, 0, touched, touchedData))
+	pacedCount := 0
+	store.RunDeletion = func(deleteFile func() error) error {
+		pacedCount++
+		require.True(t, store.HasFile(0, touched))
+		return deleteFile()
+	}
+	for range minIdleSweepCount {
+		require.NoError(t, store.SweepSegments(time.Now().Add(stagedGracePeriod), func() (map[string]struct{}, error) { return nil, nil }))
+	}
+	require.Equal(t, 2, pacedCount)
+	require.False(t, store.HasFile(0, dropped))
+	require.True(t, store.HasFile(0, touched))
+}

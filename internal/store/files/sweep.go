@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -32,7 +33,7 @@ func (store *Store) SweepSegments(now time.Time, listReferenced func() (map[stri
 	if err != nil {
 		return err
 	}
-	return store.deleteMatching(func(file *entry) bool {
+	return store.deleteMatching(true, func(file *entry) bool {
 		if file.id.JobID != 0 {
 			return false
 		}
@@ -61,10 +62,10 @@ func (store *Store) ListRunJobs() []uint64 {
 	return slices.Sorted(maps.Keys(jobIDs))
 }
 
-// DeleteRuns deletes the named runs of a job, or all its runs if names is empty.
+// DeleteRuns deletes the named runs of a job, or all its runs if names is empty. Only the latter is paced.
 func (store *Store) DeleteRuns(jobID uint64, names []string) error {
 	sortedNames := slices.Sorted(slices.Values(names))
-	return store.deleteMatching(func(file *entry) bool {
+	return store.deleteMatching(len(names) == 0, func(file *entry) bool {
 		if jobID == 0 || file.id.JobID != jobID {
 			return false
 		}
@@ -73,34 +74,52 @@ func (store *Store) DeleteRuns(jobID uint64, names []string) error {
 	})
 }
 
-// deleteMatching calls isObsolete under the mutex. It skips names that are being written.
-// Deletions are not synced: a file that reappears after a crash is swept again.
-func (store *Store) deleteMatching(isObsolete func(*entry) bool) error {
-	var obsolete []*entry
-	var evicted []*Handle
-	deleted := make(chan struct{})
+// deleteMatching calls isObsolete under the mutex, and again just before each deletion. If isPaced,
+// the files that have blocks on the disk pass RunDeletion.
+func (store *Store) deleteMatching(isPaced bool, isObsolete func(*entry) bool) (err error) {
+	var pacedIDs, unpacedIDs []ID
 	store.mutex.Lock()
 	for id, file := range store.entries {
-		if isObsolete(file) && store.writerCounts[id] == 0 {
-			obsolete = append(obsolete, file)
-			evicted = append(evicted, store.cache.evictEntry(file)...)
-			store.setEntry(id, nil)
-			store.deleting[id] = deleted
+		switch {
+		case !isObsolete(file):
+		case isPaced && !file.isInline() && !file.isInPageCache:
+			pacedIDs = append(pacedIDs, id)
+		default:
+			unpacedIDs = append(unpacedIDs, id)
 		}
 	}
 	store.mutex.Unlock()
+	for _, id := range sortByName(unpacedIDs) {
+		err = cmp.Or(err, store.deleteIfObsolete(id, isObsolete))
+	}
+	for _, id := range sortByName(pacedIDs) {
+		err = cmp.Or(err, store.RunDeletion(func() error { return store.deleteIfObsolete(id, isObsolete) }))
+	}
+	return err
+}
+
+func sortByName(ids []ID) []ID {
+	slices.SortFunc(ids, func(left, right ID) int { return cmp.Compare(left.Name, right.Name) })
+	return ids
+}
+
+// deleteIfObsolete skips a name that is being written. The deletion is not synced: a file that reappears after a crash is swept again.
+func (store *Store) deleteIfObsolete(id ID, isObsolete func(*entry) bool) error {
+	store.mutex.Lock()
+	file := store.entries[id]
+	if file == nil || !isObsolete(file) || store.writerCounts[id] > 0 {
+		store.mutex.Unlock()
+		return nil
+	}
+	evicted, deleted := store.cache.evictEntry(file), make(chan struct{})
+	store.setEntry(id, nil)
+	store.deleting[id] = deleted
+	store.mutex.Unlock()
 	closeHandles(evicted)
 
-	var err error
-	for _, file := range obsolete {
-		if removeError := store.removeStorage(file); err == nil {
-			err = removeError
-		}
-	}
+	err := store.removeStorage(file)
 	store.mutex.Lock()
-	for _, file := range obsolete {
-		delete(store.deleting, file.id)
-	}
+	delete(store.deleting, id)
 	store.mutex.Unlock()
 	close(deleted)
 	return err
