@@ -13,7 +13,8 @@ import (
 
 const (
 	// From Linux 6.12, a waking thread preempts one that has asked for a longer time slice.
-	workerTimeSlice = 30 * time.Millisecond
+	// A much longer one would starve a worker that yields on a saturated host.
+	workerTimeSlice = 300 * time.Microsecond
 	// minSpareShare is the share of the CPU time that must be left over for SCHED_IDLE to be safe.
 	minSpareShare = 0.2
 	// The kernel counts CPU time in ticks of 10 ms, so a shorter sample would be noise.
@@ -49,6 +50,7 @@ func (controller *priorityController) lowerPriority() error {
 
 // updatePolicy is called periodically while hasForegroundTraffic, and once afterwards.
 func (controller *priorityController) updatePolicy(hasForegroundTraffic bool) {
+	threads.SetYielding(hasForegroundTraffic)
 	isIdle := hasForegroundTraffic && controller.canLeaveIdle && controller.hasSpareCPU()
 	if isIdle == controller.isIdle {
 		return

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"rangefill/internal/platform/threads"
 	"sync"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	handshakeTimeout = 5 * time.Second
 )
 
-// SecureConn is a TLS connection with one system call per Write instead of one per TLS record.
+// SecureConn is a TLS connection that sends many TLS records per system call.
 // Write must not be called concurrently.
 type SecureConn struct {
 	*tls.Conn
@@ -118,8 +119,19 @@ func (connection *SecureConn) Write(plaintext []byte) (int, error) {
 	return len(plaintext), nil
 }
 
-// writeAll sends a short header and plaintext in one write of the socket.
+// writeAll sends a short header and plaintext, with one write of the socket per threads.YieldIntervalBytes.
 func (connection *SecureConn) writeAll(header, plaintext []byte) error {
+	for len(plaintext) > threads.YieldIntervalBytes {
+		if err := connection.writeRecords(header, plaintext[:threads.YieldIntervalBytes]); err != nil {
+			return err
+		}
+		header, plaintext = nil, plaintext[threads.YieldIntervalBytes:]
+		threads.YieldCore()
+	}
+	return connection.writeRecords(header, plaintext)
+}
+
+func (connection *SecureConn) writeRecords(header, plaintext []byte) error {
 	ciphertext, err := connection.encryptRecords(header, plaintext)
 	defer buffers.Put(ciphertext)
 	if err == nil {
@@ -152,6 +164,8 @@ type recordWriter struct {
 	batch *[]byte
 	// beforeRead, if set, is called when TLS has no complete record left. It belongs to the reader.
 	beforeRead func()
+	// largeReadBytes counts the reads of bulk data since the reader last yielded its core.
+	largeReadBytes int
 	// socketMutex orders Close with the replacement of Conn by a poller's socket.
 	socketMutex sync.Mutex
 }
@@ -165,8 +179,15 @@ func (writer *recordWriter) Close() error {
 func (writer *recordWriter) Read(buffer []byte) (int, error) {
 	if writer.beforeRead != nil {
 		writer.beforeRead()
+	} else if writer.largeReadBytes >= threads.YieldIntervalBytes {
+		writer.largeReadBytes = 0
+		threads.YieldCore()
 	}
-	return writer.Conn.Read(buffer)
+	count, err := writer.Conn.Read(buffer)
+	if count >= tlsRecordBytes/2 {
+		writer.largeReadBytes += count
+	}
+	return count, err
 }
 
 func (writer *recordWriter) Write(record []byte) (int, error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"rangefill/internal/platform/threads"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
@@ -148,6 +149,7 @@ func (merge *merge) fillOutput(ctx context.Context) (nextKey []byte, entryCount 
 		if merged.Len() == 0 {
 			continue
 		}
+		threads.YieldCore()
 		merge.checker.AddRecords(merged)
 		if err := merge.output.addKeys(merged); err != nil {
 			// A segment rejects a repeated key, which the checker describes.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"rangefill/internal/platform/threads"
 	"slices"
 
 	"rangefill/internal/encoding/block"
@@ -65,7 +66,7 @@ func (builder *RunBuilder) Reset() {
 
 // SortFullBatch empties the vector of GetKeys if it holds a full batch.
 func (builder *RunBuilder) SortFullBatch() {
-	if builder.sorter.GetMemoryBytes() >= batchBytes {
+	if threads.YieldCore(); builder.sorter.GetMemoryBytes() >= batchBytes {
 		builder.finishBatch()
 	}
 }
@@ -160,7 +161,7 @@ func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger 
 			widening.appendKeys(&builder.rows.Keys, merged, 0, merged.Len())
 		}
 		builder.writer.AddKeys(&builder.rows.Keys)
-		if builder.OnSorted != nil {
+		if threads.YieldCore(); builder.OnSorted != nil {
 			builder.OnSorted(&builder.rows.Keys)
 		}
 	}

@@ -14,6 +14,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"rangefill/internal/platform/threads"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -149,7 +150,7 @@ func (controller *Controller) trackForeground(ctx context.Context) {
 	var recent pacing.Histogram
 	for concurrency.SleepUntilTick(ctx, controller.runtime, latencyInterval) == nil {
 		counts := controller.Latencies.DrainCounts()
-		if counts != nil {
+		if threads.SetYielding(counts != nil); counts != nil {
 			controller.Maintenance.setBudget(maintenanceBudget)
 			controller.Deletions.setBudget(deletionBudget)
 		} else {

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math"
+	"rangefill/internal/platform/threads"
 	"slices"
 	"sync"
 	"time"
@@ -83,6 +84,7 @@ func (limiter *Limiter) RunUnit(ctx context.Context, unit func() error) error {
 	if err := limiter.acquireSlot(ctx); err != nil {
 		return err
 	}
+	defer threads.YieldCore()
 	return limiter.runInSlot(unit)
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"rangefill/internal/platform/threads"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -135,9 +137,7 @@ func (writer *Writer) Append(data []byte) error {
 	}
 	writer.checksum = crc32.Update(writer.checksum, castagnoliTable, data)
 	if writer.target.isInPageCache && !writer.IsInline() {
-		_, err := writer.file.Write(data)
-		writer.releaseUnwrittenBytes(uint64(len(data)))
-		return err
+		return writer.writeToPageCache(data)
 	}
 	for len(data) > 0 {
 		count := min(len(data), cap(writer.buffer)-len(writer.buffer))
@@ -147,6 +147,17 @@ func (writer *Writer) Append(data []byte) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (writer *Writer) writeToPageCache(data []byte) error {
+	defer writer.releaseUnwrittenBytes(uint64(len(data)))
+	for chunk := range slices.Chunk(data, threads.YieldIntervalBytes) {
+		if _, err := writer.file.Write(chunk); err != nil {
+			return err
+		}
+		threads.YieldCore()
 	}
 	return nil
 }
