@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/gateway/blockscan"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -266,6 +267,7 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 
 // admitStatement waits for a slot of queue. finishAdmission must follow.
 func (connection *connection) admitStatement(queue *admissionQueue, statement *sqlparse.Statement) error {
+	blockscan.CountStatement()
 	arrivalUptime := time.Duration(getUptime())
 	entry := queue.addTicket(arrivalUptime)
 	if entry == nil {

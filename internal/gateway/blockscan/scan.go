@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -192,6 +193,10 @@ func (stream *stream) readPage() ([]*pb.ScanChunk, error) {
 	if scan.Index == nil {
 		options.FieldIndexes = rowcodec.ListFieldIndexes(scan.Table, scan.listColumns())
 	}
+	weight := readSlots.acquireSlot(scan.taskContext)
+	releaseSlot := sync.OnceFunc(func() { readSlots.releaseSlot(weight) })
+	defer releaseSlot()
+	defer time.AfterFunc(maxReadSlotDuration, releaseSlot).Stop()
 	page, err := scan.Reader.ReadBlockPage(scan.taskContext, options, maxPageBytes)
 	if err != nil {
 		return nil, readError{err}

@@ -16,11 +16,7 @@ const timeSlice = 5 * time.Millisecond
 
 var (
 	maxThreadCount = runtime.GOMAXPROCS(0)
-	// threadSlots admits the evaluations of all scans in order of arrival. The runtime polls the network
-	// promptly only on an idle processor, so a quarter of them is left to the other statements.
-	threadSlots = make(chan struct{}, max(maxThreadCount*3/4, 1))
-
-	threadCount struct {
+	threadCount    struct {
 		sync.Mutex
 		retentionEnd time.Time
 	}
@@ -28,9 +24,11 @@ var (
 
 // SetThreadCount sets GOMAXPROCS, unless scans need its initial value.
 func SetThreadCount(count int) {
+	// The periodic calls keep the traffic's interval short between scans.
+	isGatewayBusy()
 	threadCount.Lock()
 	defer threadCount.Unlock()
-	if len(threadSlots) == 0 && time.Now().After(threadCount.retentionEnd) {
+	if time.Now().After(threadCount.retentionEnd) {
 		runtime.GOMAXPROCS(count)
 	}
 }
@@ -52,7 +50,7 @@ type workerPool struct {
 }
 
 func (pool *workerPool) createWorkers(scan *Scan) {
-	for index := range cap(threadSlots) {
+	for index := range int(threadSlots.idleSlotCount) {
 		pool.all = append(pool.all, newWorker(scan, index))
 	}
 	pool.idle, pool.slots = slices.Clone(pool.all), make(chan struct{}, len(pool.all))
@@ -60,24 +58,23 @@ func (pool *workerPool) createWorkers(scan *Scan) {
 
 // acquireWorker waits for a thread. It returns nil if ctx has ended.
 func (pool *workerPool) acquireWorker(ctx context.Context) (acquired *worker) {
-	if !acquireSlot(ctx, pool.slots) {
+	select {
+	case pool.slots <- struct{}{}:
+	case <-ctx.Done():
 		return nil
 	}
-	if !acquireSlot(ctx, threadSlots) {
-		<-pool.slots
-		return nil
-	}
+	weight := threadSlots.acquireSlot(ctx)
 	raiseThreadCount()
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	// A worker's state is invalid after a failure.
 	if ctx.Err() != nil {
-		<-threadSlots
+		threadSlots.releaseSlot(weight)
 		<-pool.slots
 		return nil
 	}
 	acquired, pool.idle = pool.idle[len(pool.idle)-1], pool.idle[:len(pool.idle)-1]
-	acquired.sliceEnd, acquired.hasThread = time.Now().Add(timeSlice), true
+	acquired.sliceEnd, acquired.slotWeight = time.Now().Add(timeSlice), weight
 	return acquired
 }
 
@@ -85,25 +82,16 @@ func (pool *workerPool) releaseWorker(released *worker) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.idle = append(pool.idle, released)
-	if <-pool.slots; released.hasThread {
-		<-threadSlots
-	}
-}
-
-func acquireSlot(ctx context.Context, slots chan<- struct{}) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	<-pool.slots
+	threadSlots.releaseSlot(released.slotWeight)
 }
 
 // yieldThread keeps a scan with expensive expressions from starving the others. It fails if the scan has ended.
 func (worker *worker) yieldThread() error {
 	if time.Until(worker.sliceEnd) < 0 {
-		<-threadSlots
-		worker.hasThread = acquireSlot(worker.ctx, threadSlots)
+		threadSlots.releaseSlot(worker.slotWeight)
+		worker.slotWeight = threadSlots.acquireSlot(worker.ctx)
+		raiseThreadCount()
 		worker.sliceEnd = time.Now().Add(timeSlice)
 	}
 	return worker.ctx.Err()

@@ -19,9 +19,9 @@ type worker struct {
 	warnings *scalar.WarningList
 	// stateMemory is that of the worker's groups or first rows.
 	stateMemory sqlmemory.Reservation
-	// hasThread is set while the worker holds one of threadSlots.
-	hasThread bool
-	sliceEnd  time.Time
+	// slotWeight is that of the worker in threadSlots.
+	slotWeight int64
+	sliceEnd   time.Time
 
 	// decoder and filter are nil until the first chunk.
 	decoder *decoder
