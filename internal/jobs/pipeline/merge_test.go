@@ -56,6 +56,10 @@ func (discardingTarget) write(context.Context, *pb.Span, uint64, *worker.Checkpo
 	return nil
 }
 
+type emptyStoreList struct{}
+
+func (emptyStoreList) ListStores(context.Context) ([]*pb.StoreStatus, error) { return nil, nil }
+
 type kindFunction func(ctx context.Context, task *worker.Execution) error
 
 func (run kindFunction) RunSubtask(ctx context.Context, task *worker.Execution) error {
@@ -87,7 +91,7 @@ func mergeUntilError(t *testing.T, slice []byte, expected sortrun.Digest, checkp
 	mirror := queue.NewMirror(runtime, store, slog.Default())
 	go mirror.Run(ctx)
 	require.NoError(t, worker.Run(ctx, worker.Config{
-		Runtime: runtime, Metadata: store, Mirror: mirror, Logger: slog.Default(), Kinds: map[pb.JobKind]worker.Kind{job.Kind: kindFunction(runMerge)},
+		Runtime: runtime, Metadata: store, Mirror: mirror, Stores: emptyStoreList{}, Logger: slog.Default(), Kinds: map[pb.JobKind]worker.Kind{job.Kind: kindFunction(runMerge)},
 		Registration: &pb.WorkerRegistration{Name: "worker", SlotCount: 1, SlotBytes: 1 << 20}, LimitCPU: func(float64) int { return 1 },
 		PollBudget: func(ctx context.Context, _ *pb.PacingBudget) (*pb.PacingBudget, error) {
 			<-ctx.Done()
