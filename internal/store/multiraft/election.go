@@ -48,7 +48,7 @@ func (election *election) handleRoleChange(state *raft.SoftState) {
 	replica := election.replica
 	wasLeader, isLeader := election.role == raft.StateLeader, state.RaftState == raft.StateLeader
 	election.role = state.RaftState
-	replica.replication.coalescingState = coalescingState{}
+	replica.replication.coalescingState, replica.replication.delayedReplicaID = coalescingState{}, 0
 	if state.Lead == raft.None {
 		election.leaderID = 0
 	} else {
@@ -210,7 +210,7 @@ func (election *election) startTransfer(target *pb.Replica) {
 	if election.transferEndTick == 0 {
 		election.transferEndTick = replica.core.tick + transferTimeoutTicks
 	}
-	replica.replication.isProbingFollower = true
+	replica.replication.isProbingFollower, replica.replication.delayedReplicaID = true, 0
 	replica.loadNode().TransferLeader(target.ReplicaId)
 	replica.unquiesce()
 }
