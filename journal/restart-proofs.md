@@ -101,6 +101,7 @@ A node that cannot use the directory exits, because it would leave an outdated r
 The scenario `second_device` cuts the power beside a dead store, or restores disks, and fails without `sync_record_flush`. The injected power loss of real processes does not reach this file, so meta's syncs of it are untested.
 
 **Cost.** Each batch has a second serial sync, and the log's asynchronous write is not used. A record is outdated once its node has run without it, and must then be deleted.
+The record in shared memory is outdated in the opposite case, so a start with the flag removes it unless another process has it mapped. That is what a reboot does, so no proof changes.
 A record that is written periodically would be cheaper, but a copy from within its last interval would pass.
 
 ## What is still assumed

@@ -47,4 +47,4 @@ The bound protects readers that combine an index with the rows. A backup reads o
 | A store restored to a copy that lacks 11 writes, and confirmed twice, beside a peer that lacks them too | No answer until the third store had returned; nothing lost |
 
 No power was cut, so the durability of a sync record remains unchecked on real processes.
-Removing `--sync-record-dir` without a reboot leaves an outdated record in shared memory. A store takes that for a sign of loss, so it waits for all its peers and ignores a confirmation.
+Removing `--sync-record-dir` without a reboot leaves an outdated record in shared memory. A store takes that for a sign of loss, so it waits for all its peers and ignores a confirmation. This is [now fixed](restart-proofs.md#a-second-device).

@@ -4,6 +4,7 @@ package gateway
 // falls as concurrency rises. Excess statements wait here instead, where they cost nothing. See journal/overload.md.
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
@@ -31,15 +32,10 @@ const (
 	slotLifetimeFactor  = 4
 	creditsPerStatement = 4
 	creditsPerTick      = 2
-	// Once clients have kept leaving for minAbandonmentSpan, unlike those of a process that exits,
-	// waits are limited to their mean timeout divided by waitLimitDivisor, and the
-	// target latency to half of that. That ends sheddingDuration after the last departure.
-	minAbandonmentSpan  = 150 * time.Millisecond
-	minAbandonmentCount = 8
-	waitLimitDivisor    = 12
-	minWaitLimit        = 25 * time.Millisecond
-	sheddingDuration    = 10 * time.Second
-	saturationDuration  = 500 * time.Millisecond
+	// While clients time out, waits are limited to their timeout divided by waitLimitDivisor, and the target latency to half of that.
+	waitLimitDivisor   = 4
+	minWaitLimit       = 25 * time.Millisecond
+	saturationDuration = 500 * time.Millisecond
 )
 
 var (
@@ -59,13 +55,9 @@ type admissionQueue struct {
 	// The lists hold *ticket values, oldest first.
 	running, overdue, waiting list.List
 	creditCount               int
-	// meanClientTimeout is the moving average of the age of abandonmentCount abandoned statements.
-	abandonmentCount                          int
-	meanClientTimeout                         time.Duration
-	firstAbandonmentUptime, sheddingEndUptime time.Duration
+	timeouts                  clientTimeouts
 	// saturationEndUptime is saturationDuration after the last rejection.
 	saturationEndUptime time.Duration
-	isShedding          bool
 }
 
 // ticket is a statement in an admissionQueue, whose mutex guards it.
@@ -75,7 +67,8 @@ type ticket struct {
 	owner   *list.List
 	element *list.Element
 	// startUptime is when the ticket entered owner.
-	startUptime time.Duration
+	startUptime   time.Duration
+	arrivalUptime time.Duration
 	// result is nil if the statement was admitted at once, and otherwise receives one value.
 	result chan error
 }
@@ -98,7 +91,7 @@ func (entry *ticket) moveTo(owner *list.List, now time.Duration) {
 
 // addTicket must be followed by releaseSlot. It returns nil if the queue is full.
 func (queue *admissionQueue) addTicket(now time.Duration) *ticket {
-	entry := &ticket{queue: queue}
+	entry := &ticket{queue: queue, arrivalUptime: now}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.isFull(now) {
@@ -186,7 +179,7 @@ func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
 }
 
 func (queue *admissionQueue) getWaitLimit() time.Duration {
-	return max(queue.meanClientTimeout/waitLimitDivisor, minWaitLimit)
+	return max(queue.timeouts.meanAge/waitLimitDivisor, minWaitLimit)
 }
 
 // isFull reports whether a further statement would probably be rejected after its wait, which costs more than a rejection now.
@@ -202,7 +195,7 @@ func (queue *admissionQueue) recordRejection(now time.Duration) {
 func (queue *admissionQueue) admitWaiters(now time.Duration) {
 	for queue.waiting.Len() > 0 {
 		switch oldest := queue.waiting.Front().Value.(*ticket); {
-		case queue.isShedding && now-oldest.startUptime > queue.getWaitLimit():
+		case queue.timeouts.isConfirmed && now-oldest.startUptime > queue.getWaitLimit():
 			oldest.moveTo(nil, now)
 			oldest.result <- errOverloaded
 			queue.recordRejection(now)
@@ -221,12 +214,7 @@ func (queue *admissionQueue) recordAbandonment(now, age time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.waiting.Len() > 0 {
-		if queue.abandonmentCount++; queue.abandonmentCount == 1 {
-			queue.firstAbandonmentUptime = now
-		}
-		queue.isShedding = queue.abandonmentCount >= minAbandonmentCount && now-queue.firstAbandonmentUptime >= minAbandonmentSpan
-		queue.meanClientTimeout += (age - queue.meanClientTimeout) / time.Duration(min(queue.abandonmentCount, 16))
-		queue.sheddingEndUptime = now + sheddingDuration
+		queue.timeouts.recordAbandonment(now, age)
 	}
 }
 
@@ -234,7 +222,7 @@ func (queue *admissionQueue) recordAbandonment(now, age time.Duration) {
 func (queue *admissionQueue) isOverloaded() bool {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	return queue.abandonmentCount >= minAbandonmentCount
+	return queue.timeouts.abandonmentCount >= minAbandonmentCount
 }
 
 func (queue *admissionQueue) isSaturated(now time.Duration) bool {
@@ -248,9 +236,7 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	queue.targetLatency = max(minTargetLatency, targetRoundTripCount*roundTrip)
-	if now > queue.sheddingEndUptime {
-		queue.abandonmentCount, queue.isShedding = 0, false
-	} else if queue.isShedding {
+	if queue.timeouts.expireEvidence(now); queue.timeouts.isConfirmed {
 		queue.targetLatency = min(queue.targetLatency, max(queue.getWaitLimit()/2, targetRoundTripCount*roundTrip, minWaitLimit))
 	}
 	for queue.running.Len() > 0 {
@@ -268,8 +254,7 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 // admitStatement waits for a slot of queue. finishAdmission must follow.
 func (connection *connection) admitStatement(queue *admissionQueue, statement *sqlparse.Statement) error {
 	blockscan.CountStatement()
-	arrivalUptime := time.Duration(getUptime())
-	entry := queue.addTicket(arrivalUptime)
+	entry := queue.addTicket(time.Duration(getUptime()))
 	if entry == nil {
 		return connection.session.WaitForAdmission(connection.ctx, statement, func(context.Context) error { return errOverloaded })
 	}
@@ -278,16 +263,25 @@ func (connection *connection) admitStatement(queue *admissionQueue, statement *s
 		return nil
 	}
 	return connection.session.WaitForAdmission(connection.ctx, statement, func(ctx context.Context) error {
-		err := entry.waitForSlot(ctx)
-		if err == nil && time.Duration(getUptime())-arrivalUptime > minWaitLimit && connection.hasClientDisconnected() {
-			connection.abandonStatement(int64(arrivalUptime))
-			return connection.ctx.Err()
-		}
-		return err
+		connection.isQueued.Store(true)
+		defer connection.isQueued.Store(false)
+		return cmp.Or(entry.waitForSlot(ctx), connection.checkClient(entry))
 	})
 }
 
+// checkClient abandons a delayed statement whose client has disconnected.
+func (connection *connection) checkClient(entry *ticket) error {
+	if time.Duration(getUptime())-entry.arrivalUptime > watchInterval && connection.hasClientDisconnected() {
+		connection.abandonStatement()
+	}
+	return connection.ctx.Err()
+}
+
 func (connection *connection) finishAdmission() {
+	// The oldest statements are the running ones, so they show the first timeouts.
+	if entry := connection.ticket.Load(); entry != nil && entry.result != nil {
+		_ = connection.checkClient(entry)
+	}
 	if entry := connection.ticket.Swap(nil); entry != nil {
 		entry.releaseSlot(time.Duration(getUptime()))
 	}
@@ -310,9 +304,9 @@ func (connection *connection) beginWait() (endWait func()) {
 }
 
 // abandonStatement cancels the statement of a client that has disconnected.
-func (connection *connection) abandonStatement(arrivalUptime int64) {
-	if entry, now := connection.ticket.Load(), getUptime(); entry != nil && connection.ctx.Err() == nil {
-		entry.queue.recordAbandonment(time.Duration(now), time.Duration(now-arrivalUptime))
+func (connection *connection) abandonStatement() {
+	if entry, now := connection.ticket.Load(), time.Duration(getUptime()); entry != nil && connection.ctx.Err() == nil {
+		entry.queue.recordAbandonment(now, now-entry.arrivalUptime)
 	}
 	connection.cancel()
 }

@@ -63,7 +63,7 @@ func TestWaitsAreLimitedOnlyWhileClientsTimeOut(t *testing.T) {
 	for range minAbandonmentCount {
 		queue.recordAbandonment(0, clientTimeout)
 	}
-	require.False(t, queue.isShedding, "simultaneous departures are no timeouts")
+	require.False(t, queue.timeouts.isConfirmed, "simultaneous departures are no timeouts")
 	queue.recordAbandonment(minAbandonmentSpan, clientTimeout)
 	queue.handleTick(clientTimeout/waitLimitDivisor, 0)
 	require.Empty(t, waiting[0].result)

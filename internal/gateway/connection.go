@@ -45,6 +45,8 @@ type connection struct {
 
 	// ticket is set while a statement waits for admission or runs after it.
 	ticket atomic.Pointer[ticket]
+	// isQueued is set while a statement waits for admission.
+	isQueued atomic.Bool
 	// isBusy is set during a command or an open transaction.
 	isBusy atomic.Bool
 	// isWaiting is set while a statement waits for a lock, or sleeps.

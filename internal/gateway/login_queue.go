@@ -13,10 +13,11 @@ import (
 // Clients that have timed out all reconnect, and a login costs as much as several statements. Under
 // overload, logins therefore start at intervals. See journal/overload.md.
 const (
-	// While statements wait for admission or are rejected, a further connection adds no goodput.
-	saturatedLoginInterval = 50 * time.Millisecond
-	// Otherwise logins of about 2 ms of CPU time take a tenth of each thread.
-	loginIntervalPerThread = 20 * time.Millisecond
+	// While statements wait for admission or are rejected, logins of about 0.5 ms of CPU time take 2.5% of each thread.
+	// A longer interval saves nothing, because a client that waits in vain dials again.
+	saturatedLoginIntervalPerThread = 20 * time.Millisecond
+	// Otherwise they take a quarter.
+	loginIntervalPerThread = 2 * time.Millisecond
 )
 
 // loginQueue serves the newest waiter first, whose client is the least likely to give up.
@@ -64,7 +65,7 @@ func (queue *loginQueue) grantTurn() {
 
 func (server *server) getLoginInterval() time.Duration {
 	if now := time.Duration(getUptime()); server.readQueue.isSaturated(now) || server.writeQueue.isSaturated(now) {
-		return saturatedLoginInterval
+		return saturatedLoginIntervalPerThread / time.Duration(runtime.GOMAXPROCS(0))
 	}
 	return loginIntervalPerThread / time.Duration(runtime.GOMAXPROCS(0))
 }

@@ -34,7 +34,7 @@ func TestLoginsStartAtIntervalsNewestFirst(t *testing.T) {
 func TestWaitingLoginEndsWithItsClientAndLeavesSocketUsable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		overloaded := newServer(nil, Options{}, nil)
-		overloaded.writeQueue.abandonmentCount = minAbandonmentCount
+		overloaded.writeQueue.timeouts.abandonmentCount = minAbandonmentCount
 		socket, client := net.Pipe()
 		require.NoError(t, overloaded.admitLogin(socket))
 		go func() { _, _ = client.Write([]byte{1}) }()

@@ -15,14 +15,14 @@ func TestRejectionsDoNotProlongShedding(t *testing.T) {
 	queue.handleTick(sheddingDuration, 0)
 	require.ErrorIs(t, waiting[0].waitForSlot(t.Context()), errOverloaded)
 	queue.handleTick(sheddingDuration+time.Second, 0)
-	require.False(t, queue.isShedding)
+	require.False(t, queue.timeouts.isConfirmed)
 	require.Equal(t, minTargetLatency, queue.targetLatency)
 }
 
 func TestFullQueueRejectsOnArrivalWhileSaturated(t *testing.T) {
 	const maxDelay = 200 * time.Millisecond
 	queue, _, waiting := fillQueue(1)
-	queue.isShedding, queue.meanClientTimeout, queue.sheddingEndUptime = true, waitLimitDivisor*maxDelay, sheddingDuration
+	queue.timeouts.isConfirmed, queue.timeouts.meanAge, queue.timeouts.expiryUptime = true, waitLimitDivisor*maxDelay, sheddingDuration
 	for range initialSlotCount {
 		require.NotNil(t, queue.addTicket(maxDelay/2))
 	}

@@ -98,8 +98,9 @@ func (server *server) checkConnections() (statements []runningStatement) {
 			// This releases the named locks of a killed migration tool.
 			current.close()
 		case computingSince == 0 || now-computingSince < int64(watchInterval):
-		case current.hasClientDisconnected():
-			current.abandonStatement(computingSince)
+		// Admission checks the client of a queued statement too, and polling thousands of them would take much of the capacity.
+		case (!current.isQueued.Load() || now-computingSince >= int64(stallThreshold)) && current.hasClientDisconnected():
+			current.abandonStatement()
 		default:
 			statements = append(statements, runningStatement{current.id, computingSince, server.executor.GetStatementMemoryBytes(current.id)})
 		}
