@@ -83,7 +83,6 @@ type Core struct {
 	// reserveBacklogBytes is the size of the entries admitted without spare space since the disk became exhausted.
 	reserveBacklogBytes uint64
 	applyLagState
-	catchUp catchUpBudget
 	deferralState
 	checkpointState
 	keyReads timestampcache.KeyReads
@@ -210,7 +209,6 @@ func (core *Core) handleTick() {
 	core.unquiesceDeferredReplicas()
 	core.startDeferredApplies()
 	core.measureApplyLags()
-	core.catchUp.refillBudget()
 	core.tickReplicas()
 	core.unloadIdleFollowers()
 	core.auditNextReplica()

@@ -48,7 +48,7 @@ func (election *election) handleRoleChange(state *raft.SoftState) {
 	replica := election.replica
 	wasLeader, isLeader := election.role == raft.StateLeader, state.RaftState == raft.StateLeader
 	election.role = state.RaftState
-	replica.replication.coalescingState, replica.replication.delayedReplicaID = coalescingState{}, 0
+	replica.replication.coalescingState = coalescingState{}
 	if state.Lead == raft.None {
 		election.leaderID = 0
 	} else {
@@ -210,7 +210,7 @@ func (election *election) startTransfer(target *pb.Replica) {
 	if election.transferEndTick == 0 {
 		election.transferEndTick = replica.core.tick + transferTimeoutTicks
 	}
-	replica.replication.isProbingFollower, replica.replication.delayedReplicaID = true, 0
+	replica.replication.isProbingFollower = true
 	replica.loadNode().TransferLeader(target.ReplicaId)
 	replica.unquiesce()
 }

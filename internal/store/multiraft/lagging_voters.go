@@ -20,8 +20,7 @@ type snapshotTarget struct {
 
 func (target snapshotTarget) canFollowLog() bool {
 	matchIndex := target.sender.replication.getMatchIndex(target.replicaID)
-	return matchIndex > target.sender.log.Record.TruncatedIndex && target.replicaID != target.sender.replication.delayedReplicaID &&
-		!target.sender.isBehindOnExhaustedDisk(target.storeID, matchIndex)
+	return matchIndex > target.sender.log.Record.TruncatedIndex && !target.sender.isBehindOnExhaustedDisk(target.storeID, matchIndex)
 }
 
 // recordLaggingVoter notes that target needs a snapshot or disk space, unless it is a learner.

@@ -85,7 +85,6 @@ func makeMembershipEntry(current, next *pb.RangeDescriptor, command []byte) *raf
 func (queue *requestQueue) proposeEntries(entries []*raftpb.Entry) {
 	replica := queue.replica
 	proposalCounter.Add(float64(len(entries)))
-	replica.core.catchUp.proposalCount += int64(len(entries))
 	err := replica.loadNode().Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &replica.ReplicaID, Entries: entries})
 	if err == nil {
 		return

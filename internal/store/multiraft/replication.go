@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -27,8 +26,6 @@ type logReplication struct {
 	isQuiescing   bool
 	// snapshotTargets holds the ids of the members to which this replica has sent a snapshot.
 	snapshotTargets []uint64
-	// delayedReplicaID is a member that receives no appends or heartbeats until its catch-up starts, or 0.
-	delayedReplicaID uint64
 	// Appends without entries are sent only while isProbingFollower or until eagerCommitEndTick.
 	isProbingFollower  bool
 	eagerCommitEndTick uint64
@@ -39,9 +36,6 @@ type logReplication struct {
 func (replication *logReplication) sendRaftMessage(message *raftpb.Message) {
 	replica := replication.replica
 	core, isDeferrable := replica.core, false
-	if message.GetTo() == replication.delayedReplicaID && (message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat) {
-		return
-	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		if len(message.Entries) == 0 && !replication.isProbingFollower && core.tick > replication.eagerCommitEndTick {
@@ -235,7 +229,7 @@ func (core *Core) FinishFetch(file *pb.FileReference, isFetched bool) {
 
 // sendCommitsEagerly makes followers apply without waiting for a tick, for a caller that waits for them.
 func (replication *logReplication) sendCommitsEagerly() {
-	replication.eagerCommitEndTick, replication.delayedReplicaID = replication.replica.core.tick+2, 0
+	replication.eagerCommitEndTick = replication.replica.core.tick + 2
 	replication.replica.unquiesce()
 }
 
@@ -261,14 +255,10 @@ func (replication *logReplication) inspectFollowers() (isCaughtUp bool) {
 			return
 		}
 		replication.truncatableIndex = min(replication.truncatableIndex, progress.Match)
-		if progress.Match == record.LastIndex && replicaID != replication.delayedReplicaID {
+		if progress.Match == record.LastIndex || !replica.core.peers.isStoreAlive(member.StoreId) {
 			return
 		}
-		isCaughtUp = isCaughtUp && !replica.core.peers.isStoreAlive(member.StoreId)
-		// A new leader knows no match index.
-		if replication.delayCatchUp(member, record.LastIndex-min(cmp.Or(progress.Match, progress.Next), record.LastIndex)) {
-			return
-		}
+		isCaughtUp = false
 		if progress.Next <= record.TruncatedIndex {
 			replica.snapshots.startSnapshot(member)
 		} else if replica.isBehindOnExhaustedDisk(member.StoreId, progress.Match) {
