@@ -27,11 +27,6 @@ func (queue *requestQueue) isBatchIncomplete() bool {
 // still queued, and the range never catches up. Commands that release locks are refused last.
 func (queue *requestQueue) isOverloaded(command *pb.DataCommand) bool {
 	backlogCount := max(uint64(len(queue.proposals)), queue.replica.log.Record.LastIndex-queue.replica.applied.Index)
-	if command.GetPrewrite() != nil && slices.ContainsFunc(queue.replica.election.laggingReplicaIDs, func(replicaID uint64) bool {
-		return queue.replica.core.peers.isStoreAlive(queue.replica.findStoreID(replicaID))
-	}) {
-		return true
-	}
 	switch command.GetCommand().(type) {
 	case *pb.DataCommand_Prewrite, *pb.DataCommand_ExtendLock:
 		return backlogCount+uint64(len(queue.window.throttled)) >= MaxBacklogCount
