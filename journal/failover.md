@@ -169,7 +169,7 @@ One run each of `-build -rows 10000000 -capacity 4000 -fault-duration 15s` on th
 | New owner | 1.4 | 4.3 | A heartbeat that had reached the frozen meta node waited for its timeout of 4 s. A commit now ends 500 ms after its member is suspected. |
 | The second failed worker loses its claims | 2.6 | | The new owner counted its silence from zero. All workers now count everyone's while the owner is late. |
 | The backfill ends | 3.7 | 6.2 | |
-| The statement returns | 8.6 | 9.1 | The failed gateway's schema lease, of up to 10 s. Unchanged. |
+| The statement returns | 8.6 | 9.1 | The failed gateway's schema lease, of up to 10 s. See [the second round](#a-second-round). |
 
 The owner's takeover had been taken for the main cost. With only a gateway killed, an index was public after 3.2 s, and its statement returned after 10.2 s.
 A paused gateway may use the old version until its lease ends, so only a shorter lease, or a fence at the stores, would remove that wait. It does not grow with the build.
@@ -190,9 +190,62 @@ By reading, the late ones are due to the rule that a busy worker revokes no leas
 The share enters the rule for slow stores as 10 ms per percent, so it needs 2%, and eight times the peers' figure. In one of those runs the store regained its leaders five times, because its moving average fell with its traffic.
 The share now halves in 17 s, and must last for two samples; that version was not measured.
 
+## A second round
+
+None of these changes was timed by itself.
+
+| Change | Reason |
+|---|---|
+| `CREATE INDEX` waits at most 1 s for a gateway, and not at all for one that has missed a renewal. | See below. |
+| A busy worker also revokes a silent one's lease. | A dead owner repairs and splits nothing. |
+| A single pause of eight timeouts no longer doubles the timeout. | A gateway that froze twice kept its locks for 1 s the second time. |
+| A new meta leader serves timestamps once its oracle has fenced the previous one. | The registry's syncs delayed every statement. Timestamps already preceded the confirmation of the history, which clients check themselves. |
+| The backoff of a KV request grows by 3 ms per failure. | Doubling slept up to 200 ms past the election. |
+
+**The dead gateway's lease.** A shorter lease would fail transactions at each meta failover, and a fence at the stores needs a new commit rule. Neither is needed after the last version of a non-unique index.
+A gateway on `write_only` maintains that index, and gives the same answers without it. `SHOW` and `information_schema` read etcd, and so does a hint that names an index which is not public in the lease.
+The timeout thus decides only how soon plans use the index. A unique or replacing index still waits. In the runs below, a statement returned at most 1.2 s after its job.
+
+### Results
+
+Measured as [above](#at-75-of-capacity), with four clusters at once, on these changes, 0ee0ea29 and 52ec23bb. Faults lasted 3 s, or with a build 4 s and until its end. No statement failed.
+Each figure is the slower of the fault and the return from it. A time limit ended some series early, before their last verification.
+
+| Slowest statement (ms) | Without a build | With a build |
+|---|---|---|
+| No fault | 204; 148; 185; 107; 215; 121 | |
+| Store killed | | 407; 511; 436; 575; 279; 356 |
+| Store frozen | 484; 566; 553; 478; 641; 579 | 618; 796; 731; 680; 657; 731 |
+| Meta leader killed | | 533; 468; 551 |
+| Meta leader frozen | 448; 532; 490; 608; 479; 453 | 742; 681; 750; 590; 909; 676 |
+| Gateway killed | | **1,282**; 454; 544; 683; 517; 591 |
+| Gateway frozen | 472; 213; 423; 416; 429; 579 | 479; 631; 669; 715; 548; 715 |
+| Zone killed | 475; 329; 388; 465; 413; 593 | |
+| Zone frozen | 809; 505; 720; 681; 661; 574 | |
+| Store stopped | 191; 299; 219; 307; 295; 350 | |
+| Meta leader stopped | 110; 144; 860 (823 before the stop); 266; 160; 180 | |
+| Gateway stopped | 244; 129; 434; 480; 349; 202 | |
+
+| `-build -rows 15000000 -capacity 4000 -fault-duration 1s` | `CREATE INDEX` (s) | Over the same run's build without a fault | Slowest statement (ms) |
+|---|---|---|---|
+| No fault | 5.9; 4.9; 7.2; 6.3; 4.1; 8.6 | | 141 to 311 |
+| Zone killed | 16.1; 4.7; 16.5; 10.4; 8.5; 12.4 | **1.0 to 2.7x** | 354 to 1,235 |
+| Zone frozen | 14.7; 12.2; none; 20.4; 16.3; 22.2 | **2.5 to 4.0x** | 634 to 1,021 |
+
+**The target of 1.6x is still missed, and the wrong guess was that the final wait dominated.** The job itself now takes that time. Two causes are likely, and neither is confirmed:
+
+- The fault comes 0.5 s into the build. If that precedes the barrier, the owner must wait for the lease. Eight of twelve builds that lost only a gateway took 11 to 12 s, and the others 3 to 6.
+- Bulk calls ignore suspicions, and leave a frozen store only after `scanIdleTimeout`, `ingestTimeout` or `fileIdleTimeout`, of 2 to 5 s each. In one traced build, the new owner came after 2.0 s, and the backfill took 5.4 s more.
+
+### Pacing a returning store
+
+In 0ee0ea29, each leader's store released two missed entries per new proposal, range by range, and at once where a quorum needed the replica.
+The p99 after a killed zone's return was still 106 to 411 ms, against mostly 18 to 47 ms before the fault. There was no control run without it. On one host, the start of six processes takes the same cores.
+It missed the guard and prolonged the time with two copies, so it was removed. Separate machines might show a gain.
+
 ## Open
 
-- With a build, a frozen gateway delayed up to six statements by over 1 s. Planned stops miss 100 ms at this load, as half of the runs without a fault do; the meta leader's costs about 250 ms.
-- A hung store disk still costs 2.7 s, and a meta leader that is cut only from its peers 1.5 s. Meta nodes and gateways do not detect lost packets, and a returning zone's catch-up is not paced.
+- Planned stops miss 100 ms at this load, as all six runs without a fault do. The cause of the 1,282 ms is unknown.
+- A hung store disk still costs 2.7 s, and a meta leader that is cut only from its peers 1.5 s. Meta nodes and gateways do not detect lost packets.
 - The simulation has no etcd, so only unit tests cover the order of meta recoveries. It covers early lock expiry in `suspected_gateways`, and the retention of frozen replicas in `merges_with_late_replicas`.
 - Nothing here was measured on several machines.

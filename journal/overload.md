@@ -83,6 +83,27 @@ Timeouts thus rose to 13,000 per second. In a gateway's profile, statements had 
 In A, logins took 70% of a gateway. The fixed limit lost as many connections as B, so it was removed. **These runs show no gain in goodput, and the target of 90% is missed.** Timeouts are about halved at a similar capacity.
 The last row also has parallel commits and another lock table, and it is not known whether they or the host's other load explain its distance from B. The p99 was not normal 2 s after the overload, when thousands of logins were still due.
 
+## The capacity with all connections
+
+52ec23bb checks a client when its statement ends, and takes 20 ms of departures with similar ages for timeouts. It polls no queued statement in its first second, waits for a quarter of the timeout,
+and admits 50 logins per second and thread. In a profile, TLS was about 70% of a login.
+
+The scenario now ends with a closed loop of 500 statements that uses all 16,000 connections in turn. Three alternating runs on a 32-core AMD EPYC virtual machine, with four cores for the nodes,
+four for the client, and three other clusters on the rest:
+
+| Per second | Before | 52ec23bb |
+|---|---|---|
+| Capacity with 500 connections | 7,100; 7,400; 7,500 | 7,100; 7,800; 7,500 |
+| Goodput at three times that load, over that capacity | 38; 42; 55% | 48; 37; 53% |
+| Goodput in the next 5 s, of about 3,700 offered | 2,000; 2,900; 2,800 | 3,200; 3,500; 3,800 |
+| The final closed loop | 1,500; 2,400; 2,900 | 3,900; 3,800; 5,100 |
+
+**Recovery is faster, but goodput has not gained,** and the p99 was 126 to 848 ms in the third second afterwards. Timeouts continued at 2,000 to 7,000 per second.
+Without any overload, 16,000 connections reach only half to two thirds of the capacity, and the goodput is 77 to 86% of that. So admission is probably not the main cause.
+A gateway then has about 160 KB per session, and each session parses and plans for itself. Sharing plans and the engine's variables between sessions has not been built.
+
+Letting rejections prolong the shedding would spare a wave of timeouts every 10 s. It was dropped, since clients without a timeout could then be rejected for longer, and two runs on a busy host showed no gain.
+
 ## Wrong guesses
 
 - The first target was 100 ms, with at least 16 slots. On a host whose disk was merely slow, the limit then throttled 7,000

@@ -37,6 +37,15 @@ under-replicated beforehand. Only slowing the quorum to the speed of its slowest
 splits was not built: a follower that stays slower than the writes reaches any limit. The script remains an expected failure;
 with all of the above, its slowest write took 9.4 s in one run.
 
+**Waiting for the follower** was built in a4972133, where a leader refuses prewrites while a live follower is lagging. The script with `DURATION_SECONDS=70`, two alternating runs each on a busy 32-core host:
+
+| | Updated rows | Under-replicated ranges | Slowest write after the kill |
+|---|---|---|---|
+| No wait | 2.02 and 2.06 million | 7 and 8 of 8 | 2.8 s; below 0.1 s |
+| Wait | 1.16 and 1.06 million | None | Below 0.1 s |
+
+It was removed: one slow store then halves the throughput, to shorten an outage that needs a second fault.
+
 **Cost.** A follower at the limit needs a snapshot sooner. An election that only a lagging replica can win takes about
 1 s longer. An ignored transfer blocks proposals for 1 s. A rolling restart waits while a peer lags.
 `StoreStatistics` and `RaftMessage` each have a new field.
