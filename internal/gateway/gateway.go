@@ -27,6 +27,7 @@ import (
 	"rangefill/internal/gateway/forwarding"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/gateway/statementstats"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 )
@@ -73,6 +74,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	background.Go(func() { executor.Run(executorContext) })
 	defer background.Wait()
 	defer stopExecutor()
+
+	executor.Statistics.RegisterHandler(environment.Mux)
+	executor.StatisticsCollector = statementstats.NewCollector(cluster.Metadata, environment.Credentials)
 
 	router := forwarding.NewRouter(environment, cluster.Transactions)
 	executor.EnableForwarding(router)

@@ -24,6 +24,7 @@ var protocolTests = map[string]func(*fixture){
 	"isolation_levels":      testMixedIsolationLevels,
 	"serializable_inserts":  testConcurrentSerializableInserts,
 	"index_usage":           testIndexSizesAndReadTimes,
+	"statement_statistics":  testStatementStatistics,
 	"login_collation":       testLoginCollation,
 	"write_results":         testWriteResults,
 	"patched_rows":          testPatchedRows,

@@ -13,30 +13,34 @@ import (
 )
 
 const (
-	jobsTableName    = "jobs"
-	indexesTableName = "indexes"
+	jobsTableName       = "jobs"
+	indexesTableName    = "indexes"
+	statementsTableName = "statements"
 )
 
-// systemDatabase is the read-only database that holds the jobs and indexes tables.
+// systemDatabase is the read-only database that holds the jobs, indexes and statements tables.
 type systemDatabase struct {
 	sqltable.TablesOnly
-	jobs, indexes sql.Table
+	tables map[string]sql.Table
 }
 
-// NewSystemDatabase returns the database that describes the jobs, and the indexes in the result of listDatabases.
-func NewSystemDatabase(jobs *queue.Client, listDatabases func(*sql.Context) []sql.Database) sql.Database {
-	return &systemDatabase{jobs: newJobsTable(jobs), indexes: sqltable.NewIndexesTable(sqltable.SystemDatabaseName, indexesTableName, listDatabases)}
+// NewSystemDatabase returns the database that describes the jobs, the statements, and the indexes in the result of listDatabases.
+func NewSystemDatabase(jobs *queue.Client, listDatabases func(*sql.Context) []sql.Database, collectReport ReportCollector) sql.Database {
+	return &systemDatabase{tables: map[string]sql.Table{
+		jobsTableName: newJobsTable(jobs), statementsTableName: newStatementsTable(collectReport),
+		indexesTableName: sqltable.NewIndexesTable(sqltable.SystemDatabaseName, indexesTableName, listDatabases),
+	}}
 }
 
 func (*systemDatabase) Name() string     { return sqltable.SystemDatabaseName }
 func (*systemDatabase) IsReadOnly() bool { return true }
 
 func (*systemDatabase) GetTableNames(*sql.Context) ([]string, error) {
-	return []string{indexesTableName, jobsTableName}, nil
+	return []string{indexesTableName, jobsTableName, statementsTableName}, nil
 }
 
 func (database *systemDatabase) GetTableInsensitive(_ *sql.Context, name string) (sql.Table, bool, error) {
-	table, isFound := map[string]sql.Table{jobsTableName: database.jobs, indexesTableName: database.indexes}[strings.ToLower(name)]
+	table, isFound := database.tables[strings.ToLower(name)]
 	return table, isFound, nil
 }
 

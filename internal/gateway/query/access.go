@@ -63,13 +63,19 @@ type tableAccess struct {
 	// These describe the block scans for EXPLAIN ANALYZE.
 	hasReadBlocks     bool
 	unemittedRowCount int64
+
+	usage accessUsage
+	// previous continues the list of planner.lastAccess.
+	previous *tableAccess
 }
 
 func (planner *planner) newTableAccess(member *source, consumer request) *tableAccess {
-	return &tableAccess{
+	planner.lastAccess = &tableAccess{
 		table: member.table, member: member, query: makePathQuery(member, consumer), conjuncts: consumer.conjuncts,
 		isRepeated: consumer.isRepeated, isMeasured: planner.isMeasured, isOnlyRead: planner.readsOneTable() && !consumer.isRepeated,
+		previous: planner.lastAccess,
 	}
+	return planner.lastAccess
 }
 
 func estimateChoice(ctx *sql.Context, table *sqltable.Table, query accesspath.Query) *sqltable.Choice {
@@ -119,8 +125,13 @@ func (access *tableAccess) prefersHashing(ctx *sql.Context, row sql.Row, choice 
 	if !full.IsEstimated {
 		access.table.EstimateChoice(ctx, full)
 	}
-	return access.spentCost+choice.Cost > full.Cost/2 && full.MatchCount <= maxOptionalHashRowCount &&
+	return justifiesHashing(access.spentCost+choice.Cost, full) &&
 		(len(access.hashed.probeKeys) > 0 || max(choice.Cost, access.lastCost) > full.MatchCount*memoryRowCost)
+}
+
+// justifiesHashing reports whether lookups of lookupCost give way to a hash table of the rows of full.
+func justifiesHashing(lookupCost float64, full *sqltable.Choice) bool {
+	return lookupCost > full.Cost/2 && full.MatchCount <= maxOptionalHashRowCount
 }
 
 func (access *tableAccess) prefetchPaths(ctx *sql.Context, choices []*sqltable.Choice) error {
@@ -137,6 +148,7 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	if err != nil {
 		return err
 	}
+	access.usage.runCount++
 	if access.untestedConjuncts = access.filterConjuncts; choice == nil {
 		access.untestedConjuncts = access.unhashedConjuncts
 		return access.hashed.produceRows(ctx, row, emit)
@@ -150,6 +162,7 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 			access.lastCost += roundTripCost
 		}
 		access.spentCost += access.lastCost
+		access.usage.path, access.usage.examinedCount = path, access.usage.examinedCount+rowCount+blockRowCount
 	}()
 	var memory sqlmemory.Reservation
 	defer memory.ReleaseAll(ctx)

@@ -55,6 +55,8 @@ type planner struct {
 	quantifierCount int
 	subqueries      []*subquery
 	isMeasured      bool
+	// lastAccess starts the list of all accesses of the plan.
+	lastAccess *tableAccess
 	// tables has each reference to a named table or a view.
 	tables []*source
 	views  viewStack
@@ -261,6 +263,8 @@ type predicate struct {
 	isEquality bool
 	// isPropagated marks an addition of propagateConstants, and hasConstantColumns an equality of two columns that both equal constants.
 	isPropagated, hasConstantColumns bool
+	// These count the rows of a filter since ClearUsage, without those of block scans.
+	testedCount, passedCount int64
 }
 
 var strictComparisons = []string{ast.EqualStr, ast.NotEqualStr, ast.LessThanStr, ast.LessEqualStr, ast.GreaterThanStr, ast.GreaterEqualStr}

@@ -89,6 +89,7 @@ func (pipeline *scanPipeline) reduceScan(scan *blockscan.Scan, emit func() error
 	})
 	reducedCount := scan.SelectedRowCount.Load() - emittedCount
 	pipeline.access.unemittedRowCount += reducedCount
+	pipeline.access.usage.matchCount += reducedCount
 	for _, measurement := range pipeline.measurements {
 		measurement.rowCount += reducedCount
 	}

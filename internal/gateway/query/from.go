@@ -66,6 +66,8 @@ type source struct {
 	group *joinGroup
 	kind  joinKind
 	rows  operator
+	// position is set by planJoin.
+	position joinPosition
 }
 
 func (table *source) hasName(name ast.TableName) bool {

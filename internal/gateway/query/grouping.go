@@ -110,6 +110,9 @@ func (grouping *grouping) findExtremumPaths(ctx *sql.Context, row sql.Row) (path
 		if call.name == "max" {
 			query.Order[0].Order = sql.Descending
 		}
+		if len(grouping.aggregates) == 1 {
+			grouping.driver.usage.extremumOrder = query.Order
+		}
 		// An error recurs when the input runs.
 		choice := grouping.driver.table.GuessChoice(ctx, &query)
 		if paths = append(paths, choice); !choice.MayBeOrdered() || grouping.driver.table.ConfirmChoice(ctx, choice) != nil || !choice.IsOrdered {

@@ -109,6 +109,22 @@ type joinSearch struct {
 	constantSlots sql.ColSet
 }
 
+func (planner *planner) newJoinSearch(group *joinGroup) joinSearch {
+	slots := group.getSlots()
+	search := joinSearch{planner: planner, group: group, estimates: map[*source]estimate{}}
+	for _, conjunct := range group.conjuncts {
+		if own, _ := conjunct.splitEquality(slots); own != nil {
+			search.constantSlots.Add(getFieldSlot(own))
+		}
+	}
+	for _, member := range group.sources {
+		if member.kind == innerJoin {
+			search.estimates[member] = planner.estimateSource(member, group.conjuncts)
+		}
+	}
+	return search
+}
+
 // orderSources tries several sources as the first, and continues each order greedily, or by a beam search if the join is expensive.
 func (planner *planner) orderSources(group *joinGroup, rowLimit int64, owner *block) []*source {
 	slots := group.getSlots()
@@ -117,15 +133,7 @@ func (planner *planner) orderSources(group *joinGroup, rowLimit int64, owner *bl
 	if group.keepsOrder || len(candidates) < 2 {
 		return group.sources
 	}
-	search := joinSearch{planner: planner, group: group, estimates: map[*source]estimate{}}
-	for _, conjunct := range group.conjuncts {
-		if own, _ := conjunct.splitEquality(slots); own != nil {
-			search.constantSlots.Add(getFieldSlot(own))
-		}
-	}
-	for _, member := range candidates {
-		search.estimates[member] = planner.estimateSource(member, group.conjuncts)
-	}
+	search := planner.newJoinSearch(group)
 	candidates = slices.DeleteFunc(candidates, func(member *source) bool { return member.dependencies.Intersects(slots) })
 	slices.SortStableFunc(candidates, func(left, right *source) int { return int(search.estimates[left].cost - search.estimates[right].cost) })
 	best := partialJoin{order: group.sources, estimate: estimate{cost: math.Inf(1)}}

@@ -23,7 +23,7 @@ func (planner *planner) planJoin(group *joinGroup, consumer request, owner *bloc
 	}
 	constants := takeConjuncts()
 	for index, member := range planner.orderSources(group, consumer.rowLimit, owner) {
-		unwritten = unwritten.Difference(member.slots)
+		unwritten, member.position = unwritten.Difference(member.slots), joinPosition{group, consumer.rowLimit, owner, index}
 		inner := request{needed: needed, conjuncts: takeConjuncts(), isRepeated: consumer.isRepeated || index > 0}
 		if index == 0 && member.kind == innerJoin {
 			inner.rowLimit = consumer.rowLimit

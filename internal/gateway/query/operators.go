@@ -124,9 +124,14 @@ func (filter *filter) produceRows(ctx *sql.Context, row sql.Row, emit func() err
 			conjuncts = filter.access.untestedConjuncts
 		}
 		for _, conjunct := range conjuncts {
+			conjunct.testedCount++
 			if isTrue, err := scalar.EvaluateCondition(ctx, conjunct.Expression, row); !isTrue || err != nil {
 				return err
 			}
+			conjunct.passedCount++
+		}
+		if filter.access != nil {
+			filter.access.usage.matchCount++
 		}
 		return emit()
 	})

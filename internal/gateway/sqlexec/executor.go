@@ -32,6 +32,7 @@ import (
 	"rangefill/internal/gateway/introspection"
 	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/gateway/statementstats"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/sqlengine/scalar"
@@ -45,6 +46,9 @@ type Executor struct {
 	// CacheMemory is the budget of the syntax trees and plans that sessions keep for reuse.
 	CacheMemory sqlmemory.Budget
 	Accounts    *accounts.Registry
+	Statistics  *statementstats.Recorder
+	// StatisticsCollector must be set before the first session. If it is nil, rangefill.statements has only Statistics.
+	StatisticsCollector *statementstats.Collector
 
 	cluster     *sqltable.Cluster
 	jobs        *queue.Client
@@ -62,7 +66,7 @@ type Executor struct {
 
 // NewExecutor returns an executor whose only account is root. The caller runs Run.
 func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, error) {
-	executor := &Executor{cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
+	executor := &Executor{Statistics: statementstats.NewRecorder(), cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
 	executor.processList.budget, executor.processList.cacheBudget = &executor.Memory, &executor.CacheMemory
 	databases := newProvider(executor)
 	engineAnalyzer := analyzer.NewBuilder(databases).
@@ -114,7 +118,7 @@ func newProvider(executor *Executor) *provider {
 	created := &provider{
 		Cluster: executor.cluster, ExternalStoredProcedureRegistry: sql.NewExternalStoredProcedureRegistry(),
 	}
-	created.system = introspection.NewSystemDatabase(executor.jobs, created.AllDatabases)
+	created.system = introspection.NewSystemDatabase(executor.jobs, created.AllDatabases, executor.collectStatistics)
 	for _, procedure := range introspection.MakeJobProcedures(executor.jobs) {
 		created.Register(procedure)
 	}

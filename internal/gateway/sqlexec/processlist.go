@@ -33,8 +33,8 @@ type process struct {
 	transactionMemory sqlmemory.Account
 	// cacheMemory is that of the planCache.
 	cacheMemory sqlmemory.Account
-	// admissionDelay is how long the next statement has waited. Only the session accesses it.
-	admissionDelay time.Duration
+	// admissionDelay is how long the next statement has waited, and lastDuration how long the last one has run. Only the session accesses them.
+	admissionDelay, lastDuration time.Duration
 
 	mutex       sync.Mutex
 	description sql.Process
@@ -130,7 +130,7 @@ func (current *process) endStatement(ctx *sql.Context) {
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	description, endTime := &current.description, time.Now()
-	if endTime.Sub(description.StartedAt) > slowQueryDuration {
+	if current.lastDuration = endTime.Sub(description.StartedAt); current.lastDuration > slowQueryDuration {
 		sql.IncrementStatusVariable(ctx, "Slow_queries", 1)
 	}
 	description.Command, description.Query, description.StartedAt, description.Database = sql.ProcessCommandSleep, "", endTime, ctx.GetCurrentDatabase()

@@ -172,6 +172,7 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 	if err != nil {
 		return result, err
 	}
+	defer session.meter.addAttempt(ctx, session, bound)
 	switch selection, isQuery := statement.Tree.(ast.SelectStatement); {
 	case !isQuery:
 		result, err = bound.ChangeRows(ctx)
@@ -190,6 +191,7 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 			rowCount++
 			return writer.WriteRow(ctx, row)
 		})
+		session.meter.RowsReturned = uint64(rowCount)
 		if ctx.GetLastQueryInfo().RowCount.Store(-1); !bound.SetsFoundRows() {
 			ctx.GetLastQueryInfo().FoundRows.Store(rowCount + bound.GetSkippedRowCount())
 		}

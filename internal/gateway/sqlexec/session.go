@@ -69,6 +69,7 @@ type Session struct {
 	// namedStatements holds the statements of PREPARE by lowercase name.
 	namedStatements map[string]namedStatement
 	forwarding      forwardingState
+	meter           executionMeter
 }
 
 // NewSession returns the session of an authenticated connection. It must be closed.
@@ -190,6 +191,7 @@ func (session *Session) DescribeResult(parent context.Context, statement *sqlpar
 // Execute runs a statement. An error is a *mysql.SQLError, or wraps ErrOutcomeUnknown.
 func (session *Session) Execute(parent context.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
 	resolved := session.ResolveNamed(statement)
+	session.meter.startExecution(session, resolved)
 	err := session.runAsStatement(parent, statement, func(ctx *sql.Context) error {
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
 			session.resetDiagnostics()
@@ -199,7 +201,7 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 		}
 		return session.dispatchStatement(ctx, statement, bindings, writer)
 	})
-	if err != nil {
+	if session.meter.finishExecution(session, err); err != nil {
 		return session.finishFailedStatement(parent, resolved, err)
 	}
 	return nil

@@ -32,6 +32,9 @@ func (session *Session) WaitForAdmission(parent context.Context, statement *sqlp
 	err := session.runAsStatement(parent, statement, func(ctx *sql.Context) error { return cmp.Or(wait(ctx), ctx.Err()) })
 	if err == nil {
 		session.process.admissionDelay = time.Since(startTime)
+	} else {
+		session.meter.startExecution(session, session.ResolveNamed(statement))
+		session.meter.finishExecution(session, err)
 	}
 	return err
 }

@@ -123,7 +123,10 @@ func (table *Table) probePath(ctx context.Context, choice *Choice) (isSmall bool
 
 // EstimateChoice makes choice the path with the least estimated cost.
 func (table *Table) EstimateChoice(ctx context.Context, choice *Choice) {
-	rowCounts := table.getEstimator().estimatePaths(ctx, choice.paths)
+	table.chooseCheapestPath(choice, table.getEstimator().estimatePaths(ctx, choice.paths))
+}
+
+func (table *Table) chooseCheapestPath(choice *Choice, rowCounts []float64) {
 	complete := Choice{query: choice.query, paths: choice.paths, IsFinal: true, IsEstimated: true, Cost: math.Inf(1), MatchCount: slices.Min(rowCounts)}
 	limited := complete
 	for index, path := range choice.paths {
@@ -156,7 +159,7 @@ func (table *Table) EstimateRowCount(ctx context.Context) float64 {
 // of those parts is among variables, or else nil.
 func (table *Table) FindKeyOn(ctx *sql.Context, constants, variables []sql.Expression) (best *accesspath.Key) {
 	bestPartCount := 0
-	for _, key := range table.candidates {
+	for _, key := range table.listLookupKeys() {
 		hasVariable := false
 		for index, part := range key.GetDeclaredParts() {
 			computesPart := func(operand sql.Expression) bool { return part.IsComputedBy(ctx, operand) }

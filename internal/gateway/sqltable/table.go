@@ -24,6 +24,9 @@ type Table struct {
 	hasIgnoredHint             bool
 	isLocking, skipsLockedRows bool
 	lockOptions                txn.LockOptions
+	// hasExclusiveHint is set for FORCE INDEX and USE INDEX.
+	hasExclusiveHint bool
+	assumedLookupKey *accesspath.Key
 }
 
 var (
@@ -69,9 +72,9 @@ func newTable(session Session, schema *Schema, unreadable unreadableKeys, option
 	}
 	switch options.Hint {
 	case sqlparse.HintForce:
-		table.candidates = named
+		table.candidates, table.hasExclusiveHint = named, true
 	case sqlparse.HintUse:
-		table.candidates = append(named, schema.primaryKey)
+		table.candidates, table.hasExclusiveHint = append(named, schema.primaryKey), true
 	case sqlparse.HintIgnore:
 		// The table is its primary key, so that remains.
 		table.candidates = slices.DeleteFunc(slices.Clone(table.candidates), func(key *accesspath.Key) bool {

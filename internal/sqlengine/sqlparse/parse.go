@@ -25,6 +25,10 @@ type Statement struct {
 	Tree ast.Statement
 	// ParserOptions are those with which Text became Tree.
 	ParserOptions ast.ParserOptions
+	// Digest identifies the shape of a query, a write or a COMMIT, and is 0 for other statements.
+	Digest uint64
+	// writtenText is the statement before any rewrite, if it has a Digest.
+	writtenText string
 	// IsCacheable is set if a plan for the statement depends on no values but those of LimitParameters.
 	IsCacheable bool
 	// IsLocking is set if any query in the statement has FOR UPDATE or FOR SHARE.
@@ -97,6 +101,10 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	}
 	if err := cmp.Or(checkDroppedSyntax(statement.Tree, source), markQuotedColumns(statement.Tree, source)); err != nil {
 		return nil, "", err
+	}
+	switch statement.Tree.(type) {
+	case ast.SelectStatement, *ast.Insert, *ast.Update, *ast.Delete, *ast.Commit:
+		statement.Digest, statement.writtenText = source.computeDigest(), source.text
 	}
 	switch tree := statement.Tree.(type) {
 	case *ast.Insert, *ast.Update, *ast.Delete:
