@@ -12,7 +12,7 @@ import (
 )
 
 func newIndexCommand() *cobra.Command {
-	return newParentCommand("index", "Verify an index, or estimate its build", newIndexEstimateCommand(), newIndexVerifyCommand())
+	return newParentCommand("index", "Find missing indexes, estimate a build, or verify an index", newIndexAdviseCommand(), newIndexEstimateCommand(), newIndexVerifyCommand())
 }
 
 func newIndexVerifyCommand() *cobra.Command {
