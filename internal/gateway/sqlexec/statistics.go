@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -13,6 +14,9 @@ import (
 	"rangefill/internal/gateway/statementstats"
 	"rangefill/internal/sqlengine/sqlparse"
 )
+
+// trialTimeout bounds the delay of a statement. It ends before the planner would replace a missing estimate with a guess.
+const trialTimeout = 400 * time.Millisecond
 
 func (executor *Executor) collectStatistics(ctx context.Context) (*statementstats.Report, error) {
 	if executor.StatisticsCollector == nil {
@@ -61,10 +65,15 @@ func runTrial(ctx *sql.Context, session *Session, plan *query.Plan) []statements
 			slog.Error("the trial of hypothetical indexes panicked", "panic", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	// A statement that has timed out may need an index most. Each estimate has its own timeout.
-	trialContext := ctx.WithContext(context.WithoutCancel(ctx))
+	// A statement that has timed out may need an index most.
+	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), trialTimeout)
+	defer cancel()
+	trialContext := ctx.WithContext(limited)
 	trialContext.Session = silentSession{session}
-	candidates, _ := plan.ListCandidates(trialContext) // There are none after an error.
+	candidates, err := plan.ListCandidates(trialContext)
+	if err != nil || limited.Err() != nil {
+		return nil
+	}
 	return candidates
 }
 

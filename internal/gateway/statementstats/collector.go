@@ -1,6 +1,7 @@
 package statementstats
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,6 +22,8 @@ const (
 	reportPath                = "/internal/statements"
 	requestTimeout            = 3 * time.Second
 	maxConcurrentRequestCount = 8
+	// maxVariantCount bounds a report however many gateways have different variants.
+	maxVariantCount = 4 * setCount * setSize
 )
 
 // Report holds the statistics of one or all gateways.
@@ -124,5 +127,13 @@ func (report *Report) addReport(other *Report, variantsByID map[uint64]*Variant)
 		} else {
 			variantsByID[variant.ID], report.Variants = variant, append(report.Variants, variant)
 		}
+	}
+	if len(report.Variants) > maxVariantCount {
+		slices.SortFunc(report.Variants, func(left, right *Variant) int { return cmp.Compare(right.TotalLatency, left.TotalLatency) })
+		for _, evicted := range report.Variants[maxVariantCount:] {
+			delete(variantsByID, evicted.ID)
+			report.EvictedCount++
+		}
+		report.Variants = slices.Delete(report.Variants, maxVariantCount, len(report.Variants))
 	}
 }

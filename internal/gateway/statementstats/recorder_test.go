@@ -59,6 +59,19 @@ func TestEvictionBoundsMemoryAndKeepsTheExpensiveShape(t *testing.T) {
 	require.Contains(t, text, "FROM t WHERE a = ?")
 }
 
+func TestReportOfManyGatewaysIsBounded(t *testing.T) {
+	total, variantsByID := &Report{}, map[uint64]*Variant{}
+	for gatewayIndex := range uint64(10) {
+		report := &Report{Variants: []*Variant{{Counters: Counters{ExecutionCount: 1, TotalLatency: time.Second}}}}
+		for index := range uint64(setCount * setSize) {
+			report.Variants = append(report.Variants, &Variant{ID: gatewayIndex<<32 + index + 1})
+		}
+		total.addReport(report, variantsByID)
+	}
+	require.Len(t, total.Variants, maxVariantCount)
+	require.EqualValues(t, 10, variantsByID[0].ExecutionCount)
+}
+
 func TestRowsSavedAreExtrapolatedFromFewTrials(t *testing.T) {
 	recorder, execution, trialCount := NewRecorder(), makeExecution(t, "SELECT 1", time.Second), 0
 	execution.RowsExamined, execution.EndTime = 1000, time.Now().Add(time.Hour)
