@@ -37,12 +37,8 @@ The scenario `confirmed_scans` scans a table of nine ranges under writes and dep
 | Option | Outcome |
 |---|---|
 | Batch the rounds in the store | Not built: with 60 stores, a request has 17 ranges and they have up to 29 followers, so few frames would merge. |
-| The lock sweep's rule: every replica has applied its whole log | Rejected. It would need no leader, and so spare the elections after a restart, but it is unsafe: see below. |
+| The lock sweep's rule: every replica has applied its whole log | Rejected. It would need no leader, and so spare the elections after a restart, but it was [unsafe at the time](lock-probes.md). |
 | Followers confirm the leader | Kept. |
-
-**The sweep's rule has a gap,** which `TestKnownBugLockProbesMissEntryOfRestartedLeader` shows in the replication core; no wrong answer has been reproduced. Its probes are not simultaneous. Probe both followers; then the leader sends them an entry, loses it in a crash before its own sync,
-restarts and is probed. All three were fully applied, yet the entry can commit. It matters for a staged prewrite at or below the sweep's timestamp, which is recent in `ResolveKeyspaceLocks` and after `DROP TABLE`.
-A fix would require each replica to know, at its probe, the start sequences under which the others answer.
 
 ## Figures
 

@@ -381,5 +381,5 @@ func (*fakeCluster) DescribeLeaderships(context.Context, uint64, *pb.DescribeLea
 }
 
 func (*fakeCluster) ProbeLocks(context.Context, uint64, *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
-	return &pb.ProbeLocksResponse{AreLockFree: []bool{true}}, nil
+	return &pb.ProbeLocksResponse{Probes: []*pb.LockProbe{{StartSequences: []uint64{1}}}}, nil
 }

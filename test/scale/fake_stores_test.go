@@ -253,7 +253,7 @@ func (fakes *fakeStores) TransferLeader(_ context.Context, request *pb.TransferL
 }
 
 func (*fakeStores) ProbeLocks(_ context.Context, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
-	return &pb.ProbeLocksResponse{AreLockFree: slices.Repeat([]bool{true}, len(request.Ranges))}, nil
+	return &pb.ProbeLocksResponse{Probes: slices.Repeat([]*pb.LockProbe{{StartSequences: []uint64{1, 1, 1}}}, len(request.Ranges))}, nil
 }
 
 // killStore gives the store's leaderships to the survivors.

@@ -18,8 +18,8 @@ const (
 // RemoveLockFreePieces returns the pieces that may have a lock that started at or before
 // maxTimestamp. It wakes no range, and sends one request per store.
 //
-// A piece is removed if all its replicas have applied their whole log and have no such lock. The one with the
-// longest log then had the result of a linearizable read, and the one that leads has counted it as one.
+// A piece is removed if all its replicas have applied their whole log, have no such lock, and know each other's processes. The one with the
+// longest log then had the result of a linearizable read, and the one that leads has counted it as one. See journal/lock-probes.md.
 func (client *Client) RemoveLockFreePieces(ctx context.Context, pieces []*Piece, maxTimestamp uint64) []*Piece {
 	pieceIndexes, missingCounts := map[uint64][]int{}, make([]int, len(pieces))
 	for index, piece := range pieces {
@@ -43,17 +43,22 @@ func (client *Client) RemoveLockFreePieces(ctx context.Context, pieces []*Piece,
 			attemptContext, cancel := client.runtime.WithTimeout(ctx, probeTimeout)
 			defer cancel()
 			response, err := client.transport.ProbeLocks(attemptContext, storeID, request)
-			if client.recordAttempt(ctx, storeID, err); err == nil && len(response.AreLockFree) == len(request.Ranges) {
+			if client.recordAttempt(ctx, storeID, err); err == nil && len(response.Probes) == len(request.Ranges) {
 				responses[position] = response
 			}
 			return nil
 		})
 	}
 	_ = group.Wait()
+	startSequences := make([][]uint64, len(pieces))
 	for position, response := range responses {
-		for offset, isLockFree := range response.GetAreLockFree() {
-			if isLockFree {
-				missingCounts[pieceIndexes[storeIDs[position]][offset]]--
+		for offset, probe := range response.GetProbes() {
+			index := pieceIndexes[storeIDs[position]][offset]
+			if startSequences[index] == nil {
+				startSequences[index] = probe.StartSequences
+			}
+			if len(probe.StartSequences) > 0 && slices.Equal(probe.StartSequences, startSequences[index]) {
+				missingCounts[index]--
 			}
 		}
 	}

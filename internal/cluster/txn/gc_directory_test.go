@@ -75,7 +75,7 @@ func (transport *manyRangesTransport) ProbeLocks(_ context.Context, _ uint64, re
 	for _, header := range request.Ranges {
 		transport.probedRangeIDs = append(transport.probedRangeIDs, header.RangeId)
 	}
-	return &pb.ProbeLocksResponse{AreLockFree: slices.Repeat([]bool{true}, len(request.Ranges))}, nil
+	return &pb.ProbeLocksResponse{Probes: slices.Repeat([]*pb.LockProbe{{StartSequences: []uint64{1}}}, len(request.Ranges))}, nil
 }
 
 func TestSweepOfSeveralPagesProbesEveryRangeOnce(t *testing.T) {

@@ -443,8 +443,10 @@ func (x *ProbeLocksRequest) GetStoreId() uint64 {
 
 type ProbeLocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per range. True if the replica is settled and has no lock that started at or before max_timestamp.
-	AreLockFree   []bool `protobuf:"varint,1,rep,packed,name=are_lock_free,json=areLockFree,proto3" json:"are_lock_free,omitempty"`
+	// Whether each of probes has start_sequences. Delete with clusterversion.Previous.
+	AreLockFree []bool `protobuf:"varint,1,rep,packed,name=are_lock_free,json=areLockFree,proto3" json:"are_lock_free,omitempty"`
+	// One per range.
+	Probes        []*LockProbe `protobuf:"bytes,2,rep,name=probes,proto3" json:"probes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,59 @@ func (x *ProbeLocksResponse) GetAreLockFree() []bool {
 	return nil
 }
 
+func (x *ProbeLocksResponse) GetProbes() []*LockProbe {
+	if x != nil {
+		return x.Probes
+	}
+	return nil
+}
+
+// LockProbe is empty unless the replica has applied its whole log and has no lock that started at or before max_timestamp.
+type LockProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Per member of the range, the greatest StoreAddress.start_sequence that the replica knows.
+	StartSequences []uint64 `protobuf:"varint,1,rep,packed,name=start_sequences,json=startSequences,proto3" json:"start_sequences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LockProbe) Reset() {
+	*x = LockProbe{}
+	mi := &file_bulk_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockProbe) ProtoMessage() {}
+
+func (x *LockProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_bulk_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockProbe.ProtoReflect.Descriptor instead.
+func (*LockProbe) Descriptor() ([]byte, []int) {
+	return file_bulk_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LockProbe) GetStartSequences() []uint64 {
+	if x != nil {
+		return x.StartSequences
+	}
+	return nil
+}
+
 // RangeSpan is a span within one range.
 type RangeSpan struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +554,7 @@ type RangeSpan struct {
 
 func (x *RangeSpan) Reset() {
 	*x = RangeSpan{}
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +566,7 @@ func (x *RangeSpan) String() string {
 func (*RangeSpan) ProtoMessage() {}
 
 func (x *RangeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[7]
+	mi := &file_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +579,7 @@ func (x *RangeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpan.ProtoReflect.Descriptor instead.
 func (*RangeSpan) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{7}
+	return file_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeSpan) GetHeader() *RangeHeader {
@@ -561,7 +616,7 @@ type BulkResponse struct {
 
 func (x *BulkResponse) Reset() {
 	*x = BulkResponse{}
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +628,7 @@ func (x *BulkResponse) String() string {
 func (*BulkResponse) ProtoMessage() {}
 
 func (x *BulkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[8]
+	mi := &file_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +641,7 @@ func (x *BulkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkResponse.ProtoReflect.Descriptor instead.
 func (*BulkResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{8}
+	return file_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BulkResponse) GetError() *Error {
@@ -619,7 +674,7 @@ type RangeResult struct {
 
 func (x *RangeResult) Reset() {
 	*x = RangeResult{}
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +686,7 @@ func (x *RangeResult) String() string {
 func (*RangeResult) ProtoMessage() {}
 
 func (x *RangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[9]
+	mi := &file_bulk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +699,7 @@ func (x *RangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResult.ProtoReflect.Descriptor instead.
 func (*RangeResult) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{9}
+	return file_bulk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeResult) GetError() *Error {
@@ -672,7 +727,7 @@ type ScanBlocksRequest struct {
 
 func (x *ScanBlocksRequest) Reset() {
 	*x = ScanBlocksRequest{}
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +739,7 @@ func (x *ScanBlocksRequest) String() string {
 func (*ScanBlocksRequest) ProtoMessage() {}
 
 func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[10]
+	mi := &file_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +752,7 @@ func (x *ScanBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{10}
+	return file_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanBlocksRequest) GetTimestamp() uint64 {
@@ -754,7 +809,7 @@ type RowBlock struct {
 
 func (x *RowBlock) Reset() {
 	*x = RowBlock{}
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +821,7 @@ func (x *RowBlock) String() string {
 func (*RowBlock) ProtoMessage() {}
 
 func (x *RowBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[11]
+	mi := &file_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +834,7 @@ func (x *RowBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowBlock.ProtoReflect.Descriptor instead.
 func (*RowBlock) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{11}
+	return file_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RowBlock) GetData() []byte {
@@ -813,7 +868,7 @@ type ScanChunk struct {
 
 func (x *ScanChunk) Reset() {
 	*x = ScanChunk{}
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +880,7 @@ func (x *ScanChunk) String() string {
 func (*ScanChunk) ProtoMessage() {}
 
 func (x *ScanChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[12]
+	mi := &file_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +893,7 @@ func (x *ScanChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChunk.ProtoReflect.Descriptor instead.
 func (*ScanChunk) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{12}
+	return file_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanChunk) GetSpanIndex() uint32 {
@@ -892,7 +947,7 @@ type ScanBlocksResponse struct {
 
 func (x *ScanBlocksResponse) Reset() {
 	*x = ScanBlocksResponse{}
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +959,7 @@ func (x *ScanBlocksResponse) String() string {
 func (*ScanBlocksResponse) ProtoMessage() {}
 
 func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[13]
+	mi := &file_bulk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +972,7 @@ func (x *ScanBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ScanBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{13}
+	return file_bulk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanBlocksResponse) GetChunks() []*ScanChunk {
@@ -944,7 +999,7 @@ type SampleRowsRequest struct {
 
 func (x *SampleRowsRequest) Reset() {
 	*x = SampleRowsRequest{}
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1011,7 @@ func (x *SampleRowsRequest) String() string {
 func (*SampleRowsRequest) ProtoMessage() {}
 
 func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[14]
+	mi := &file_bulk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1024,7 @@ func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsRequest.ProtoReflect.Descriptor instead.
 func (*SampleRowsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{14}
+	return file_bulk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SampleRowsRequest) GetSpans() []*RangeSpan {
@@ -1026,7 +1081,7 @@ type SampleRowsResponse struct {
 
 func (x *SampleRowsResponse) Reset() {
 	*x = SampleRowsResponse{}
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1093,7 @@ func (x *SampleRowsResponse) String() string {
 func (*SampleRowsResponse) ProtoMessage() {}
 
 func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[15]
+	mi := &file_bulk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1106,7 @@ func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsResponse.ProtoReflect.Descriptor instead.
 func (*SampleRowsResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{15}
+	return file_bulk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SampleRowsResponse) GetBlocks() [][]byte {
@@ -1079,7 +1134,7 @@ type SpanEstimate struct {
 
 func (x *SpanEstimate) Reset() {
 	*x = SpanEstimate{}
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1146,7 @@ func (x *SpanEstimate) String() string {
 func (*SpanEstimate) ProtoMessage() {}
 
 func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[16]
+	mi := &file_bulk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1159,7 @@ func (x *SpanEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanEstimate.ProtoReflect.Descriptor instead.
 func (*SpanEstimate) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{16}
+	return file_bulk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SpanEstimate) GetError() *Error {
@@ -1153,7 +1208,7 @@ type PutFileRequest struct {
 
 func (x *PutFileRequest) Reset() {
 	*x = PutFileRequest{}
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1220,7 @@ func (x *PutFileRequest) String() string {
 func (*PutFileRequest) ProtoMessage() {}
 
 func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[17]
+	mi := &file_bulk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1233,7 @@ func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFileRequest.ProtoReflect.Descriptor instead.
 func (*PutFileRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{17}
+	return file_bulk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutFileRequest) GetFile() *FileReference {
@@ -1262,7 +1317,7 @@ type FileExtent struct {
 
 func (x *FileExtent) Reset() {
 	*x = FileExtent{}
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1329,7 @@ func (x *FileExtent) String() string {
 func (*FileExtent) ProtoMessage() {}
 
 func (x *FileExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[18]
+	mi := &file_bulk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1342,7 @@ func (x *FileExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileExtent.ProtoReflect.Descriptor instead.
 func (*FileExtent) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{18}
+	return file_bulk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FileExtent) GetName() string {
@@ -1325,7 +1380,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1392,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[19]
+	mi := &file_bulk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1405,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{19}
+	return file_bulk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadFilesRequest) GetKind() FileKind {
@@ -1393,7 +1448,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1460,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[20]
+	mi := &file_bulk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1473,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{20}
+	return file_bulk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadFilesResponse) GetData() []byte {
@@ -1455,7 +1510,7 @@ type DeleteRunsRequest struct {
 
 func (x *DeleteRunsRequest) Reset() {
 	*x = DeleteRunsRequest{}
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1522,7 @@ func (x *DeleteRunsRequest) String() string {
 func (*DeleteRunsRequest) ProtoMessage() {}
 
 func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[21]
+	mi := &file_bulk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1535,7 @@ func (x *DeleteRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRunsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRunsRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{21}
+	return file_bulk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteRunsRequest) GetJobId() uint64 {
@@ -1522,7 +1577,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_bulk_proto_msgTypes[22]
+	mi := &file_bulk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1589,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[22]
+	mi := &file_bulk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1602,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{22}
+	return file_bulk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Segment) GetSpan() *Span {
@@ -1603,7 +1658,7 @@ type RangeIngest struct {
 
 func (x *RangeIngest) Reset() {
 	*x = RangeIngest{}
-	mi := &file_bulk_proto_msgTypes[23]
+	mi := &file_bulk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1670,7 @@ func (x *RangeIngest) String() string {
 func (*RangeIngest) ProtoMessage() {}
 
 func (x *RangeIngest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[23]
+	mi := &file_bulk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1683,7 @@ func (x *RangeIngest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeIngest.ProtoReflect.Descriptor instead.
 func (*RangeIngest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{23}
+	return file_bulk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeIngest) GetHeader() *RangeHeader {
@@ -1655,7 +1710,7 @@ type IngestRequest struct {
 
 func (x *IngestRequest) Reset() {
 	*x = IngestRequest{}
-	mi := &file_bulk_proto_msgTypes[24]
+	mi := &file_bulk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1722,7 @@ func (x *IngestRequest) String() string {
 func (*IngestRequest) ProtoMessage() {}
 
 func (x *IngestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[24]
+	mi := &file_bulk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1735,7 @@ func (x *IngestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IngestRequest.ProtoReflect.Descriptor instead.
 func (*IngestRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{24}
+	return file_bulk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IngestRequest) GetClaim() *Claim {
@@ -1708,7 +1763,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_bulk_proto_msgTypes[25]
+	mi := &file_bulk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1775,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[25]
+	mi := &file_bulk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1788,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{25}
+	return file_bulk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SealRequest) GetClaim() *Claim {
@@ -1762,7 +1817,7 @@ type ChecksumRangesRequest struct {
 
 func (x *ChecksumRangesRequest) Reset() {
 	*x = ChecksumRangesRequest{}
-	mi := &file_bulk_proto_msgTypes[26]
+	mi := &file_bulk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1829,7 @@ func (x *ChecksumRangesRequest) String() string {
 func (*ChecksumRangesRequest) ProtoMessage() {}
 
 func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[26]
+	mi := &file_bulk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1842,7 @@ func (x *ChecksumRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesRequest) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{26}
+	return file_bulk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChecksumRangesRequest) GetTimestamp() uint64 {
@@ -1821,7 +1876,7 @@ type ChecksumRangesResponse struct {
 
 func (x *ChecksumRangesResponse) Reset() {
 	*x = ChecksumRangesResponse{}
-	mi := &file_bulk_proto_msgTypes[27]
+	mi := &file_bulk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1888,7 @@ func (x *ChecksumRangesResponse) String() string {
 func (*ChecksumRangesResponse) ProtoMessage() {}
 
 func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[27]
+	mi := &file_bulk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1901,7 @@ func (x *ChecksumRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRangesResponse.ProtoReflect.Descriptor instead.
 func (*ChecksumRangesResponse) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{27}
+	return file_bulk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChecksumRangesResponse) GetChecksums() []*RangeChecksum {
@@ -1868,7 +1923,7 @@ type RangeChecksum struct {
 
 func (x *RangeChecksum) Reset() {
 	*x = RangeChecksum{}
-	mi := &file_bulk_proto_msgTypes[28]
+	mi := &file_bulk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1935,7 @@ func (x *RangeChecksum) String() string {
 func (*RangeChecksum) ProtoMessage() {}
 
 func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_bulk_proto_msgTypes[28]
+	mi := &file_bulk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1948,7 @@ func (x *RangeChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksum.ProtoReflect.Descriptor instead.
 func (*RangeChecksum) Descriptor() ([]byte, []int) {
-	return file_bulk_proto_rawDescGZIP(), []int{28}
+	return file_bulk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RangeChecksum) GetError() *Error {
@@ -1958,9 +2013,12 @@ const file_bulk_proto_rawDesc = "" +
 	"\x11ProbeLocksRequest\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.rangefill.RangeHeaderR\x06ranges\x12#\n" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x04R\astoreId\"8\n" +
+	"\bstore_id\x18\x03 \x01(\x04R\astoreId\"f\n" +
 	"\x12ProbeLocksResponse\x12\"\n" +
-	"\rare_lock_free\x18\x01 \x03(\bR\vareLockFree\"\xa3\x01\n" +
+	"\rare_lock_free\x18\x01 \x03(\bR\vareLockFree\x12,\n" +
+	"\x06probes\x18\x02 \x03(\v2\x14.rangefill.LockProbeR\x06probes\"4\n" +
+	"\tLockProbe\x12'\n" +
+	"\x0fstart_sequences\x18\x01 \x03(\x04R\x0estartSequences\"\xa3\x01\n" +
 	"\tRangeSpan\x12.\n" +
 	"\x06header\x18\x01 \x01(\v2\x16.rangefill.RangeHeaderR\x06header\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12A\n" +
@@ -2101,7 +2159,7 @@ func file_bulk_proto_rawDescGZIP() []byte {
 }
 
 var file_bulk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_bulk_proto_goTypes = []any{
 	(FileKind)(0),                       // 0: rangefill.FileKind
 	(*ExportRowsRequest)(nil),           // 1: rangefill.ExportRowsRequest
@@ -2111,104 +2169,106 @@ var file_bulk_proto_goTypes = []any{
 	(*LeaderConfirmation)(nil),          // 5: rangefill.LeaderConfirmation
 	(*ProbeLocksRequest)(nil),           // 6: rangefill.ProbeLocksRequest
 	(*ProbeLocksResponse)(nil),          // 7: rangefill.ProbeLocksResponse
-	(*RangeSpan)(nil),                   // 8: rangefill.RangeSpan
-	(*BulkResponse)(nil),                // 9: rangefill.BulkResponse
-	(*RangeResult)(nil),                 // 10: rangefill.RangeResult
-	(*ScanBlocksRequest)(nil),           // 11: rangefill.ScanBlocksRequest
-	(*RowBlock)(nil),                    // 12: rangefill.RowBlock
-	(*ScanChunk)(nil),                   // 13: rangefill.ScanChunk
-	(*ScanBlocksResponse)(nil),          // 14: rangefill.ScanBlocksResponse
-	(*SampleRowsRequest)(nil),           // 15: rangefill.SampleRowsRequest
-	(*SampleRowsResponse)(nil),          // 16: rangefill.SampleRowsResponse
-	(*SpanEstimate)(nil),                // 17: rangefill.SpanEstimate
-	(*PutFileRequest)(nil),              // 18: rangefill.PutFileRequest
-	(*FileExtent)(nil),                  // 19: rangefill.FileExtent
-	(*ReadFilesRequest)(nil),            // 20: rangefill.ReadFilesRequest
-	(*ReadFilesResponse)(nil),           // 21: rangefill.ReadFilesResponse
-	(*DeleteRunsRequest)(nil),           // 22: rangefill.DeleteRunsRequest
-	(*Segment)(nil),                     // 23: rangefill.Segment
-	(*RangeIngest)(nil),                 // 24: rangefill.RangeIngest
-	(*IngestRequest)(nil),               // 25: rangefill.IngestRequest
-	(*SealRequest)(nil),                 // 26: rangefill.SealRequest
-	(*ChecksumRangesRequest)(nil),       // 27: rangefill.ChecksumRangesRequest
-	(*ChecksumRangesResponse)(nil),      // 28: rangefill.ChecksumRangesResponse
-	(*RangeChecksum)(nil),               // 29: rangefill.RangeChecksum
-	(*Error)(nil),                       // 30: rangefill.Error
-	(*RangeHeader)(nil),                 // 31: rangefill.RangeHeader
-	(*Leadership)(nil),                  // 32: rangefill.Leadership
-	(*Span)(nil),                        // 33: rangefill.Span
-	(*Lock)(nil),                        // 34: rangefill.Lock
-	(*FileReference)(nil),               // 35: rangefill.FileReference
-	(*Claim)(nil),                       // 36: rangefill.Claim
+	(*LockProbe)(nil),                   // 8: rangefill.LockProbe
+	(*RangeSpan)(nil),                   // 9: rangefill.RangeSpan
+	(*BulkResponse)(nil),                // 10: rangefill.BulkResponse
+	(*RangeResult)(nil),                 // 11: rangefill.RangeResult
+	(*ScanBlocksRequest)(nil),           // 12: rangefill.ScanBlocksRequest
+	(*RowBlock)(nil),                    // 13: rangefill.RowBlock
+	(*ScanChunk)(nil),                   // 14: rangefill.ScanChunk
+	(*ScanBlocksResponse)(nil),          // 15: rangefill.ScanBlocksResponse
+	(*SampleRowsRequest)(nil),           // 16: rangefill.SampleRowsRequest
+	(*SampleRowsResponse)(nil),          // 17: rangefill.SampleRowsResponse
+	(*SpanEstimate)(nil),                // 18: rangefill.SpanEstimate
+	(*PutFileRequest)(nil),              // 19: rangefill.PutFileRequest
+	(*FileExtent)(nil),                  // 20: rangefill.FileExtent
+	(*ReadFilesRequest)(nil),            // 21: rangefill.ReadFilesRequest
+	(*ReadFilesResponse)(nil),           // 22: rangefill.ReadFilesResponse
+	(*DeleteRunsRequest)(nil),           // 23: rangefill.DeleteRunsRequest
+	(*Segment)(nil),                     // 24: rangefill.Segment
+	(*RangeIngest)(nil),                 // 25: rangefill.RangeIngest
+	(*IngestRequest)(nil),               // 26: rangefill.IngestRequest
+	(*SealRequest)(nil),                 // 27: rangefill.SealRequest
+	(*ChecksumRangesRequest)(nil),       // 28: rangefill.ChecksumRangesRequest
+	(*ChecksumRangesResponse)(nil),      // 29: rangefill.ChecksumRangesResponse
+	(*RangeChecksum)(nil),               // 30: rangefill.RangeChecksum
+	(*Error)(nil),                       // 31: rangefill.Error
+	(*RangeHeader)(nil),                 // 32: rangefill.RangeHeader
+	(*Leadership)(nil),                  // 33: rangefill.Leadership
+	(*Span)(nil),                        // 34: rangefill.Span
+	(*Lock)(nil),                        // 35: rangefill.Lock
+	(*FileReference)(nil),               // 36: rangefill.FileReference
+	(*Claim)(nil),                       // 37: rangefill.Claim
 }
 var file_bulk_proto_depIdxs = []int32{
-	23, // 0: rangefill.ExportRowsRequest.damaged_segment:type_name -> rangefill.Segment
-	30, // 1: rangefill.ExportRowsResponse.error:type_name -> rangefill.Error
-	31, // 2: rangefill.DescribeLeadershipsRequest.ranges:type_name -> rangefill.RangeHeader
-	32, // 3: rangefill.DescribeLeadershipsResponse.leaderships:type_name -> rangefill.Leadership
-	32, // 4: rangefill.LeaderConfirmation.leadership:type_name -> rangefill.Leadership
-	31, // 5: rangefill.ProbeLocksRequest.ranges:type_name -> rangefill.RangeHeader
-	31, // 6: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
-	33, // 7: rangefill.RangeSpan.span:type_name -> rangefill.Span
-	5,  // 8: rangefill.RangeSpan.confirmation:type_name -> rangefill.LeaderConfirmation
-	30, // 9: rangefill.BulkResponse.error:type_name -> rangefill.Error
-	10, // 10: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
-	30, // 11: rangefill.RangeResult.error:type_name -> rangefill.Error
-	8,  // 12: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
-	12, // 13: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
-	30, // 14: rangefill.ScanChunk.error:type_name -> rangefill.Error
-	34, // 15: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
-	13, // 16: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
-	8,  // 17: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
-	17, // 18: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
-	30, // 19: rangefill.SpanEstimate.error:type_name -> rangefill.Error
-	35, // 20: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
-	0,  // 21: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
-	36, // 22: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
-	0,  // 23: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
-	19, // 24: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
-	30, // 25: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
-	36, // 26: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
-	33, // 27: rangefill.Segment.span:type_name -> rangefill.Span
-	35, // 28: rangefill.Segment.file:type_name -> rangefill.FileReference
-	35, // 29: rangefill.Segment.patch_file:type_name -> rangefill.FileReference
-	31, // 30: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
-	23, // 31: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
-	36, // 32: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
-	24, // 33: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
-	36, // 34: rangefill.SealRequest.claim:type_name -> rangefill.Claim
-	31, // 35: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
-	8,  // 36: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
-	29, // 37: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
-	30, // 38: rangefill.RangeChecksum.error:type_name -> rangefill.Error
-	34, // 39: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
-	11, // 40: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
-	15, // 41: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
-	18, // 42: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
-	20, // 43: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
-	22, // 44: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
-	25, // 45: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
-	26, // 46: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
-	27, // 47: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
-	3,  // 48: rangefill.Bulk.DescribeLeaderships:input_type -> rangefill.DescribeLeadershipsRequest
-	6,  // 49: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
-	1,  // 50: rangefill.Bulk.ExportRows:input_type -> rangefill.ExportRowsRequest
-	14, // 51: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
-	16, // 52: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
-	9,  // 53: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
-	21, // 54: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
-	9,  // 55: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
-	9,  // 56: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
-	9,  // 57: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
-	28, // 58: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
-	4,  // 59: rangefill.Bulk.DescribeLeaderships:output_type -> rangefill.DescribeLeadershipsResponse
-	7,  // 60: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
-	2,  // 61: rangefill.Bulk.ExportRows:output_type -> rangefill.ExportRowsResponse
-	51, // [51:62] is the sub-list for method output_type
-	40, // [40:51] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 0: rangefill.ExportRowsRequest.damaged_segment:type_name -> rangefill.Segment
+	31, // 1: rangefill.ExportRowsResponse.error:type_name -> rangefill.Error
+	32, // 2: rangefill.DescribeLeadershipsRequest.ranges:type_name -> rangefill.RangeHeader
+	33, // 3: rangefill.DescribeLeadershipsResponse.leaderships:type_name -> rangefill.Leadership
+	33, // 4: rangefill.LeaderConfirmation.leadership:type_name -> rangefill.Leadership
+	32, // 5: rangefill.ProbeLocksRequest.ranges:type_name -> rangefill.RangeHeader
+	8,  // 6: rangefill.ProbeLocksResponse.probes:type_name -> rangefill.LockProbe
+	32, // 7: rangefill.RangeSpan.header:type_name -> rangefill.RangeHeader
+	34, // 8: rangefill.RangeSpan.span:type_name -> rangefill.Span
+	5,  // 9: rangefill.RangeSpan.confirmation:type_name -> rangefill.LeaderConfirmation
+	31, // 10: rangefill.BulkResponse.error:type_name -> rangefill.Error
+	11, // 11: rangefill.BulkResponse.results:type_name -> rangefill.RangeResult
+	31, // 12: rangefill.RangeResult.error:type_name -> rangefill.Error
+	9,  // 13: rangefill.ScanBlocksRequest.spans:type_name -> rangefill.RangeSpan
+	13, // 14: rangefill.ScanChunk.blocks:type_name -> rangefill.RowBlock
+	31, // 15: rangefill.ScanChunk.error:type_name -> rangefill.Error
+	35, // 16: rangefill.ScanChunk.locks:type_name -> rangefill.Lock
+	14, // 17: rangefill.ScanBlocksResponse.chunks:type_name -> rangefill.ScanChunk
+	9,  // 18: rangefill.SampleRowsRequest.spans:type_name -> rangefill.RangeSpan
+	18, // 19: rangefill.SampleRowsResponse.estimates:type_name -> rangefill.SpanEstimate
+	31, // 20: rangefill.SpanEstimate.error:type_name -> rangefill.Error
+	36, // 21: rangefill.PutFileRequest.file:type_name -> rangefill.FileReference
+	0,  // 22: rangefill.PutFileRequest.kind:type_name -> rangefill.FileKind
+	37, // 23: rangefill.PutFileRequest.claim:type_name -> rangefill.Claim
+	0,  // 24: rangefill.ReadFilesRequest.kind:type_name -> rangefill.FileKind
+	20, // 25: rangefill.ReadFilesRequest.extents:type_name -> rangefill.FileExtent
+	31, // 26: rangefill.ReadFilesResponse.error:type_name -> rangefill.Error
+	37, // 27: rangefill.DeleteRunsRequest.owner_claim:type_name -> rangefill.Claim
+	34, // 28: rangefill.Segment.span:type_name -> rangefill.Span
+	36, // 29: rangefill.Segment.file:type_name -> rangefill.FileReference
+	36, // 30: rangefill.Segment.patch_file:type_name -> rangefill.FileReference
+	32, // 31: rangefill.RangeIngest.header:type_name -> rangefill.RangeHeader
+	24, // 32: rangefill.RangeIngest.segment:type_name -> rangefill.Segment
+	37, // 33: rangefill.IngestRequest.claim:type_name -> rangefill.Claim
+	25, // 34: rangefill.IngestRequest.ingests:type_name -> rangefill.RangeIngest
+	37, // 35: rangefill.SealRequest.claim:type_name -> rangefill.Claim
+	32, // 36: rangefill.SealRequest.ranges:type_name -> rangefill.RangeHeader
+	9,  // 37: rangefill.ChecksumRangesRequest.spans:type_name -> rangefill.RangeSpan
+	30, // 38: rangefill.ChecksumRangesResponse.checksums:type_name -> rangefill.RangeChecksum
+	31, // 39: rangefill.RangeChecksum.error:type_name -> rangefill.Error
+	35, // 40: rangefill.RangeChecksum.locks:type_name -> rangefill.Lock
+	12, // 41: rangefill.Bulk.ScanBlocks:input_type -> rangefill.ScanBlocksRequest
+	16, // 42: rangefill.Bulk.SampleRows:input_type -> rangefill.SampleRowsRequest
+	19, // 43: rangefill.Bulk.PutFile:input_type -> rangefill.PutFileRequest
+	21, // 44: rangefill.Bulk.ReadFiles:input_type -> rangefill.ReadFilesRequest
+	23, // 45: rangefill.Bulk.DeleteRuns:input_type -> rangefill.DeleteRunsRequest
+	26, // 46: rangefill.Bulk.Ingest:input_type -> rangefill.IngestRequest
+	27, // 47: rangefill.Bulk.Seal:input_type -> rangefill.SealRequest
+	28, // 48: rangefill.Bulk.ChecksumRanges:input_type -> rangefill.ChecksumRangesRequest
+	3,  // 49: rangefill.Bulk.DescribeLeaderships:input_type -> rangefill.DescribeLeadershipsRequest
+	6,  // 50: rangefill.Bulk.ProbeLocks:input_type -> rangefill.ProbeLocksRequest
+	1,  // 51: rangefill.Bulk.ExportRows:input_type -> rangefill.ExportRowsRequest
+	15, // 52: rangefill.Bulk.ScanBlocks:output_type -> rangefill.ScanBlocksResponse
+	17, // 53: rangefill.Bulk.SampleRows:output_type -> rangefill.SampleRowsResponse
+	10, // 54: rangefill.Bulk.PutFile:output_type -> rangefill.BulkResponse
+	22, // 55: rangefill.Bulk.ReadFiles:output_type -> rangefill.ReadFilesResponse
+	10, // 56: rangefill.Bulk.DeleteRuns:output_type -> rangefill.BulkResponse
+	10, // 57: rangefill.Bulk.Ingest:output_type -> rangefill.BulkResponse
+	10, // 58: rangefill.Bulk.Seal:output_type -> rangefill.BulkResponse
+	29, // 59: rangefill.Bulk.ChecksumRanges:output_type -> rangefill.ChecksumRangesResponse
+	4,  // 60: rangefill.Bulk.DescribeLeaderships:output_type -> rangefill.DescribeLeadershipsResponse
+	7,  // 61: rangefill.Bulk.ProbeLocks:output_type -> rangefill.ProbeLocksResponse
+	2,  // 62: rangefill.Bulk.ExportRows:output_type -> rangefill.ExportRowsResponse
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_bulk_proto_init() }
@@ -2224,7 +2284,7 @@ func file_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulk_proto_rawDesc), len(file_bulk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

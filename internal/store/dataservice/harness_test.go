@@ -122,8 +122,8 @@ func (*singleRange) AdmitConfirmedReads(_ context.Context, spans []*pb.RangeSpan
 	return make([]replica.ViewOpener, len(spans)), nil
 }
 
-func (*singleRange) FindFullyAppliedReplicas(_ context.Context, headers []*pb.RangeHeader, _ timestampcache.Scope) ([]bool, error) {
-	return make([]bool, len(headers)), nil
+func (*singleRange) ProbeFullyApplied(_ context.Context, headers []*pb.RangeHeader, _ timestampcache.Scope) ([][]uint64, error) {
+	return make([][]uint64, len(headers)), nil
 }
 
 func (*singleRange) WaitUntilReplicated(context.Context, *pb.RangeHeader) error { return nil }

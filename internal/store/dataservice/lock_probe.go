@@ -25,14 +25,19 @@ func (server *bulkServer) ProbeLocks(ctx context.Context, request *pb.ProbeLocks
 		return response, nil
 	}
 	for headers := range slices.Chunk(request.Ranges, probeBatchLength) {
-		areLockFree, err := server.ranges.FindFullyAppliedReplicas(ctx, headers, makeSweepScope(request.MaxTimestamp))
+		startSequences, err := server.ranges.ProbeFullyApplied(ctx, headers, makeSweepScope(request.MaxTimestamp))
 		if err != nil {
 			return nil, err
 		}
 		for index, header := range headers {
-			areLockFree[index] = areLockFree[index] && server.isLockFree(ctx, header, request.MaxTimestamp)
+			probe := &pb.LockProbe{}
+			if startSequences[index] != nil && server.isLockFree(ctx, header, request.MaxTimestamp) {
+				probe.StartSequences = startSequences[index]
+			}
+			response.Probes = append(response.Probes, probe)
+			// Delete with clusterversion.Previous.
+			response.AreLockFree = append(response.AreLockFree, probe.StartSequences != nil)
 		}
-		response.AreLockFree = append(response.AreLockFree, areLockFree...)
 	}
 	return response, nil
 }

@@ -244,10 +244,3 @@ func (replica *Replica) ReleaseStateMachine() {
 func (replica *Replica) MakeAppliedCondition(index uint64) Condition {
 	return func() (bool, *pb.Error) { return replica.applied.Index >= index, nil }
 }
-
-// IsFullyApplied reports whether the replica is a voter at epoch, is in no range change, and has
-// applied every entry that it has ever acknowledged. A replica that may campaign has forgotten none.
-func (replica *Replica) IsFullyApplied(epoch uint64) bool {
-	return replica.isActive() && replica.getDescriptor().Epoch == epoch && replica.election.canCampaign() &&
-		!replica.changes.hasUnfinishedChange() && replica.applied.Index == replica.log.Record.LastIndex
-}

@@ -46,6 +46,8 @@ type testStore struct {
 	startSequences map[uint64]uint64
 	// isDiskHung keeps new syncs from finishing. It also stops the deferral timer, which would restart without end.
 	isDiskHung bool
+	// isFileMissing applies to the files of all ingests.
+	isFileMissing bool
 	// diskUsage may be nil.
 	diskUsage *vfs.DiskUsage
 	// appliedData holds the data of the applied entries, in log order.
@@ -146,9 +148,13 @@ func (client *testClient) FinishInLoop(result Result)     { client.result = &res
 func (client *testClient) FinishAfterApply(result Result) { client.result = &result }
 
 func (store *testStore) submitWrite() *testClient {
+	return store.submitCommand(&pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})
+}
+
+func (store *testStore) submitCommand(command *pb.DataCommand) *testClient {
 	client := &testClient{}
-	request, seal := &Request{Client: client}, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}}
-	require.Nil(store.cluster.t, request.SetCommand(&pb.RaftCommand{Epoch: store.getReplica().getDescriptor().Epoch, Command: &pb.RaftCommand_Data{Data: seal}}))
+	request := &Request{Client: client}
+	require.Nil(store.cluster.t, request.SetCommand(&pb.RaftCommand{Epoch: store.getReplica().getDescriptor().Epoch, Command: &pb.RaftCommand_Data{Data: command}}))
 	store.addEvent(func() { store.getReplica().SubmitRequest(request) })
 	return client
 }
@@ -193,7 +199,8 @@ func (store *testStore) AppendToLog(log *raftlog.Log, entries []*raftpb.Entry) (
 
 func (*testStore) ReadTombstone(uint64) (*pb.RangeTombstone, error) { return nil, nil }
 func (*testStore) ClearSpan(*pb.Span) error                         { return nil }
-func (*testStore) HasFile(*pb.FileReference) bool                   { return true }
+func (store *testStore) HasFile(*pb.FileReference) bool             { return !store.isFileMissing }
+func (*testStore) FetchFile(*pb.FileReference, []uint64)            {}
 func (*testStore) ReportReplica(*Replica, bool)                     {}
 func (*testStore) SendSnapshot(*Replica, *pb.Replica) func()        { return func() {} }
 func (*testStore) LocateStores(*Replica, []byte)                    {}

@@ -26,8 +26,8 @@ const (
 
 type receivedMessage struct {
 	*pb.RaftMessage
-	sender    *peer
-	sessionID uint64
+	sender                   *peer
+	sessionID, startSequence uint64
 }
 
 // earlyMessages are the messages for a replica that does not exist yet.

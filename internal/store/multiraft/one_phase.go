@@ -32,11 +32,6 @@ func (queue *requestQueue) requestLowWaterMark() {
 	}
 }
 
-// RecordLocalRead makes a fully applied replica refuse the later commits that would change scope.
-func (replica *Replica) RecordLocalRead(scope timestampcache.Scope) {
-	replica.requests.recordRead(replica.log.Record.Term, scope)
-}
-
 // admitPrewrite is the last check before a leader appends a command. request may be nil.
 func (queue *requestQueue) admitPrewrite(epoch uint64, request *pb.PrewriteRequest) *pb.Error {
 	if request.GetCommitTimestamp() != 0 && !queue.admitCommit(epoch, request) && (!request.IsStaged || !faults.IsDisabled(faults.StagedReadTracking)) {

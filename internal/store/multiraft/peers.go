@@ -294,7 +294,7 @@ func (core *Core) HandleBatch(batch *pb.RaftBatch) {
 		return
 	}
 	for _, message := range batch.Messages {
-		core.handleMessage(receivedMessage{message, sender, batch.SessionId})
+		core.handleMessage(receivedMessage{message, sender, batch.SessionId, batch.StartSequence})
 	}
 	for _, request := range batch.Requests {
 		core.driver.ServePeerRequest(sender.storeID, request)

@@ -222,7 +222,10 @@ func (core *Core) FinishFetch(file *pb.FileReference, isFetched bool) {
 	waiting := core.fileFetches[file.Name]
 	if delete(core.fileFetches, file.Name); isFetched {
 		for _, rangeID := range slices.Sorted(maps.Keys(waiting)) {
-			core.handleMessage(waiting[rangeID])
+			// The sender may have restarted during the fetch.
+			if message := waiting[rangeID]; core.peers.recordStartSequence(message.sender.storeID, message.startSequence) {
+				core.handleMessage(message)
+			}
 		}
 	}
 }

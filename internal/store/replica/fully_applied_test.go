@@ -11,9 +11,9 @@ import (
 )
 
 func (cluster *testCluster) isFullyApplied(storeID uint64, header *pb.RangeHeader) bool {
-	areFullyApplied, err := cluster.getProcess(storeID).manager.FindFullyAppliedReplicas(cluster.t.Context(), []*pb.RangeHeader{header}, timestampcache.Scope{})
+	startSequences, err := cluster.getProcess(storeID).manager.ProbeFullyApplied(cluster.t.Context(), []*pb.RangeHeader{header}, timestampcache.Scope{})
 	require.NoError(cluster.t, err)
-	return areFullyApplied[0]
+	return startSequences[0] != nil
 }
 
 func TestReplicaIsFullyAppliedOnlyAtItsEpochWithItsLogApplied(t *testing.T) {

@@ -107,9 +107,8 @@ type Ranges interface {
 	DescribeLeaderships(ctx context.Context, headers []*pb.RangeHeader) ([]*pb.Leadership, error)
 	// AdmitConfirmedReads returns, per span, the opener of a linearizable view if its confirmation suffices, and otherwise nil.
 	AdmitConfirmedReads(ctx context.Context, spans []*pb.RangeSpan, scope timestampcache.Scope) ([]ViewOpener, error)
-	// FindFullyAppliedReplicas reports, per header, whether the local replica is a voter at that epoch, is
-	// in no range change, and has applied every entry that it has ever acknowledged. A leader counts that as a read of scope.
-	FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) ([]bool, error)
+	// ProbeFullyApplied returns the result of multiraft.Replica.ProbeFullyApplied for each header, or nil without a local replica.
+	ProbeFullyApplied(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) (startSequences [][]uint64, err error)
 	// RewriteLocally runs a change that leaves the logical contents at and above the safe point
 	// unchanged, serialized with Apply and committed atomically with the state that it returns.
 	RewriteLocally(ctx context.Context, rangeID uint64, rewrite func(*pebble.Batch, *pb.RangeState) (*pb.RangeState, error)) error

@@ -88,16 +88,15 @@ func (manager *Manager) WaitUntilReplicated(ctx context.Context, header *pb.Rang
 	}).AsError()
 }
 
-// FindFullyAppliedReplicas implements Ranges.
-func (manager *Manager) FindFullyAppliedReplicas(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) ([]bool, error) {
-	return callLoop(ctx, manager, func(finish func([]bool)) {
-		areFullyApplied := make([]bool, len(headers))
+// ProbeFullyApplied implements Ranges.
+func (manager *Manager) ProbeFullyApplied(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) ([][]uint64, error) {
+	return callLoop(ctx, manager, func(finish func([][]uint64)) {
+		startSequences := make([][]uint64, len(headers))
 		for index, header := range headers {
-			replica := manager.registry.FindReplica(header.GetRangeId())
-			if areFullyApplied[index] = replica != nil && replica.IsFullyApplied(header.Epoch); areFullyApplied[index] {
-				replica.RecordLocalRead(scope)
+			if replica := manager.registry.FindReplica(header.GetRangeId()); replica != nil {
+				startSequences[index] = replica.ProbeFullyApplied(header.Epoch, scope)
 			}
 		}
-		finish(areFullyApplied)
+		finish(startSequences)
 	})
 }
