@@ -134,6 +134,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [thousand-stores](thousand-stores.md): the directory, repair, routes, watches, the shuffle and the cost of a range, at 2 million ranges.
 - [copysets](copysets.md): 16 peers per store instead of 667.
 - [scan-confirmations](scan-confirmations.md): scans without a read index round per range.
+- [independent-reading](independent-reading.md): orphans from staged commits, and the other rules that a second reader has checked.
 - [lock-probes](lock-probes.md): why the lock sweep compares start sequences.
 - [separate-machines](separate-machines.md): weak scaling from 6 to 54 stores, wide rows and repair, with real round trips.
 - [operations-checks](operations-checks.md): the accuracy of the ETA and of estimates, and the documented commands.

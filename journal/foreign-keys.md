@@ -33,6 +33,7 @@ This holds if both writers know the constraint, which the rest shows. It uses no
    to either table enforce the constraint (`unvalidated_foreign_key`). A row that has its parent at one later timestamp then keeps it, and each checkpoint may read at its own. A row or entry that moves, perhaps behind the scan, is checked as an insert.
    That alone is not enough, as seed 96 showed: a remover under that version misses a child that the previous version commits above x without a share, and may itself commit after the validation.
    So the job publishes `validating` a second time and waits again (`validation_republication`). Every remaining remover has an x above that version's activation, or above the switch, and all children that commit later share.
+   Before that it resolves the child's locks, and the validation reads each parent's row, so that [no older commit can be forced](independent-reading.md) afterwards.
 4. **The new index.** Enforcement begins after the seal. A statement may have taken x before the backfill and lease the child afterwards; it then runs again (`child_search_timestamp`).
 5. **Concurrent schema changes.** Each publication that changes a definition, drops an index or takes a name checks the constraints in both directions, for every outcome of the running jobs, and is conditional on the other tables' versions.
    A drop is conditional on its children's. A truncation checks while the parent is offline, when no constraint on it is published. An import checks while the child is offline, when no remover gets its lease.
@@ -61,7 +62,7 @@ Measured with `test/statements/scenarios.sh BINARY STATEMENTS children` on 10 th
 | 64 connections, one parent | 10,148 to 10,348 rows/s | 5,137 to 5,221 |
 | 4 connections, 500 rows each | 35,000 to 39,500 rows/s | 24,500 to 27,000 |
 
-The share is a second Raft round, in sequence with the commit. A table without a constraint tests one flag for each row.
+The share is a second Raft round, in sequence with the commit. These figures precede [a third round](independent-reading.md). A table without a constraint tests one flag for each row.
 
 `ALTER TABLE shop.orders ADD FOREIGN KEY (customer_id)` on 10 million rows from `workload init` with 100,001 parents, measured on the same threads, three runs of one design and then of the other:
 

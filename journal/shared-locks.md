@@ -36,6 +36,7 @@ The share and the writer's prewrite are commands of one range, so one of them ap
 - **Earlier statements.** A transaction may find no children, and delete the parent in a later statement. Its [common timestamp](latest-reads.md) is either the last one, at which it finds the child, or the first.
   In that case x becomes the first timestamp (`common_exclusive_timestamp`). My first version lacked this, and the script `lost_locks/latest_reads` failed.
   The second did not send the lowered x. 300 random seeds missed that, so the scenario now stages the overlap, and found it at its first seed.
+- **A sharer stages no lock.** A [forced commit](indexed-writes.md) would take effect after a writer has missed its entries. The first version [lacked this](independent-reading.md).
 - **A marker of a transaction that aborts,** or of a delayed or repeated request, only adds conflicts. A lost reply is retried, and a failed share fails the commit as an expired schema lease does.
 - **Splits, merges and snapshots** carry markers as they do rollback markers. Each replica deletes those below the safe point, where no prewrite is accepted, so all decide alike. It reads the marker again in the batch that deletes it.
 

@@ -55,7 +55,11 @@ func (commit *committer) canStage(keyCount int) bool {
 	if commit.kv.IsLeaderBusy(commit.keys[0]) {
 		return false
 	}
-	// A forced commit could add a duplicate if it had a guard.
+	// A forced commit could follow a writer of a shared row, which has missed its entries.
+	if len(commit.shares) > 0 {
+		return false
+	}
+	// It could also add a duplicate if it had a guard.
 	if slices.ContainsFunc(commit.mutations[keyCount:], isLock) && !faults.IsDisabled(faults.CommitRecord) {
 		return false
 	}

@@ -28,6 +28,8 @@ func TestParallelCommit(t *testing.T) {
 		"a row is readable without its gateway and its index": testForcedCommit,
 		"an accepted loss of an entry keeps its row":          testLostStagedLock,
 		"a lost commit of the row is repeated":                testLostDeferredResolve,
+		"a shared row is checked after a stalled entry":       testShareAfterStalledEntry,
+		"a transaction with a shared row is never forced":     testShareWithoutForcedCommit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
