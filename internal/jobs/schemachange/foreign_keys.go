@@ -186,9 +186,17 @@ func (check *parentCheck) findMissingRow(ctx context.Context, values []reference
 func (check *parentCheck) findMissingEntry(ctx context.Context, values []referencedValue) (*referencedValue, error) {
 	for span := check.Parent.ListSpans(values[0].prefix)[0]; !span.IsEmpty(); {
 		pairs, remainingSpan, err := check.kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: check.timestamp, Span: span, RowLimit: 1, IsKeysOnly: true})
-		if span = remainingSpan; err != nil || len(pairs) > 0 {
+		if err != nil {
 			return nil, err
 		}
+		if span = remainingSpan; len(pairs) == 0 {
+			continue
+		}
+		if values[0].parentRowKey, err = check.Parent.GetRowKey(pairs[0].Key); err != nil {
+			return nil, err
+		}
+		// Only the row shows a staged deletion that lacks its tombstone, and whose commit could still be forced.
+		return check.findMissingRow(ctx, values)
 	}
 	return &values[0], nil
 }

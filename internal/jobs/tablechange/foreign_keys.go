@@ -4,10 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/schemachange"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/rpc/pb"
@@ -29,6 +32,22 @@ func groupForeignKeys(conversion *rowcodec.Conversion) map[uint32][]*pb.ForeignK
 		keysByKeyspace[keyspaceID] = append(keysByKeyspace[keyspaceID], key)
 	}
 	return keysByKeyspace
+}
+
+// waitForUncheckedWrites precedes the validation. table is the only version in use, and the children of the previous one shared no parent.
+func waitForUncheckedWrites(ctx context.Context, driver *owner.Driver, table catalog.Table) error {
+	// A forced commit could add a staged child after a search of the index has missed it.
+	err := driver.RunWithWaitReason(ctx, "a range of the table is unavailable or locked by a transaction", func() error {
+		return txn.ResolveKeyspaceLocks(ctx, driver.KV, table.KeyspaceId)
+	})
+	if err != nil {
+		return err
+	}
+	// The removal of a parent row under this version may have missed such a child.
+	if _, err = driver.Catalog.PrepareSwitch(ctx, table); err == nil {
+		_, err = getChangingTable(ctx, driver)
+	}
+	return err
 }
 
 // newValidator returns the validator for the next checkpoint of task.

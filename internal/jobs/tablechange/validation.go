@@ -53,10 +53,7 @@ func listValidatedKeyspaces(conversion *rowcodec.Conversion, kind pb.SubtaskKind
 func (kind Kind) startValidation(ctx context.Context, driver *owner.Driver) error {
 	table, tableErr := getChangingTable(ctx, driver)
 	if tableErr == nil && len(table.Change.ListUnvalidatedForeignKeys()) > 0 && !faults.IsDisabled(faults.ValidationRepublication) {
-		// The removal of a parent row under this version may have missed a child of the previous one, which shared nothing.
-		if _, tableErr = driver.Catalog.PrepareSwitch(ctx, table); tableErr == nil {
-			_, tableErr = getChangingTable(ctx, driver)
-		}
+		tableErr = waitForUncheckedWrites(ctx, driver, table)
 	}
 	conversion, err := newConversion(driver.Job.Plan.Table)
 	if err = cmp.Or(tableErr, err); err != nil {
