@@ -21,6 +21,29 @@ func (transaction *Transaction) RequireApproval(approver Approver) {
 	transaction.approvers = append(transaction.approvers, approver)
 }
 
+// prepareEarlyApproval lets a member of group request its own approval while later members run. It must then call requestEarly.
+func (transaction *Transaction) prepareEarlyApproval(group *commitGroup) (requestEarly func()) {
+	state, last := transaction.speculation, len(transaction.approvers)-1
+	// An approval repeats only the start timestamp, so the primary key must be final.
+	if state == nil || state.earlyIdentity.timestamp == 0 || last != len(group.approvers) || len(transaction.retry.RowKeys[0]) > maxPrimaryKeyBytes {
+		return func() {}
+	}
+	requestApproval, isRequested := transaction.approvers[last], transaction.client.runtime.NewEvent()
+	expectedID := &pb.CommitID{PrimaryKey: transaction.retry.RowKeys[0], StartTimestamp: state.earlyIdentity.timestamp}
+	var waitForApproval func(context.Context) error
+	transaction.approvers[last] = func(id *pb.CommitID) func(context.Context) error {
+		if _ = isRequested.Wait(context.Background()); id.EqualVT(expectedID) || faults.IsDisabled(faults.EarlyApprovalCheck) {
+			return waitForApproval
+		}
+		// A later member has taken a snapshot.
+		return requestApproval(id)
+	}
+	return func() {
+		waitForApproval = requestApproval(expectedID)
+		isRequested.Set()
+	}
+}
+
 // requestApprovals has no effect after its first call, since a commit that is not staged keeps its start timestamp.
 func (commit *committer) requestApprovals(startTimestamp uint64) {
 	if approvers := commit.transaction.approvers; len(commit.approvalWaiters) < len(approvers) {

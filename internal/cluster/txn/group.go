@@ -77,8 +77,7 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
 	}
-	group.predecessor, group.locks, group.approvers = transaction, transaction.locks, transaction.approvers
-	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && client.queues.passKey(plan.RowKeys[0], group) {
+	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && transaction.passGroup(group) {
 		transaction.retry.RowKeys, transaction.locks = nil, nil
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
 		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
@@ -89,8 +88,18 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	}
 	// One member's cancellation must not fail the others.
 	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
+	// The next group starts ahead of the responses of this one.
+	transaction.releaseKeys()
 	group.finished.Set()
 	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
+}
+
+// passGroup returns false if no retry waits for the row.
+func (transaction *Transaction) passGroup(group *commitGroup) bool {
+	requestApproval := transaction.prepareEarlyApproval(group)
+	defer requestApproval()
+	group.predecessor, group.locks, group.approvers = transaction, transaction.locks, transaction.approvers
+	return transaction.client.queues.passKey(transaction.retry.RowKeys[0], group)
 }
 
 // getMemberError turns a failure into a conflict, even for the member that caused it: what that

@@ -51,8 +51,10 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	if err != nil {
 		return 0, err
 	}
-	if locksFirst {
+	if state == nil {
 		commit.requestApprovals(transaction.identity.timestamp)
+	}
+	if locksFirst {
 		if err := commit.prewritePage(ctx, keyCount, len(commit.keys)); err != nil {
 			return 0, convertError(err)
 		}
@@ -71,6 +73,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	} else if locksFirst {
 		transaction.client.spares.addTimestamp(spareTimestamp{issued, transaction.client.runtime.GetUptime()})
 	}
+	transaction.prepareKnownRow(ctx)
 	commitTimestamp, sendRequests := issued.timestamp, commit.sendOnePhaseRequest
 	if isParallel {
 		sendRequests = commit.stageKeys
@@ -127,7 +130,7 @@ func (commit *committer) endSpeculation(ctx context.Context, needsStartTimestamp
 		}
 		commit.mutations[index].ConflictTimestamp = state.conflictTimestamp
 	}
-	if transaction.speculation = nil; !needsStartTimestamp {
+	if transaction.speculation = nil; !needsStartTimestamp && state.earlyIdentity.timestamp == 0 {
 		return state, nil
 	}
 	return nil, transaction.takeStartTimestamp(ctx, state)

@@ -128,11 +128,17 @@ func (transaction *Transaction) lockSpeculativeRow(ctx context.Context, rowKeys 
 	if err := transaction.checkHotRow(rowKeys[0]); err != nil {
 		return err
 	}
-	if transaction.retry.sequence == 0 {
-		state.earlyTimestamp = transaction.client.requestCommitTimestamp(ctx, rowKeys[0])
-	}
+	requested := transaction.client.requestCommitTimestamp(ctx, rowKeys[0])
 	result, err := transaction.acquireLocks(ctx, kvclient.LockRequest{Keys: rowKeys, ReadsRows: true})
-	return state.recordRead(rowKeys[0], result.lastResponse, err)
+	if err := state.recordRead(rowKeys[0], result.lastResponse, err); err != nil {
+		return err
+	}
+	if transaction.retry.sequence == 0 {
+		state.earlyTimestamp = requested
+	} else {
+		transaction.receiveEarlyIdentity(ctx, requested.waitForTimestamp)
+	}
+	return state.err
 }
 
 // lockStatementRows requests the statement's timestamp, if it has none, together with the row locks.

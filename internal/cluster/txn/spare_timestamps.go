@@ -55,6 +55,10 @@ func (spares *spareTimestamps) takeTimestamp(minTimestamp uint64, uptime time.Du
 // takeStartTimestamp ends the speculation state, and waits for the oracle only if no issued timestamp will do.
 func (transaction *Transaction) takeStartTimestamp(ctx context.Context, state *speculation) error {
 	client := transaction.client
+	if state.earlyIdentity.timestamp != 0 {
+		transaction.setIdentity(state.earlyIdentity)
+		return nil
+	}
 	if requested, isUsable := state.getEarlyTimestamp(ctx); isUsable {
 		issued, err := client.receiveIdentity(ctx, requested.waitForTimestamp)
 		if err == nil {

@@ -22,6 +22,8 @@ type speculation struct {
 	// earlyTimestamp is requested together with the row lock, so that the commit need not wait for the oracle.
 	// A retry has none, because a commit group needs a timestamp from after its last member began.
 	earlyTimestamp timestampRequest
+	// earlyIdentity is requested instead by such a retry, so that approvals need not wait for the oracle. It is zero unless it follows the read's version.
+	earlyIdentity identity
 	// isQuery makes the read a current one. isConfirmed is set once that has succeeded.
 	isQuery, isConfirmed bool
 	// err is the first failure, after which the transaction can only fail.

@@ -15,7 +15,7 @@ import (
 )
 
 // workerCount goroutines keep the deep stacks that the SQL engine needs. Further requests get their own.
-const workerCount = 64
+const workerCount = 512
 
 // The health of commitHealthService is SERVING if the gateway has committed within recentCommitDuration.
 const (

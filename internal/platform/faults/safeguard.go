@@ -58,6 +58,10 @@ const (
 	// Without these, an operator's confirmation overrides the damage that this start, or an earlier one, has found.
 	SignOfLoss        Safeguard = "sign_of_loss"
 	EarlierSignOfLoss Safeguard = "earlier_sign_of_loss"
+	// Without EarlyApprovalCheck, a commit relies on the approval of another start timestamp.
+	EarlyApprovalCheck Safeguard = "early_approval_check"
+	// Without KnownRowConflict, a commit does not verify the row that the previous one has passed on.
+	KnownRowConflict Safeguard = "known_row_conflict"
 	// These four belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.
 	RowLocks           Safeguard = "row_locks"
 	DeadlockDetection  Safeguard = "deadlock_detection"
