@@ -31,7 +31,7 @@ var EarlyLockExpiry = Feature{Name: "the early expiry of a failed gateway's lock
 // DiskConfirmation is pb.StoreIdentity.HasNoSignOfLoss.
 var DiskConfirmation = Feature{Name: "a confirmation that covers a disk's earlier restarts", MinVersion: 6}
 
-// CommitApproval is pb.ForwardRequest.NeedsApproval.
+// CommitApproval covers pb.ForwardRequest.NeedsApproval and pb.ForwardBatch.
 var CommitApproval = Feature{Name: "the approval of a forwarded statement's commit", MinVersion: 6}
 
 // ParallelCommits covers pb.KVRequest.IsDeferred, and forced commits.

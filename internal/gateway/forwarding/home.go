@@ -13,7 +13,7 @@ import (
 // approvalTimeout applies to a sender that answers probes, or is not yet in the list of gateways.
 const approvalTimeout = 2 * time.Second
 
-// Proposer sends the response that holds if its Commit succeeds. It is otherwise a txn.Approver.
+// Proposer sends, and keeps, the response that holds if its Commit succeeds. It is otherwise a txn.Approver.
 type Proposer = func(response *pb.ForwardResponse) (waitForApproval func(context.Context) error)
 
 // Backend runs a statement on the home gateway of its row, and interrupts it when ctx ends.
@@ -30,10 +30,10 @@ type Home struct {
 
 // receivedCall is the home's side of one forwarded statement.
 type receivedCall struct {
-	home       *Home
-	stream     pb.Forwarding_ExecuteServer
-	senderHash uint64
-	interrupt  context.CancelFunc
+	home         *Home
+	sendResponse func(*pb.ForwardResponse) error
+	senderHash   uint64
+	interrupt    context.CancelFunc
 	// changed is notified after each change of the following fields.
 	changed           concurrency.Signal
 	approvedTimestamp atomic.Uint64
@@ -46,28 +46,39 @@ func (home *Home) Execute(stream pb.Forwarding_ExecuteServer) error {
 	if err != nil {
 		return err
 	}
-	ctx, interrupt := context.WithCancel(stream.Context())
-	defer interrupt()
-	call := &receivedCall{home: home, stream: stream, senderHash: request.SenderHash, interrupt: interrupt, changed: home.Runtime.NewSignal()}
-	home.Runtime.Go(call.receiveMessages)
-	return stream.Send(home.Backend(ctx, request, call.proposeResponse))
+	call, runStatement := home.prepareCall(stream.Context(), request, stream.Send)
+	home.Runtime.Go(func() {
+		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			call.handleMessage(message)
+		}
+		call.handleMessage(nil)
+	})
+	return runStatement()
 }
 
-func (call *receivedCall) receiveMessages() {
-	for !call.hasEnded.Load() {
-		if message, err := call.stream.Recv(); err != nil || message.ApprovedTimestamp == 0 {
-			call.interrupt()
-			call.hasEnded.Store(err != nil)
-		} else {
-			call.approvedTimestamp.Store(message.ApprovedTimestamp)
-		}
-		call.changed.Notify()
+// prepareCall returns the function that runs request and sends its final response.
+func (home *Home) prepareCall(ctx context.Context, request *pb.ForwardRequest, send func(*pb.ForwardResponse) error) (_ *receivedCall, runStatement func() error) {
+	ctx, interrupt := context.WithCancel(ctx)
+	call := &receivedCall{home: home, sendResponse: send, senderHash: request.SenderHash, interrupt: interrupt, changed: home.Runtime.NewSignal()}
+	return call, func() error {
+		defer interrupt()
+		return send(home.Backend(ctx, request, call.proposeResponse))
 	}
+}
+
+// handleMessage takes nil once the sender has abandoned the call.
+func (call *receivedCall) handleMessage(message *pb.ForwardRequest) {
+	if timestamp := message.GetApprovedTimestamp(); timestamp != 0 {
+		call.approvedTimestamp.Store(timestamp)
+	} else if call.interrupt(); message == nil {
+		call.hasEnded.Store(true)
+	}
+	call.changed.Notify()
 }
 
 func (call *receivedCall) proposeResponse(response *pb.ForwardResponse) (waitForApproval func(context.Context) error) {
 	// Recv reports the failure of Send.
-	_ = call.stream.Send(response)
+	_ = call.sendResponse(response)
 	runtime, startTimestamp := call.home.Runtime, response.Commit.StartTimestamp
 	deadline := runtime.GetUptime() + approvalTimeout
 	return func(ctx context.Context) error {

@@ -9,6 +9,7 @@ package forwarding
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,19 @@ type peer struct {
 	monitor    peerMonitor
 	// rows is indexed by the hash of a row's key.
 	rows [rowSlotCount]rowProgress
+	// streamMutex guards stream, which is the newest one.
+	streamMutex sync.Mutex
+	stream      *sharedStream
+}
+
+func (target *peer) addSharedCall() *sharedCall {
+	target.streamMutex.Lock()
+	defer target.streamMutex.Unlock()
+	for ; ; target.stream = openSharedStream(target.connection) {
+		if call := target.stream.addCall(); call != nil {
+			return call
+		}
+	}
 }
 
 // rowProgress holds the times at which a peer last completed a statement, and last stalled.
@@ -177,9 +191,16 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 		home.watchStatement(streamContext, progress)
 		abandon()
 	}).Stop()
-	stream, err := pb.NewForwardingClient(home.connection).Execute(streamContext)
-	if err != nil {
-		return nil
+	var stream callStream
+	if request.NeedsApproval && request.SizeVT() <= maxBatchBytes {
+		shared := home.addSharedCall()
+		defer context.AfterFunc(streamContext, shared.abandonCall)()
+		stream = shared
+	} else {
+		var err error
+		if stream, err = pb.NewForwardingClient(home.connection).Execute(streamContext); err != nil {
+			return nil
+		}
 	}
 	call := StartCall(stream, request)
 	defer context.AfterFunc(ctx, call.Interrupt)()

@@ -8,16 +8,22 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// Call is the sender's side of one forwarded statement. The end of its stream's context abandons the home.
+// callStream carries the messages of one statement.
+type callStream interface {
+	Send(request *pb.ForwardRequest) error
+	Recv() (*pb.ForwardResponse, error)
+}
+
+// Call is the sender's side of one forwarded statement. The end of its stream abandons the home.
 type Call struct {
 	// mutex serializes the messages after the request, which are too small to block.
 	mutex         sync.Mutex
-	stream        pb.Forwarding_ExecuteClient
+	stream        callStream
 	needsApproval bool
 }
 
 // StartCall sends request.
-func StartCall(stream pb.Forwarding_ExecuteClient, request *pb.ForwardRequest) *Call {
+func StartCall(stream callStream, request *pb.ForwardRequest) *Call {
 	call := &Call{stream: stream, needsApproval: request.NeedsApproval}
 	call.sendMessage(request)
 	return call

@@ -15,7 +15,7 @@ import (
 )
 
 // workerCount goroutines keep the deep stacks that the SQL engine needs. Further requests get their own.
-const workerCount = 512
+const workerCount = 256
 
 // The health of commitHealthService is SERVING if the gateway has committed within recentCommitDuration.
 const (
@@ -41,14 +41,19 @@ func (server healthServer) Check(ctx context.Context, request *grpc_health_v1.He
 // StartServer serves the connections of listener, which have passed mutual TLS. stop refuses new
 // statements, and waits up to drainTimeout for the running ones.
 func (router *Router) StartServer(listener net.Listener, backend Backend) (stop func(drainTimeout time.Duration)) {
-	server := grpc.NewServer(append(rpc.GetServerOptions(), grpc.NumStreamWorkers(workerCount))...)
+	server := grpc.NewServer(rpc.GetServerOptions()...)
 	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), router.transactions.HasCommittedWithin})
-	pb.RegisterForwardingServer(server, &Home{Runtime: concurrency.System, Backend: backend, IsUnresponsive: router.isUnresponsive})
+	home := sharedHome{&Home{Runtime: concurrency.System, Backend: backend, IsUnresponsive: router.isUnresponsive}, make(chan func())}
+	for range workerCount {
+		go home.runWorker()
+	}
+	pb.RegisterForwardingServer(server, home)
 	go func() { _ = server.Serve(listener) }()
 	return func(drainTimeout time.Duration) {
 		stopped := make(chan struct{})
 		go func() {
 			server.GracefulStop()
+			close(home.tasks)
 			close(stopped)
 		}()
 		select {

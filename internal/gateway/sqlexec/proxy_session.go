@@ -90,6 +90,9 @@ func (session *Session) makeApprover(result types.OkResult) txn.Approver {
 	}
 	response := session.makeForwardResponse(result)
 	return func(id *pb.CommitID) func(context.Context) error {
+		if response.Commit != nil {
+			response = response.CloneVT()
+		}
 		response.Commit = id
 		return proposeResponse(response)
 	}

@@ -75,6 +75,112 @@ func (ForwardOutcome) EnumDescriptor() ([]byte, []int) {
 	return file_forwarding_proto_rawDescGZIP(), []int{0}
 }
 
+type ForwardBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Messages      []*ForwardMessage      `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardBatch) Reset() {
+	*x = ForwardBatch{}
+	mi := &file_forwarding_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardBatch) ProtoMessage() {}
+
+func (x *ForwardBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_forwarding_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardBatch.ProtoReflect.Descriptor instead.
+func (*ForwardBatch) Descriptor() ([]byte, []int) {
+	return file_forwarding_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ForwardBatch) GetMessages() []*ForwardMessage {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+// ForwardMessage cancels its call if it has neither a request nor a response.
+type ForwardMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the stream.
+	CallId        uint64           `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Request       *ForwardRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Response      *ForwardResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardMessage) Reset() {
+	*x = ForwardMessage{}
+	mi := &file_forwarding_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardMessage) ProtoMessage() {}
+
+func (x *ForwardMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_forwarding_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardMessage.ProtoReflect.Descriptor instead.
+func (*ForwardMessage) Descriptor() ([]byte, []int) {
+	return file_forwarding_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ForwardMessage) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *ForwardMessage) GetRequest() *ForwardRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ForwardMessage) GetResponse() *ForwardResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
 type SQLValue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset for NULL.
@@ -95,7 +201,7 @@ type SQLValue struct {
 
 func (x *SQLValue) Reset() {
 	*x = SQLValue{}
-	mi := &file_forwarding_proto_msgTypes[0]
+	mi := &file_forwarding_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +213,7 @@ func (x *SQLValue) String() string {
 func (*SQLValue) ProtoMessage() {}
 
 func (x *SQLValue) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[0]
+	mi := &file_forwarding_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +226,7 @@ func (x *SQLValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SQLValue.ProtoReflect.Descriptor instead.
 func (*SQLValue) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{0}
+	return file_forwarding_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SQLValue) GetValue() isSQLValue_Value {
@@ -226,7 +332,7 @@ type NamedValue struct {
 
 func (x *NamedValue) Reset() {
 	*x = NamedValue{}
-	mi := &file_forwarding_proto_msgTypes[1]
+	mi := &file_forwarding_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +344,7 @@ func (x *NamedValue) String() string {
 func (*NamedValue) ProtoMessage() {}
 
 func (x *NamedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[1]
+	mi := &file_forwarding_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +357,7 @@ func (x *NamedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedValue.ProtoReflect.Descriptor instead.
 func (*NamedValue) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{1}
+	return file_forwarding_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NamedValue) GetName() string {
@@ -283,7 +389,7 @@ type SessionSettings struct {
 
 func (x *SessionSettings) Reset() {
 	*x = SessionSettings{}
-	mi := &file_forwarding_proto_msgTypes[2]
+	mi := &file_forwarding_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +401,7 @@ func (x *SessionSettings) String() string {
 func (*SessionSettings) ProtoMessage() {}
 
 func (x *SessionSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[2]
+	mi := &file_forwarding_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +414,7 @@ func (x *SessionSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSettings.ProtoReflect.Descriptor instead.
 func (*SessionSettings) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{2}
+	return file_forwarding_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionSettings) GetUser() string {
@@ -359,7 +465,7 @@ type LastQueryInfo struct {
 
 func (x *LastQueryInfo) Reset() {
 	*x = LastQueryInfo{}
-	mi := &file_forwarding_proto_msgTypes[3]
+	mi := &file_forwarding_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +477,7 @@ func (x *LastQueryInfo) String() string {
 func (*LastQueryInfo) ProtoMessage() {}
 
 func (x *LastQueryInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[3]
+	mi := &file_forwarding_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +490,7 @@ func (x *LastQueryInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastQueryInfo.ProtoReflect.Descriptor instead.
 func (*LastQueryInfo) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{3}
+	return file_forwarding_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LastQueryInfo) GetRowCount() int64 {
@@ -436,7 +542,7 @@ type ForwardRequest struct {
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_forwarding_proto_msgTypes[4]
+	mi := &file_forwarding_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +554,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[4]
+	mi := &file_forwarding_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +567,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{4}
+	return file_forwarding_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardRequest) GetText() []byte {
@@ -538,7 +644,7 @@ type CommitID struct {
 
 func (x *CommitID) Reset() {
 	*x = CommitID{}
-	mi := &file_forwarding_proto_msgTypes[5]
+	mi := &file_forwarding_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +656,7 @@ func (x *CommitID) String() string {
 func (*CommitID) ProtoMessage() {}
 
 func (x *CommitID) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[5]
+	mi := &file_forwarding_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +669,7 @@ func (x *CommitID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitID.ProtoReflect.Descriptor instead.
 func (*CommitID) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{5}
+	return file_forwarding_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitID) GetPrimaryKey() []byte {
@@ -591,7 +697,7 @@ type SQLWarning struct {
 
 func (x *SQLWarning) Reset() {
 	*x = SQLWarning{}
-	mi := &file_forwarding_proto_msgTypes[6]
+	mi := &file_forwarding_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +709,7 @@ func (x *SQLWarning) String() string {
 func (*SQLWarning) ProtoMessage() {}
 
 func (x *SQLWarning) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[6]
+	mi := &file_forwarding_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +722,7 @@ func (x *SQLWarning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SQLWarning.ProtoReflect.Descriptor instead.
 func (*SQLWarning) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{6}
+	return file_forwarding_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SQLWarning) GetLevel() string {
@@ -660,7 +766,7 @@ type ForwardResponse struct {
 
 func (x *ForwardResponse) Reset() {
 	*x = ForwardResponse{}
-	mi := &file_forwarding_proto_msgTypes[7]
+	mi := &file_forwarding_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +778,7 @@ func (x *ForwardResponse) String() string {
 func (*ForwardResponse) ProtoMessage() {}
 
 func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forwarding_proto_msgTypes[7]
+	mi := &file_forwarding_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +791,7 @@ func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardResponse.ProtoReflect.Descriptor instead.
 func (*ForwardResponse) Descriptor() ([]byte, []int) {
-	return file_forwarding_proto_rawDescGZIP(), []int{7}
+	return file_forwarding_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForwardResponse) GetOutcome() ForwardOutcome {
@@ -748,7 +854,13 @@ var File_forwarding_proto protoreflect.FileDescriptor
 
 const file_forwarding_proto_rawDesc = "" +
 	"\n" +
-	"\x10forwarding.proto\x12\trangefill\"\xb6\x01\n" +
+	"\x10forwarding.proto\x12\trangefill\"E\n" +
+	"\fForwardBatch\x125\n" +
+	"\bmessages\x18\x01 \x03(\v2\x19.rangefill.ForwardMessageR\bmessages\"\x96\x01\n" +
+	"\x0eForwardMessage\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.rangefill.ForwardRequestR\arequest\x126\n" +
+	"\bresponse\x18\x03 \x01(\v2\x1a.rangefill.ForwardResponseR\bresponse\"\xb6\x01\n" +
 	"\bSQLValue\x12\x18\n" +
 	"\x06signed\x18\x01 \x01(\x12H\x00R\x06signed\x12\x1c\n" +
 	"\bunsigned\x18\x02 \x01(\x04H\x00R\bunsigned\x12\x14\n" +
@@ -809,10 +921,11 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x17FORWARD_OUTCOME_UNKNOWN\x10\x00\x12\x1d\n" +
 	"\x19FORWARD_OUTCOME_SUCCEEDED\x10\x01\x12\x1a\n" +
 	"\x16FORWARD_OUTCOME_FAILED\x10\x02\x12\x1d\n" +
-	"\x19FORWARD_OUTCOME_ABANDONED\x10\x032R\n" +
+	"\x19FORWARD_OUTCOME_ABANDONED\x10\x032\x97\x01\n" +
 	"\n" +
 	"Forwarding\x12D\n" +
-	"\aExecute\x12\x19.rangefill.ForwardRequest\x1a\x1a.rangefill.ForwardResponse(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\aExecute\x12\x19.rangefill.ForwardRequest\x1a\x1a.rangefill.ForwardResponse(\x010\x01\x12C\n" +
+	"\vExecuteMany\x12\x17.rangefill.ForwardBatch\x1a\x17.rangefill.ForwardBatch(\x010\x01B\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_forwarding_proto_rawDescOnce sync.Once
@@ -827,35 +940,42 @@ func file_forwarding_proto_rawDescGZIP() []byte {
 }
 
 var file_forwarding_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_forwarding_proto_goTypes = []any{
 	(ForwardOutcome)(0),     // 0: rangefill.ForwardOutcome
-	(*SQLValue)(nil),        // 1: rangefill.SQLValue
-	(*NamedValue)(nil),      // 2: rangefill.NamedValue
-	(*SessionSettings)(nil), // 3: rangefill.SessionSettings
-	(*LastQueryInfo)(nil),   // 4: rangefill.LastQueryInfo
-	(*ForwardRequest)(nil),  // 5: rangefill.ForwardRequest
-	(*CommitID)(nil),        // 6: rangefill.CommitID
-	(*SQLWarning)(nil),      // 7: rangefill.SQLWarning
-	(*ForwardResponse)(nil), // 8: rangefill.ForwardResponse
+	(*ForwardBatch)(nil),    // 1: rangefill.ForwardBatch
+	(*ForwardMessage)(nil),  // 2: rangefill.ForwardMessage
+	(*SQLValue)(nil),        // 3: rangefill.SQLValue
+	(*NamedValue)(nil),      // 4: rangefill.NamedValue
+	(*SessionSettings)(nil), // 5: rangefill.SessionSettings
+	(*LastQueryInfo)(nil),   // 6: rangefill.LastQueryInfo
+	(*ForwardRequest)(nil),  // 7: rangefill.ForwardRequest
+	(*CommitID)(nil),        // 8: rangefill.CommitID
+	(*SQLWarning)(nil),      // 9: rangefill.SQLWarning
+	(*ForwardResponse)(nil), // 10: rangefill.ForwardResponse
 }
 var file_forwarding_proto_depIdxs = []int32{
-	1,  // 0: rangefill.NamedValue.value:type_name -> rangefill.SQLValue
-	2,  // 1: rangefill.SessionSettings.variables:type_name -> rangefill.NamedValue
-	2,  // 2: rangefill.ForwardRequest.parameters:type_name -> rangefill.NamedValue
-	3,  // 3: rangefill.ForwardRequest.settings:type_name -> rangefill.SessionSettings
-	4,  // 4: rangefill.ForwardRequest.last_query_info:type_name -> rangefill.LastQueryInfo
-	0,  // 5: rangefill.ForwardResponse.outcome:type_name -> rangefill.ForwardOutcome
-	7,  // 6: rangefill.ForwardResponse.warnings:type_name -> rangefill.SQLWarning
-	4,  // 7: rangefill.ForwardResponse.last_query_info:type_name -> rangefill.LastQueryInfo
-	6,  // 8: rangefill.ForwardResponse.commit:type_name -> rangefill.CommitID
-	5,  // 9: rangefill.Forwarding.Execute:input_type -> rangefill.ForwardRequest
-	8,  // 10: rangefill.Forwarding.Execute:output_type -> rangefill.ForwardResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 0: rangefill.ForwardBatch.messages:type_name -> rangefill.ForwardMessage
+	7,  // 1: rangefill.ForwardMessage.request:type_name -> rangefill.ForwardRequest
+	10, // 2: rangefill.ForwardMessage.response:type_name -> rangefill.ForwardResponse
+	3,  // 3: rangefill.NamedValue.value:type_name -> rangefill.SQLValue
+	4,  // 4: rangefill.SessionSettings.variables:type_name -> rangefill.NamedValue
+	4,  // 5: rangefill.ForwardRequest.parameters:type_name -> rangefill.NamedValue
+	5,  // 6: rangefill.ForwardRequest.settings:type_name -> rangefill.SessionSettings
+	6,  // 7: rangefill.ForwardRequest.last_query_info:type_name -> rangefill.LastQueryInfo
+	0,  // 8: rangefill.ForwardResponse.outcome:type_name -> rangefill.ForwardOutcome
+	9,  // 9: rangefill.ForwardResponse.warnings:type_name -> rangefill.SQLWarning
+	6,  // 10: rangefill.ForwardResponse.last_query_info:type_name -> rangefill.LastQueryInfo
+	8,  // 11: rangefill.ForwardResponse.commit:type_name -> rangefill.CommitID
+	7,  // 12: rangefill.Forwarding.Execute:input_type -> rangefill.ForwardRequest
+	1,  // 13: rangefill.Forwarding.ExecuteMany:input_type -> rangefill.ForwardBatch
+	10, // 14: rangefill.Forwarding.Execute:output_type -> rangefill.ForwardResponse
+	1,  // 15: rangefill.Forwarding.ExecuteMany:output_type -> rangefill.ForwardBatch
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_forwarding_proto_init() }
@@ -863,7 +983,7 @@ func file_forwarding_proto_init() {
 	if File_forwarding_proto != nil {
 		return
 	}
-	file_forwarding_proto_msgTypes[0].OneofWrappers = []any{
+	file_forwarding_proto_msgTypes[2].OneofWrappers = []any{
 		(*SQLValue_Signed)(nil),
 		(*SQLValue_Unsigned)(nil),
 		(*SQLValue_Real)(nil),
@@ -876,7 +996,7 @@ func file_forwarding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forwarding_proto_rawDesc), len(file_forwarding_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

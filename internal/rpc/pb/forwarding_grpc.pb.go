@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Forwarding_Execute_FullMethodName = "/rangefill.Forwarding/Execute"
+	Forwarding_Execute_FullMethodName     = "/rangefill.Forwarding/Execute"
+	Forwarding_ExecuteMany_FullMethodName = "/rangefill.Forwarding/ExecuteMany"
 )
 
 // ForwardingClient is the client API for Forwarding service.
@@ -31,6 +32,8 @@ type ForwardingClient interface {
 	// Execute runs one autocommit write. A stream carries one request and one final response, and is not idempotent. Between
 	// them, the client answers each response that has a commit with an approved_timestamp. An empty message interrupts the statement.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ForwardRequest, ForwardResponse], error)
+	// ExecuteMany carries the messages of many such streams.
+	ExecuteMany(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ForwardBatch, ForwardBatch], error)
 }
 
 type forwardingClient struct {
@@ -54,6 +57,19 @@ func (c *forwardingClient) Execute(ctx context.Context, opts ...grpc.CallOption)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Forwarding_ExecuteClient = grpc.BidiStreamingClient[ForwardRequest, ForwardResponse]
 
+func (c *forwardingClient) ExecuteMany(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ForwardBatch, ForwardBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Forwarding_ServiceDesc.Streams[1], Forwarding_ExecuteMany_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ForwardBatch, ForwardBatch]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Forwarding_ExecuteManyClient = grpc.BidiStreamingClient[ForwardBatch, ForwardBatch]
+
 // ForwardingServer is the server API for Forwarding service.
 // All implementations must embed UnimplementedForwardingServer
 // for forward compatibility.
@@ -63,6 +79,8 @@ type ForwardingServer interface {
 	// Execute runs one autocommit write. A stream carries one request and one final response, and is not idempotent. Between
 	// them, the client answers each response that has a commit with an approved_timestamp. An empty message interrupts the statement.
 	Execute(grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]) error
+	// ExecuteMany carries the messages of many such streams.
+	ExecuteMany(grpc.BidiStreamingServer[ForwardBatch, ForwardBatch]) error
 	mustEmbedUnimplementedForwardingServer()
 }
 
@@ -75,6 +93,9 @@ type UnimplementedForwardingServer struct{}
 
 func (UnimplementedForwardingServer) Execute(grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]) error {
 	return status.Error(codes.Unimplemented, "method Execute not implemented")
+}
+func (UnimplementedForwardingServer) ExecuteMany(grpc.BidiStreamingServer[ForwardBatch, ForwardBatch]) error {
+	return status.Error(codes.Unimplemented, "method ExecuteMany not implemented")
 }
 func (UnimplementedForwardingServer) mustEmbedUnimplementedForwardingServer() {}
 func (UnimplementedForwardingServer) testEmbeddedByValue()                    {}
@@ -104,6 +125,13 @@ func _Forwarding_Execute_Handler(srv interface{}, stream grpc.ServerStream) erro
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Forwarding_ExecuteServer = grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]
 
+func _Forwarding_ExecuteMany_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ForwardingServer).ExecuteMany(&grpc.GenericServerStream[ForwardBatch, ForwardBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Forwarding_ExecuteManyServer = grpc.BidiStreamingServer[ForwardBatch, ForwardBatch]
+
 // Forwarding_ServiceDesc is the grpc.ServiceDesc for Forwarding service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -115,6 +143,12 @@ var Forwarding_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Execute",
 			Handler:       _Forwarding_Execute_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "ExecuteMany",
+			Handler:       _Forwarding_ExecuteMany_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},
