@@ -82,7 +82,6 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ApprovedCommitRollback:   "forwarded_writes",
 		faults.UnstagedApproval:         "forwarded_writes",
 		faults.EarlyApprovalCheck:       "forwarded_writes",
-		faults.KnownRowConflict:         "forwarded_writes",
 		faults.GroupApproval:            "forwarded_writes",
 		faults.ApprovalWithdrawal:       "forwarded_writes",
 		faults.SignOfLoss:               "confirmation_after_disk_loss",

@@ -74,7 +74,6 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if len(commit.keys) == 0 {
 		return commit.commitShares(ctx, checkTimestamp)
 	}
-	defer transaction.completeKnownRow(writes)
 	return commit.runProtocol(ctx, checkTimestamp)
 }
 

@@ -88,8 +88,6 @@ func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoi
 	}
 	// One member's cancellation must not fail the others.
 	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
-	// The next group starts ahead of the responses of this one.
-	transaction.releaseKeys()
 	group.finished.Set()
 	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
 }

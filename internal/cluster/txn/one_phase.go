@@ -73,7 +73,6 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 	} else if locksFirst {
 		transaction.client.spares.addTimestamp(spareTimestamp{issued, transaction.client.runtime.GetUptime()})
 	}
-	transaction.prepareKnownRow(ctx)
 	commitTimestamp, sendRequests := issued.timestamp, commit.sendOnePhaseRequest
 	if isParallel {
 		sendRequests = commit.stageKeys

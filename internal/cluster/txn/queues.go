@@ -43,8 +43,6 @@ type keyQueues struct {
 	runtime      concurrency.Runtime
 	hotRows      *HotRows
 	lastSequence atomic.Uint64
-	// contentionEndUptimes is indexed by getContentionSlot.
-	contentionEndUptimes [contentionSlotCount]atomic.Int64
 
 	mutex sync.Mutex
 	// queues has an entry for each key that is held.

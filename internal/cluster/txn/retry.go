@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"rangefill/internal/rpc/pb"
 )
 
 // RetryPlan says how to repeat a transaction. The zero value queues for nothing.
@@ -43,6 +45,13 @@ func (plan *RetryPlan) makeUngrouped() RetryPlan {
 	return ungrouped
 }
 
+// knownRow is the state of a row that the last holder of its key read and did not write. The next holder
+// uses it as a speculative read, so that statements which change nothing do not wait for each other's reads.
+type knownRow struct {
+	pairs             []*pb.KeyValue
+	conflictTimestamp uint64
+}
+
 // BeginRetry starts a transaction that repeats a failed one, once it holds the row locks of that one's keys.
 // The transaction should be short, like an autocommit statement.
 //
@@ -70,8 +79,10 @@ func (client *Client) BeginRetry(ctx context.Context, plan RetryPlan, checkSnaps
 		client.queues.releaseKeys(plan.RowKeys, nil)
 		return nil, err
 	}
+	if state := transaction.speculation; state != nil && granted.row != nil {
+		state.key, state.pairs, state.conflictTimestamp = plan.RowKeys[0], granted.row.pairs, granted.row.conflictTimestamp
+	}
 	transaction.retry = plan
-	transaction.adoptKnownRow(ctx, granted.row)
 	return transaction, nil
 }
 
@@ -86,7 +97,12 @@ func (transaction *Transaction) checkHotRow(key []byte) error {
 
 // releaseKeys lets the next writers of the transaction's rows run.
 func (transaction *Transaction) releaseKeys() {
+	rowKeys, state := transaction.retry.RowKeys, transaction.speculation
+	var row *knownRow
+	if state.hasRead(rowKeys) && state.err == nil {
+		row = &knownRow{pairs: state.pairs, conflictTimestamp: state.conflictTimestamp}
+	}
 	transaction.unlockRows()
-	transaction.client.queues.releaseKeys(transaction.retry.RowKeys, transaction.findKnownRow())
+	transaction.client.queues.releaseKeys(rowKeys, row)
 	transaction.retry.RowKeys = nil
 }

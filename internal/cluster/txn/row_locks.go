@@ -135,8 +135,11 @@ func (transaction *Transaction) lockSpeculativeRow(ctx context.Context, rowKeys 
 	}
 	if transaction.retry.sequence == 0 {
 		state.earlyTimestamp = requested
-	} else {
-		transaction.receiveEarlyIdentity(ctx, requested.waitForTimestamp)
+		return nil
+	}
+	var issued identity
+	if issued, state.err = transaction.waitForIdentity(ctx, requested.waitForTimestamp); state.err == nil && issued.timestamp >= state.conflictTimestamp {
+		state.earlyIdentity = issued
 	}
 	return state.err
 }

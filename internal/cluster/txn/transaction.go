@@ -80,8 +80,6 @@ type Transaction struct {
 	nextRetry RetryPlan
 	// renewedLocks is set while the leases of the transaction's row locks need renewal.
 	renewedLocks atomic.Pointer[rowLocks]
-	// committedRow is set if the next holder of the hot row needs no read.
-	committedRow *knownRow
 	// group is set if the transaction has inherited the writes of earlier members.
 	group       *commitGroup
 	isRetryable bool

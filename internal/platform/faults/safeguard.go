@@ -60,8 +60,6 @@ const (
 	EarlierSignOfLoss Safeguard = "earlier_sign_of_loss"
 	// Without EarlyApprovalCheck, a commit relies on the approval of another start timestamp.
 	EarlyApprovalCheck Safeguard = "early_approval_check"
-	// Without KnownRowConflict, a commit does not verify the row that the previous one has passed on.
-	KnownRowConflict Safeguard = "known_row_conflict"
 	// These four belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.
 	RowLocks           Safeguard = "row_locks"
 	DeadlockDetection  Safeguard = "deadlock_detection"
