@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/platform/xp"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -127,6 +128,9 @@ func (transaction *Transaction) lockSpeculativeRow(ctx context.Context, rowKeys 
 	}
 	if err := transaction.checkHotRow(rowKeys[0]); err != nil {
 		return err
+	}
+	if xp.IsOn('f') {
+		_, _ = transaction.client.kv.ReadLatest(ctx, rowKeys[0])
 	}
 	requested := transaction.client.requestCommitTimestamp(ctx, rowKeys[0])
 	result, err := transaction.acquireLocks(ctx, kvclient.LockRequest{Keys: rowKeys, ReadsRows: true})
