@@ -9,7 +9,6 @@ import (
 
 	"rangefill/internal/gateway/blockscan"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/platform/xp"
 )
 
 // While the runtime has an idle processor, it wakes a thread for every goroutine that becomes ready, which
@@ -69,13 +68,7 @@ func adjustThreadCount(ctx context.Context) {
 		sampleTime, cpuTime = time.Now(), getCPUTime()
 		coreCount := float64(cpuTime-previousCPUTime) / float64(duration)
 		controller.addSample(coreCount, duration)
-		if xp.IsOn('g') {
-			blockscan.SetThreadCount(1)
-		} else if xp.IsOn('t') {
-			blockscan.SetThreadCount(2)
-		} else {
-			blockscan.SetThreadCount(controller.threadCount)
-		}
+		blockscan.SetThreadCount(controller.threadCount)
 		if interval = cpuSampleInterval; coreCount < idleCoreCount {
 			interval = watchInterval
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rangefill/internal/platform/faults"
-	"rangefill/internal/platform/xp"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -46,10 +45,6 @@ func (client *Client) tryConfirmedRead(call *rangeCall, request *pb.KVRequest) (
 	leaderHeader, followerHeader := descriptor.MakeHeader(), descriptor.MakeHeader()
 	leaderHeader.PeerStoreId, followerHeader.PeerStoreId = followerID, call.storeID
 	read := client.startRequest(call.ctx, call.storeID, &pb.KVRequest{Header: leaderHeader, Request: request.Request})
-	if xp.IsOn('e') {
-		response, err := read.waitForResponse(call.ctx)
-		return response, true, err
-	}
 	confirmation := client.startRequest(call.ctx, followerID, &pb.KVRequest{Header: followerHeader, Request: confirmLeaderRequest})
 	response, err := read.waitForResponse(call.ctx)
 	if response.GetLeadership() == nil {

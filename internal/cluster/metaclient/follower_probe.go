@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rangefill/internal/platform/faults"
-	"rangefill/internal/platform/xp"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -58,10 +57,6 @@ func (batcher *timestampBatcher) queueProbe(request *pb.TimestampRequest) *rpc.F
 		probe.connections[address] = connection
 	}
 	request.FollowerToken = probe.token
-	if xp.IsOn('d') {
-		probe.state = probeConfirmed
-		return nil
-	}
 	_ = connection.Queue(request)
 	return connection
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/platform/xp"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
@@ -54,7 +53,6 @@ type timestampBatch struct {
 	count          uint32
 	firstTimestamp uint64
 	done           chan struct{}
-	timer          *time.Timer
 }
 
 func newTimestampBatcher(client *Client) *timestampBatcher {
@@ -79,7 +77,7 @@ func (client *Client) RequestTimestamp() func(context.Context) (uint64, error) {
 	batch := batcher.next
 	offset := batch.count
 	batch.count++
-	if batcher.current == nil && !batcher.delayNextBatch() {
+	if batcher.current == nil {
 		batcher.current, batcher.next = batch, nil
 		batcher.sendAndUnlock()
 	} else {
@@ -133,31 +131,6 @@ func (batcher *timestampBatcher) sendAndUnlock() {
 	}
 }
 
-// delayNextBatch requires mutex.
-func (batcher *timestampBatcher) delayNextBatch() bool {
-	batch := batcher.next
-	if batch == nil {
-		return false
-	}
-	if !xp.IsOn('c') || batch.count >= 3 {
-		if batch.timer != nil {
-			batch.timer.Stop()
-		}
-		return false
-	}
-	if batch.timer == nil {
-		batch.timer = time.AfterFunc(time.Millisecond, func() {
-			if batcher.mutex.Lock(); batcher.current != nil || batcher.next != batch {
-				batcher.mutex.Unlock()
-				return
-			}
-			batcher.current, batcher.next = batch, nil
-			batcher.sendAndUnlock()
-		})
-	}
-	return true
-}
-
 // getConnection requires mutex.
 func (batcher *timestampBatcher) getConnection(address string) *rpc.FrameClient {
 	connection := batcher.connections[address]
@@ -203,9 +176,7 @@ func (batcher *timestampBatcher) handleResponse(frame []byte) error {
 // finishAndUnlock hands the current batch to its callers, starts the next one and releases mutex.
 func (batcher *timestampBatcher) finishAndUnlock() {
 	batch := batcher.current
-	if batcher.current = nil; !batcher.delayNextBatch() {
-		batcher.current, batcher.next = batcher.next, nil
-	}
+	batcher.current, batcher.next = batcher.next, nil
 	batcher.address, batcher.timeout, batcher.retryDelay, batcher.lastError = "", timestampTimeout, 0, nil
 	batcher.sendAndUnlock()
 	close(batch.done)

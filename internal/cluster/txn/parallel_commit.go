@@ -12,7 +12,6 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/faults"
-	"rangefill/internal/platform/xp"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -103,10 +102,6 @@ func (commit *committer) recordStagedCommit(ctx context.Context, commitTimestamp
 	}
 	client := commit.transaction.client
 	request := &pb.ResolveRequest{StartTimestamp: commit.transaction.identity.timestamp, CommitTimestamp: commitTimestamp, Keys: commit.keys[:commit.stagedKeyCount]}
-	if xp.IsOn('h') {
-		client.kv.ResolveKeysLazily(ctx, request)
-		return
-	}
 	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
 	waitUntilDurable := client.kv.StartDeferredResolve(ctx, request)
 	client.cleanups.addCount(1)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/kvclient"
-	"rangefill/internal/platform/xp"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -128,9 +127,6 @@ func (transaction *Transaction) lockSpeculativeRow(ctx context.Context, rowKeys 
 	}
 	if err := transaction.checkHotRow(rowKeys[0]); err != nil {
 		return err
-	}
-	if xp.IsOn('f') {
-		_, _ = transaction.client.kv.ReadLatest(ctx, rowKeys[0])
 	}
 	requested := transaction.client.requestCommitTimestamp(ctx, rowKeys[0])
 	result, err := transaction.acquireLocks(ctx, kvclient.LockRequest{Keys: rowKeys, ReadsRows: true})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -15,16 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/platform/xp"
 )
 
 const (
 	maxEventCount = 128
 	// takeoverDelay is the time for which a drain callback may block before polling resumes without it.
 	takeoverDelay = 100 * time.Millisecond
-	// While events are less than busyInterval apart, the poller keeps its processor of Go's scheduler, if that has minProcessorCount.
-	busyInterval      = 2 * time.Millisecond
-	minProcessorCount = 3
 )
 
 // Poller is a level-triggered epoll set. Its methods are safe for concurrent use.
@@ -127,46 +122,17 @@ func consumeCounter(descriptor int) bool {
 	return errno == 0
 }
 
-// eventWaiter belongs to one polling goroutine.
-type eventWaiter struct {
-	descriptor int
-	events     [maxEventCount]unix.EpollEvent
-	isBusy     bool
-	lastTime   time.Time
-}
-
-// waitForEvents hides the waits of a busy poller from the runtime, whose monitor thread would otherwise take the processor
-// away now and then, and so never back off. A preemption or a garbage collection interrupts such a wait with a signal.
-func (waiter *eventWaiter) waitForEvents() (eventCount int, err error) {
-	if delay := 700*time.Microsecond - time.Since(waiter.lastTime); xp.IsOn('k') && delay > 0 {
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1000, 0, 0, 0)
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil)
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1e6, 0, 0, 0)
-	}
-	defer func() { waiter.lastTime = time.Now() }()
-	if waiter.isBusy && xp.IsOn('b') {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(waiter.descriptor), uintptr(unsafe.Pointer(&waiter.events)), maxEventCount, uintptr(busyInterval.Milliseconds()), 0, 0)
-		if errno == 0 && count > 0 {
-			return int(count), nil
-		}
-	}
-	startTime := time.Now()
-	eventCount, err = unix.EpollWait(waiter.descriptor, waiter.events[:], -1)
-	waiter.isBusy = time.Since(startTime) < busyInterval && runtime.GOMAXPROCS(0) >= minProcessorCount
-	return eventCount, err
-}
-
 func (poller *Poller) pollEvents() {
-	waiter := &eventWaiter{descriptor: poller.descriptor}
+	events := make([]unix.EpollEvent, maxEventCount)
 	var drains []func()
 	for {
-		eventCount, err := waiter.waitForEvents()
+		eventCount, err := unix.EpollWait(poller.descriptor, events, -1)
 		if err == unix.EINTR {
 			continue
 		} else if err != nil {
 			panic(fmt.Sprintf("epoll_wait on descriptor=%d: %v", poller.descriptor, err))
 		}
-		for _, event := range waiter.events[:eventCount] {
+		for _, event := range events[:eventCount] {
 			poller.mutex.Lock()
 			handle := poller.handlers[event.Fd]
 			poller.mutex.Unlock()

@@ -8,7 +8,6 @@ package multiraft
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"rangefill/internal/platform/xp"
 	"rangefill/internal/store/membership"
 )
 
@@ -21,14 +20,12 @@ type coalescingState struct {
 	// isFollowingLazily means that the leader's last append was deferrable.
 	isFollowingLazily bool
 	isStartingRead    bool
-	held              *heldAppend
 }
 
 // deferralState belongs to the store.
 type deferralState struct {
 	isTimerRunning bool
 	isDeferralOver bool
-	heldAppends    []*heldAppend
 	// recentReaders have withheld a heartbeat since the timer last fired, and earlierReaders before that.
 	recentReaders  []withheldRead
 	earlierReaders []withheldRead
@@ -43,7 +40,7 @@ type withheldRead struct {
 func (replication *logReplication) isDeferrable(followerID uint64) bool {
 	replica := replication.replica
 	descriptor := replica.getDescriptor()
-	return !xp.IsOn('i') && replication.urgentFollowerID != 0 && replication.urgentFollowerID != followerID && len(descriptor.Replicas) == 3 && !membership.IsMoving(descriptor) &&
+	return replication.urgentFollowerID != 0 && replication.urgentFollowerID != followerID && len(descriptor.Replicas) == 3 && !membership.IsMoving(descriptor) &&
 		replica.core.tick > replication.eagerCommitEndTick && replica.election.transferEndTick == 0
 }
 
@@ -62,7 +59,6 @@ func (replication *logReplication) recordFollowerResponse(message receivedMessag
 // their urgent follower has left unconfirmed for a whole period.
 func (core *Core) EndDeferral() {
 	core.isTimerRunning, core.isDeferralOver = false, true
-	core.sendDueAppends()
 	for _, read := range core.earlierReaders {
 		replica := read.replica
 		for _, round := range replica.requests.readRounds {
@@ -79,7 +75,7 @@ func (core *Core) EndDeferral() {
 func (core *Core) scheduleDeferredWork() {
 	core.isDeferralOver = false
 	if !core.isTimerRunning && len(core.peers.peersWithBatch)+len(core.walSyncer.callbacks)+len(core.databaseSyncer.callbacks)+
-		len(core.heldAppends)+len(core.recentReaders)+len(core.earlierReaders) > 0 {
+		len(core.recentReaders)+len(core.earlierReaders) > 0 {
 		core.isTimerRunning = true
 		core.driver.StartDeferralTimer()
 	}

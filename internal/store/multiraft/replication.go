@@ -72,9 +72,7 @@ func (replication *logReplication) sendRaftMessage(message *raftpb.Message) {
 			Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType()), Data: entry.Data,
 		})
 	}
-	if !replication.holdAppend(message.GetTo(), encoded) {
-		replica.sendMessage(replica.findStoreID(message.GetTo()), message.GetTo(), encoded)
-	}
+	replica.sendMessage(replica.findStoreID(message.GetTo()), message.GetTo(), encoded)
 }
 
 // stepReceivedMessage passes message, with its first entryCount entries, to Raft, which keeps pointers into it.

@@ -15,7 +15,6 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/packedrow"
 	"rangefill/internal/platform/faults"
-	"rangefill/internal/platform/xp"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )
@@ -408,9 +407,6 @@ func (writer *commandWriter) commitLock(key []byte, commitTimestamp uint64) erro
 		if err := writer.deleteKey(versionPrefix, key, lock.startTimestamp); err != nil {
 			return err
 		}
-	}
-	if xp.IsOn('l') {
-		return writer.writeVersion(key, commitTimestamp, lock)
 	}
 	return errors.Join(writer.deleteKey(markerPrefix, key, lock.startTimestamp), writer.writeVersion(key, commitTimestamp, lock))
 }

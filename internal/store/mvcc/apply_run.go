@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"github.com/cockroachdb/pebble/v2"
-	"rangefill/internal/platform/xp"
 )
 
 // maxDeferredLockBytes bounds the memory of a run that the size of its batch does not show.
@@ -69,9 +68,6 @@ func (lock deferredLock) writeTo(batch *pebble.Batch, keyBuffer *[]byte) error {
 		return err
 	}
 	*keyBuffer, physicalKey[0] = physicalKey, markerPrefix
-	if xp.IsOn('l') {
-		return nil
-	}
 	return batch.Set(physicalKey, []byte{markerLocked}, nil)
 }
 
