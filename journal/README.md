@@ -63,6 +63,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [shared-locks](shared-locks.md): a replicated timestamp for each shared row, after two designs with lock records.
 - [independent-test-of-locks](independent-test-of-locks.md): a lost update and other finds in the lock table, and histories with backups and column changes.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
+- [hot-row-throughput](hot-row-throughput.md): shared streams and early approvals, against the cost of approving forwarded commits.
 - [commit-approval](commit-approval.md): how a gateway finds the outcome of a write whose home has failed.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
 - [sharded-keys](sharded-keys.md): when the last range limits ascending inserts, and hash-sharded keys.

@@ -57,4 +57,4 @@ An interrupted statement still approves, because otherwise every client's timeou
 | At 1,700/s: p99 (ms) | 19; 21; 54 | 48; 313; 297 |
 
 In two further pairs, the gateways' CPU time was equal and there were 17% and 44% fewer commits. Each group now waits for its slowest sender, which is probably worst on such a busy host; an idle one was not measured.
-An indexed hot row also gets no parallel commit. Two improvements were not built: taking the start timestamp with the group's read, so that the approval always overlaps the oracle's round trip, and resolving a staged commit as a reader does.
+An indexed hot row also gets no parallel commit. Resolving a staged commit as a reader does was not built. [Later changes](hot-row-throughput.md) recovered a part of the cost.

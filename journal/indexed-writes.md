@@ -109,6 +109,15 @@ After the removal, plain writes were no slower on 10 cores of the Intel host, wh
 **One row with 400 writers lost 18%.** Those updates change no entry, so B is not involved. On the busy Intel host, the gateways spent 255 us on each in 3983302, 238 in c8e8d15f, 275 now, and 294 with the precise timers
 (means of four runs). The rest probably comes from the approval of forwarded commits and from the lock table, which were not measured apart.
 
+[Later changes](hot-row-throughput.md) address that. With them, `index-write-cost.sh` gave these write p50s in ms, alternately. The first new run had a contended host.
+
+| | Before | During the build | After |
+|---|---|---|---|
+| 3983302 | 2.19, 2.37, 2.35 | 4.48, 4.81, 5.26 | 4.85, 4.85, 5.00 |
+| The code of 78df4c2f | 3.33, 2.44, 2.42 | 3.60, 3.10, 3.13 | 3.43, 3.33, 3.23 |
+
+Without that run, the ratio is 1.28 during the build and 1.35 after it. Plain writes are 3 to 4% slower than the median of 3983302, and were 8 to 12% slower in a second series.
+
 ## Designs that were not built
 
 | Option | Reason |

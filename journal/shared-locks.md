@@ -50,3 +50,11 @@ The scenarios `foreign_keys`, `lost_row_locks` and `lock_waits` fail without eac
 ## Cost
 
 A range keeps an upper bound of its markers, so a write seeks one only if a row of that range was shared after x. A table without shared rows pays one comparison.
+
+sysbench ran `INSERT INTO c SELECT N, id FROM p WHERE id = 1 FOR SHARE` for 2 s, in three alternating runs on 10 cores of a shared Xeon virtual machine, with 3 stores and their data in memory. Measured statements per second:
+
+| Connections | 3983302 | 1721670f |
+|---|---|---|
+| 1 | 342; 342; 395 | 357; 356; 377 |
+| 64 | 441; 349; 423 | 7,348; 8,007; 7,650 |
+| 64, without `FOR SHARE` | 3,722; 4,738; 3,663 | 10,598; 9,986; 10,073 |

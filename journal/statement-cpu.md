@@ -121,6 +121,35 @@ On the Intel host, delaying a store's polls to 300 and 600 us apart saved 2% and
 
 I had landed all three after gains of about 5% each in latency on the busy host. That repeated the mistake of the huge pages.
 
+## Removing whole steps
+
+a12b3273 has one switch per letter, and the next commit removes them. They alternated in random order on the quiet AMD host, with the same traffic. Each figure is the median of five windows of 0.45 s in one of three clusters.
+Differences below 3% are noise. A *bound* omits a step unsafely, and so shows the most that a design could gain; that design was not built.
+
+| Switch, by itself | CPU time (us) | Read p50 (ms) | Write p50 (ms) | Verdict |
+|---|---|---|---|---|
+| None | 939, 940, 960 | 1.42, 1.44, 1.46 | 3.12, 3.08, 3.28 | |
+| a: the lazy follower's appends merge for 24 ms, unless the commit is late | 930, 908, 945 | 1.49, 1.40, 1.41 | 3.19, 3.15, 3.37 | 2%, for a follower that is further behind in a failover |
+| b: a busy poller waits in raw calls | 908, 901, 955 | 1.43, 1.42, 1.51 | 3.01, 3.05, 3.40 | 3%, and it holds a processor |
+| c: a timestamp request waits for three callers or 1 ms | 934, 893, 920 | 1.53, 1.46, 1.55 | 3.21, 3.21, 3.26 | 3%, and slower |
+| d: bound for an oracle under a lease | 891, 880, 927 | 1.30, 1.21, 1.41 | 2.89, 2.72, 3.19 | 5%; it needs a clock |
+| e: bound for reads under a range lease | 930, 880, 930 | 1.26, 1.25, 1.32 | 2.97, 3.02, 3.31 | 3% |
+| f: an update reads its row twice | 977, 944, 990 | 1.32, 1.45, 1.48 | 3.18, 3.44, 3.64 | So evaluating it at the leader would save about 3% (projected). |
+| g: one thread per gateway | 857, 897, 866 | 1.43, 1.31, 1.39 | 3.05, 2.89, 3.44 | 8%, but that thread is 80% busy. Not measured during a build. |
+| h: bound for a staged row's commit without an answer | 963, 913, 952 | 1.37, 1.36, 1.37 | 3.04, 2.96, 3.06 | No gain |
+| i: both followers are urgent | 984, 940, 967 | 1.48, 1.41, 1.58 | 3.15, 2.92, 3.26 | No faster |
+| k: polls are 0.7 ms apart | 773, 736, 782 | 1.98, 1.88, 1.98 | 5.03, 4.92, 5.11 | 19%, for 60% more write latency |
+| l: bound for locks without markers | 906, 917, 906 | 1.41, 1.39, 1.41 | 3.00, 3.07, 3.04 | 4% |
+| t: always two threads per gateway | 913, 909, 923 | 1.46, 1.40, 1.47 | 3.07, 3.13, 3.39 | The gateways' own time fell by 2%. |
+| a, b, c, g | 832, 812, 825 | 1.67, 1.50, 1.61 | 3.40, 3.01, 3.39 | 0.87x |
+| a, b, c, g, k | 752, 690, 722 | 1.97, 1.81, 1.90 | 5.22, 4.75, 5.00 | 0.76x, and slower than 3983302 |
+| a, b, g and all bounds | 793, 779, 824 | 1.10, 0.99, 1.13 | 2.75, 2.49, 2.86 | 0.84x |
+
+**No combination reaches 0.6x, not even an unsafe one.** None was kept. The most promising is g, with a controller that adds the second thread in time.
+On the Intel host with its data in memory, a statement at this rate made 9.6 socket writes and 1.5 log writes.
+
+In three later alternating runs on the AMD host, 3983302 took 932, 930 and 983 us, and the code of 78df4c2f 1,080, 987 and 947, of which the first had a contended host.
+
 ## What remains
 
 Projected from the profiles, local changes are each worth about 1% of the total or less: Pebble's snapshot per read, Raft's clone of
