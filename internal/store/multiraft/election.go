@@ -70,6 +70,7 @@ func (election *election) handleRoleChange(state *raft.SoftState) {
 		election.termStartIndex, replica.changes.pendingMembershipIndex = replica.log.Record.LastIndex, replica.log.Record.LastIndex
 		replica.core.driver.ReportReplica(replica, true)
 		electionCounter.Inc()
+		replica.requests.prepareTimestampCache()
 		replica.unquiesce()
 	} else {
 		replica.core.Status.LeaderCount.Add(-1)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"rangefill/internal/store/timestampcache"
 	"testing"
 	"time"
 
@@ -217,6 +218,8 @@ func (store *testStore) StartSync(target SyncTarget) {
 		store.addEvent(func() { store.core.FinishSync(target) })
 	}
 }
+
+func (*testStore) RequestTimestamp(*timestampcache.LowWaterMarkRequest) {}
 
 func (store *testStore) StartDeferralTimer() {
 	if !store.isDiskHung {

@@ -9,7 +9,7 @@ import (
 	"rangefill/internal/store/timestampcache"
 )
 
-// leaderCache is created by the first one-phase commit of a term and an epoch.
+// leaderCache is created by an election, or by the first one-phase commit of an epoch.
 type leaderCache struct {
 	*timestampcache.Cache
 	term, epoch uint64
@@ -48,17 +48,22 @@ func (queue *requestQueue) admitPrewrite(epoch uint64, request *pb.PrewriteReque
 	return nil
 }
 
-func (queue *requestQueue) admitCommit(epoch uint64, prewrite *pb.PrewriteRequest) bool {
+// prepareTimestampCache requires a leader. A commit is refused until the low-water mark has arrived.
+func (queue *requestQueue) prepareTimestampCache() {
 	replica := queue.replica
-	core, term := replica.core, replica.log.Record.Term
-	// A later epoch may add the keys of a merged range, whose reads another leader has served.
-	if epoch != replica.getDescriptor().Epoch {
-		return false
-	}
+	term, epoch := replica.log.Record.Term, replica.getDescriptor().Epoch
 	if cache := queue.timestampCache; cache == nil || cache.term != term || cache.epoch != epoch {
-		queue.timestampCache = &leaderCache{Cache: timestampcache.New(&core.keyReads), term: term, epoch: epoch}
+		queue.timestampCache = &leaderCache{Cache: timestampcache.New(&replica.core.keyReads), term: term, epoch: epoch}
 	}
 	queue.requestLowWaterMark()
+}
+
+func (queue *requestQueue) admitCommit(epoch uint64, prewrite *pb.PrewriteRequest) bool {
+	// A later epoch may add the keys of a merged range, whose reads another leader has served.
+	if epoch != queue.replica.getDescriptor().Epoch {
+		return false
+	}
+	queue.prepareTimestampCache()
 	keys := make([][]byte, len(prewrite.Mutations))
 	for index, mutation := range prewrite.Mutations {
 		keys[index] = mutation.Key

@@ -151,6 +151,7 @@ func (cluster *testCluster) startStore(storeID uint64) {
 		StateMachine:   process.machine, Transport: testTransport{cluster, process}, TickInterval: testTickInterval,
 		LocateStores: func(context.Context, []byte) []uint64 { return cluster.listStoreIDs() },
 		LookupRanges: cluster.lookupRanges,
+		GetTimestamp: func(context.Context) (uint64, error) { return 0, errors.ErrUnsupported },
 	}
 	config.Logger = slog.New(walLossDetector{slog.DiscardHandler, cluster})
 	if cluster.configure != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -96,6 +97,15 @@ func (cluster *onePhaseCluster) requireRefusal(key []byte, commitTimestamp uint6
 			return nil
 		}
 		return err
+	})
+}
+
+func TestFirstOnePhaseCommitOfALeaderIsAdmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, key := startOnePhaseCluster(t), makeKey(1)
+		cluster.findLeaderStore(key)
+		synctest.Wait()
+		require.NoError(t, cluster.tryCommit(key, cluster.issueTimestamp()))
 	})
 }
 
