@@ -120,7 +120,7 @@ func createTargets(ctx context.Context, driver *owner.Driver, lease metakv.Lease
 	startTime := driver.Runtime.Now()
 	var plan *queue.Plan
 	err := driver.RunWithWaitReason(ctx, "creating the ranges", func() (err error) {
-		plan, err = createKeyspaces(ctx, driver.Cluster, lease, layout)
+		plan, err = createKeyspaces(ctx, driver, lease, layout)
 		return err
 	})
 	if err != nil {
@@ -141,8 +141,8 @@ func createTargets(ctx context.Context, driver *owner.Driver, lease metakv.Lease
 	return commitPlan(plan, append(lastPage, metakv.Put(metakv.MakeRunOwnerKey(driver.JobID), nil)))
 }
 
-func createKeyspaces(ctx context.Context, cluster owner.Cluster, lease metakv.LeaseID, layout *sizing.Layout) (*queue.Plan, error) {
-	stores, err := cluster.ListStores(ctx)
+func createKeyspaces(ctx context.Context, driver *owner.Driver, lease metakv.LeaseID, layout *sizing.Layout) (*queue.Plan, error) {
+	stores, err := driver.Cluster.ListStores(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func createKeyspaces(ctx context.Context, cluster owner.Cluster, lease metakv.Le
 		if shardCounts := layout.Sample.ShardCounts; shardCounts != nil {
 			splitSuffixes = keys.AddShardBoundaries(splitSuffixes, shardCounts[targetIndex])
 		}
-		keyspaceID, err := cluster.CreateKeyspace(ctx, lease, splitSuffixes, false)
+		keyspaceID, err := driver.Cluster.CreateKeyspace(ctx, lease, splitSuffixes, false)
 		if err != nil {
 			return nil, err
 		}
@@ -165,6 +165,9 @@ func createKeyspaces(ctx context.Context, cluster owner.Cluster, lease metakv.Le
 		for _, suffix := range suffixes {
 			plan.PartitionKeys = append(plan.PartitionKeys, append(keys.AppendPrefix(nil, keyspaceID), suffix...))
 		}
+	}
+	if hasTraffic(stores) && len(plan.PartitionKeys) > len(layout.PartitionSuffixes) {
+		electLeaders(ctx, driver, plan.ListKeyspaceIDs())
 	}
 	return plan, nil
 }
