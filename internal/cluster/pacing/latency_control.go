@@ -79,7 +79,7 @@ type percentileTarget struct {
 // of the p99. So the p90 normally sets the budget, and the p99 covers rare stalls.
 const p90, p99 = 0, 1
 
-var percentileTargets = [...]percentileTarget{p90: {tailShare: 0.1, usedMarginShare: 0.68}, p99: {tailShare: guardTailShare, usedMarginShare: 0.85}}
+var percentileTargets = [...]percentileTarget{p90: {tailShare: 0.1, usedMarginShare: 0.62}, p99: {tailShare: guardTailShare, usedMarginShare: 0.85}}
 
 // latencyControl has, for each percentile of one class, an integral controller on the number of
 // statements above the percentile's limit.
