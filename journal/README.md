@@ -105,6 +105,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [long-keys](long-keys.md): the cost of text and UUID keys, and a compact encoding of UUIDs.
 - [bulk-isolation](bulk-isolation.md): one bulk request per disk against reserved cores and a separate process, and the roofline of a live build.
 - [build-disturbance](build-disturbance.md): what a log sync waits for, the disk against memory traffic and run queues, and latency that a build does not cause.
+- [core-yielding](core-yielding.md): who waits for whom in the run queues, `sched_yield` against idle-class threads, and the first writes to new ranges.
 - [index-kinds](index-kinds.md): the cost of expression, unique, text and UUID indexes, unencoded sort batches, and larger partitions.
 - [forwarded-uploads](forwarded-uploads.md): a worker sends a file once, and its store forwards the copies.
 - [build-roofline](build-roofline.md): the entropy of an entry, what occupies the disk, and what overlapping the phases could gain.
