@@ -161,7 +161,8 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 		if access.lastCost = path.EstimateCost(&access.query, float64(rowCount+blockRowCount)); !access.isBatched {
 			access.lastCost += roundTripCost
 		}
-		access.spentCost += access.lastCost
+		// A path without a span reads nothing, but deriving it takes longer than hashing a row.
+		access.spentCost += max(access.lastCost, hashedRowCost)
 		access.usage.path, access.usage.examinedCount = path, access.usage.examinedCount+rowCount+blockRowCount
 	}()
 	var memory sqlmemory.Reservation

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -59,6 +60,15 @@ func TestQueryCostIsBounded(t *testing.T) {
 	t.Run("condition that is always NULL", func(t *testing.T) {
 		assert.Equal(t, "[[0]]", harness.run(ctx, "SELECT COUNT(*) FROM t a, t b, t c WHERE a.id < NULL XOR b.label + 0 < c.id"))
 		assert.Zero(t, ctx.WarningCount())
+	})
+
+	t.Run("lookups without a span give way to a hash table", func(t *testing.T) {
+		_, iterator, _, err := harness.Query(ctx, "EXPLAIN ANALYZE SELECT STRAIGHT_JOIN COUNT(*) FROM t a, t b, t c, t d "+
+			"WHERE d.id = 100 + a.id + b.id + c.id AND d.id IN ("+makeList(20, "%d")+")")
+		require.NoError(t, err)
+		lines, err := sql.RowIterToRows(ctx, iterator)
+		require.NoError(t, err)
+		assert.Contains(t, fmt.Sprint(lines), "HashLookup (d.id)")
 	})
 
 	t.Run("EXISTS in SHOW", func(t *testing.T) {
