@@ -5,6 +5,7 @@ const STATEMENTS_REFRESH_INTERVAL_MS = 5000;
 
 const createCode = (text) => createElement("code", {}, text);
 const createWarnings = (warnings) => warnings.map((warning) => createElement("p", { class: "warning" }, warning));
+const formatMilliseconds = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 }).format;
 const formatMean = (shape, field) => formatCompact(shape[field] / shape.execution_count);
 
 function formatBytes(bytes) {
@@ -16,7 +17,7 @@ function createShapes(list) {
   return [...createWarnings(list.warnings), createTable(
     ["Total time", "Executions", "p50 ms", "p99 ms", "Rows examined", "Rows returned", "Errors", "Indexes", `Statement, since ${formatDateTime(list.observed_since)}`],
     list.shapes.map((shape) => [
-      formatSeconds(shape.total_latency_ms / 1000), formatCount(shape.execution_count), formatCompact(shape.p50_latency_ms), formatCompact(shape.p99_latency_ms),
+      formatSeconds(shape.total_latency_ms / 1000), formatCount(shape.execution_count), formatMilliseconds(shape.p50_latency_ms), formatMilliseconds(shape.p99_latency_ms),
       formatMean(shape, "rows_examined"), formatMean(shape, "rows_returned"),
       Object.entries(shape.errors_by_code).map(([code, count]) => `${formatCount(count)} × ${code}`).join(", "), shape.indexes_used.join(", "), createCode(shape.digest_text),
     ]))];
@@ -44,7 +45,7 @@ function createAdvice(advice) {
 function createEffects(list) {
   const measures = [
     (shape) => formatCount(shape.execution_count), (shape) => formatMean(shape, "rows_examined"),
-    (shape) => formatCompact(shape.p50_latency_ms), (shape) => formatCompact(shape.p99_latency_ms),
+    (shape) => formatMilliseconds(shape.p50_latency_ms), (shape) => formatMilliseconds(shape.p99_latency_ms),
   ];
   const rows = list.shapes.map(({ before, after }) => [
     ...measures.map((formatMeasure) => `${before ? formatMeasure(before) : "–"} → ${formatMeasure(after)}`), createCode(after.digest_text),
