@@ -74,6 +74,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [statement-speed](statement-speed.md): templates, batched joins, and the plans that read a whole table.
 - [subquery-plans](subquery-plans.md): the plans of subqueries and joins that changed results.
 - [query-planner](query-planner.md): why the gateway binds and runs statements itself; supersedes the corrections in the three entries above.
+- [index-advice](index-advice.md): statistics without literals, trials of hypothetical keys, and the advice for four third-party workloads.
 - [key-choice](key-choice.md): asking the ranges against a histogram, and changing course while a statement runs.
 - [join-order](join-order.md): cardinalities without statistics, and conditions that follow from an OR.
 - [block-scans](block-scans.md): filters, groups and top-N on column blocks without a second evaluator, and why they stay in the gateway.

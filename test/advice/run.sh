@@ -21,7 +21,7 @@ tpcc)
 	;;
 ch)
 	load_tables() { run_go_tpc tpcc prepare --no-check --threads 4 && run_go_tpc ch prepare; }
-	run_traffic() { run_go_tpc ch run --threads 0 --acThreads 1 --time 15s | grep ^QphH; }
+	run_traffic() { run_go_tpc ch run --threads 0 --acThreads 1 --count 22 >/dev/null; }
 	drop_statements='DROP INDEX idx_order ON app.orders'
 	;;
 sysbench)
