@@ -17,6 +17,8 @@ A filter counts how many rows each conjunct tests and passes. A trial derives ke
 and calls the planner's own cost comparison. For a join column it applies the rule by which lookups give way to a hash table. It also repeats the search for the join order with the key assumed,
 because an unindexed child table tends to be placed first, where no filter mentions the join column. A shape has four trials and then one per second; a gateway has 20 per second.
 
+With the thresholds and the rate limits removed, so that every statement had a trial and a panic in one failed it, `test/differential` still passed.
+
 Known errors of the estimate:
 
 - A block scan reports only its total. If some conjunct is outside the key, the key's selectivity comes from the first 1,280 rows.
