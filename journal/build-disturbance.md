@@ -63,7 +63,7 @@ A C program ran for 1.8 s beside the traffic, without a build. From here on, ind
 | 7 and 14 such threads that copy 32 MiB | 0.66, 1.19 | 5.3, 9.6 | 14.9, 25.1 |
 | 4 threads at normal priority that copy 64 KiB | 0.47 | 3.0 | 24.3 |
 
-A repetition confirmed the rows of the disk; its other rows lost up to 7 cores to the host.
+A repetition confirmed the rows of the disk; its other rows lost up to 7 cores to the host. The last row [did not repeat](core-yielding.md#three-errors-of-method).
 
 **Wrong guess: the disk dominates.** The mean sync predicts the p50, but it also rises without any bulk I/O, presumably because the hypervisor's disk thread and the
 stores miss the shared cache. The disk's traffic alone would fit the guard twice. A build adds three such costs: its I/O, its memory traffic, which no priority

@@ -65,7 +65,7 @@ A bulk process beside the store has still not been built. Its [bound](bulk-isola
 
 ## The first half second
 
-At 500 writes/s, between a third and five sixths of a build's 24 slowest writes began within its first 0.45 s, in ten builds. Syncs and reads were nearly normal then.
+At 500 writes/s, between a quarter and five sixths of a build's 24 slowest writes began within its first 0.45 s, in ten builds. Syncs and reads were nearly normal then.
 
 **Wrong guess: the plan or the start of the scan needs pacing.** An initial budget of 0.12 instead of 0.3 changed nothing. A range elects its leader at its first request, and a new leader refused
 its first one-phase commit, for lack of a low-water mark. So the first write to each of the index's ranges paid for an election and a second round.
@@ -81,3 +81,25 @@ That is no new rule: it is what a refused commit did if it arrived at that momen
 | The p90 may use 0.62 of the margin instead of 0.68 | One build raised the p90 by 1.57 and the p99 by 1.79. Not measured by itself. |
 
 At 21,000 writes/s, a probe measured a p90 of 32 against a true 20.5, presumably because it ends before the queues have drained. That is not fixed.
+
+## Result
+
+The unchanged benchmark on one quiet machine, row by row. Every index was verified and every statement served. The new version is 173c28e1, but for a few unrelated commits. Bold figures miss the guard; reads always held it.
+
+| 3983302: seconds | Write p99 | New: seconds | Write p99 | New, 500 writes/s: seconds | Write p99 |
+|---|---|---|---|---|---|
+| 7.83 | 15.6 (11.7) | 5.35 | 13.7 (10.3) | 6.92 | 8.1 (5.4) |
+| 7.19 | **18.8** (11.3) | 5.01 | 10.7 (9.0) | 4.32 | 7.8 (5.1) |
+| 6.65 | 16.7 (11.9) | 4.24 | 10.5 (9.0) | 5.18 | **8.2** (4.1) |
+| 6.21 | 15.4 (11.8) | 4.45 | 12.1 (10.5) | 4.57 | **9.8** (5.1) |
+
+**The median is 0.68 times that of 3983302, so the target of 0.36 is still missed.** Even a fixed budget of 0.5 takes 2.6 s at 500 writes/s and 3.4 s at 5,000. The early elections were not measured by themselves.
+
+**The ETA was within 20% in none of the eight builds.** Its errors ranged from -29% to +31% at 5,000 writes/s, and from -40% to +50% at 500. The three slowest ingests gave the earliest estimates.
+The late ones may come from the probe, which falls into the first checkpoints and now stops them completely.
+
+Still untried:
+
+- A gradual start of the ingest. Its first quarter of a second was the worst one in four of the eight builds, with a p99 of up to 66.
+- Leaving probes out of the forecast's rates, and scaling the predicted ingest by the current budget.
+- Longer probes near the capacity.
