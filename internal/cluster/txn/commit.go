@@ -166,6 +166,10 @@ func (commit *committer) makeMutation(buffered write, hasShareMarkers bool) *pb.
 	if hasShareMarkers && buffered.isRow && !buffered.isShared && buffered.exclusiveTimestamp != buffered.readTimestamp {
 		mutation.ExclusiveTimestamp = buffered.exclusiveTimestamp
 	}
+	// Another gateway may already write share markers. Delete with clusterversion.Previous.
+	if !hasShareMarkers && buffered.isRow && buffered.exclusiveTimestamp != 0 {
+		buffered.readTimestamp = min(buffered.readTimestamp, buffered.exclusiveTimestamp)
+	}
 	if faults.IsDisabled(faults.ExclusiveTimestamp) {
 		mutation.ExclusiveTimestamp = startTimestamp
 	}
