@@ -15,3 +15,29 @@ Four defects gave a child row without a parent. Each was reproduced on real proc
 
 A child's insert now takes three Raft rounds instead of two: its entries, its share and its row. Not built: stage the entries beside the share, and the row only after both have succeeded. That would need two rounds again,
 and a commit could be forced only if it is complete.
+
+Two more defects concern other rules.
+
+- A gateway that had not yet learned of a finalization sent no [exclusive timestamp](shared-locks.md), and so lost one that its common timestamp had lowered. It now lowers its conflict timestamp (`testShareBesideLaggingGate`).
+- The fix of the [lock probes](lock-probes.md) found two further ways for an entry to pass them.
+
+The simulation had found none of these, and has no scenario for their fixes. Before the fixes, `new_foreign_keys*` passed for another 86 CPU minutes.
+
+## No defect found
+
+| Rule | Checks besides the reading |
+|---|---|
+| Share markers in the store: apply, collection, splits and merges | |
+| Foreign keys: rows and renames | Eight clients on two gateways ran upserts, `REPLACE`, `IGNORE`, key changes and savepoints on three tables with cascades, at three isolation levels. In one of two runs, stores and gateways were paused for 0.7 s. 5,937 snapshots across 55 renames had no orphan. With a third of the requests in explicit transactions, one rename starved for 90 s. |
+| Foreign keys: imports and the switch timestamp | A deletion took its timestamp before an import or `ADD FOREIGN KEY`, in 16 combinations of key, transaction and order. Each time one of the two failed. |
+| [Confirmed scans](scan-confirmations.md), unloaded followers, the job queue's feed | |
+| [Key filters](key-filters.md), including their gate in every writer; coarse runs | |
+| The snapshot and the hand-over of [block scans](block-scans.md). Their operators were not read. | |
+| Views | Over 30 statements on privileges and shared names, also after another gateway had replaced the view |
+| A restore's offline tables, and the paced deletion of files | |
+| [Early approvals and the shared stream](hot-row-throughput.md); the low-water mark at an election; timestamps during a meta takeover; `CREATE INDEX` without a dead gateway | |
+
+## Edited fault tests
+
+No fault test changed between 0d2a47ba and 173c28e1 is weaker. The simulation's higher limit of entries per run applies only to a new workload. Its check of locked rows now uses the actual commit timestamp.
+The removed expected failures have passing tests in their place.
