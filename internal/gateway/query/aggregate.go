@@ -48,14 +48,14 @@ func (call *aggregate) findSlots() sql.ColSet {
 	return findSlots(call.arguments...).Union(findKeySlots(call.order))
 }
 
-func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Expression {
+func (binder *binder) bindAggregate(names *scope, syntax ast.Expr) sql.Expression {
 	inner := *names
 	inner.isInAggregate = true
 	var call *aggregate
 	if concatenation, isConcatenation := syntax.(*ast.GroupConcatExpr); isConcatenation {
-		call = planner.bindGroupConcat(&inner, concatenation)
+		call = binder.bindGroupConcat(&inner, concatenation)
 	} else {
-		call = planner.bindAggregateCall(&inner, syntax.(*ast.FuncExpr))
+		call = binder.bindAggregateCall(&inner, syntax.(*ast.FuncExpr))
 	}
 	if slots := call.findSlots(); !slots.Empty() && !slots.Intersects(names.block.getOwnSlots()) {
 		checkError(sqlerror.NewNotSupported("%s, an aggregate of only the columns of an enclosing query; compute it in a derived table", ast.String(syntax)))
@@ -64,73 +64,73 @@ func (planner *planner) bindAggregate(names *scope, syntax ast.Expr) sql.Express
 		checkError(sqlerror.AggregateMisused.New("Invalid use of group function"))
 	}
 	names.block.aggregates = append(names.block.aggregates, call)
-	if types.IsDecimal(call.output.Type) && (call.name == "avg" || planner.isComputedDecimal(call.arguments[0])) {
-		if call.function.IsUnrounded = true; call.name == "avg" || planner.isQuotient(call.arguments[0]) {
-			planner.unroundedSlots.Add(call.output.slot)
+	if types.IsDecimal(call.output.Type) && (call.name == "avg" || isComputedDecimal(binder.ctx, call.arguments[0])) {
+		if call.function.IsUnrounded = true; call.name == "avg" || binder.isQuotient(call.arguments[0]) {
+			binder.unroundedSlots.Add(call.output.slot)
 		}
-		return call.function.ReadUnroundedResult(planner.ctx, call.output.makeField())
+		return call.function.ReadUnroundedResult(binder.ctx, call.output.makeField())
 	}
-	return planner.readFunctionResult(call.output)
+	return readFunctionResult(binder.ctx, call.output)
 }
 
 // readFunctionResult returns the value of an aggregate or a window function. MySQL compares and prints
 // a TIME or a FLOAT from a function in another way than one from a column.
-func (planner *planner) readFunctionResult(output *column) sql.Expression {
+func readFunctionResult(ctx *sql.Context, output *column) sql.Expression {
 	if kind := output.Type.Type(); kind == sqltypes.Time || kind == sqltypes.Float32 {
-		return scalar.NewConversion(planner.ctx, output.makeField(), output.Type)
+		return scalar.NewConversion(ctx, output.makeField(), output.Type)
 	}
-	return scalar.NewComputedValue(planner.ctx, output.makeField())
+	return scalar.NewComputedValue(ctx, output.makeField())
 }
 
-func (planner *planner) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *aggregate {
+func (binder *binder) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *aggregate {
 	call := &aggregate{name: syntax.Name.Lowered(), isDistinct: syntax.Distinct}
 	if call.name == "count" && (len(syntax.Exprs) == 0 || len(syntax.Exprs) > 1 && !syntax.Distinct) {
 		checkError(sqlerror.Syntax.New("COUNT has %d arguments, expected 1", len(syntax.Exprs)))
 	}
 	if call.name != "count" || syntax.Distinct || !isBareStar(syntax.Exprs[0]) {
 		for _, argument := range getArguments(syntax.Exprs) {
-			call.arguments = append(call.arguments, planner.bindExpression(names, argument))
+			call.arguments = append(call.arguments, binder.bindExpression(names, argument))
 		}
 	}
 	if call.name == "count" {
-		call.output = planner.addColumn(sql.Column{Name: call.name, Type: types.Int64})
+		call.output = binder.addColumn(sql.Column{Name: call.name, Type: types.Int64})
 		call.newAccumulator = func(*sql.Context, *sqlmemory.Reservation) (accumulator, error) {
 			return &counter{arguments: call.arguments}, nil
 		}
 	} else {
 		if len(call.arguments) == 1 && (syntax.Over != nil || syntax.Distinct && call.name != "min" && call.name != "max") {
 			// MySQL reads these arguments from a temporary table.
-			call.arguments[0] = planner.roundToType(call.arguments[0])
+			call.arguments[0] = roundToType(binder.ctx, call.arguments[0])
 		}
 		if len(call.arguments) == 1 && (call.name == "min" || call.name == "max") {
 			call.arguments[0] = scalar.RemoveLocalTime(call.arguments[0])
 		}
-		function := requireValue(scalar.NewCall(planner.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
-		call.hasQuotient = planner.isQuotient(call.arguments[0])
-		call.function, call.output = function, planner.addColumn(sql.Column{Name: call.name, Type: function.Type(planner.ctx), Nullable: !strings.HasPrefix(call.name, "bit_")})
+		function := requireValue(scalar.NewCall(binder.ctx, call.name, call.arguments...)).(*scalar.Aggregate)
+		call.hasQuotient = binder.isQuotient(call.arguments[0])
+		call.function, call.output = function, binder.addColumn(sql.Column{Name: call.name, Type: function.Type(binder.ctx), Nullable: !strings.HasPrefix(call.name, "bit_")})
 		call.newAccumulator = func(ctx *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
 			return function.NewChargedBuffer(ctx, memory), nil
 		}
 	}
-	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(planner.ctx)) {
-		planner.unorderedSlots.Add(call.output.slot)
+	if (call.name == "min" || call.name == "max") && isEnumerated(call.arguments[0].Type(binder.ctx)) {
+		binder.unorderedSlots.Add(call.output.slot)
 	}
 	if call.name == "min" || call.name == "max" {
-		planner.recordIntegerRange(call.output, call.arguments...)
-		if argumentType := call.arguments[0].Type(planner.ctx); types.IsTimestampType(argumentType) && scalar.GetTimeZone(planner.ctx) != nil {
+		binder.recordIntegerRange(call.output, call.arguments...)
+		if argumentType := call.arguments[0].Type(binder.ctx); types.IsTimestampType(argumentType) && scalar.GetTimeZone(binder.ctx) != nil {
 			// The result is in UTC.
 			call.output.Type = argumentType
 		}
 	}
 	if call.name == "avg" && syntax.Over != nil && types.IsDecimal(call.output.Type) {
-		planner.quotients.Add(call.output.slot)
+		binder.quotients.Add(call.output.slot)
 	}
 	if syntax.Distinct {
 		keys := call.arguments
-		if call.output.Type == types.Float64 && types.IsTextOnly(keys[0].Type(planner.ctx)) {
-			keys = []sql.Expression{scalar.NewConversion(planner.ctx, keys[0], types.Float64)}
+		if call.output.Type == types.Float64 && types.IsTextOnly(keys[0].Type(binder.ctx)) {
+			keys = []sql.Expression{scalar.NewConversion(binder.ctx, keys[0], types.Float64)}
 		}
-		planner.omitDuplicateArguments(call, keys)
+		omitDuplicateArguments(binder.ctx, call, keys)
 	}
 	return call
 }
@@ -161,10 +161,10 @@ func (counter *counter) AddCount(rowCount int64) { counter.rowCount += rowCount 
 func (counter *counter) Eval(*sql.Context) (any, error) { return counter.rowCount, nil }
 
 // omitDuplicateArguments applies DISTINCT to call.
-func (planner *planner) omitDuplicateArguments(call *aggregate, arguments []sql.Expression) {
+func omitDuplicateArguments(ctx *sql.Context, call *aggregate, arguments []sql.Expression) {
 	var keys []sortKey
 	for _, argument := range arguments {
-		keys = append(keys, planner.makeSortKey(argument, ""))
+		keys = append(keys, makeSortKey(ctx, argument, ""))
 	}
 	newAccumulator := call.newAccumulator
 	call.distinctKeys = keys
@@ -193,10 +193,10 @@ func (distinct *distinctAccumulator) Update(ctx *sql.Context, row sql.Row) (err 
 	return distinct.accumulator.Update(ctx, row)
 }
 
-func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExpr) *aggregate {
+func (binder *binder) bindGroupConcat(names *scope, syntax *ast.GroupConcatExpr) *aggregate {
 	call, text := &aggregate{name: "group_concat"}, &ast.FuncExpr{Name: ast.NewColIdent("concat")}
 	for _, argument := range getArguments(syntax.Exprs) {
-		bound := planner.bindExpression(names, argument)
+		bound := binder.bindExpression(names, argument)
 		call.arguments, text.Exprs = append(call.arguments, bound), append(text.Exprs, &ast.AliasedExpr{Expr: InjectExpression(bound)})
 	}
 	for _, key := range syntax.OrderBy {
@@ -208,21 +208,21 @@ func (planner *planner) bindGroupConcat(names *scope, syntax *ast.GroupConcatExp
 			}
 			value = InjectExpression(call.arguments[position-1])
 		}
-		call.order = append(call.order, planner.makeSortKey(scalar.NewSortValue(planner.ctx, planner.bindExpression(names, value)), key.Direction))
+		call.order = append(call.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, binder.bindExpression(names, value)), key.Direction))
 	}
-	element, separator := planner.bindExpression(names, text), syntax.Separator.SeparatorString
+	element, separator := binder.bindExpression(names, text), syntax.Separator.SeparatorString
 	if syntax.Separator.DefaultSeparator {
 		separator = ","
 	}
-	call.output = planner.addColumn(sql.Column{Name: call.name, Type: element.Type(planner.ctx), Nullable: true})
+	call.output = binder.addColumn(sql.Column{Name: call.name, Type: element.Type(binder.ctx), Nullable: true})
 	call.newAccumulator = func(_ *sql.Context, memory *sqlmemory.Reservation) (accumulator, error) {
 		return &concatenator{call: call, element: element, separator: separator, memory: memory}, nil
 	}
 	if syntax.Distinct != "" {
-		planner.omitDuplicateArguments(call, call.arguments)
+		omitDuplicateArguments(binder.ctx, call, call.arguments)
 		// MySQL removes the duplicates in a tree, and returns its order.
 		for index := 0; len(syntax.OrderBy) == 0 && index < len(call.arguments); index++ {
-			call.order = append(call.order, planner.makeSortKey(call.arguments[index], ""))
+			call.order = append(call.order, makeSortKey(binder.ctx, call.arguments[index], ""))
 		}
 	}
 	return call

@@ -13,15 +13,15 @@ import (
 )
 
 // evaluateAsOf changes table, which must be a copy. A statement that is only described uses the current table if the time is a parameter.
-func (planner *planner) evaluateAsOf(table *ast.AliasedTableExpr) {
+func (binder *binder) evaluateAsOf(table *ast.AliasedTableExpr) {
 	syntax := sqlparse.GetAsOfExpression(table)
 	if syntax == nil {
 		return
 	}
 	hasUnboundParameter := false
 	converted := &ast.ConvertExpr{Name: "cast", Expr: syntax, Type: &ast.ConvertType{Type: "datetime", Length: ast.NewIntVal([]byte("6"))}}
-	bound := requireValue(scalar.Bind(planner.ctx, converted, func(node ast.Expr) (sql.Expression, error) {
-		resolved := planner.resolveNode(&scope{block: &block{}, clause: fromClause}, node)
+	bound := requireValue(scalar.Bind(binder.ctx, converted, func(node ast.Expr) (sql.Expression, error) {
+		resolved := binder.resolveNode(&scope{block: &block{}, clause: fromClause}, node)
 		if _, isUnbound := resolved.(*expression.BindVar); isUnbound {
 			hasUnboundParameter = true
 		}
@@ -31,9 +31,9 @@ func (planner *planner) evaluateAsOf(table *ast.AliasedTableExpr) {
 		checkError(sqlparse.SetAsOfTime(table, nil))
 		return
 	}
-	instant, isTime := requireValue(bound.Eval(planner.ctx, nil)).(time.Time)
+	instant, isTime := requireValue(bound.Eval(binder.ctx, nil)).(time.Time)
 	if !isTime {
 		checkError(sqlerror.WrongArguments.New("AS OF %.80s is not a date and time", ast.String(syntax)))
 	}
-	checkError(sqlparse.SetAsOfTime(table, new(scalar.ConvertToUniversal(instant, scalar.GetTimeZone(planner.ctx)))))
+	checkError(sqlparse.SetAsOfTime(table, new(scalar.ConvertToUniversal(instant, scalar.GetTimeZone(binder.ctx)))))
 }

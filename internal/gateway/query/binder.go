@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"math"
 	"slices"
 	"strings"
 
@@ -18,31 +17,14 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// slot is an index into the one row that all operators of a statement share. Slot 0 is unused.
-type slot = sql.ColumnId
-
-// column is a named slot.
-type column struct {
-	*sql.Column
-	slot slot
-	// fieldName is the name without any alias, by which package accesspath recognizes a key part.
-	fieldName string
-}
-
-func (column *column) makeField() sql.Expression {
-	return expression.NewGetFieldWithTable(int(column.slot), 0, column.Type, column.DatabaseSource, column.Source, column.fieldName, column.Nullable)
-}
-
-// planner binds and plans one statement. Its methods report an error by a panic with a bindError.
-type planner struct {
+// binder resolves the names and types of one statement. Its methods report an error by a panic with a bindError.
+type binder struct {
 	Environment
-	ctx       *sql.Context
-	syntax    ast.Statement
-	slotCount int
+	*boundStatement
+	// planner is only passed to subqueries, which are planned at their first run.
+	planner *planner
 	// references has the slots of the columns that the innermost query has resolved so far.
 	references sql.ColSet
-	// volatileCount counts the calls of functions such as RAND that have been bound.
-	volatileCount int
 	// materializedCallCount counts those of them that markMaterialized has recorded.
 	materializedCallCount int
 	// correlatedVolatileTables are the correlated derived tables with such calls that MySQL materializes.
@@ -53,25 +35,9 @@ type planner struct {
 	derivedTableDepth int
 	// quantifierCount counts the comparisons with IN, ANY or ALL of a subquery.
 	quantifierCount int
-	subqueries      []*subquery
-	isMeasured      bool
-	// lastAccess starts the list of all accesses of the plan.
-	lastAccess *tableAccess
-	// tables has each reference to a named table or a view.
-	tables []*source
-	views  viewStack
+	views           viewStack
 	// tableSlots has the slots of each table in a FROM clause, also of a derived one.
 	tableSlots []sql.ColSet
-	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
-	readsParameters bool
-	// unorderedSlots hold an ENUM or a SET from MIN, MAX or a window, whose order depends on MySQL's plan.
-	unorderedSlots sql.ColSet
-	// notNullSlots hold a computed value that MySQL may declare as NOT NULL.
-	notNullSlots sql.ColSet
-	// quotients are the slots that hold the result of a division, which MySQL keeps with more digits than its type has.
-	quotients sql.ColSet
-	// unroundedSlots hold an aggregate of quotients with those digits.
-	unroundedSlots sql.ColSet
 	// unroundedColumns maps a quotient of a derived table that MySQL merges to the hidden column with all its digits.
 	unroundedColumns map[*column]*column
 	// pushedColumns is the same for a grouped derived table, whose digits only a pushed condition sees.
@@ -79,8 +45,6 @@ type planner struct {
 	pushedColumns map[*column]*column
 	// mergedItems has the expressions of the computed columns of derived tables that MySQL merges.
 	mergedItems map[slot]sql.Expression
-	// integerRanges bounds the computed integer slots, for GetReportedColumns.
-	integerRanges map[slot]integerRange
 	// conjunct is the condition of WHERE, ON or HAVING whose binding has started last.
 	conjunct ast.Expr
 	// insertion is nil except in an INSERT.
@@ -91,8 +55,10 @@ type planner struct {
 	insertIDWriteCount, insertIDReadCount int
 }
 
-func newPlanner(ctx *sql.Context, environment Environment, syntax ast.Statement) *planner {
-	return &planner{Environment: environment, ctx: ctx, syntax: syntax, mergedItems: map[slot]sql.Expression{}}
+// newBinder returns a binder that initializes the boundStatement of target.
+func newBinder(ctx *sql.Context, environment Environment, syntax ast.Statement, target *planner) *binder {
+	target.ctx, target.syntax = ctx, syntax
+	return &binder{Environment: environment, boundStatement: &target.boundStatement, planner: target, mergedItems: map[slot]sql.Expression{}}
 }
 
 type bindError struct{ error }
@@ -118,28 +84,6 @@ func recoverBindError(err *error) {
 	}
 }
 
-func (planner *planner) addColumn(description sql.Column) *column {
-	if planner.slotCount++; planner.slotCount >= math.MaxUint16 {
-		checkError(sqlerror.TooManyColumns.New("Too many columns: the tables and expressions of a statement may have %d", math.MaxUint16-1))
-	}
-	return &column{&description, slot(planner.slotCount), description.Name}
-}
-
-func (planner *planner) addColumnFor(name string, value sql.Expression) *column {
-	added := planner.addColumn(sql.Column{Name: name, Type: value.Type(planner.ctx), Nullable: value.IsNullable(planner.ctx)})
-	planner.recordIntegerRange(added, value)
-	if planner.unorderedSlots.Contains(getFieldSlot(value)) {
-		planner.unorderedSlots.Add(added.slot)
-	}
-	if !planner.isDeclaredNullable(value) {
-		planner.notNullSlots.Add(added.slot)
-	}
-	if planner.isQuotient(value) {
-		planner.quotients.Add(added.slot)
-	}
-	return added
-}
-
 // injected is a bound expression in a syntax tree.
 type injected struct{ sql.Expression }
 
@@ -154,16 +98,16 @@ func InjectExpression(bound sql.Expression) ast.Expr {
 
 var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "sleep", "sysdate", "get_lock", "release_lock", "release_all_locks", "is_free_lock", "is_used_lock"}
 
-func (planner *planner) bindExpression(names *scope, syntax ast.Expr) sql.Expression {
-	return requireValue(scalar.Bind(planner.ctx, syntax, func(node ast.Expr) (sql.Expression, error) {
-		planner.chargeNodes(1)
-		return scalar.NewLocalTime(planner.ctx, planner.resolveNode(names, node)), nil
+func (binder *binder) bindExpression(names *scope, syntax ast.Expr) sql.Expression {
+	return requireValue(scalar.Bind(binder.ctx, syntax, func(node ast.Expr) (sql.Expression, error) {
+		binder.chargeNodes(1)
+		return scalar.NewLocalTime(binder.ctx, binder.resolveNode(names, node)), nil
 	}))
 }
 
 // resolveNode binds the nodes that depend on the query. It returns nil for the others.
-func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression {
-	if key := planner.resolveRollupNode(names, node); key != nil {
+func (binder *binder) resolveNode(names *scope, node ast.Expr) sql.Expression {
+	if key := binder.resolveRollupNode(names, node); key != nil {
 		return key
 	}
 	switch node := node.(type) {
@@ -173,44 +117,44 @@ func (planner *planner) resolveNode(names *scope, node ast.Expr) sql.Expression 
 		}
 	case *ast.ColName:
 		if sqlparse.IsVariable(node) {
-			return requireValue(planner.BindVariable(planner.ctx, node))
+			return requireValue(binder.BindVariable(binder.ctx, node))
 		}
-		return planner.readUnroundedColumn(names, planner.resolveColumn(names, node))
+		return binder.readUnroundedColumn(names, binder.resolveColumn(names, node))
 	case *ast.SQLVal:
 		if node.Type == ast.ValArg {
-			return requireValue(planner.BindParameter(strings.TrimPrefix(string(node.Val), ":")))
+			return requireValue(binder.BindParameter(strings.TrimPrefix(string(node.Val), ":")))
 		}
 	case *ast.FuncExpr:
 		name := node.Name.Lowered()
 		if node.Over != nil {
-			return planner.bindWindowCall(names, node)
+			return binder.bindWindowCall(names, node)
 		} else if slices.Contains(aggregateNames, name) {
-			return planner.bindAggregate(names, node)
+			return binder.bindAggregate(names, node)
 		} else if name == "any_value" && len(node.Exprs) == 1 {
-			return planner.convertMemberToText(planner.bindUnchecked(names, getArguments(node.Exprs)[0]))
+			return convertMemberToText(binder.ctx, binder.bindUnchecked(names, getArguments(node.Exprs)[0]))
 		} else if name == "last_insert_id" && len(node.Exprs) == 1 {
-			planner.insertIDWriteCount++
-			planner.volatileCount++
-			argument := sqltable.InsertIDArgument{Expression: planner.bindExpression(names, getArguments(node.Exprs)[0])}
-			return requireValue(scalar.NewCall(planner.ctx, name, argument))
+			binder.insertIDWriteCount++
+			binder.volatileCount++
+			argument := sqltable.InsertIDArgument{Expression: binder.bindExpression(names, getArguments(node.Exprs)[0])}
+			return requireValue(scalar.NewCall(binder.ctx, name, argument))
 		} else if name == "last_insert_id" {
-			planner.insertIDReadCount++
+			binder.insertIDReadCount++
 		} else if _, isWindowFunction := windowArgumentCounts[name]; isWindowFunction {
 			checkError(sqlerror.Syntax.New("%s needs an OVER clause", name))
 		} else if slices.Contains(volatileFunctions, name) {
-			planner.volatileCount++
+			binder.volatileCount++
 		}
 	case *ast.ValuesFuncExpr:
-		return planner.bindInsertedValue(node.Name)
+		return binder.bindInsertedValue(node.Name)
 	case *ast.GroupConcatExpr:
-		return planner.bindAggregate(names, node)
+		return binder.bindAggregate(names, node)
 	case *ast.Subquery:
-		return planner.bindRow(names, node, 1)[0]
+		return binder.bindRow(names, node, 1)[0]
 	case *ast.ExistsExpr:
-		return &existence{subqueryExpression{planner.bindSubquery(names, node.Subquery, existenceRowLimit)}}
+		return &existence{subqueryExpression{binder.bindSubquery(names, node.Subquery, existenceRowLimit)}}
 	case *ast.ComparisonExpr:
-		planner.checkRowOrdering(names, node)
-		return planner.bindSubqueryComparison(names, node)
+		checkRowOrdering(binder.ctx, names, node)
+		return binder.bindSubqueryComparison(names, node)
 	}
 	return nil
 }
@@ -270,31 +214,31 @@ type predicate struct {
 var strictComparisons = []string{ast.EqualStr, ast.NotEqualStr, ast.LessThanStr, ast.LessEqualStr, ast.GreaterThanStr, ast.GreaterEqualStr}
 
 // appendConjuncts binds a condition, which may be nil.
-func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, condition ast.Expr) []*predicate {
-	created, volatileCount, subqueryCount := &predicate{}, planner.volatileCount, len(planner.subqueries)
+func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, condition ast.Expr) []*predicate {
+	created, volatileCount, subqueryCount := &predicate{}, binder.volatileCount, len(binder.subqueries)
 	written := removeParentheses(condition)
-	planner.conjunct = written
+	binder.conjunct = written
 	switch node := written.(type) {
 	case nil:
 		return conjuncts
 	case *ast.AndExpr:
-		return planner.appendConjuncts(planner.appendConjuncts(conjuncts, names, node.Left), names, node.Right)
+		return binder.appendConjuncts(binder.appendConjuncts(conjuncts, names, node.Left), names, node.Right)
 	case ast.BoolVal:
 		if node {
 			return conjuncts
 		}
 	case *ast.NotExpr:
 		if test, isExistence := removeParentheses(node.Expr).(*ast.ExistsExpr); isExistence {
-			created.Expression = &absence{existence{subqueryExpression{planner.bindSubquery(names, test.Subquery, existenceRowLimit)}}}
+			created.Expression = &absence{existence{subqueryExpression{binder.bindSubquery(names, test.Subquery, existenceRowLimit)}}}
 		}
 	case *ast.ComparisonExpr:
 		if !slices.Contains(strictComparisons, node.Operator) || getQuantifier(node.Right) != "" {
 			break
 		}
-		left, right := planner.bindComparedRows(names, node)
-		if len(left) > 1 && node.Operator == ast.EqualStr && planner.volatileCount == volatileCount {
+		left, right := binder.bindComparedRows(names, node)
+		if len(left) > 1 && node.Operator == ast.EqualStr && binder.volatileCount == volatileCount {
 			for index := range left {
-				conjuncts = planner.appendConjuncts(conjuncts, names, makeComparison(left[index:index+1], ast.EqualStr, right[index:index+1]))
+				conjuncts = binder.appendConjuncts(conjuncts, names, makeComparison(left[index:index+1], ast.EqualStr, right[index:index+1]))
 			}
 			return conjuncts
 		}
@@ -303,42 +247,42 @@ func (planner *planner) appendConjuncts(conjuncts []*predicate, names *scope, co
 		}
 	}
 	if created.Expression == nil {
-		created.Expression = requireValue(scalar.NewCondition(planner.ctx, planner.bindExpression(names, planner.includeZeroDate(names, condition))))
+		created.Expression = requireValue(scalar.NewCondition(binder.ctx, binder.bindExpression(names, binder.includeZeroDate(names, condition))))
 	}
-	if created.slots = findSlots(created.Expression); planner.spansTables(created.slots) {
+	if created.slots = findSlots(created.Expression); binder.spansTables(created.slots) {
 		scalar.MarkJoinEquality(created.Expression)
 	}
-	created.isVolatile, created.hasSubquery = planner.volatileCount > volatileCount, len(planner.subqueries) > subqueryCount
-	if planner.isPushedDown(names, created) && !names.isPushedDown {
+	created.isVolatile, created.hasSubquery = binder.volatileCount > volatileCount, len(binder.subqueries) > subqueryCount
+	if binder.isPushedDown(names, created) && !names.isPushedDown {
 		pushed := *names
 		pushed.isPushedDown = true
-		return planner.appendConjuncts(conjuncts, &pushed, written)
+		return binder.appendConjuncts(conjuncts, &pushed, written)
 	}
 	if !created.slots.Empty() && !created.isVolatile && scalar.IsAlwaysNull(created.Expression) {
 		// A constant conjunct is evaluated before any table is read.
-		conjuncts = planner.appendConjuncts(conjuncts, names, ast.BoolVal(false))
+		conjuncts = binder.appendConjuncts(conjuncts, names, ast.BoolVal(false))
 	}
-	if disjunction, isDisjunction := written.(*ast.OrExpr); isDisjunction && names != nil && planner.spansTables(created.slots) {
-		conjuncts = planner.appendImpliedConjuncts(conjuncts, names, disjunction)
+	if disjunction, isDisjunction := written.(*ast.OrExpr); isDisjunction && names != nil && binder.spansTables(created.slots) {
+		conjuncts = binder.appendImpliedConjuncts(conjuncts, names, disjunction)
 	}
-	for _, bound := range scalar.ListImpliedBounds(planner.ctx, created.Expression) {
+	for _, bound := range scalar.ListImpliedBounds(binder.ctx, created.Expression) {
 		conjuncts = append(conjuncts, &predicate{Expression: bound, slots: created.slots})
 	}
-	if planner.joinsOnQuotient(names, created) {
-		return planner.appendQuotientJoin(conjuncts, names, created)
+	if binder.joinsOnQuotient(names, created) {
+		return binder.appendQuotientJoin(conjuncts, names, created)
 	}
 	return append(conjuncts, created)
 }
 
 // spansTables reports whether slots are columns of several tables.
-func (planner *planner) spansTables(slots sql.ColSet) bool {
-	return slots.Len() > 1 && !slices.ContainsFunc(planner.tableSlots, slots.SubsetOf)
+func (binder *binder) spansTables(slots sql.ColSet) bool {
+	return slots.Len() > 1 && !slices.ContainsFunc(binder.tableSlots, slots.SubsetOf)
 }
 
-func (planner *planner) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
-	planner.checkRowOrdering(names, syntax)
-	left = planner.bindRow(names, syntax.Left, anyLength)
-	return left, planner.bindRow(names, syntax.Right, len(left))
+func (binder *binder) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
+	checkRowOrdering(binder.ctx, names, syntax)
+	left = binder.bindRow(names, syntax.Left, anyLength)
+	return left, binder.bindRow(names, syntax.Right, len(left))
 }
 
 func makeComparison(left []sql.Expression, operator string, right []sql.Expression) ast.Expr {
@@ -359,20 +303,20 @@ func injectRow(elements []sql.Expression) ast.Expr {
 const anyLength = -1
 
 // bindRow returns the elements of a row constructor or of a subquery's only row, or else one scalar.
-func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength int) (elements []sql.Expression) {
+func (binder *binder) bindRow(names *scope, syntax ast.Expr, expectedLength int) (elements []sql.Expression) {
 	switch node := removeParentheses(syntax).(type) {
 	case ast.ValTuple:
 		for _, element := range node {
-			elements = append(elements, planner.bindExpression(names, element))
+			elements = append(elements, binder.bindExpression(names, element))
 		}
 	case *ast.Subquery:
-		bound := planner.bindSubquery(names, node, scalarRowLimit)
+		bound := binder.bindSubquery(names, node, scalarRowLimit)
 		for index := range bound.outputs {
-			bound.keepQuotientDigits(index)
-			elements = append(elements, planner.convertMemberToText(bound.readQuotient(index, &scalarSubquery{subqueryExpression{bound}, index})))
+			bound.keepQuotientDigits(binder, index)
+			elements = append(elements, convertMemberToText(binder.ctx, bound.readQuotient(binder, index, &scalarSubquery{subqueryExpression{bound}, index})))
 		}
 	default:
-		elements = append(elements, planner.bindExpression(names, node))
+		elements = append(elements, binder.bindExpression(names, node))
 	}
 	if expectedLength != anyLength && len(elements) != expectedLength {
 		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", expectedLength))
@@ -381,9 +325,9 @@ func (planner *planner) bindRow(names *scope, syntax ast.Expr, expectedLength in
 }
 
 // convertMemberToText returns an ENUM or a SET as the string that a subquery or a function of MySQL returns for it.
-func (planner *planner) convertMemberToText(value sql.Expression) sql.Expression {
-	if isEnumerated(value.Type(planner.ctx)) {
-		return scalar.NewText(planner.ctx, value)
+func convertMemberToText(ctx *sql.Context, value sql.Expression) sql.Expression {
+	if isEnumerated(value.Type(ctx)) {
+		return scalar.NewText(ctx, value)
 	}
-	return scalar.NewLocalTime(planner.ctx, scalar.NewComputedValue(planner.ctx, value))
+	return scalar.NewLocalTime(ctx, scalar.NewComputedValue(ctx, value))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // checkStoredItems applies scalar.NewStoredValue where MySQL may write the select list to a temporary table.
-func (planner *planner) checkStoredItems(block *block, isNested bool) {
+func checkStoredItems(ctx *sql.Context, block *block, isNested bool) {
 	storesAggregates := isNested || block.isDistinct || len(block.windows) > 0
 	if !storesAggregates && len(block.groupKeys) == 0 && (len(block.order) == 0 || len(block.from.sources) < 2) {
 		return
@@ -28,10 +28,10 @@ func (planner *planner) checkStoredItems(block *block, isNested bool) {
 	for _, selected := range block.items {
 		for _, call := range aggregates {
 			if storesAggregates && call.name == "avg" && selected.value != nil && findSlots(selected.value).Contains(call.output.slot) {
-				selected.value = scalar.NewStoredQuotient(planner.ctx, selected.value, call.arguments[0])
+				selected.value = scalar.NewStoredQuotient(ctx, selected.value, call.arguments[0])
 			}
 		}
-		selected.value = scalar.NewStoredValue(planner.ctx, selected.value)
+		selected.value = scalar.NewStoredValue(ctx, selected.value)
 	}
 }
 
@@ -54,20 +54,20 @@ func (query *boundQuery) findMatching() *setOperation {
 }
 
 // checkJoinedMatchings rejects an EXCEPT or an INTERSECT that MySQL knows to have at most one row. It finds no row in such a table if it joins it.
-func (planner *planner) checkJoinedMatchings(block *block) {
+func checkJoinedMatchings(ctx *sql.Context, block *block) {
 	for _, table := range block.names.tables {
-		if table.derived != nil && len(block.names.tables) > 1 && table.derived.findMatching() != nil && planner.hasOneRow(table.derived) {
+		if table.derived != nil && len(block.names.tables) > 1 && table.derived.findMatching() != nil && hasOneRow(ctx, table.derived) {
 			checkError(sqlerror.NewNotSupported("a join with %s, an EXCEPT or INTERSECT of one row; use EXISTS or NOT EXISTS", table.name))
 		}
 	}
 }
 
 // hasOneRow reports whether MySQL may derive that query has at most one row. It ignores which columns are unique.
-func (planner *planner) hasOneRow(query *boundQuery) (hasOne bool) {
+func hasOneRow(ctx *sql.Context, query *boundQuery) (hasOne bool) {
 	if operation := query.findMatching(); operation != nil {
 		for index, operand := range operation.operands {
 			if operand.kind != ast.ExceptStr {
-				hasOne = (index == 0 || operand.kind == ast.IntersectStr) && (hasOne || planner.hasOneRow(operand.boundQuery))
+				hasOne = (index == 0 || operand.kind == ast.IntersectStr) && (hasOne || hasOneRow(ctx, operand.boundQuery))
 			}
 		}
 	}
@@ -75,12 +75,12 @@ func (planner *planner) hasOneRow(query *boundQuery) (hasOne bool) {
 	return hasOne || isBlock && (len(body.from.sources) == 0 || body.limit <= 1 || body.isGrouped() && len(body.groupKeys) == 0 ||
 		slices.ContainsFunc(body.from.conjuncts, func(conjunct *predicate) bool {
 			own, _ := conjunct.splitEquality(body.from.getSlots())
-			return own != nil && !own.IsNullable(planner.ctx)
+			return own != nil && !own.IsNullable(ctx)
 		}))
 }
 
 // checkSimilarKeys rejects two keys of GROUP BY of which MySQL keeps one, because it compares their literals under a collation.
-func (planner *planner) checkSimilarKeys(block *block) {
+func checkSimilarKeys(ctx *sql.Context, block *block) {
 	var keys []sql.Expression
 	for _, key := range block.groupKeys {
 		for _, selected := range block.items {
@@ -88,17 +88,17 @@ func (planner *planner) checkSimilarKeys(block *block) {
 				key = selected.value
 			}
 		}
-		if slices.ContainsFunc(keys, func(earlier sql.Expression) bool { return scalar.DifferOnlyInSpelling(planner.ctx, earlier, key) }) {
+		if slices.ContainsFunc(keys, func(earlier sql.Expression) bool { return scalar.DifferOnlyInSpelling(ctx, earlier, key) }) {
 			checkError(sqlerror.NewNotSupported("GROUP BY on %s and on the same expression with another spelling of a literal; write that in hexadecimal", key))
 		}
-		checkError(planner.ctx.Err())
+		checkError(ctx.Err())
 		keys = append(keys, key)
 	}
 }
 
 // checkRowOrdering rejects (a.x, b.y) > (...) where an outer join may make only b.y NULL. MySQL assumes
 // that such a comparison is never true, and drops the rows without a match.
-func (planner *planner) checkRowOrdering(names *scope, syntax *ast.ComparisonExpr) {
+func checkRowOrdering(ctx *sql.Context, names *scope, syntax *ast.ComparisonExpr) {
 	if names == nil || names.clause != whereClause && names.clause != onClause || syntax.Operator == ast.EqualStr || negatedComparisons[syntax.Operator] == "" {
 		return
 	}

@@ -181,7 +181,7 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 	if block.isDistinct {
 		var keys []sortKey
 		for _, selected := range block.items {
-			selected.stage, keys = min(selected.stage, beforeSorting), append(keys, planner.makeSortKey(selected.output.makeField(), ""))
+			selected.stage, keys = min(selected.stage, beforeSorting), append(keys, makeSortKey(planner.ctx, selected.output.makeField(), ""))
 		}
 		live, readsAllRows := stages.getLiveSlots(), rowLimit == 0 && !consumer.isRepeated
 		stages.addStage(findKeySlots(keys), func(input operator) operator {
@@ -219,7 +219,7 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 func (block *block) addGrouping(planner *planner, stages *stages, joined *subplan) {
 	created, reads := &grouping{aggregates: block.aggregates}, findSlots(block.groupKeys...)
 	for _, key := range block.groupKeys {
-		created.keys = append(created.keys, planner.makeSortKey(key, ""))
+		created.keys = append(created.keys, makeSortKey(planner.ctx, key, ""))
 	}
 	for _, call := range block.aggregates {
 		reads, stages.needed = reads.Union(call.findSlots()), stages.needed.Difference(sql.NewColSet(call.output.slot))

@@ -61,16 +61,16 @@ func (definition *commonTable) isNamedIn(query ast.SelectStatement) (isNamed boo
 	return isNamed
 }
 
-func (planner *planner) bindCommonTable(definition *commonTable, name string) *source {
+func (binder *binder) bindCommonTable(definition *commonTable, name string) *source {
 	if definition.referenceCount++; definition.recursion != nil {
-		return planner.bindWorkingTable(definition.recursion, name)
+		return binder.bindWorkingTable(definition.recursion, name)
 	}
 	var bound *boundQuery
 	query := definition.syntax.Expr.(*ast.Subquery).Select
 	if definition.mayBeRecursive && definition.isNamedIn(query) {
-		bound = planner.trackReferences(func() *boundQuery { return planner.bindRecursion(definition, query) })
+		bound = binder.trackReferences(func() *boundQuery { return binder.bindRecursion(definition, query) })
 	} else {
-		bound = planner.bindDerivedQuery(definition.parent, definition.previous, query)
+		bound = binder.bindDerivedQuery(definition.parent, definition.previous, query)
 	}
 	if bound.isVolatile && definition.referenceCount > 1 {
 		checkError(sqlerror.NewNotSupported("several references to the common table %s, which calls a function such as RAND", definition.syntax.As))
@@ -79,7 +79,7 @@ func (planner *planner) bindCommonTable(definition *commonTable, name string) *s
 		// In MySQL, every reference but the first sees the rows that the operator has removed.
 		checkError(sqlerror.NewNotSupported("several references to the common table %s, which is an EXCEPT or an INTERSECT; SELECT from that as a derived table", definition.syntax.As))
 	}
-	return planner.addUnroundedColumns(makeDerivedTable(bound, name, definition.syntax.Columns))
+	return binder.addUnroundedColumns(makeDerivedTable(bound, name, definition.syntax.Columns))
 }
 
 // recursion is a recursive common table expression, and its operator.
@@ -96,7 +96,7 @@ type recursion struct {
 	inputs concatenation
 }
 
-func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectStatement) *boundQuery {
+func (binder *binder) bindRecursion(definition *commonTable, query ast.SelectStatement) *boundQuery {
 	name := definition.syntax.As.String()
 	union, isOperation := query.(*ast.SetOp)
 	if !isOperation {
@@ -108,45 +108,45 @@ func (planner *planner) bindRecursion(definition *commonTable, query ast.SelectS
 		checkError(sqlerror.NewNotSupported("the recursive table %s, which must start with a non-recursive SELECT and have no ORDER BY or WITH", name))
 	}
 	names := scope{parent: definition.parent, commonTable: definition.previous, block: &block{}}
-	result := planner.trackReferences(func() *boundQuery {
-		created := &recursion{anchor: setOperand{boundQuery: planner.bindOperands(names, queries[:anchorCount], operators[:anchorCount])}}
-		created.workingRows = planner.addColumn(sql.Column{}).slot
+	result := binder.trackReferences(func() *boundQuery {
+		created := &recursion{anchor: setOperand{boundQuery: binder.bindOperands(names, queries[:anchorCount], operators[:anchorCount])}}
+		created.workingRows = binder.addColumn(sql.Column{}).slot
 		for _, output := range makeDerivedTable(created.anchor.boundQuery, name, definition.syntax.Columns).columns {
 			if types.IsInteger(output.Type) {
 				output.Type = output.Type.Promote()
 			}
-			created.columns = append(created.columns, planner.addColumn(sql.Column{Name: output.Name, Type: output.Type, Nullable: true}))
-			created.keys = append(created.keys, planner.makeSortKey(created.columns[len(created.columns)-1].makeField(), ""))
+			created.columns = append(created.columns, binder.addColumn(sql.Column{Name: output.Name, Type: output.Type, Nullable: true}))
+			created.keys = append(created.keys, makeSortKey(binder.ctx, created.columns[len(created.columns)-1].makeField(), ""))
 		}
-		planner.bindConversions(&created.anchor, created.columns)
+		binder.bindConversions(&created.anchor, created.columns)
 		for position, output := range created.anchor.outputs {
-			planner.recordIntegerRange(created.columns[position], output.makeField())
+			binder.recordIntegerRange(created.columns[position], output.makeField())
 		}
 		for index := anchorCount; index < len(queries); index++ {
 			stepNames := scope{parent: definition.parent, commonTable: &commonTable{syntax: definition.syntax, previous: definition.previous, recursion: created}}
-			step := planner.bindOperand(stepNames, queries[index], operators[index])
+			step := binder.bindOperand(stepNames, queries[index], operators[index])
 			step.checkColumnCount(len(created.columns))
 			if stepNames.commonTable.referenceCount != 1 || !created.isLinear(step) {
 				checkError(sqlerror.WrongRecursion.New("Each recursive SELECT of '%s' must follow UNION, read that table once, in an inner join, "+
 					"and have no aggregate, window, DISTINCT, ORDER BY or LIMIT", name))
 			}
-			planner.bindConversions(&step, created.columns)
+			binder.bindConversions(&step, created.columns)
 			for position, conversion := range step.conversions {
 				declared := created.anchor.outputs[position].makeField()
 				if body, isBlock := created.anchor.body.(*setOperation).operands[0].body.(*block); isBlock && anchorCount == 1 {
 					declared = cmp.Or(body.items[position].value, body.items[position].output.makeField())
 				}
-				conversion.value = requireValue(scalar.NewFitCheck(planner.ctx, conversion.value, conversion.output.Name))
-				conversion.value = scalar.NewLengthCheck(planner.ctx, conversion.value, declared, conversion.output.Name)
-				if bounds := planner.integerRanges[conversion.output.slot]; 0 < bounds.magnitudeBits && bounds.magnitudeBits <= 32 {
-					conversion.value = scalar.NewRangeCheck(planner.ctx, conversion.value, bounds.magnitudeBits, conversion.output.Name)
+				conversion.value = requireValue(scalar.NewFitCheck(binder.ctx, conversion.value, conversion.output.Name))
+				conversion.value = scalar.NewLengthCheck(binder.ctx, conversion.value, declared, conversion.output.Name)
+				if bounds := binder.integerRanges[conversion.output.slot]; 0 < bounds.magnitudeBits && bounds.magnitudeBits <= 32 {
+					conversion.value = scalar.NewRangeCheck(binder.ctx, conversion.value, bounds.magnitudeBits, conversion.output.Name)
 				}
 			}
 			created.steps, created.isDistinct = append(created.steps, step), created.isDistinct || step.isDistinct
 		}
 		return &boundQuery{body: created, outputs: created.columns}
 	})
-	return planner.bindOrderedResult(names, result, nil, union.Limit)
+	return binder.bindOrderedResult(names, result, nil, union.Limit)
 }
 
 func (recursion *recursion) isLinear(step setOperand) bool {
@@ -206,13 +206,13 @@ type workingTable struct {
 	slots       slotList
 }
 
-func (planner *planner) bindWorkingTable(recursion *recursion, name string) *source {
+func (binder *binder) bindWorkingTable(recursion *recursion, name string) *source {
 	created := &source{name: name, dependencies: sql.NewColSet(recursion.workingRows)}
 	for _, result := range recursion.columns {
-		created.columns = append(created.columns, planner.addColumn(sql.Column{Name: result.Name, Type: result.Type, Nullable: true, Source: name}))
-		planner.recordIntegerRange(created.columns[len(created.columns)-1], result.makeField())
+		created.columns = append(created.columns, binder.addColumn(sql.Column{Name: result.Name, Type: result.Type, Nullable: true, Source: name}))
+		binder.recordIntegerRange(created.columns[len(created.columns)-1], result.makeField())
 	}
-	planner.references.Add(recursion.workingRows)
+	binder.references.Add(recursion.workingRows)
 	created.rows = &workingTable{recursion.workingRows, makeSlotList(getSlots(created.columns))}
 	return created
 }

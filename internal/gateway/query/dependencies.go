@@ -10,8 +10,8 @@ import (
 
 // checkGrouping enforces ONLY_FULL_GROUP_BY, without which a result depends on the order in which
 // rows are read, and so on the indexes.
-func (planner *planner) checkGrouping(block *block) {
-	if !block.isGrouped() && (!block.isDistinct || len(block.order) == 0) || !sql.LoadSqlMode(planner.ctx).OnlyFullGroupBy() {
+func checkGrouping(ctx *sql.Context, block *block) {
+	if !block.isGrouped() && (!block.isDistinct || len(block.order) == 0) || !sql.LoadSqlMode(ctx).OnlyFullGroupBy() {
 		return
 	}
 	determined := closeDependencies(block.keySlots, block.from.appendDependencies(nil, sql.ColSet{}))

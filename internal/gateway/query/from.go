@@ -122,30 +122,30 @@ func concatenateNames(left, right tableNames) tableNames {
 }
 
 // bindTables adds a list of tables to group. preceding has the names that a lateral table sees.
-func (planner *planner) bindTables(preceding scope, group *joinGroup, list ast.TableExprs) (names tableNames) {
+func (binder *binder) bindTables(preceding scope, group *joinGroup, list ast.TableExprs) (names tableNames) {
 	for _, element := range list {
-		next := planner.bindTable(preceding, group, element)
+		next := binder.bindTable(preceding, group, element)
 		names, preceding.tableNames = concatenateNames(names, next), concatenateNames(preceding.tableNames, next)
 	}
 	return names
 }
 
-func (planner *planner) bindTable(preceding scope, group *joinGroup, syntax ast.TableExpr) tableNames {
+func (binder *binder) bindTable(preceding scope, group *joinGroup, syntax ast.TableExpr) tableNames {
 	var created *source
 	switch node := syntax.(type) {
 	case *ast.ParenTableExpr:
-		return planner.bindTables(preceding, group, node.Exprs)
+		return binder.bindTables(preceding, group, node.Exprs)
 	case *ast.JoinTableExpr:
-		return planner.bindJoin(preceding, group, node)
+		return binder.bindJoin(preceding, group, node)
 	case *ast.JSONTableExpr:
-		created = planner.bindJSONTable(&preceding, node)
+		created = binder.bindJSONTable(&preceding, node)
 	case *ast.AliasedTableExpr:
-		created = planner.bindAliasedTable(preceding, node)
+		created = binder.bindAliasedTable(preceding, node)
 	default:
 		checkError(sqlerror.NewNotSupported("the table expression %s", ast.String(syntax)))
 	}
-	planner.markMaterialized(created)
-	planner.tableSlots = append(planner.tableSlots, getSlots(created.columns))
+	binder.markMaterialized(created)
+	binder.tableSlots = append(binder.tableSlots, getSlots(created.columns))
 	return group.addTable(created)
 }
 
@@ -154,7 +154,7 @@ func (group *joinGroup) addTable(table *source) tableNames {
 	return tableNames{table.getVisibleColumns(), []*source{table}}
 }
 
-func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTableExpr) *source {
+func (binder *binder) bindAliasedTable(preceding scope, node *ast.AliasedTableExpr) *source {
 	switch table := node.Expr.(type) {
 	case ast.TableName:
 		name := cmp.Or(node.As.String(), table.Name.String())
@@ -162,33 +162,33 @@ func (planner *planner) bindAliasedTable(preceding scope, node *ast.AliasedTable
 			if sqlparse.GetAsOfExpression(node) != nil {
 				checkError(sqlerror.NewNotSupported("AS OF on a common table expression"))
 			}
-			return planner.bindCommonTable(definition, name)
+			return binder.bindCommonTable(definition, name)
 		}
-		return planner.bindNamedTable(&ast.AliasedTableExpr{Expr: table, AsOf: node.AsOf, Auth: node.Auth}, name)
+		return binder.bindNamedTable(&ast.AliasedTableExpr{Expr: table, AsOf: node.AsOf, Auth: node.Auth}, name)
 	case *ast.Subquery:
 		parent := preceding.parent
 		if node.Lateral {
 			parent = &preceding
 		}
-		return planner.addUnroundedColumns(makeDerivedTable(planner.bindDerivedQuery(parent, preceding.commonTable, table.Select), node.As.String(), table.Columns))
+		return binder.addUnroundedColumns(makeDerivedTable(binder.bindDerivedQuery(parent, preceding.commonTable, table.Select), node.As.String(), table.Columns))
 	case *ast.ValuesStatement:
-		return makeDerivedTable(planner.bindValues(preceding, table), node.As.String(), table.Columns)
+		return makeDerivedTable(binder.bindValues(preceding, table), node.As.String(), table.Columns)
 	}
 	panic(bindError{sqlerror.NewNotSupported("the table expression %s", ast.String(node))})
 }
 
 // bindNamedTable binds a stored table, a system table or a view.
-func (planner *planner) bindNamedTable(syntax *ast.AliasedTableExpr, name string) *source {
-	planner.evaluateAsOf(syntax)
-	planner.views.qualifyTable(planner.ctx, syntax)
-	table := requireValue(planner.BindTable(planner.ctx, syntax))
+func (binder *binder) bindNamedTable(syntax *ast.AliasedTableExpr, name string) *source {
+	binder.evaluateAsOf(syntax)
+	binder.views.qualifyTable(binder.ctx, syntax)
+	table := requireValue(binder.BindTable(binder.ctx, syntax))
 	created := &source{name: name, table: table.Stored}
 	if table.View != nil {
-		created = planner.bindView(table.View, name)
+		created = binder.bindView(table.View, name)
 	}
 	created.database, created.tableName, created.privileges = table.Database, table.Name, []sql.PrivilegeType{sql.PrivilegeType_Select}
 	for _, description := range table.Columns {
-		added := planner.addColumn(*description)
+		added := binder.addColumn(*description)
 		added.Type = scalar.GetValueType(added.Type)
 		setOrigin(added.Column, table.Name)
 		added.Source, created.columns = name, append(created.columns, added)
@@ -196,8 +196,8 @@ func (planner *planner) bindNamedTable(syntax *ast.AliasedTableExpr, name string
 	if table.OpenRows != nil {
 		created.rows = &engineScan{name: name, openRows: table.OpenRows, firstSlot: created.columns[0].slot}
 	}
-	planner.views.fixColumns(created)
-	planner.tables = append(planner.tables, created)
+	binder.views.fixColumns(created)
+	binder.tables = append(binder.tables, created)
 	return created
 }
 
@@ -224,7 +224,7 @@ func makeDerivedTable(query *boundQuery, name string, columnNames ast.Columns) *
 	return created
 }
 
-func (planner *planner) bindJoin(preceding scope, group *joinGroup, join *ast.JoinTableExpr) tableNames {
+func (binder *binder) bindJoin(preceding scope, group *joinGroup, join *ast.JoinTableExpr) tableNames {
 	// The group of an outer join's inner side is nested.
 	leftGroup, rightGroup, conditionGroup := group, group, &joinGroup{}
 	isRightJoin := join.Join == ast.RightJoinStr || join.Join == ast.NaturalRightJoinStr
@@ -238,18 +238,18 @@ func (planner *planner) bindJoin(preceding scope, group *joinGroup, join *ast.Jo
 	default:
 		checkError(sqlerror.NewNotSupported("%s; write a UNION of two outer joins", strings.ToUpper(join.Join)))
 	}
-	left := planner.bindTable(preceding, leftGroup, join.LeftExpr)
+	left := binder.bindTable(preceding, leftGroup, join.LeftExpr)
 	if !isRightJoin {
 		preceding.tableNames = concatenateNames(preceding.tableNames, left)
 	}
-	right := planner.bindTable(preceding, rightGroup, join.RightExpr)
+	right := binder.bindTable(preceding, rightGroup, join.RightExpr)
 	preceding.tableNames = concatenateNames(left, right)
 	if isRightJoin {
 		left, right = right, left
 	}
-	conditionGroup.conjuncts = planner.appendConjuncts(conditionGroup.conjuncts, preceding.enterClause(onClause), join.Condition.On)
+	conditionGroup.conjuncts = binder.appendConjuncts(conditionGroup.conjuncts, preceding.enterClause(onClause), join.Condition.On)
 	if isNatural := strings.HasPrefix(join.Join, "natural"); isNatural || len(join.Condition.Using) > 0 {
-		preceding.columns = planner.bindCommonColumns(conditionGroup, left, right, join.Condition.Using, isNatural)
+		preceding.columns = binder.bindCommonColumns(conditionGroup, left, right, join.Condition.Using, isNatural)
 	}
 	if conditionGroup != group {
 		group.sources = append(group.sources, conditionGroup.makeSource(outerJoin))
@@ -263,7 +263,7 @@ func (planner *planner) bindJoin(preceding scope, group *joinGroup, join *ast.Jo
 }
 
 // bindCommonColumns adds the equalities of USING or NATURAL to group, and returns the expansion of *.
-func (planner *planner) bindCommonColumns(group *joinGroup, outer, inner tableNames, using ast.Columns, isNatural bool) []*column {
+func (binder *binder) bindCommonColumns(group *joinGroup, outer, inner tableNames, using ast.Columns, isNatural bool) []*column {
 	for _, candidate := range outer.columns {
 		if name := ast.NewColIdent(candidate.Name); isNatural && len(inner.findCandidates(sqlparse.NewColumnName(name))) > 0 {
 			using = append(using, name)
@@ -277,7 +277,7 @@ func (planner *planner) bindCommonColumns(group *joinGroup, outer, inner tableNa
 			checkError(sqlerror.UnknownColumn.New("Unknown column '%s' in '%s'", identifier, fromClause))
 		}
 		equality := makeComparison([]sql.Expression{left.makeField()}, ast.EqualStr, []sql.Expression{right.makeField()})
-		paired, group.conjuncts = append(paired, left, right), planner.appendConjuncts(group.conjuncts, nil, equality)
+		paired, group.conjuncts = append(paired, left, right), binder.appendConjuncts(group.conjuncts, nil, equality)
 	}
 	isPaired := func(candidate *column) bool { return slices.Contains(paired, candidate) }
 	common, outerRest := partitionSlice(outer.columns, isPaired)

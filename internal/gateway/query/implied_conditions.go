@@ -22,23 +22,23 @@ type simpleTest struct {
 
 // appendImpliedConjuncts adds what follows from an OR over several tables: each equality of columns that all
 // branches have, and for each table the OR of the branches' tests on it. The OR itself must stay a conjunct.
-func (planner *planner) appendImpliedConjuncts(conjuncts []*predicate, names *scope, disjunction *ast.OrExpr) []*predicate {
+func (binder *binder) appendImpliedConjuncts(conjuncts []*predicate, names *scope, disjunction *ast.OrExpr) []*predicate {
 	branches := appendBranches(nil, disjunction)
 	if len(branches) > maxAnalyzedBranchCount || names.clause != whereClause && names.clause != onClause {
 		return conjuncts
 	}
 	testsByBranch := make([][]simpleTest, len(branches))
 	for index, branch := range branches {
-		testsByBranch[index] = planner.appendSimpleTests(nil, names, branch)
+		testsByBranch[index] = binder.appendSimpleTests(nil, names, branch)
 	}
 	for _, test := range testsByBranch[0] {
 		isSame := func(other simpleTest) bool { return other.isColumnEquality && other.slots.Equals(test.slots) }
 		if test.isColumnEquality && combineTests(testsByBranch, isSame) != nil {
-			conjuncts = planner.appendConjuncts(conjuncts, names, test.syntax)
+			conjuncts = binder.appendConjuncts(conjuncts, names, test.syntax)
 		}
 	}
 	for _, table := range names.tables {
-		conjuncts = planner.appendConjuncts(conjuncts, names, combineTests(testsByBranch, func(test simpleTest) bool { return test.slots.SubsetOf(table.slots) }))
+		conjuncts = binder.appendConjuncts(conjuncts, names, combineTests(testsByBranch, func(test simpleTest) bool { return test.slots.SubsetOf(table.slots) }))
 	}
 	return conjuncts
 }
@@ -51,11 +51,11 @@ func appendBranches(branches []ast.Expr, condition ast.Expr) []ast.Expr {
 }
 
 // appendSimpleTests appends those conjuncts of condition that are a simpleTest.
-func (planner *planner) appendSimpleTests(tests []simpleTest, names *scope, condition ast.Expr) []simpleTest {
+func (binder *binder) appendSimpleTests(tests []simpleTest, names *scope, condition ast.Expr) []simpleTest {
 	var operands ast.ValTuple
 	switch node := removeParentheses(condition).(type) {
 	case *ast.AndExpr:
-		return planner.appendSimpleTests(planner.appendSimpleTests(tests, names, node.Left), names, node.Right)
+		return binder.appendSimpleTests(binder.appendSimpleTests(tests, names, node.Left), names, node.Right)
 	case *ast.ComparisonExpr:
 		if node.Escape == nil {
 			operands = ast.ValTuple{node.Left, node.Right}
@@ -68,7 +68,7 @@ func (planner *planner) appendSimpleTests(tests []simpleTest, names *scope, cond
 		return tests
 	}
 	if test.slots.Len() == 2 {
-		left, _ := scalar.SplitColumnEquality(planner.bindExpression(names, condition))
+		left, _ := scalar.SplitColumnEquality(binder.bindExpression(names, condition))
 		test.isColumnEquality = left != nil
 	}
 	return append(tests, test)

@@ -30,8 +30,8 @@ type insertion struct {
 	sharesInsertID bool
 }
 
-func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
-	table := planner.bindNamedTable(&ast.AliasedTableExpr{Expr: syntax.Table}, syntax.Table.Name.String())
+func (binder *binder) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
+	table := binder.bindNamedTable(&ast.AliasedTableExpr{Expr: syntax.Table}, syntax.Table.Name.String())
 	names := &scope{commonTable: defineCommonTables(nil, nil, syntax.With), block: &block{}, clause: setClause}
 	names.tableNames = names.block.from.addTable(table)
 	bound := &insertion{target: newTarget(table, sql.PrivilegeType_Insert), live: table.slots}
@@ -56,19 +56,19 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 	case ast.Values:
 		values.Values = rows
 	case ast.SelectStatement:
-		bound.query = planner.bindQuery(nil, names.commonTable, rows)
+		bound.query = binder.bindQuery(nil, names.commonTable, rows)
 		if body, isBlock := bound.query.body.(*block); isBlock {
 			body.ignoreGaps()
 		}
-		isBuffered := containsTable(planner.tables[1:], table)
+		isBuffered := containsTable(binder.tables[1:], table)
 		if isBuffered {
 			// MySQL buffers the rows of a query that reads the target, which rounds their quotients.
-			planner.quotients = planner.quotients.Difference(getSlots(bound.query.outputs))
+			binder.quotients = binder.quotients.Difference(getSlots(bound.query.outputs))
 		}
 		if body, isBlock := bound.query.body.(*block); isBlock && len(indexes) == len(bound.query.outputs) {
 			for position, index := range indexes {
 				if types.IsText(names.columns[index].Type) {
-					planner.keepValueScale(body, body.items[position], isBuffered)
+					binder.keepValueScale(body, body.items[position], isBuffered)
 				}
 			}
 		}
@@ -77,31 +77,31 @@ func (planner *planner) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion)
 		checkError(sqlerror.NewNotSupported("inserting %.80s", ast.String(rows)))
 	}
 	bound.isSingleRowInsert = bound.query == nil && len(values.Values) == 1
-	if planner.bindInsertedRows(names, bound, indexes, values.Values, len(syntax.Columns) == 0); len(syntax.OnDup) > 0 {
+	if binder.bindInsertedRows(names, bound, indexes, values.Values, len(syntax.Columns) == 0); len(syntax.OnDup) > 0 {
 		table.privileges = append(table.privileges, sql.PrivilegeType_Update)
-		valueCallCount := planner.insertIDWriteCount + planner.insertIDReadCount
-		planner.bindDuplicateUpdate(*names, bound, syntax.OnDup, values, indexes)
-		bound.sharesInsertID = planner.insertIDWriteCount > 0 && 0 < valueCallCount && valueCallCount < planner.insertIDWriteCount+planner.insertIDReadCount
+		valueCallCount := binder.insertIDWriteCount + binder.insertIDReadCount
+		binder.bindDuplicateUpdate(*names, bound, syntax.OnDup, values, indexes)
+		bound.sharesInsertID = binder.insertIDWriteCount > 0 && 0 < valueCallCount && valueCallCount < binder.insertIDWriteCount+binder.insertIDReadCount
 	}
-	planner.omitReadPrivilege(bound.target)
-	planner.bindChecks(bound.target)
+	binder.omitReadPrivilege(bound.target)
+	binder.bindChecks(bound.target)
 	return &boundQuery{body: bound}, bound
 }
 
 // bindInsertedRows is given the indexes of the columns that each row has. allowsEmptyRows permits VALUES ().
-func (planner *planner) bindInsertedRows(names *scope, bound *insertion, indexes []int, rows ast.Values, allowsEmptyRows bool) {
+func (binder *binder) bindInsertedRows(names *scope, bound *insertion, indexes []int, rows ast.Values, allowsEmptyRows bool) {
 	if allowsEmptyRows && len(rows[0]) == 0 {
 		indexes = nil
 	}
-	binder := rowBinder{planner: planner, names: names, bound: bound, defaults: make([]sql.Expression, len(bound.columns)), states: make([]columnState, len(bound.columns))}
+	row := rowBinder{binder: binder, names: names, bound: bound, defaults: make([]sql.Expression, len(bound.columns)), states: make([]columnState, len(bound.columns))}
 	for rowIndex, values := range rows {
 		if len(values) != len(indexes) {
 			checkError(sqlerror.WrongValueCount.New("Column count doesn't match value count at row %d", rowIndex+1))
 		}
-		tableCount := len(planner.tables)
-		bound.rows = append(bound.rows, binder.bindRow(indexes, values))
+		tableCount := len(binder.tables)
+		bound.rows = append(bound.rows, row.bindRow(indexes, values))
 		// In MySQL, such a subquery reads the earlier rows of this statement.
-		if rowIndex > 0 && containsTable(planner.tables[tableCount:], bound.source) {
+		if rowIndex > 0 && containsTable(binder.tables[tableCount:], bound.source) {
 			checkError(sqlerror.NewNotSupported("a subquery on the target table in row %d of VALUES; insert that row with its own statement", rowIndex+1))
 		}
 	}
@@ -124,43 +124,43 @@ const (
 
 // rowBinder orders the assignments of an inserted row, so that none reads a slot before it is assigned.
 type rowBinder struct {
-	planner *planner
-	names   *scope
-	bound   *insertion
+	binder *binder
+	names  *scope
+	bound  *insertion
 	// defaults and states are indexed by column. defaults is shared by all rows.
 	defaults    []sql.Expression
 	states      []columnState
 	assignments []assignment
 }
 
-func (binder *rowBinder) bindRow(indexes []int, values ast.ValTuple) []assignment {
-	planner, bound := binder.planner, binder.bound
-	planner.chargeNodes(len(bound.columns) - len(indexes))
-	binder.assignments = make([]assignment, 0, len(bound.columns))
-	clear(binder.states)
+func (row *rowBinder) bindRow(indexes []int, values ast.ValTuple) []assignment {
+	binder, bound := row.binder, row.bound
+	binder.chargeNodes(len(bound.columns) - len(indexes))
+	row.assignments = make([]assignment, 0, len(bound.columns))
+	clear(row.states)
 	for _, index := range indexes {
-		binder.states[index] = columnListed
+		row.states[index] = columnListed
 	}
 	for position, index := range indexes {
 		switch keyword, isDefault := values[position].(*ast.Default); {
 		case isDefault && keyword.ColName == "":
-			binder.addDefault(index)
+			row.addDefault(index)
 		case bound.query == nil:
-			binder.addValue(index, planner.bindAssignedValue(binder.names, bound.target, index, values[position]), planner.references.Intersects(bound.slots))
-		case findTemporalParameter(planner.ctx, bound.query, position) != nil:
-			binder.addValue(index, planner.bindAssignedValue(binder.names, bound.target, index, InjectExpression(findTemporalParameter(planner.ctx, bound.query, position))), false)
+			row.addValue(index, binder.bindAssignedValue(row.names, bound.target, index, values[position]), binder.references.Intersects(bound.slots))
+		case findTemporalParameter(binder.ctx, bound.query, position) != nil:
+			row.addValue(index, binder.bindAssignedValue(row.names, bound.target, index, InjectExpression(findTemporalParameter(binder.ctx, bound.query, position))), false)
 		default:
-			binder.addValue(index, planner.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
-				return planner.bindAssignedValue(binder.names, bound.target, index, InjectExpression(source))
+			row.addValue(index, binder.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
+				return binder.bindAssignedValue(row.names, bound.target, index, InjectExpression(source))
 			}), false)
 		}
 	}
-	for index := range binder.states {
-		if binder.states[index] == columnOmitted {
-			binder.addDefault(index)
+	for index := range row.states {
+		if row.states[index] == columnOmitted {
+			row.addDefault(index)
 		}
 	}
-	return binder.assignments
+	return row.assignments
 }
 
 // findTemporalParameter returns the select item at position if that is a date or time parameter, whose text depends on the target column.
@@ -174,43 +174,43 @@ func findTemporalParameter(ctx *sql.Context, query *boundQuery, position int) *s
 }
 
 // addDefault first adds the defaults of the omitted columns that the default reads.
-func (binder *rowBinder) addDefault(index int) {
-	if binder.states[index] = columnListed; binder.defaults[index] == nil {
-		binder.defaults[index] = binder.planner.bindAssignedValue(binder.names, binder.bound.target, index, &ast.Default{})
+func (row *rowBinder) addDefault(index int) {
+	if row.states[index] = columnListed; row.defaults[index] == nil {
+		row.defaults[index] = row.binder.bindAssignedValue(row.names, row.bound.target, index, &ast.Default{})
 	}
-	binder.visitReadColumns(binder.defaults[index], func(readIndex int) {
-		if binder.states[readIndex] == columnOmitted {
-			binder.addDefault(readIndex)
+	row.visitReadColumns(row.defaults[index], func(readIndex int) {
+		if row.states[readIndex] == columnOmitted {
+			row.addDefault(readIndex)
 		}
 	})
-	binder.addValue(index, binder.defaults[index], true)
+	row.addValue(index, row.defaults[index], true)
 }
 
-func (binder *rowBinder) addValue(index int, value sql.Expression, mayReadColumns bool) {
-	columns := binder.bound.columns
+func (row *rowBinder) addValue(index int, value sql.Expression, mayReadColumns bool) {
+	columns := row.bound.columns
 	if mayReadColumns {
-		binder.visitReadColumns(value, func(readIndex int) {
-			if binder.states[readIndex] != columnAssigned || columns[readIndex].AutoIncrement {
+		row.visitReadColumns(value, func(readIndex int) {
+			if row.states[readIndex] != columnAssigned || columns[readIndex].AutoIncrement {
 				checkError(sqlerror.NewNotSupported("reading the column %s in VALUES before it has a value", columns[readIndex].Name))
 			}
 		})
 	}
-	added := binder.bound.makeAssignment(index, value)
+	added := row.bound.makeAssignment(index, value)
 	if columns[index].AutoIncrement {
 		added.notNullColumn = nil
 	}
-	binder.assignments, binder.states[index] = append(binder.assignments, added), columnAssigned
+	row.assignments, row.states[index] = append(row.assignments, added), columnAssigned
 }
 
-func (binder *rowBinder) visitReadColumns(value sql.Expression, visit func(index int)) {
-	findSlots(value).Intersection(binder.bound.slots).ForEach(func(read slot) { visit(int(read - binder.bound.columns[0].slot)) })
+func (row *rowBinder) visitReadColumns(value sql.Expression, visit func(index int)) {
+	findSlots(value).Intersection(row.bound.slots).ForEach(func(read slot) { visit(int(read - row.bound.columns[0].slot)) })
 }
 
 // bindDuplicateUpdate lets the assignments see the target, the alias of VALUES, and the tables of a query without groups.
-func (planner *planner) bindDuplicateUpdate(names scope, bound *insertion, syntax ast.OnDup, values *ast.AliasedValues, indexes []int) {
+func (binder *binder) bindDuplicateUpdate(names scope, bound *insertion, syntax ast.OnDup, values *ast.AliasedValues, indexes []int) {
 	targetNames := names.tableNames
 	for _, original := range bound.columns {
-		bound.inserted = append(bound.inserted, planner.addColumn(*original.Column))
+		bound.inserted = append(bound.inserted, binder.addColumn(*original.Column))
 	}
 	if !values.As.IsEmpty() {
 		alias := &boundQuery{}
@@ -225,27 +225,27 @@ func (planner *planner) bindDuplicateUpdate(names scope, bound *insertion, synta
 			names.tableNames = tableNames{slices.Concat(names.columns, body.names.columns), slices.Concat(names.tables, body.names.tables)}
 		}
 	}
-	planner.insertion = bound
-	tableCount := len(planner.tables)
+	binder.insertion = bound
+	tableCount := len(binder.tables)
 	for _, current := range syntax {
 		_, index := targetNames.findAssignedColumn(current.Name)
-		bound.addAssignment(index, planner.bindAssignment(&names, bound.target, index, current.Expr))
+		bound.addAssignment(index, binder.bindAssignment(&names, bound.target, index, current.Expr))
 		bound.live = bound.live.Union(findSlots(bound.assignments[len(bound.assignments)-1].value))
 	}
 	// In MySQL, such a subquery reads the earlier rows of this statement.
-	if !bound.isSingleRowInsert && containsTable(planner.tables[tableCount:], bound.source) {
+	if !bound.isSingleRowInsert && containsTable(binder.tables[tableCount:], bound.source) {
 		checkError(sqlerror.NewNotSupported("a subquery on the target table %s in ON DUPLICATE KEY UPDATE with a SELECT or several rows; upsert one row of VALUES per statement", bound.name))
 	}
 }
 
 // bindInsertedValue binds VALUES(name).
-func (planner *planner) bindInsertedValue(name *ast.ColName) sql.Expression {
-	bound := planner.insertion
+func (binder *binder) bindInsertedValue(name *ast.ColName) sql.Expression {
+	bound := binder.insertion
 	if bound == nil {
 		checkError(sqlerror.NewNotSupported("VALUES(%s) outside ON DUPLICATE KEY UPDATE", formatName(name)))
 	}
 	_, index := tableNames{bound.getVisibleColumns(), []*source{bound.source}}.findAssignedColumn(name)
-	planner.references.Add(bound.inserted[index].slot)
+	binder.references.Add(bound.inserted[index].slot)
 	return bound.inserted[index].makeField()
 }
 

@@ -31,19 +31,19 @@ type estimate struct {
 }
 
 // estimateSource considers those of conjuncts that read only member.
-func (planner *planner) estimateSource(member *source, conjuncts []*predicate) estimate {
+func estimateSource(ctx *sql.Context, member *source, conjuncts []*predicate) estimate {
 	local, _ := partitionSlice(conjuncts, func(conjunct *predicate) bool {
 		return !conjunct.slots.Empty() && conjunct.slots.SubsetOf(member.slots)
 	})
 	if member.derived != nil {
-		return planner.estimateQuery(member.derived, local)
+		return estimateQuery(ctx, member.derived, local)
 	}
 	if member.table == nil {
 		return estimate{assumedRowCount, assumedRowCount, assumedRowCount}
 	}
 	query := makePathQuery(member, request{needed: member.slots, conjuncts: local})
-	path := estimateChoice(planner.ctx, member.table, query)
-	result := estimate{path.Cost, path.MatchCount, member.table.EstimateRowCount(planner.ctx)}
+	path := estimateChoice(ctx, member.table, query)
+	result := estimate{path.Cost, path.MatchCount, member.table.EstimateRowCount(ctx)}
 	if len(local) > 0 && result.rowCount >= result.tableRowCount {
 		result.rowCount *= assumedSelectivity
 	}
@@ -52,11 +52,11 @@ func (planner *planner) estimateSource(member *source, conjuncts []*predicate) e
 		var values estimate
 		var operands []sql.Expression
 		if test, isList := conjunct.Expression.(*membership); isList && test.outerSlots.Empty() {
-			values, operands = planner.estimateQuery(test.boundQuery, nil), test.left
+			values, operands = estimateQuery(ctx, test.boundQuery, nil), test.left
 		} else if own, _ := conjunct.splitEquality(member.slots); own != nil && conjunct.hasSubquery {
 			values, operands = estimate{rowCount: 1}, []sql.Expression{own}
 		}
-		if cost := values.cost + values.rowCount*accesspath.SpanCost; cost < result.cost && member.table.FindKeyOn(planner.ctx, nil, operands) != nil {
+		if cost := values.cost + values.rowCount*accesspath.SpanCost; cost < result.cost && member.table.FindKeyOn(ctx, nil, operands) != nil {
 			result.cost, result.rowCount = cost, min(result.rowCount, values.rowCount)
 		}
 	}
@@ -64,29 +64,29 @@ func (planner *planner) estimateSource(member *source, conjuncts []*predicate) e
 }
 
 // estimateGroup approximates a join by its cheapest source.
-func (planner *planner) estimateGroup(group *joinGroup, conjuncts []*predicate) estimate {
+func estimateGroup(ctx *sql.Context, group *joinGroup, conjuncts []*predicate) estimate {
 	result := estimate{rowCount: 1, tableRowCount: 1}
 	for index, member := range group.sources {
 		if member.kind != innerJoin {
 			continue
 		}
-		if current := planner.estimateSource(member, slices.Concat(group.conjuncts, conjuncts)); index == 0 || current.cost < result.cost {
+		if current := estimateSource(ctx, member, slices.Concat(group.conjuncts, conjuncts)); index == 0 || current.cost < result.cost {
 			result = current
 		}
 	}
 	return result
 }
 
-func (planner *planner) estimateQuery(query *boundQuery, conjuncts []*predicate) (result estimate) {
+func estimateQuery(ctx *sql.Context, query *boundQuery, conjuncts []*predicate) (result estimate) {
 	switch body := query.body.(type) {
 	case *block:
-		result = planner.estimateGroup(&body.from, conjuncts)
+		result = estimateGroup(ctx, &body.from, conjuncts)
 		if result.rowCount = min(result.rowCount, float64(body.limit)); body.isGrouped() && len(body.groupKeys) == 0 {
 			result.rowCount = 1
 		}
 	case *setOperation:
 		for _, operand := range body.operands {
-			current := planner.estimateQuery(operand.boundQuery, nil)
+			current := estimateQuery(ctx, operand.boundQuery, nil)
 			result = estimate{result.cost + current.cost, result.rowCount + current.rowCount, result.tableRowCount + current.tableRowCount}
 		}
 	default:
@@ -96,8 +96,8 @@ func (planner *planner) estimateQuery(query *boundQuery, conjuncts []*predicate)
 }
 
 // isCheaperInFull reports whether running an uncorrelated subquery costs less than a lookup for each row of group.
-func (planner *planner) isCheaperInFull(inner *subquery, group *joinGroup) bool {
-	return planner.estimateQuery(inner.boundQuery, nil).cost <= planner.estimateGroup(group, nil).cost*accesspath.SpanCost
+func isCheaperInFull(ctx *sql.Context, inner *subquery, group *joinGroup) bool {
+	return estimateQuery(ctx, inner.boundQuery, nil).cost <= estimateGroup(ctx, group, nil).cost*accesspath.SpanCost
 }
 
 // joinSearch finds a cheap order of the sources of a join.
@@ -119,7 +119,7 @@ func (planner *planner) newJoinSearch(group *joinGroup) joinSearch {
 	}
 	for _, member := range group.sources {
 		if member.kind == innerJoin {
-			search.estimates[member] = planner.estimateSource(member, group.conjuncts)
+			search.estimates[member] = estimateSource(planner.ctx, member, group.conjuncts)
 		}
 	}
 	return search

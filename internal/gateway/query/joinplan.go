@@ -77,7 +77,7 @@ func (planner *planner) convertSubqueries(group *joinGroup) {
 		if !isBlock || !body.isSelectProjectJoin() || conjunct.isVolatile || !conjunct.slots.Intersects(group.getSlots()) || len(body.from.sources) == 0 {
 			return false
 		}
-		if equalities != nil && (!getSlots(inner.outputs).SubsetOf(body.from.getSlots()) || inner.outerSlots.Empty() && planner.isCheaperInFull(inner, group)) {
+		if equalities != nil && (!getSlots(inner.outputs).SubsetOf(body.from.getSlots()) || inner.outerSlots.Empty() && isCheaperInFull(planner.ctx, inner, group)) {
 			return false
 		}
 		merged := &joinGroup{body.from.sources, slices.Concat(body.from.conjuncts, equalities), body.from.keepsOrder}
@@ -186,7 +186,7 @@ func (planner *planner) newHashLookup(input operator, ownSlots, needed sql.ColSe
 	created := &hashLookup{input: input, live: makeSlotList(ownSlots.Intersection(needed))}
 	for _, conjunct := range conjuncts {
 		if own, other := conjunct.splitEquality(ownSlots); own != nil {
-			if stored, probe, isHashable := planner.makeEqualityKeys(own, other); isHashable {
+			if stored, probe, isHashable := makeEqualityKeys(planner.ctx, own, other); isHashable {
 				created.storedKeys, created.probeKeys = append(created.storedKeys, stored), append(created.probeKeys, probe)
 				if left, _ := scalar.SplitColumnEquality(conjunct.Expression); left != nil && types.IsInteger(stored.valueType) {
 					created.exactConjuncts = append(created.exactConjuncts, conjunct)

@@ -8,7 +8,7 @@ import (
 )
 
 // markJSONPredicates applies scalar.MarkMaterializedPredicates to the items of block. MySQL materializes no constant.
-func (planner *planner) markJSONPredicates(block *block) {
+func (binder *binder) markJSONPredicates(block *block) {
 	if len(block.aggregates)+len(block.windows) == 0 {
 		return
 	}
@@ -21,7 +21,7 @@ func (planner *planner) markJSONPredicates(block *block) {
 	}
 	hasAggregate := func(argument sql.Expression) bool { return findSlots(argument).Intersects(resultSlots) }
 	isMaterialized := func(argument sql.Expression) bool {
-		return !planner.isEvaluatedInPlace(argument) && !hasAggregate(argument) && (!findSlots(argument).Empty() || scalar.IsVolatile(planner.ctx, argument))
+		return !binder.isEvaluatedInPlace(argument) && !hasAggregate(argument) && (!findSlots(argument).Empty() || scalar.IsVolatile(binder.ctx, argument))
 	}
 	for _, selected := range block.items {
 		if selected.value != nil {
@@ -38,10 +38,10 @@ func (planner *planner) markJSONPredicates(block *block) {
 }
 
 // isEvaluatedInPlace is true for [NOT] EXISTS, and for IS NULL of a NOT NULL operand, which MySQL folds.
-func (planner *planner) isEvaluatedInPlace(condition sql.Expression) bool {
+func (binder *binder) isEvaluatedInPlace(condition sql.Expression) bool {
 	switch node := condition.(type) {
 	case *expression.IsNull:
-		return !planner.isDeclaredNullable(node.Child)
+		return !binder.isDeclaredNullable(node.Child)
 	case *expression.Not:
 		condition = node.Child
 	}

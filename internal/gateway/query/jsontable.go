@@ -23,18 +23,18 @@ type jsonTable struct {
 	assignments      []assignment
 }
 
-func (planner *planner) bindCall(name string, arguments ...sql.Expression) sql.Expression {
-	return requireValue(scalar.NewCall(planner.ctx, name, arguments...))
+func bindCall(ctx *sql.Context, name string, arguments ...sql.Expression) sql.Expression {
+	return requireValue(scalar.NewCall(ctx, name, arguments...))
 }
 
 func makeTextLiteral(text string) sql.Expression {
 	return expression.NewLiteral(text, types.CreateLongText(sql.Collation_utf8mb4_bin))
 }
 
-func (planner *planner) bindJSONTable(names *scope, syntax *ast.JSONTableExpr) *source {
-	element, ordinal := planner.addColumn(sql.Column{Name: "element", Type: types.JSON}), planner.addColumn(sql.Column{Name: "ordinal", Type: types.Int64})
+func (binder *binder) bindJSONTable(names *scope, syntax *ast.JSONTableExpr) *source {
+	element, ordinal := binder.addColumn(sql.Column{Name: "element", Type: types.JSON}), binder.addColumn(sql.Column{Name: "ordinal", Type: types.Int64})
 	table := &jsonTable{name: syntax.Alias.String(), element: element.slot, ordinal: ordinal.slot}
-	table.matches = planner.bindCall("json_extract", planner.bindExpression(names, syntax.Data), makeTextLiteral(syntax.Spec.Path))
+	table.matches = bindCall(binder.ctx, "json_extract", binder.bindExpression(names, syntax.Data), makeTextLiteral(syntax.Spec.Path))
 	if table.hasWildcard = strings.Contains(syntax.Spec.Path, "*") || strings.Contains(syntax.Spec.Path, " to "); table.hasWildcard && hasQuotedWildcard(syntax.Spec.Path) {
 		checkError(sqlerror.NewNotSupported("the row path %s in JSON_TABLE; use JSON_EXTRACT for its quoted keys", syntax.Spec.Path))
 	}
@@ -46,14 +46,14 @@ func (planner *planner) bindJSONTable(names *scope, syntax *ast.JSONTableExpr) *
 		}
 		columnType := definition.Type
 		if columnType.Collate == "" && columnType.Charset == "" {
-			columnType.Collate = planner.ctx.GetCollation().Name()
+			columnType.Collate = binder.ctx.GetCollation().Name()
 		}
-		added := planner.addColumn(sql.Column{Name: definition.Name.String(), Source: table.name, Nullable: true, Type: requireValue(types.ColumnTypeToType(&columnType))})
+		added := binder.addColumn(sql.Column{Name: definition.Name.String(), Source: table.name, Nullable: true, Type: requireValue(types.ColumnTypeToType(&columnType))})
 		if !columnType.Autoincrement {
-			value = planner.bindJSONColumn(planner.bindCall("json_extract", element.makeField(), makeTextLiteral(options.Path)), added, options.Exists)
+			value = binder.bindJSONColumn(bindCall(binder.ctx, "json_extract", element.makeField(), makeTextLiteral(options.Path)), added, options.Exists)
 		}
 		created.columns = append(created.columns, added)
-		table.assignments = append(table.assignments, assignment{slot: added.slot, value: requireValue(scalar.NewAssignment(planner.ctx, value, added.Name, added.Type))})
+		table.assignments = append(table.assignments, assignment{slot: added.slot, value: requireValue(scalar.NewAssignment(binder.ctx, value, added.Name, added.Type))})
 	}
 	return created
 }
@@ -73,23 +73,23 @@ func isNullOrAbsent(value ast.Expr) bool {
 }
 
 // bindJSONColumn returns the value of a column before its conversion. Only a JSON column holds an array or an object.
-func (planner *planner) bindJSONColumn(match sql.Expression, target *column, testsExistence bool) sql.Expression {
+func (binder *binder) bindJSONColumn(match sql.Expression, target *column, testsExistence bool) sql.Expression {
 	switch {
 	case testsExistence:
-		return planner.bindCall("not", planner.bindCall("isnull", match))
+		return bindCall(binder.ctx, "not", bindCall(binder.ctx, "isnull", match))
 	case types.IsJSON(target.Type):
-		return planner.bindCall("if", planner.bindCall("=", planner.bindCall("json_type", match), makeTextLiteral("NULL")), expression.NewLiteral(nil, types.Null), match)
+		return bindCall(binder.ctx, "if", bindCall(binder.ctx, "=", bindCall(binder.ctx, "json_type", match), makeTextLiteral("NULL")), expression.NewLiteral(nil, types.Null), match)
 	case !types.IsNumber(target.Type) && !types.IsTextOnly(target.Type) && !types.IsTime(target.Type) || types.IsBit(target.Type) || types.IsYear(target.Type):
 		checkError(sqlerror.NewNotSupported("a column of the type %s in JSON_TABLE; declare it as VARCHAR", target.Type))
 	}
-	isComposite := planner.bindCall("in", planner.bindCall("json_type", match), makeTextLiteral("NULL"), makeTextLiteral("ARRAY"), makeTextLiteral("OBJECT"))
-	text := planner.bindCall("json_unquote", match)
+	isComposite := bindCall(binder.ctx, "in", bindCall(binder.ctx, "json_type", match), makeTextLiteral("NULL"), makeTextLiteral("ARRAY"), makeTextLiteral("OBJECT"))
+	text := bindCall(binder.ctx, "json_unquote", match)
 	if types.IsInteger(target.Type) {
 		// A DOUBLE is rounded to even.
-		isDouble := planner.bindCall("=", planner.bindCall("json_type", match), makeTextLiteral("DOUBLE"))
-		text = planner.bindCall("if", isDouble, planner.bindCall("round", planner.bindCall("+", match, expression.NewLiteral(0.0, types.Float64))), text)
+		isDouble := bindCall(binder.ctx, "=", bindCall(binder.ctx, "json_type", match), makeTextLiteral("DOUBLE"))
+		text = bindCall(binder.ctx, "if", isDouble, bindCall(binder.ctx, "round", bindCall(binder.ctx, "+", match, expression.NewLiteral(0.0, types.Float64))), text)
 	}
-	return planner.bindCall("if", isComposite, expression.NewLiteral(nil, types.Null), text)
+	return bindCall(binder.ctx, "if", isComposite, expression.NewLiteral(nil, types.Null), text)
 }
 
 func (table *jsonTable) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {

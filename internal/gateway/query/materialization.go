@@ -13,26 +13,26 @@ import (
 
 // markMaterialized records that the volatile calls of table, such as RAND, run once in a statement,
 // if it is an uncorrelated derived table that MySQL materializes. A correlated one may get a cacheOwner later.
-func (planner *planner) markMaterialized(table *source) {
+func (binder *binder) markMaterialized(table *source) {
 	if table.derived == nil || !table.derived.isVolatile {
 		return
 	}
 	// MySQL merges no derived table into a subquery of a write, unless that subquery is inside a derived table.
-	_, isQuery := planner.syntax.(ast.SelectStatement)
-	allowsMerge := isQuery || planner.subqueryDepth == 0 || planner.derivedTableDepth > 0
+	_, isQuery := binder.syntax.(ast.SelectStatement)
+	allowsMerge := isQuery || binder.subqueryDepth == 0 || binder.derivedTableDepth > 0
 	body, isBlock := table.derived.body.(*block)
-	table.hasMergedCalls = allowsMerge && isBlock && planner.isMerged(body) && !slices.ContainsFunc(body.items, planner.hasVolatileSubquery)
+	table.hasMergedCalls = allowsMerge && isBlock && isMerged(binder.ctx, body) && !slices.ContainsFunc(body.items, func(selected *item) bool { return hasVolatileSubquery(binder.ctx, selected) })
 	if !table.hasMergedCalls && table.dependencies.Empty() {
-		planner.materializedCallCount += table.derived.repeatedCallCount
-		table.requiresCache = planner.subqueryDepth > 0
+		binder.materializedCallCount += table.derived.repeatedCallCount
+		table.requiresCache = binder.subqueryDepth > 0
 	} else if !table.hasMergedCalls && table.derived.repeatedCallCount > 0 {
-		planner.correlatedVolatileTables = append(planner.correlatedVolatileTables, table)
+		binder.correlatedVolatileTables = append(binder.correlatedVolatileTables, table)
 	}
 }
 
 // allowsMergedOrder reports whether MySQL can keep the ORDER BY of a merged derived table in this kind of statement.
-func (planner *planner) allowsMergedOrder() bool {
-	switch statement := planner.syntax.(type) {
+func (binder *binder) allowsMergedOrder() bool {
+	switch statement := binder.syntax.(type) {
 	case *ast.Insert:
 		return false
 	case *ast.Update:
@@ -46,38 +46,38 @@ func (planner *planner) allowsMergedOrder() bool {
 
 // markReevaluatedTables sets requiresReevaluation of the derived tables in query whose volatile calls each run of the
 // enclosing subquery repeats. keepsOrder is false if MySQL discards an ORDER BY that query inherits from a merged table.
-func (planner *planner) markReevaluatedTables(query *boundQuery, keepsOrder bool) {
+func (binder *binder) markReevaluatedTables(query *boundQuery, keepsOrder bool) {
 	switch body := query.body.(type) {
 	case *setOperation:
 		for _, operand := range body.operands {
-			planner.markReevaluatedTables(operand.boundQuery, false)
+			binder.markReevaluatedTables(operand.boundQuery, false)
 		}
 	case *block:
-		keepsOrder = keepsOrder && planner.allowsMergedOrder() && len(body.names.tables) == 1 && !body.isGrouped() && !body.isDistinct && len(body.order) == 0
+		keepsOrder = keepsOrder && binder.allowsMergedOrder() && len(body.names.tables) == 1 && !body.isGrouped() && !body.isDistinct && len(body.order) == 0
 		for _, table := range body.names.tables {
 			if table.derived == nil || table.derived.repeatedCallCount == 0 || table.requiresCache {
 				continue
 			}
-			if table.hasMergedCalls && !keepsOrder && planner.hasVolatileOrder(table.derived.body.(*block)) {
+			if table.hasMergedCalls && !keepsOrder && hasVolatileOrder(binder.ctx, table.derived.body.(*block)) {
 				checkError(sqlerror.NewNotSupported("ORDER BY a function such as RAND in the derived table %s of this subquery, where MySQL ignores it; add a LIMIT to that table", table.name))
 			}
 			table.requiresReevaluation = table.hasMergedCalls
-			planner.markReevaluatedTables(table.derived, keepsOrder || !table.hasMergedCalls)
+			binder.markReevaluatedTables(table.derived, keepsOrder || !table.hasMergedCalls)
 		}
 	}
 }
 
-func (planner *planner) hasVolatileOrder(body *block) bool {
+func hasVolatileOrder(ctx *sql.Context, body *block) bool {
 	return slices.ContainsFunc(body.order, func(key sortKey) bool {
-		return scalar.IsVolatile(planner.ctx, key.value) || slices.ContainsFunc(body.items, func(selected *item) bool {
-			return selected.value != nil && findSlots(key.value).Contains(selected.output.slot) && scalar.IsVolatile(planner.ctx, selected.value)
+		return scalar.IsVolatile(ctx, key.value) || slices.ContainsFunc(body.items, func(selected *item) bool {
+			return selected.value != nil && findSlots(key.value).Contains(selected.output.slot) && scalar.IsVolatile(ctx, selected.value)
 		})
 	})
 }
 
 // hasVolatileSubquery ignores a subquery without tables, which MySQL replaces with its expression.
-func (planner *planner) hasVolatileSubquery(selected *item) bool {
-	return selected.value != nil && transform.InspectExpr(planner.ctx, selected.value, func(_ *sql.Context, node sql.Expression) bool {
+func hasVolatileSubquery(ctx *sql.Context, selected *item) bool {
+	return selected.value != nil && transform.InspectExpr(ctx, selected.value, func(_ *sql.Context, node sql.Expression) bool {
 		inner, isSubquery := node.(*scalarSubquery)
 		if !isSubquery || inner.repeatedCallCount == 0 {
 			return false

@@ -31,7 +31,7 @@ func getQuantifier(operand ast.Expr) string {
 
 // bindSubqueryComparison binds IN, ANY or ALL of a subquery, or a comparison with a subquery's row.
 // It returns nil for other comparisons.
-func (planner *planner) bindSubqueryComparison(names *scope, syntax *ast.ComparisonExpr) sql.Expression {
+func (binder *binder) bindSubqueryComparison(names *scope, syntax *ast.ComparisonExpr) sql.Expression {
 	right, quantifier, operator := syntax.Right, getQuantifier(syntax.Right), syntax.Operator
 	if quantifier != "" {
 		right = getArguments(right.(*ast.FuncExpr).Exprs)[0]
@@ -48,22 +48,22 @@ func (planner *planner) bindSubqueryComparison(names *scope, syntax *ast.Compari
 	case isList && isRightSubquery:
 		operator = ast.EqualStr
 	case isList && isLeftSubquery:
-		return planner.bindExpression(names, &ast.ComparisonExpr{Left: injectRow(planner.bindRow(names, syntax.Left, anyLength)), Operator: operator, Right: list})
+		return binder.bindExpression(names, &ast.ComparisonExpr{Left: injectRow(binder.bindRow(names, syntax.Left, anyLength)), Operator: operator, Right: list})
 	case negatedComparisons[operator] == "" && (operator != ast.NullSafeEqualStr || quantifier != ""), !isLeftSubquery && !isRightSubquery:
 		return nil
 	case quantifier == "" || !isRightSubquery:
-		left, right := planner.bindComparedRows(names, syntax)
-		return planner.bindExpression(names, makeComparison(left, operator, right))
+		left, right := binder.bindComparedRows(names, syntax)
+		return binder.bindExpression(names, makeComparison(left, operator, right))
 	case quantifier == sqlparse.AllFunction:
 		operator = negatedComparisons[operator]
 	}
-	isConjunct := planner.conjunct == ast.Expr(syntax) && syntax.Operator != ast.NotInStr && quantifier != sqlparse.AllFunction
-	test := planner.bindAny(names, syntax.Left, operator, inner)
+	isConjunct := binder.conjunct == ast.Expr(syntax) && syntax.Operator != ast.NotInStr && quantifier != sqlparse.AllFunction
+	test := binder.bindAny(names, syntax.Left, operator, inner)
 	if list, isMembership := test.(*membership); isMembership && !isConjunct {
-		list.checkNullAwareLookup()
+		list.checkNullAwareLookup(binder)
 	}
 	if syntax.Operator == ast.NotInStr || quantifier == sqlparse.AllFunction {
-		return planner.bindExpression(names, &ast.NotExpr{Expr: InjectExpression(test)})
+		return binder.bindExpression(names, &ast.NotExpr{Expr: InjectExpression(test)})
 	}
 	return test
 }
@@ -82,37 +82,37 @@ type anyComparison struct {
 	usesExtremum bool
 }
 
-func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery) sql.Expression {
-	planner.quantifierCount++
-	quantifierCount := planner.quantifierCount
-	test := anyComparison{left: planner.bindRow(names, left, anyLength)}
-	isNested := planner.quantifierCount > quantifierCount
-	if test.subquery = planner.bindSubquery(names, syntax, 0); len(test.outputs) != len(test.left) {
+func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery) sql.Expression {
+	binder.quantifierCount++
+	quantifierCount := binder.quantifierCount
+	test := anyComparison{left: binder.bindRow(names, left, anyLength)}
+	isNested := binder.quantifierCount > quantifierCount
+	if test.subquery = binder.bindSubquery(names, syntax, 0); len(test.outputs) != len(test.left) {
 		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", len(test.left)))
 	}
-	test.readsLeftSlots = isNested || planner.volatileCount > 0
+	test.readsLeftSlots = isNested || binder.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {
-		if test.checkOperand(index); operator == ast.EqualStr || operator == ast.NotEqualStr {
-			test.checkBranchTypes(test.findSetOperation(), index)
+		if test.checkOperand(binder, index); operator == ast.EqualStr || operator == ast.NotEqualStr {
+			test.checkBranchTypes(binder, test.findSetOperation(), index)
 		}
-		test.keepQuotientDigits(index)
-		output := scalar.NewLocalTime(planner.ctx, test.readQuotient(index, test.outputs[index].makeField()))
-		saved := planner.addColumnFor("operand", element)
+		test.keepQuotientDigits(binder, index)
+		output := scalar.NewLocalTime(binder.ctx, test.readQuotient(binder, index, test.outputs[index].makeField()))
+		saved := binder.addColumnFor("operand", element)
 		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, output)
 		// A constant may be compared in another way than a column of its type.
 		if operands = append(operands, element); test.readsLeftSlots {
-			if operands[index] = saved.makeField(); planner.isQuotient(element) {
-				operands[index], test.left[index] = scalar.NewConversion(planner.ctx, operands[index], saved.Type), scalar.NewUnrounded(element)
+			if operands[index] = saved.makeField(); binder.isQuotient(element) {
+				operands[index], test.left[index] = scalar.NewConversion(binder.ctx, operands[index], saved.Type), scalar.NewUnrounded(element)
 			}
 		}
 	}
-	if test.comparison = planner.bindExpression(names, makeComparison(operands, operator, outputs)); operator != ast.EqualStr {
+	if test.comparison = binder.bindExpression(names, makeComparison(operands, operator, outputs)); operator != ast.EqualStr {
 		if len(operands) > 1 {
 			checkError(sqlerror.OperandColumns.New("Operand should contain 1 column(s)"))
 		}
-		if test.usesExtremum = operator != ast.NotEqualStr; test.usesExtremum && !scalar.ComparesInOwnOrder(planner.ctx, outputs[0], operands[0]) {
-			checkError(sqlerror.NewNotSupported("comparing %s with ANY or ALL values of the type %s; CAST both to one type", operands[0], outputs[0].Type(planner.ctx)))
+		if test.usesExtremum = operator != ast.NotEqualStr; test.usesExtremum && !scalar.ComparesInOwnOrder(binder.ctx, outputs[0], operands[0]) {
+			checkError(sqlerror.NewNotSupported("comparing %s with ANY or ALL values of the type %s; CAST both to one type", operands[0], outputs[0].Type(binder.ctx)))
 		}
 		return &test
 	}
@@ -121,10 +121,10 @@ func (planner *planner) bindAny(names *scope, left ast.Expr, operator string, sy
 		body.ignoreGaps()
 	}
 	scalar.MarkJoinEquality(test.comparison)
-	list := &membership{anyComparison: test, equalities: planner.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}
-	operands, outputs = list.checkQuotients(names, operands, outputs)
+	list := &membership{anyComparison: test, equalities: binder.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}
+	operands, outputs = list.checkQuotients(binder, names, operands, outputs)
 	for index, operand := range operands {
-		if stored, probe, isHashable := planner.makeEqualityKeys(outputs[index], operand); isHashable {
+		if stored, probe, isHashable := makeEqualityKeys(binder.ctx, outputs[index], operand); isHashable {
 			list.storedKeys, list.probeKeys = append(list.storedKeys, stored), append(list.probeKeys, probe)
 		}
 	}

@@ -15,11 +15,11 @@ import (
 )
 
 // isDeclaredNullable reports true only if MySQL gives value a type that allows NULL.
-func (planner *planner) isDeclaredNullable(value sql.Expression) bool {
-	return scalar.IsDeclaredNullable(planner.ctx, value, func(leaf sql.Expression) bool {
+func (layout *rowLayout) isDeclaredNullable(value sql.Expression) bool {
+	return scalar.IsDeclaredNullable(layout.ctx, value, func(leaf sql.Expression) bool {
 		switch leaf.(type) {
 		case *expression.GetField, *expression.Literal:
-			return leaf.IsNullable(planner.ctx) && !planner.notNullSlots.Contains(getFieldSlot(leaf))
+			return leaf.IsNullable(layout.ctx) && !layout.notNullSlots.Contains(getFieldSlot(leaf))
 		}
 		_, isSubquery := leaf.(*scalarSubquery)
 		return isSubquery
@@ -34,9 +34,9 @@ type nullCheck struct {
 }
 
 // isResultNullable is isDeclaredNullable for the column at index of a set operation.
-func (planner *planner) isResultNullable(operands []setOperand, index int) (isNullable bool) {
+func (layout *rowLayout) isResultNullable(operands []setOperand, index int) (isNullable bool) {
 	for _, operand := range operands {
-		switch isOperandNullable := planner.isDeclaredNullable(operand.outputs[index].makeField()); operand.kind {
+		switch isOperandNullable := layout.isDeclaredNullable(operand.outputs[index].makeField()); operand.kind {
 		case ast.UnionStr:
 			isNullable = isNullable || isOperandNullable
 		case ast.IntersectStr:

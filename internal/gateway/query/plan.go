@@ -2,6 +2,9 @@
 // groups, windows, set operations and order. Package scalar supplies the expressions, and package
 // accesspath the keys.
 //
+// A statement passes three phases. A binder resolves its syntax into a boundQuery. A planner chooses
+// the order of its joins and creates its operators. The operators run it, and choose their keys.
+//
 // Every column and every computed value of a statement has a slot in one row, which all operators
 // share. An operator writes its slots and calls its consumer, so a subquery or the inner side of a
 // join reads outer columns as it reads its own.
@@ -65,20 +68,20 @@ type Plan struct {
 // Bind resolves the names and types of a statement. It ignores INTO. The caller checks ListAccesses.
 func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *Plan, err error) {
 	defer recoverBindError(&err)
-	planner := newPlanner(ctx, environment, syntax)
-	plan := &Plan{planner: planner}
+	plan := &Plan{planner: &planner{}}
+	binder := newBinder(ctx, environment, syntax, plan.planner)
 	switch syntax := syntax.(type) {
 	case ast.SelectStatement:
-		plan.query = planner.bindQuery(nil, nil, syntax)
+		plan.query = binder.bindQuery(nil, nil, syntax)
 		for _, output := range plan.query.outputs {
 			plan.columns = append(plan.columns, output.Column)
 		}
 	case *ast.Insert:
-		plan.query, plan.write = planner.bindInsert(syntax)
+		plan.query, plan.write = binder.bindInsert(syntax)
 	case *ast.Update:
-		plan.query, plan.write = planner.bindUpdate(syntax)
+		plan.query, plan.write = binder.bindUpdate(syntax)
 	case *ast.Delete:
-		plan.query, plan.write = planner.bindDelete(syntax)
+		plan.query, plan.write = binder.bindDelete(syntax)
 	default:
 		return nil, sqlerror.NewNotSupported("a plan for %.80s", ast.String(syntax))
 	}
@@ -87,7 +90,7 @@ func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *P
 	}
 	// Binding ignores the errors of constants, so a cancelled one may have chosen other types and must not be cached.
 	checkError(ctx.Err())
-	plan.row, plan.result = make(sql.Row, planner.slotCount+1), make(sql.Row, len(plan.columns))
+	plan.row, plan.result = make(sql.Row, binder.slotCount+1), make(sql.Row, len(plan.columns))
 	return plan, nil
 }
 

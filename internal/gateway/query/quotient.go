@@ -18,16 +18,16 @@ import (
 )
 
 // isQuotient reports whether value may have such digits.
-func (planner *planner) isQuotient(value sql.Expression) bool {
+func (layout *rowLayout) isQuotient(value sql.Expression) bool {
 	if isExplicitlyRounded(value) {
 		return false
 	}
-	return types.IsDecimal(value.Type(planner.ctx)) && transform.InspectExpr(planner.ctx, value, func(_ *sql.Context, node sql.Expression) bool {
+	return types.IsDecimal(value.Type(layout.ctx)) && transform.InspectExpr(layout.ctx, value, func(_ *sql.Context, node sql.Expression) bool {
 		if inner, isSubquery := node.(*scalarSubquery); isSubquery {
-			return planner.quotients.Contains(inner.outputs[inner.columnIndex].slot)
+			return layout.quotients.Contains(inner.outputs[inner.columnIndex].slot)
 		}
 		call, isCall := node.(sql.FunctionExpression)
-		return isCall && call.FunctionName() == "/" || planner.quotients.Contains(getFieldSlot(node)) || planner.unroundedSlots.Contains(getFieldSlot(node))
+		return isCall && call.FunctionName() == "/" || layout.quotients.Contains(getFieldSlot(node)) || layout.unroundedSlots.Contains(getFieldSlot(node))
 	})
 }
 
@@ -38,8 +38,8 @@ func isExplicitlyRounded(value sql.Expression) bool {
 
 // keepValueScale makes convertOutput treat a computed decimal as a quotient. MySQL inserts it into a string column
 // without padding it to the scale of its type, unless a temporary table has held it.
-func (planner *planner) keepValueScale(body *block, selected *item, isBuffered bool) {
-	if !types.IsDecimal(selected.output.Type) || planner.quotients.Contains(selected.output.slot) || isExplicitlyRounded(selected.value) {
+func (binder *binder) keepValueScale(body *block, selected *item, isBuffered bool) {
+	if !types.IsDecimal(selected.output.Type) || binder.quotients.Contains(selected.output.slot) || isExplicitlyRounded(selected.value) {
 		return
 	}
 	if isBuffered || body.storesItems() || len(body.windows) > 0 || body.aggregatesInTemporaryTable() || body.sortsInTemporaryTable() {
@@ -49,28 +49,28 @@ func (planner *planner) keepValueScale(body *block, selected *item, isBuffered b
 	inputs := sql.NewColSet(selected.output.slot)
 	if selected.value != nil {
 		inputs = findSlots(selected.value)
-		planner.checkSubqueryScale(selected.value)
+		checkSubqueryScale(binder.ctx, selected.value)
 	}
 	// The slots of these expressions hold padded values.
 	var origins []sql.Expression
-	inputs.ForEach(func(input sql.ColumnId) { origins = append(origins, planner.mergedItems[input]) })
+	inputs.ForEach(func(input sql.ColumnId) { origins = append(origins, binder.mergedItems[input]) })
 	for _, call := range body.aggregates {
 		if inputs.Contains(call.output.slot) {
 			origins = append(origins, call.arguments...)
 		}
 	}
 	if slices.ContainsFunc(origins, func(origin sql.Expression) bool {
-		return planner.isComputedDecimal(origin) && !isExplicitlyRounded(origin)
+		return isComputedDecimal(binder.ctx, origin) && !isExplicitlyRounded(origin)
 	}) {
 		checkError(sqlerror.NewNotSupported("inserting %s, a DECIMAL computed in a derived table or an aggregate, into a string column; ROUND or CAST it", selected.output.Name))
 	}
-	if planner.isComputedDecimal(selected.value) {
-		planner.quotients.Add(selected.output.slot)
+	if isComputedDecimal(binder.ctx, selected.value) {
+		binder.quotients.Add(selected.output.slot)
 	}
 }
 
 // checkSubqueryScale rejects, as the value of a string column, a decimal that a scalar subquery has computed and padded.
-func (planner *planner) checkSubqueryScale(value sql.Expression) {
+func checkSubqueryScale(ctx *sql.Context, value sql.Expression) {
 	isComputedBySubquery := func(ctx *sql.Context, node sql.Expression) bool {
 		leaf, isSubquery := node.(*scalarSubquery)
 		if !isSubquery || !types.IsDecimal(leaf.Type(ctx)) {
@@ -79,52 +79,52 @@ func (planner *planner) checkSubqueryScale(value sql.Expression) {
 		body, isBlock := leaf.body.(*block)
 		return !isBlock || body.items[leaf.columnIndex].value != nil && !isExplicitlyRounded(body.items[leaf.columnIndex].value)
 	}
-	if types.IsDecimal(value.Type(planner.ctx)) && !isExplicitlyRounded(value) && transform.InspectExpr(planner.ctx, value, isComputedBySubquery) {
+	if types.IsDecimal(value.Type(ctx)) && !isExplicitlyRounded(value) && transform.InspectExpr(ctx, value, isComputedBySubquery) {
 		checkError(sqlerror.NewNotSupported("storing a DECIMAL that a subquery computes in a string column; ROUND or CAST it"))
 	}
 }
 
 // convertOutput returns a column of query in another type. It converts a quotient inside the query.
-func (planner *planner) convertOutput(query *boundQuery, index int, convert func(sql.Expression) sql.Expression) sql.Expression {
+func (layout *rowLayout) convertOutput(query *boundQuery, index int, convert func(sql.Expression) sql.Expression) sql.Expression {
 	output := query.outputs[index]
 	converted := convert(output.makeField())
-	wider, isDecimal := converted.Type(planner.ctx).(sql.DecimalType)
-	if !planner.quotients.Contains(output.slot) || isDecimal && wider.Scale() == output.Type.(sql.DecimalType).Scale() {
+	wider, isDecimal := converted.Type(layout.ctx).(sql.DecimalType)
+	if !layout.quotients.Contains(output.slot) || isDecimal && wider.Scale() == output.Type.(sql.DecimalType).Scale() {
 		return converted
 	}
 	body, isBlock := query.body.(*block)
-	if isBlock && !body.isDistinct && len(body.windows) == 0 && body.items[index].value != nil && !findSlots(body.items[index].value).Intersects(planner.quotients) {
+	if isBlock && !body.isDistinct && len(body.windows) == 0 && body.items[index].value != nil && !findSlots(body.items[index].value).Intersects(layout.quotients) {
 		added := &item{value: convert(body.items[index].value), stage: afterLimit}
-		added.output = planner.addColumnFor(output.Name, added.value)
+		added.output = layout.addColumnFor(output.Name, added.value)
 		body.items, query.outputs[index] = append(body.items, added), added.output
 		return added.output.makeField()
 	}
-	if !types.IsInteger(converted.Type(planner.ctx)) && (!isDecimal || wider.Scale() > output.Type.(sql.DecimalType).Scale()) {
-		checkError(sqlerror.NewNotSupported("converting the quotient %s to %s here; ROUND or CAST it", output.Name, converted.Type(planner.ctx)))
+	if !types.IsInteger(converted.Type(layout.ctx)) && (!isDecimal || wider.Scale() > output.Type.(sql.DecimalType).Scale()) {
+		checkError(sqlerror.NewNotSupported("converting the quotient %s to %s here; ROUND or CAST it", output.Name, converted.Type(layout.ctx)))
 	}
 	return converted
 }
 
 // keepQuotientDigits makes the output at index hold the digits of a quotient beyond the scale of its type.
-func (subquery *subquery) keepQuotientDigits(index int) {
-	planner, output := subquery.planner, subquery.outputs[index]
+func (subquery *subquery) keepQuotientDigits(binder *binder, index int) {
+	output := subquery.outputs[index]
 	body, isBlock := subquery.body.(*block)
 	// MySQL removes the DISTINCT of a subquery after IN, ANY or ALL.
-	if !isBlock || !planner.quotients.Contains(output.slot) || subquery.rowLimit != 0 && body.storesItems() {
+	if !isBlock || !binder.quotients.Contains(output.slot) || subquery.rowLimit != 0 && body.storesItems() {
 		return
 	}
-	if hidden := planner.unroundedColumns[output]; hidden != nil && !body.isGrouped() {
-		value := scalar.NewConversion(planner.ctx, hidden.makeField(), output.Type)
-		output = planner.addColumnFor(output.Name, value)
+	if hidden := binder.unroundedColumns[output]; hidden != nil && !body.isGrouped() {
+		value := scalar.NewConversion(binder.ctx, hidden.makeField(), output.Type)
+		output = binder.addColumnFor(output.Name, value)
 		body.items[index], subquery.outputs[index], subquery.resultSlots[index] = &item{value: value, output: output, stage: afterLimit}, output, output.slot
 	}
 	body.items[index].value = scalar.NewUnrounded(body.items[index].value)
 }
 
 // readQuotient returns value, which reads the output at index, as an operand.
-func (subquery *subquery) readQuotient(index int, value sql.Expression) sql.Expression {
-	if output := subquery.outputs[index]; subquery.planner.quotients.Contains(output.slot) {
-		return scalar.NewConversion(subquery.planner.ctx, value, output.Type)
+func (subquery *subquery) readQuotient(binder *binder, index int, value sql.Expression) sql.Expression {
+	if output := subquery.outputs[index]; binder.quotients.Contains(output.slot) {
+		return scalar.NewConversion(binder.ctx, value, output.Type)
 	}
 	return value
 }
@@ -182,38 +182,38 @@ func (block *block) roundAggregates() {
 
 // addUnroundedColumns adds a hidden column for each quotient of a derived table, if MySQL merges the table
 // into its query or pushes conditions into it.
-func (planner *planner) addUnroundedColumns(table *source) *source {
+func (binder *binder) addUnroundedColumns(table *source) *source {
 	query := table.derived
 	body, isBlock := query.body.(*block)
 	if isBlock {
-		planner.recordMergedItems(body, planner.isMerged(body) && !query.isVolatile)
+		binder.recordMergedItems(body, isMerged(binder.ctx, body) && !query.isVolatile)
 	}
-	if !isBlock || !getSlots(query.outputs).Intersects(planner.quotients) || query.isVolatile || body.hasLimit || len(body.windows) > 0 {
+	if !isBlock || !getSlots(query.outputs).Intersects(binder.quotients) || query.isVolatile || body.hasLimit || len(body.windows) > 0 {
 		return table
 	}
-	isMerged := planner.isMerged(body)
-	if planner.unroundedColumns == nil {
-		planner.unroundedColumns, planner.pushedColumns = map[*column]*column{}, map[*column]*column{}
+	isMerged := isMerged(binder.ctx, body)
+	if binder.unroundedColumns == nil {
+		binder.unroundedColumns, binder.pushedColumns = map[*column]*column{}, map[*column]*column{}
 	}
 	for index, visible := range table.columns {
 		selected := body.items[index]
-		if !planner.quotients.Contains(visible.slot) {
+		if !binder.quotients.Contains(visible.slot) {
 			continue
 		}
-		added := &item{output: planner.unroundedColumns[query.outputs[index]], stage: afterLimit}
+		added := &item{output: binder.unroundedColumns[query.outputs[index]], stage: afterLimit}
 		if selected.value != nil {
-			added.value, added.output = scalar.NewUnrounded(selected.value), planner.addColumnFor(visible.Name, selected.value)
+			added.value, added.output = scalar.NewUnrounded(selected.value), binder.addColumnFor(visible.Name, selected.value)
 		}
 		switch {
 		case added.output == nil:
 			continue
 		case !isMerged && (body.isGrouped() && !selected.hasAggregate || body.isDistinct):
-			planner.pushedColumns[visible] = nil
+			binder.pushedColumns[visible] = nil
 			continue
 		case isMerged:
-			planner.unroundedColumns[visible], selected.value = added.output, scalar.NewBranchChecked(selected.value)
+			binder.unroundedColumns[visible], selected.value = added.output, scalar.NewBranchChecked(selected.value)
 		default:
-			planner.pushedColumns[visible] = added.output
+			binder.pushedColumns[visible] = added.output
 		}
 		body.items, query.outputs = append(body.items, added), append(query.outputs, added.output)
 		table.slots.Add(added.output.slot)
@@ -221,21 +221,21 @@ func (planner *planner) addUnroundedColumns(table *source) *source {
 	return table
 }
 
-func (planner *planner) recordMergedItems(body *block, isMerged bool) {
+func (binder *binder) recordMergedItems(body *block, isMerged bool) {
 	for _, selected := range body.items {
 		if !isMerged {
 			selected.value = scalar.NewPadded(selected.value)
-			delete(planner.mergedItems, selected.output.slot)
+			delete(binder.mergedItems, selected.output.slot)
 		} else if selected.value != nil {
-			planner.mergedItems[selected.output.slot] = selected.value
+			binder.mergedItems[selected.output.slot] = selected.value
 		}
 	}
 }
 
 // isPushedDown reports whether MySQL moves conjunct into a derived table with a quotient.
-func (planner *planner) isPushedDown(names *scope, conjunct *predicate) bool {
-	if len(planner.pushedColumns) == 0 || names == nil || names.clause != whereClause && names.clause != onClause ||
-		conjunct.hasSubquery || conjunct.isVolatile || !conjunct.slots.Intersects(planner.quotients) {
+func (binder *binder) isPushedDown(names *scope, conjunct *predicate) bool {
+	if len(binder.pushedColumns) == 0 || names == nil || names.clause != whereClause && names.clause != onClause ||
+		conjunct.hasSubquery || conjunct.isVolatile || !conjunct.slots.Intersects(binder.quotients) {
 		return false
 	}
 	candidates := names.block.from.sources
@@ -247,41 +247,41 @@ func (planner *planner) isPushedDown(names *scope, conjunct *predicate) bool {
 }
 
 // isMerged reports whether MySQL merges a derived table into its query instead of materializing it.
-func (planner *planner) isMerged(body *block) bool {
-	return body.isSelectProjectJoin() && len(body.from.sources) > 0 && !slices.ContainsFunc(body.items, planner.hasCorrelatedSubquery)
+func isMerged(ctx *sql.Context, body *block) bool {
+	return body.isSelectProjectJoin() && len(body.from.sources) > 0 && !slices.ContainsFunc(body.items, func(selected *item) bool { return hasCorrelatedSubquery(ctx, selected) })
 }
 
-func (planner *planner) hasCorrelatedSubquery(selected *item) bool {
-	return selected.value != nil && transform.InspectExpr(planner.ctx, selected.value, func(_ *sql.Context, node sql.Expression) bool {
+func hasCorrelatedSubquery(ctx *sql.Context, selected *item) bool {
+	return selected.value != nil && transform.InspectExpr(ctx, selected.value, func(_ *sql.Context, node sql.Expression) bool {
 		inner, isSubquery := node.(accesspath.Subquery)
 		return isSubquery && !inner.GetColumnIDs().Empty()
 	})
 }
 
 // readUnroundedColumn returns the value of a column or an alias as an operand.
-func (planner *planner) readUnroundedColumn(names *scope, visible *column) sql.Expression {
-	hidden := planner.unroundedColumns[visible]
-	if pushed, isPushed := planner.pushedColumns[visible]; isPushed && names.isPushedDown {
+func (binder *binder) readUnroundedColumn(names *scope, visible *column) sql.Expression {
+	hidden := binder.unroundedColumns[visible]
+	if pushed, isPushed := binder.pushedColumns[visible]; isPushed && names.isPushedDown {
 		if hidden = pushed; hidden == nil {
 			checkError(sqlerror.NewNotSupported("a condition on the quotient %s after its DISTINCT or GROUP BY; ROUND the quotient", visible.Name))
 		}
 	}
 	if hidden != nil {
-		planner.references.Add(hidden.slot)
-		return scalar.NewConversion(planner.ctx, hidden.makeField(), visible.Type)
+		binder.references.Add(hidden.slot)
+		return scalar.NewConversion(binder.ctx, hidden.makeField(), visible.Type)
 	}
-	if original := planner.mergedItems[visible.slot]; original != nil {
-		return scalar.NewMergedValue(planner.ctx, visible.makeField(), original)
+	if original := binder.mergedItems[visible.slot]; original != nil {
+		return scalar.NewMergedValue(binder.ctx, visible.makeField(), original)
 	}
-	if block := names.block; planner.volatileCount == 0 && (names.clause == havingClause || names.clause == orderClause) {
+	if block := names.block; binder.volatileCount == 0 && (names.clause == havingClause || names.clause == orderClause) {
 		for _, selected := range block.items {
 			// MySQL evaluates the item again unless it has stored it.
 			if selected.output == visible && selected.value != nil && !selected.hasWindow && (selected.hasAggregate || !block.isGrouped()) &&
 				!block.storesItems() && len(block.windows) == 0 {
-				if planner.quotients.Contains(visible.slot) {
+				if binder.quotients.Contains(visible.slot) {
 					return selected.value
 				}
-				return scalar.NewMergedValue(planner.ctx, visible.makeField(), selected.value)
+				return scalar.NewMergedValue(binder.ctx, visible.makeField(), selected.value)
 			}
 		}
 	}
@@ -289,11 +289,11 @@ func (planner *planner) readUnroundedColumn(names *scope, visible *column) sql.E
 }
 
 // roundResultItems gives the decimals of the statement's select list the scale with which MySQL sends them.
-func (planner *planner) roundResultItems(block *block, hasVariables bool) {
+func (binder *binder) roundResultItems(block *block, hasVariables bool) {
 	storesAll, storesKeys := block.storesItems() || len(block.windows) > 0 || block.sortsInTemporaryTable(), block.aggregatesInTemporaryTable()
 	for _, selected := range block.items {
 		switch {
-		case block.isDistinct && !block.isGrouped() && len(block.from.sources) == 1 && planner.volatileCount == 0 && block.maySelectUniqueKey():
+		case block.isDistinct && !block.isGrouped() && len(block.from.sources) == 1 && binder.volatileCount == 0 && block.maySelectUniqueKey():
 			// MySQL needs no temporary table if the items include a unique key.
 			selected.value = scalar.NewPaddedAndChecked(selected.value)
 		case storesAll || storesKeys && !selected.hasAggregate:
@@ -308,23 +308,23 @@ func (planner *planner) roundResultItems(block *block, hasVariables bool) {
 }
 
 // isComputedDecimal reports whether value may have more or fewer fractional digits than its type.
-func (planner *planner) isComputedDecimal(value sql.Expression) bool {
+func isComputedDecimal(ctx *sql.Context, value sql.Expression) bool {
 	_, isCall := value.(sql.FunctionExpression)
-	return isCall && types.IsDecimal(value.Type(planner.ctx))
+	return isCall && types.IsDecimal(value.Type(ctx))
 }
 
 // roundToType returns value as a temporary table holds it.
-func (planner *planner) roundToType(value sql.Expression) sql.Expression {
-	if !planner.isComputedDecimal(value) {
+func roundToType(ctx *sql.Context, value sql.Expression) sql.Expression {
+	if !isComputedDecimal(ctx, value) {
 		return value
 	}
-	return planner.roundToScale(value, planner.getScale(value))
+	return roundToScale(ctx, value, getScale(ctx, value))
 }
 
-func (planner *planner) getScale(value sql.Expression) uint8 {
-	return value.Type(planner.ctx).(sql.DecimalType).Scale()
+func getScale(ctx *sql.Context, value sql.Expression) uint8 {
+	return value.Type(ctx).(sql.DecimalType).Scale()
 }
 
-func (planner *planner) roundToScale(value sql.Expression, scale uint8) sql.Expression {
-	return planner.bindCall("round", value, expression.NewLiteral(int64(scale), types.Int64))
+func roundToScale(ctx *sql.Context, value sql.Expression, scale uint8) sql.Expression {
+	return bindCall(ctx, "round", value, expression.NewLiteral(int64(scale), types.Int64))
 }

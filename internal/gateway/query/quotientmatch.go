@@ -17,27 +17,26 @@ import (
 var errAmbiguousQuotient = sqlerror.NewNotSupported("a join or IN (SELECT ...) on a quotient whose match depends on the digits beyond its scale; ROUND both sides")
 
 // roundMatchedOperands rounds each pair of decimals with a quotient to the smallest scale of its quotients.
-func (planner *planner) roundMatchedOperands(left, right []sql.Expression) (roundedLeft, roundedRight []sql.Expression, hasQuotient bool) {
+func (binder *binder) roundMatchedOperands(left, right []sql.Expression) (roundedLeft, roundedRight []sql.Expression, hasQuotient bool) {
 	roundedLeft, roundedRight = slices.Clone(left), slices.Clone(right)
 	for index := range left {
-		quotients, _ := partitionSlice([]sql.Expression{left[index], right[index]}, planner.isUnroundedQuotient)
+		quotients, _ := partitionSlice([]sql.Expression{left[index], right[index]}, binder.isUnroundedQuotient)
 		for _, side := range [][]sql.Expression{roundedLeft, roundedRight} {
-			if planner.isUnroundedQuotient(side[index]) {
-				side[index], hasQuotient = planner.roundToScale(side[index], min(planner.getScale(quotients[0]), planner.getScale(quotients[len(quotients)-1]))), true
+			if binder.isUnroundedQuotient(side[index]) {
+				side[index], hasQuotient = roundToScale(binder.ctx, side[index], min(getScale(binder.ctx, quotients[0]), getScale(binder.ctx, quotients[len(quotients)-1]))), true
 			}
 		}
 	}
 	return roundedLeft, roundedRight, hasQuotient
 }
 
-func (planner *planner) isUnroundedQuotient(value sql.Expression) bool {
-	return planner.isComputedDecimal(value) && planner.isQuotient(value)
+func (layout *rowLayout) isUnroundedQuotient(value sql.Expression) bool {
+	return isComputedDecimal(layout.ctx, value) && layout.isQuotient(value)
 }
 
 // checkQuotients adds the check to the comparison of list, and returns the operands by which to hash.
-func (list *membership) checkQuotients(names *scope, left, outputs []sql.Expression) (roundedLeft, roundedOutputs []sql.Expression) {
-	planner := list.planner
-	if roundedLeft, roundedOutputs, list.comparesQuotients = planner.roundMatchedOperands(left, outputs); !list.comparesQuotients {
+func (list *membership) checkQuotients(binder *binder, names *scope, left, outputs []sql.Expression) (roundedLeft, roundedOutputs []sql.Expression) {
+	if roundedLeft, roundedOutputs, list.comparesQuotients = binder.roundMatchedOperands(left, outputs); !list.comparesQuotients {
 		return left, outputs
 	}
 	variants := [][2][]sql.Expression{{roundedLeft, roundedOutputs}}
@@ -48,7 +47,7 @@ func (list *membership) checkQuotients(names *scope, left, outputs []sql.Express
 		variants = append(variants, [2][]sql.Expression{left, roundedOutputs}, [2][]sql.Expression{roundedLeft, outputs})
 	}
 	for _, operands := range variants {
-		list.comparison = scalar.NewAgreement(planner.ctx, list.comparison, planner.bindExpression(names, makeComparison(operands[0], ast.EqualStr, operands[1])), errAmbiguousQuotient)
+		list.comparison = scalar.NewAgreement(binder.ctx, list.comparison, binder.bindExpression(names, makeComparison(operands[0], ast.EqualStr, operands[1])), errAmbiguousQuotient)
 	}
 	return roundedLeft, roundedOutputs
 }
@@ -61,20 +60,20 @@ func (block *block) dividesAggregate(value sql.Expression) bool {
 }
 
 // joinsOnQuotient reports whether conjunct equates a quotient with a decimal of another table.
-func (planner *planner) joinsOnQuotient(names *scope, conjunct *predicate) bool {
+func (binder *binder) joinsOnQuotient(names *scope, conjunct *predicate) bool {
 	if !conjunct.isEquality || names == nil || names.clause == havingClause || conjunct.hasSubquery || conjunct.isVolatile {
 		return false
 	}
-	return slices.ContainsFunc(conjunct.operands, planner.isUnroundedQuotient) &&
+	return slices.ContainsFunc(conjunct.operands, binder.isUnroundedQuotient) &&
 		!slices.ContainsFunc(conjunct.operands, func(operand sql.Expression) bool {
-			return findSlots(operand).Empty() || !types.IsDecimal(operand.Type(planner.ctx))
+			return findSlots(operand).Empty() || !types.IsDecimal(operand.Type(binder.ctx))
 		}) && !slices.ContainsFunc(names.tables, func(table *source) bool { return conjunct.slots.SubsetOf(table.slots) })
 }
 
-func (planner *planner) appendQuotientJoin(conjuncts []*predicate, names *scope, exact *predicate) []*predicate {
-	left, right, _ := planner.roundMatchedOperands(exact.operands[:1], exact.operands[1:])
-	conjuncts = planner.appendConjuncts(conjuncts, names, makeComparison(left, ast.EqualStr, right))
+func (binder *binder) appendQuotientJoin(conjuncts []*predicate, names *scope, exact *predicate) []*predicate {
+	left, right, _ := binder.roundMatchedOperands(exact.operands[:1], exact.operands[1:])
+	conjuncts = binder.appendConjuncts(conjuncts, names, makeComparison(left, ast.EqualStr, right))
 	return append(conjuncts, &predicate{
-		Expression: scalar.NewAgreement(planner.ctx, exact.Expression, conjuncts[len(conjuncts)-1].Expression, errAmbiguousQuotient), slots: exact.slots,
+		Expression: scalar.NewAgreement(binder.ctx, exact.Expression, conjuncts[len(conjuncts)-1].Expression, errAmbiguousQuotient), slots: exact.slots,
 	})
 }

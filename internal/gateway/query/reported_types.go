@@ -58,19 +58,19 @@ func (bounds integerRange) widenToBits(bitCount int) integerRange {
 }
 
 // findIntegerRange returns a range that contains the values of all alternatives.
-func (planner *planner) findIntegerRange(alternatives ...sql.Expression) (merged integerRange) {
+func (layout *rowLayout) findIntegerRange(alternatives ...sql.Expression) (merged integerRange) {
 	for _, value := range alternatives {
 		if subquery, isSubquery := value.(*scalarSubquery); isSubquery {
 			value = subquery.outputs[subquery.columnIndex].makeField()
 		}
-		bounds := getTypeRange(value.Type(planner.ctx))
+		bounds := getTypeRange(value.Type(layout.ctx))
 		if bounds == unboundedRange {
 			return bounds
 		}
 		if field, isField := value.(*expression.GetField); isField {
-			bounds = cmp.Or(planner.integerRanges[field.Id()], bounds)
+			bounds = cmp.Or(layout.integerRanges[field.Id()], bounds)
 		} else if nested := scalar.ListAlternatives(value); nested != nil {
-			bounds = planner.findIntegerRange(nested...)
+			bounds = layout.findIntegerRange(nested...)
 		} else {
 			bounds = bounds.widenToBits(64)
 		}
@@ -80,25 +80,25 @@ func (planner *planner) findIntegerRange(alternatives ...sql.Expression) (merged
 }
 
 // recordIntegerRange declares that each value of output is that of one of alternatives.
-func (planner *planner) recordIntegerRange(output *column, alternatives ...sql.Expression) {
+func (layout *rowLayout) recordIntegerRange(output *column, alternatives ...sql.Expression) {
 	if output.Type == types.Null || getTypeRange(output.Type) == unboundedRange {
 		return
 	}
-	if planner.integerRanges == nil {
-		planner.integerRanges = map[slot]integerRange{}
+	if layout.integerRanges == nil {
+		layout.integerRanges = map[slot]integerRange{}
 	}
-	planner.integerRanges[output.slot] = planner.findIntegerRange(alternatives...)
+	layout.integerRanges[output.slot] = layout.findIntegerRange(alternatives...)
 }
 
 // recordWindowRange follows MySQL, which stores the integer result of a window function in an INT or a BIGINT.
-func (planner *planner) recordWindowRange(call *windowCall) {
+func (layout *rowLayout) recordWindowRange(call *windowCall) {
 	if call.value != nil {
-		planner.recordIntegerRange(call.output, call.value, cmp.Or(call.fallback, call.value))
+		layout.recordIntegerRange(call.output, call.value, cmp.Or(call.fallback, call.value))
 	}
-	if bounds, isRecorded := planner.integerRanges[call.output.slot]; bounds.magnitudeBits > 24 {
-		planner.integerRanges[call.output.slot] = bounds.widenToBits(64)
+	if bounds, isRecorded := layout.integerRanges[call.output.slot]; bounds.magnitudeBits > 24 {
+		layout.integerRanges[call.output.slot] = bounds.widenToBits(64)
 	} else if isRecorded {
-		planner.integerRanges[call.output.slot] = bounds.widenToBits(32)
+		layout.integerRanges[call.output.slot] = bounds.widenToBits(32)
 	}
 }
 

@@ -24,7 +24,7 @@ type rollup struct {
 func makeIntegerLiteral(number int) ast.Expr { return ast.NewIntVal(fmt.Append(nil, number)) }
 
 // bindRollup binds the GROUP BY of syntax if that has WITH ROLLUP, and returns the remaining clauses.
-func (planner *planner) bindRollup(names scope, syntax *ast.Select) *ast.Select {
+func (binder *binder) bindRollup(names scope, syntax *ast.Select) *ast.Select {
 	keyCount := len(syntax.GroupBy) - 1
 	if keyCount < 1 {
 		return syntax
@@ -35,7 +35,7 @@ func (planner *planner) bindRollup(names scope, syntax *ast.Select) *ast.Select 
 	for level := range keyCount + 1 {
 		levels.Rows = append(levels.Rows, ast.ValTuple{makeIntegerLiteral(level)})
 	}
-	created := &rollup{level: block.from.addTable(makeDerivedTable(planner.bindValues(scope{}, levels), "rollup", ast.Columns{ast.NewColIdent("level")})).columns[0].makeField()}
+	created := &rollup{level: block.from.addTable(makeDerivedTable(binder.bindValues(scope{}, levels), "rollup", ast.Columns{ast.NewColIdent("level")})).columns[0].makeField()}
 	for _, element := range syntax.SelectExprs {
 		aliased, isExpression := element.(*ast.AliasedExpr)
 		if !isExpression {
@@ -50,18 +50,18 @@ func (planner *planner) bindRollup(names scope, syntax *ast.Select) *ast.Select 
 		created.keys = append(created.keys, key)
 	}
 	block.items, block.rollup, block.groupKeys = nil, created, []sql.Expression{created.level}
-	volatileCount := planner.volatileCount
+	volatileCount := binder.volatileCount
 	for position := range created.keys {
-		key := planner.bindRolledUpKey(&names, position)
-		if block.groupKeys = append(block.groupKeys, key); planner.volatileCount > volatileCount || findSlots(key).Len() == 1 {
+		key := binder.bindRolledUpKey(&names, position)
+		if block.groupKeys = append(block.groupKeys, key); binder.volatileCount > volatileCount || findSlots(key).Len() == 1 {
 			checkError(sqlerror.NewNotSupported("WITH ROLLUP on %s, which is constant or volatile", ast.String(created.keys[position])))
 		} else if len(syntax.OrderBy) == 0 && !block.isDistinct {
-			block.order = append(block.order, planner.makeSortKey(planner.bindExpression(nil, created.makeGroupingTest(position)), ""), planner.makeSortKey(key, ""))
+			block.order = append(block.order, makeSortKey(binder.ctx, binder.bindExpression(nil, created.makeGroupingTest(position)), ""), makeSortKey(binder.ctx, key, ""))
 		}
 	}
 	remaining := *syntax
-	if remaining.GroupBy = nil; planner.syntax == syntax {
-		planner.syntax = &remaining
+	if remaining.GroupBy = nil; binder.syntax == syntax {
+		binder.syntax = &remaining
 	}
 	return &remaining
 }
@@ -71,31 +71,31 @@ func (rollup *rollup) makeGroupingTest(position int) ast.Expr {
 	return &ast.ComparisonExpr{Left: InjectExpression(rollup.level), Operator: ast.LessEqualStr, Right: makeIntegerLiteral(position)}
 }
 
-func (planner *planner) bindRolledUpKey(names *scope, position int) sql.Expression {
+func (binder *binder) bindRolledUpKey(names *scope, position int) sql.Expression {
 	rollup := names.block.rollup
-	value := planner.bindGrouped(names.enterClause(whereClause), rollup.keys[position], nil)
-	return scalar.NewNullIfTrue(planner.ctx, planner.roundToType(value), planner.bindExpression(nil, rollup.makeGroupingTest(position)))
+	value := binder.bindGrouped(names.enterClause(whereClause), rollup.keys[position], nil)
+	return scalar.NewNullIfTrue(binder.ctx, roundToType(binder.ctx, value), binder.bindExpression(nil, rollup.makeGroupingTest(position)))
 }
 
 // findRollupKey returns the position of the key that equals syntax, or -1.
-func (planner *planner) findRollupKey(names *scope, syntax ast.Expr) int {
+func (binder *binder) findRollupKey(names *scope, syntax ast.Expr) int {
 	makeSignature := func(syntax ast.Expr) string {
 		// The operator gives a bare column a signature too.
-		return planner.makeSignature(names, &ast.NotExpr{Expr: syntax})
+		return binder.makeSignature(names, &ast.NotExpr{Expr: syntax})
 	}
 	signature := makeSignature(syntax)
 	return slices.IndexFunc(names.block.rollup.keys, func(key ast.Expr) bool { return makeSignature(key) == signature })
 }
 
 // resolveRollupNode binds a key of WITH ROLLUP after the grouping, and a call of GROUPING. It returns nil for other syntax.
-func (planner *planner) resolveRollupNode(names *scope, syntax ast.Expr) sql.Expression {
+func (binder *binder) resolveRollupNode(names *scope, syntax ast.Expr) sql.Expression {
 	seesRollup := names != nil && names.block.rollup != nil && names.isAfterGrouping()
 	call, isCall := syntax.(*ast.FuncExpr)
 	if !isCall || !call.Name.EqualString("grouping") {
-		if _, isLiteral := syntax.(*ast.SQLVal); !seesRollup || isLiteral || planner.findRollupKey(names, syntax) < 0 {
+		if _, isLiteral := syntax.(*ast.SQLVal); !seesRollup || isLiteral || binder.findRollupKey(names, syntax) < 0 {
 			return nil
 		}
-		return planner.bindRolledUpKey(names, planner.findRollupKey(names, syntax))
+		return binder.bindRolledUpKey(names, binder.findRollupKey(names, syntax))
 	} else if !seesRollup || len(call.Exprs) == 0 {
 		checkError(sqlerror.AggregateMisused.New("Invalid use of group function"))
 	}
@@ -104,12 +104,12 @@ func (planner *planner) resolveRollupNode(names *scope, syntax ast.Expr) sql.Exp
 		if _, isName := argument.(*ast.ColName); isName && names.clause != selectClause {
 			argument = cmp.Or(findKeyItem(names, argument), &item{syntax: argument}).syntax
 		}
-		position := planner.findRollupKey(names, argument)
+		position := binder.findRollupKey(names, argument)
 		if position < 0 {
 			checkError(sqlerror.GroupingArgument.New("Argument #%d of GROUPING function is not in GROUP BY", index+1))
 		}
 		doubled := &ast.BinaryExpr{Left: mask, Operator: ast.MultStr, Right: makeIntegerLiteral(2)}
 		mask = &ast.BinaryExpr{Left: doubled, Operator: ast.PlusStr, Right: names.block.rollup.makeGroupingTest(position)}
 	}
-	return planner.bindExpression(nil, mask)
+	return binder.bindExpression(nil, mask)
 }

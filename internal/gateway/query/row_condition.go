@@ -9,7 +9,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/sqlengine/scalar"
@@ -76,12 +75,6 @@ func (access *tableAccess) recordProbes() *probedKeys {
 	default:
 		return nil
 	}
-}
-
-// readsOneTable ignores the target of an INSERT.
-func (planner *planner) readsOneTable() bool {
-	_, isInsert := planner.syntax.(*ast.Insert)
-	return len(planner.subqueries) == 0 && (len(planner.tables) == 1 || isInsert && len(planner.tables) == 2)
 }
 
 // copiedConjuncts are conjuncts on one table with the values that their parameters had in one statement.

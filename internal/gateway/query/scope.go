@@ -60,19 +60,19 @@ func (names *scope) isAfterGrouping() bool {
 	return !names.isInAggregate && (names.clause == selectClause || names.clause == havingClause || names.clause == orderClause)
 }
 
-func (planner *planner) bindUnchecked(names *scope, syntax ast.Expr) sql.Expression {
+func (binder *binder) bindUnchecked(names *scope, syntax ast.Expr) sql.Expression {
 	unchecked := *names
 	unchecked.isUnchecked = true
-	return planner.bindExpression(&unchecked, syntax)
+	return binder.bindExpression(&unchecked, syntax)
 }
 
-func (planner *planner) resolveColumn(names *scope, name *ast.ColName) *column {
+func (binder *binder) resolveColumn(names *scope, name *ast.ColName) *column {
 	for current := names; current != nil; current = current.parent {
-		if found := planner.findInScope(current, name, current != names); found != nil {
+		if found := findInScope(binder.ctx, current, name, current != names); found != nil {
 			if current != names && current.block.rollup != nil && current.isAfterGrouping() {
 				checkError(sqlerror.NewNotSupported("a subquery that reads %s after WITH ROLLUP; use a derived table", formatName(name)))
 			}
-			planner.references.Add(found.slot)
+			binder.references.Add(found.slot)
 			return found
 		}
 	}
@@ -83,7 +83,7 @@ func formatName(name *ast.ColName) string { return strings.ReplaceAll(ast.String
 
 // findInScope prefers a table's column to an alias, except in HAVING. That sees only the select list
 // and the columns of GROUP BY, which it prefers.
-func (planner *planner) findInScope(names *scope, name *ast.ColName, isOuter bool) *column {
+func findInScope(ctx *sql.Context, names *scope, name *ast.ColName, isOuter bool) *column {
 	block := names.block
 	if names.clause == havingClause && !names.isInAggregate {
 		candidates := names.findCandidates(name)
@@ -104,7 +104,7 @@ func (planner *planner) findInScope(names *scope, name *ast.ColName, isOuter boo
 			return selectUnambiguous(keys, name, names.clause)
 		}
 		if aliased := block.findItem(name, names.clause); aliased != nil {
-			return planner.referToItem(names, aliased)
+			return referToItem(ctx, names, aliased)
 		}
 		return selectUnambiguous(slices.DeleteFunc(candidates, func(candidate *column) bool {
 			return !slices.ContainsFunc(block.items, func(selected *item) bool { return selected.output.slot == candidate.slot })
@@ -118,7 +118,7 @@ func (planner *planner) findInScope(names *scope, name *ast.ColName, isOuter boo
 	}
 	if names.clause == groupClause || names.clause == havingClause || names.clause == orderClause || names.clause == selectClause && isOuter {
 		if aliased := block.findItem(name, names.clause); aliased != nil {
-			return planner.referToItem(names, aliased)
+			return referToItem(ctx, names, aliased)
 		}
 	}
 	return nil
@@ -173,7 +173,7 @@ func (block *block) findItem(name *ast.ColName, location clause) (found *item) {
 }
 
 // referToItem makes the plan compute an item before the clause that refers to it.
-func (planner *planner) referToItem(names *scope, target *item) *column {
+func referToItem(ctx *sql.Context, names *scope, target *item) *column {
 	required := beforeSorting
 	switch {
 	case !names.isAfterGrouping():

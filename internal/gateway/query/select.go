@@ -97,59 +97,59 @@ func (block *block) isSelectProjectJoin() bool {
 	return !block.isGrouped() && len(block.having)+len(block.windows) == 0 && !block.isDistinct && !block.hasLimit
 }
 
-func (planner *planner) bindQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
-	return planner.trackReferences(func() *boundQuery {
+func (binder *binder) bindQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
+	return binder.trackReferences(func() *boundQuery {
 		names := scope{parent: parent, commonTable: visible, block: &block{}, clause: fromClause}
 		switch node := syntax.(type) {
 		case *ast.ParenSelect:
-			return planner.bindQuery(parent, visible, node.Select)
+			return binder.bindQuery(parent, visible, node.Select)
 		case *ast.Select:
 			names.commonTable = defineCommonTables(parent, visible, node.With)
-			names.tableNames = planner.bindTables(names, &names.block.from, node.From)
-			return planner.bindBlock(names, node)
+			names.tableNames = binder.bindTables(names, &names.block.from, node.From)
+			return binder.bindBlock(names, node)
 		case *ast.SetOp:
 			names.commonTable = defineCommonTables(parent, visible, node.With)
-			return planner.bindOrderedResult(names, planner.bindSetOperation(names, node), node.OrderBy, node.Limit)
+			return binder.bindOrderedResult(names, binder.bindSetOperation(names, node), node.OrderBy, node.Limit)
 		}
 		panic(bindError{sqlerror.NewNotSupported("the query %s", ast.String(syntax))})
 	})
 }
 
 // bindNestedQuery is bindQuery for a query whose column types an enclosing one uses.
-func (planner *planner) bindNestedQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
-	bound := planner.bindQuery(parent, visible, syntax)
+func (binder *binder) bindNestedQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
+	bound := binder.bindQuery(parent, visible, syntax)
 	if body, isBlock := bound.body.(*block); isBlock {
 		for _, selected := range body.items {
-			checkError(scalar.CheckNestedResult(planner.ctx, selected.value))
+			checkError(scalar.CheckNestedResult(binder.ctx, selected.value))
 		}
 	}
 	return bound
 }
 
 // trackReferences sets outerSlots and isVolatile of the query that bind returns.
-func (planner *planner) trackReferences(bind func() *boundQuery) *boundQuery {
-	enclosing, lastOuterSlot, volatileCount := planner.references, slot(planner.slotCount), planner.volatileCount
-	planner.references = sql.ColSet{}
-	repeatedCallCount := volatileCount - planner.materializedCallCount
+func (binder *binder) trackReferences(bind func() *boundQuery) *boundQuery {
+	enclosing, lastOuterSlot, volatileCount := binder.references, slot(binder.slotCount), binder.volatileCount
+	binder.references = sql.ColSet{}
+	repeatedCallCount := volatileCount - binder.materializedCallCount
 	bound := bind()
-	bound.repeatedCallCount = planner.volatileCount - planner.materializedCallCount - repeatedCallCount
-	bound.outerSlots, bound.isVolatile = sql.ColSet{}, planner.volatileCount > volatileCount
-	planner.references.ForEach(func(referenced slot) {
+	bound.repeatedCallCount = binder.volatileCount - binder.materializedCallCount - repeatedCallCount
+	bound.outerSlots, bound.isVolatile = sql.ColSet{}, binder.volatileCount > volatileCount
+	binder.references.ForEach(func(referenced slot) {
 		if referenced <= lastOuterSlot {
 			bound.outerSlots.Add(referenced)
 		}
 	})
-	planner.references = enclosing.Union(bound.outerSlots)
+	binder.references = enclosing.Union(bound.outerSlots)
 	return bound
 }
 
 // bindOrderedResult applies ORDER BY and LIMIT to the result of a set operation.
-func (planner *planner) bindOrderedResult(names scope, result *boundQuery, order ast.OrderBy, limit *ast.Limit) *boundQuery {
+func (binder *binder) bindOrderedResult(names scope, result *boundQuery, order ast.OrderBy, limit *ast.Limit) *boundQuery {
 	if len(order) == 0 && limit == nil {
 		return result
 	}
 	names.tableNames = names.block.from.addTable(&source{derived: result, columns: result.outputs, dependencies: result.outerSlots})
-	ordered := planner.bindBlock(names, &ast.Select{SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, OrderBy: order, Limit: limit})
+	ordered := binder.bindBlock(names, &ast.Select{SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, OrderBy: order, Limit: limit})
 	if len(names.block.windows) > 0 {
 		checkError(sqlerror.WindowMisused.New("You cannot use a window function in the ORDER BY of a set operation"))
 	}
@@ -157,32 +157,32 @@ func (planner *planner) bindOrderedResult(names scope, result *boundQuery, order
 }
 
 // bindBlock binds the clauses of a SELECT other than WITH and FROM.
-func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
+func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	block := names.block
 	block.namedWindows, block.isDistinct, block.countsRows = syntax.Window, syntax.QueryOpts.Distinct, syntax.QueryOpts.SQLCalcFoundRows
-	if block.names = names.tableNames; block.countsRows && syntax != planner.syntax {
+	if block.names = names.tableNames; block.countsRows && syntax != binder.syntax {
 		checkError(sqlerror.NewNotSupported("SQL_CALC_FOUND_ROWS in a set operation or a nested query; use COUNT(*)"))
 	}
 	block.from.keepsOrder = block.from.keepsOrder || syntax.QueryOpts.StraightJoinHint
 	if syntax.Where != nil {
-		block.from.conjuncts = planner.appendConjuncts(block.from.conjuncts, names.enterClause(whereClause), syntax.Where.Expr)
+		block.from.conjuncts = binder.appendConjuncts(block.from.conjuncts, names.enterClause(whereClause), syntax.Where.Expr)
 	}
 	block.from.simplifyOuterJoins()
-	syntax = planner.bindRollup(names, syntax)
-	bound := &boundQuery{body: block, outputs: planner.bindItems(names.enterClause(selectClause), syntax)}
+	syntax = binder.bindRollup(names, syntax)
+	bound := &boundQuery{body: block, outputs: binder.bindItems(names.enterClause(selectClause), syntax)}
 	for _, key := range syntax.GroupBy {
-		block.groupKeys = append(block.groupKeys, planner.bindKey(names.enterClause(groupClause), key, nil))
+		block.groupKeys = append(block.groupKeys, binder.bindKey(names.enterClause(groupClause), key, nil))
 		block.keySlots.Add(getFieldSlot(block.groupKeys[len(block.groupKeys)-1]))
 		if name, isName := key.(*ast.ColName); isName {
 			block.namedKeys = append(block.namedKeys, names.findCandidates(name)...)
 		}
 	}
 	if syntax.Having != nil {
-		block.having = planner.appendConjuncts(nil, names.enterClause(havingClause), syntax.Having.Expr)
+		block.having = binder.appendConjuncts(nil, names.enterClause(havingClause), syntax.Having.Expr)
 	}
 	wasGrouped := block.isGrouped()
 	for _, key := range syntax.OrderBy {
-		block.order = append(block.order, planner.makeSortKey(scalar.NewSortValue(planner.ctx, planner.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
+		block.order = append(block.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, binder.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
 	}
 	if block.rollup != nil && len(block.windows) > 0 {
 		checkError(sqlerror.NewNotSupported("a window function with WITH ROLLUP; use a derived table"))
@@ -193,30 +193,30 @@ func (planner *planner) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	if block.isGrouped() && len(block.groupKeys) == 0 {
 		block.order = nil
 	}
-	if slices.ContainsFunc(block.order, func(key sortKey) bool { return planner.unorderedSlots.Contains(getFieldSlot(key.value)) }) {
+	if slices.ContainsFunc(block.order, func(key sortKey) bool { return binder.unorderedSlots.Contains(getFieldSlot(key.value)) }) {
 		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate or a window; CAST the column to CHAR or add 0"))
 	}
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
-		block.offset, block.limit = planner.bindCount(syntax.Limit.Offset, "OFFSET"), planner.bindCount(syntax.Limit.Rowcount, "LIMIT")
+		block.offset, block.limit = binder.bindCount(syntax.Limit.Offset, "OFFSET"), binder.bindCount(syntax.Limit.Rowcount, "LIMIT")
 	}
-	planner.checkStoredItems(block, syntax != planner.syntax)
-	if block.roundAggregates(); syntax == planner.syntax {
-		planner.roundResultItems(block, syntax.Into != nil)
+	checkStoredItems(binder.ctx, block, syntax != binder.syntax)
+	if block.roundAggregates(); syntax == binder.syntax {
+		binder.roundResultItems(block, syntax.Into != nil)
 	}
-	planner.checkJoinedMatchings(block)
-	planner.checkSimilarKeys(block)
-	planner.checkGrouping(block)
+	checkJoinedMatchings(binder.ctx, block)
+	checkSimilarKeys(binder.ctx, block)
+	checkGrouping(binder.ctx, block)
 	return bound
 }
 
-func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*column) {
+func (binder *binder) bindItems(names *scope, syntax *ast.Select) (outputs []*column) {
 	block := names.block
 	for _, element := range syntax.SelectExprs {
 		switch element := element.(type) {
 		case *ast.StarExpr:
 			columns := names.expandStar(element.TableName)
-			planner.views.recordExpansion(element, columns)
-			if planner.chargeNodes(len(columns)); len(block.items)+len(columns) > math.MaxUint16 {
+			binder.views.recordExpansion(element, columns)
+			if binder.chargeNodes(len(columns)); len(block.items)+len(columns) > math.MaxUint16 {
 				checkError(sqlerror.TooManyColumns.New("Too many columns: a select list may have %d", math.MaxUint16))
 			}
 			for _, expanded := range columns {
@@ -224,7 +224,7 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 				block.ungrouped = append(block.ungrouped, columnUse{expanded, selectClause})
 			}
 		case *ast.AliasedExpr:
-			planner.chargeNodes(1)
+			binder.chargeNodes(1)
 			block.items = append(block.items, &item{name: getItemName(element), hasAlias: !element.As.IsEmpty(), syntax: element.Expr, stage: afterLimit})
 		default:
 			checkError(sqlerror.NewNotSupported("%s in a select list", ast.String(element)))
@@ -234,7 +234,7 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 	for _, selected := range block.items {
 		if selected.syntax != nil {
 			aggregateCount, windowCount := len(block.aggregates), len(block.windows)
-			value := planner.bindGrouped(names, selected.syntax, syntax.GroupBy)
+			value := binder.bindGrouped(names, selected.syntax, syntax.GroupBy)
 			selected.hasAggregate, selected.hasWindow = len(block.aggregates) > aggregateCount, len(block.windows) > windowCount
 			if name, isName := removeParentheses(selected.syntax).(*ast.ColName); isName && tableSlots.Contains(getFieldSlot(value)) {
 				original := names.findCandidates(name)[0]
@@ -244,17 +244,17 @@ func (planner *planner) bindItems(names *scope, syntax *ast.Select) (outputs []*
 					description.Name = selected.name
 				}
 				selected.output = &column{&description, original.slot, original.fieldName}
-				if hidden := planner.unroundedColumns[original]; hidden != nil {
-					planner.unroundedColumns[selected.output] = hidden
+				if hidden := binder.unroundedColumns[original]; hidden != nil {
+					binder.unroundedColumns[selected.output] = hidden
 				}
 			} else {
-				selected.value, selected.output = value, planner.addColumnFor(selected.name, value)
+				selected.value, selected.output = value, binder.addColumnFor(selected.name, value)
 				selected.output.Type = scalar.GetSelectedType(value, selected.output.Type)
 			}
 		}
 		outputs = append(outputs, selected.output)
 	}
-	planner.markJSONPredicates(block)
+	binder.markJSONPredicates(block)
 	return outputs
 }
 
@@ -314,46 +314,46 @@ func findKeyItem(names *scope, key ast.Expr) *item {
 }
 
 // bindKey binds a key of GROUP BY or ORDER BY. A key that repeats an item shares its value.
-func (planner *planner) bindKey(names *scope, key ast.Expr, groupKeys ast.GroupBy) sql.Expression {
+func (binder *binder) bindKey(names *scope, key ast.Expr, groupKeys ast.GroupBy) sql.Expression {
 	if selected := findKeyItem(names, key); selected != nil {
-		return planner.referToItem(names, selected).makeField()
+		return referToItem(binder.ctx, names, selected).makeField()
 	}
-	if signature := planner.makeSignature(names, key); signature != "" {
+	if signature := binder.makeSignature(names, key); signature != "" {
 		for _, selected := range names.block.items {
-			if planner.makeSignature(names, selected.syntax) == signature {
-				return planner.referToItem(names, selected).makeField()
+			if binder.makeSignature(names, selected.syntax) == signature {
+				return referToItem(binder.ctx, names, selected).makeField()
 			}
 		}
 	}
-	return planner.bindGrouped(names, key, groupKeys)
+	return binder.bindGrouped(names, key, groupKeys)
 }
 
 // bindGrouped exempts an expression from ONLY_FULL_GROUP_BY if it is one of groupKeys.
-func (planner *planner) bindGrouped(names *scope, syntax ast.Expr, groupKeys ast.GroupBy) sql.Expression {
-	if key := planner.resolveRollupNode(names, syntax); key != nil {
+func (binder *binder) bindGrouped(names *scope, syntax ast.Expr, groupKeys ast.GroupBy) sql.Expression {
+	if key := binder.resolveRollupNode(names, syntax); key != nil {
 		return key
 	}
 	// A whole item or key is rounded to its type.
 	if name, isName := removeParentheses(syntax).(*ast.ColName); isName && len(names.findCandidates(name)) > 0 {
-		return planner.resolveColumn(names, name).makeField()
+		return binder.resolveColumn(names, name).makeField()
 	}
 	for _, key := range groupKeys {
 		if selected := findKeyItem(names.enterClause(selectClause), key); selected != nil {
 			key = selected.syntax
 		}
-		if signature := planner.makeSignature(names, key); signature != "" && signature == planner.makeSignature(names, syntax) {
-			return planner.bindUnchecked(names, syntax)
+		if signature := binder.makeSignature(names, key); signature != "" && signature == binder.makeSignature(names, syntax) {
+			return binder.bindUnchecked(names, syntax)
 		}
 	}
-	return planner.bindExpression(names, syntax)
+	return binder.bindExpression(names, syntax)
 }
 
 // makeSignature returns a text that only equal expressions share, or "" for nil or a bare column.
-func (planner *planner) makeSignature(names *scope, syntax ast.Expr) string {
+func (binder *binder) makeSignature(names *scope, syntax ast.Expr) string {
 	if _, isName := removeParentheses(syntax).(*ast.ColName); isName || syntax == nil {
 		return ""
 	}
-	checkError(planner.ctx.Err())
+	checkError(binder.ctx.Err())
 	buffer := ast.NewTrackedBuffer(func(buffer *ast.TrackedBuffer, node ast.SQLNode) {
 		if enclosed, isEnclosed := node.(*ast.ParenExpr); isEnclosed {
 			node = removeParentheses(enclosed)
@@ -368,9 +368,9 @@ func (planner *planner) makeSignature(names *scope, syntax ast.Expr) string {
 			}
 		case *ast.SQLVal:
 			if node.Type == ast.ValArg {
-				planner.readsParameters = true
+				binder.readsParameters = true
 				// A parameter has no value while a statement is only described.
-				value, _ := planner.resolveNode(names, node).Eval(planner.ctx, nil)
+				value, _ := binder.resolveNode(names, node).Eval(binder.ctx, nil)
 				_, _ = fmt.Fprintf(buffer, "%T %q", value, fmt.Sprint(value))
 				return
 			}
@@ -391,7 +391,7 @@ func (planner *planner) makeSignature(names *scope, syntax ast.Expr) string {
 }
 
 // bindCount returns the value of a literal or a parameter that counts rows, at most noLimit. syntax may be nil.
-func (planner *planner) bindCount(syntax ast.Expr, purpose string) int64 {
+func (binder *binder) bindCount(syntax ast.Expr, purpose string) int64 {
 	if syntax == nil {
 		return 0
 	}
@@ -401,9 +401,9 @@ func (planner *planner) bindCount(syntax ast.Expr, purpose string) int64 {
 	}
 	text := string(literal.Val)
 	if literal.Type == ast.ValArg {
-		parameter := planner.resolveNode(nil, literal)
+		parameter := binder.resolveNode(nil, literal)
 		scalar.AcceptAnyParameterType(parameter)
-		value, err := parameter.Eval(planner.ctx, nil)
+		value, err := parameter.Eval(binder.ctx, nil)
 		if err != nil {
 			// A parameter has no value while a statement is only described.
 			return 1

@@ -48,13 +48,13 @@ func listOperands(syntax *ast.SetOp) (queries []ast.SelectStatement, operators [
 	return queries, operators
 }
 
-func (planner *planner) bindSetOperation(names scope, syntax *ast.SetOp) *boundQuery {
+func (binder *binder) bindSetOperation(names scope, syntax *ast.SetOp) *boundQuery {
 	queries, operators := listOperands(syntax)
-	return planner.bindOperands(names, queries, operators)
+	return binder.bindOperands(names, queries, operators)
 }
 
 // bindValues binds VALUES ROW(...), ... as a UNION ALL.
-func (planner *planner) bindValues(names scope, syntax *ast.ValuesStatement) *boundQuery {
+func (binder *binder) bindValues(names scope, syntax *ast.ValuesStatement) *boundQuery {
 	var queries []ast.SelectStatement
 	for _, values := range syntax.Rows {
 		query := &ast.Select{}
@@ -63,22 +63,22 @@ func (planner *planner) bindValues(names scope, syntax *ast.ValuesStatement) *bo
 		}
 		queries = append(queries, query)
 	}
-	return planner.bindOperands(names, queries, slices.Repeat([]string{ast.UnionAllStr}, len(queries)))
+	return binder.bindOperands(names, queries, slices.Repeat([]string{ast.UnionAllStr}, len(queries)))
 }
 
-func (planner *planner) bindOperand(names scope, query ast.SelectStatement, operator string) setOperand {
+func (binder *binder) bindOperand(names scope, query ast.SelectStatement, operator string) setOperand {
 	kind, modifier, _ := strings.Cut(operator, " ")
-	return setOperand{boundQuery: planner.bindNestedQuery(names.parent, names.commonTable, query), kind: kind, isDistinct: modifier != "all"}
+	return setOperand{boundQuery: binder.bindNestedQuery(names.parent, names.commonTable, query), kind: kind, isDistinct: modifier != "all"}
 }
 
-func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement, operators []string) *boundQuery {
-	return planner.trackReferences(func() *boundQuery {
+func (binder *binder) bindOperands(names scope, queries []ast.SelectStatement, operators []string) *boundQuery {
+	return binder.trackReferences(func() *boundQuery {
 		operation := &setOperation{}
 		for index, query := range queries {
-			operation.operands = append(operation.operands, planner.bindOperand(names, query, operators[index]))
+			operation.operands = append(operation.operands, binder.bindOperand(names, query, operators[index]))
 			operation.operands[index].checkColumnCount(len(operation.operands[0].outputs))
 		}
-		planner.typeOperandParameters(operation, queries[len(queries)-1])
+		binder.typeOperandParameters(operation, queries[len(queries)-1])
 		bound := &boundQuery{body: operation}
 		for index, first := range operation.operands[0].outputs {
 			description := sql.Column{Name: first.Name}
@@ -86,23 +86,23 @@ func (planner *planner) bindOperands(names scope, queries []ast.SelectStatement,
 			for _, operand := range operation.operands {
 				fields, description.Nullable = append(fields, operand.outputs[index].makeField()), description.Nullable || operand.outputs[index].Nullable
 			}
-			description.Type = requireValue(scalar.FindCommonType(planner.ctx, fields...))
+			description.Type = requireValue(scalar.FindCommonType(binder.ctx, fields...))
 			operation.checkYearWidth(index)
-			bound.outputs = append(bound.outputs, planner.addColumn(description))
-			planner.recordIntegerRange(bound.outputs[index], fields...)
-			if types.IsDecimal(description.Type) && slices.ContainsFunc(fields, planner.isQuotient) {
-				planner.quotients.Add(bound.outputs[index].slot)
+			bound.outputs = append(bound.outputs, binder.addColumn(description))
+			binder.recordIntegerRange(bound.outputs[index], fields...)
+			if types.IsDecimal(description.Type) && slices.ContainsFunc(fields, binder.isQuotient) {
+				binder.quotients.Add(bound.outputs[index].slot)
 			}
-			if typed, _ := partitionSlice(fields, func(field sql.Expression) bool { return field.Type(planner.ctx) != types.Null }); len(typed) == 1 && isEnumerated(typed[0].Type(planner.ctx)) {
-				planner.unorderedSlots.Add(bound.outputs[index].slot)
+			if typed, _ := partitionSlice(fields, func(field sql.Expression) bool { return field.Type(binder.ctx) != types.Null }); len(typed) == 1 && isEnumerated(typed[0].Type(binder.ctx)) {
+				binder.unorderedSlots.Add(bound.outputs[index].slot)
 			}
-			if !planner.isResultNullable(operation.operands, index) {
-				planner.notNullSlots.Add(bound.outputs[index].slot)
+			if !binder.isResultNullable(operation.operands, index) {
+				binder.notNullSlots.Add(bound.outputs[index].slot)
 			}
-			operation.keys = append(operation.keys, planner.makeSortKey(bound.outputs[index].makeField(), ""))
+			operation.keys = append(operation.keys, makeSortKey(binder.ctx, bound.outputs[index].makeField(), ""))
 		}
 		for index := range operation.operands {
-			planner.bindConversions(&operation.operands[index], bound.outputs)
+			binder.bindConversions(&operation.operands[index], bound.outputs)
 		}
 		return bound
 	})
@@ -114,7 +114,7 @@ func (operand *setOperand) checkColumnCount(expectedCount int) {
 	}
 }
 
-func (planner *planner) bindConversions(operand *setOperand, results []*column) {
+func (binder *binder) bindConversions(operand *setOperand, results []*column) {
 	for index, result := range results {
 		// How many digits MySQL prints depends on the expression.
 		_, isString := result.Type.(sql.StringType)
@@ -132,13 +132,13 @@ func (planner *planner) bindConversions(operand *setOperand, results []*column) 
 			// MySQL stores that column as a string.
 			checkError(sqlerror.NewNotSupported("a set operation that turns the derived table's column of NULLs %s into %s; CAST the NULL", operand.outputs[index].Name, result.Type))
 		}
-		value := planner.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
+		value := binder.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
 			if !types.IsTimestampType(result.Type) {
-				source = scalar.NewLocalTime(planner.ctx, source)
-			} else if sourceType := source.Type(planner.ctx); scalar.GetTimeZone(planner.ctx) != nil && !types.IsTimestampType(sourceType) && sourceType != types.Null {
+				source = scalar.NewLocalTime(binder.ctx, source)
+			} else if sourceType := source.Type(binder.ctx); scalar.GetTimeZone(binder.ctx) != nil && !types.IsTimestampType(sourceType) && sourceType != types.Null {
 				checkError(sqlerror.NewNotSupported("a recursion that computes the TIMESTAMP %s outside UTC; CAST its first value to DATETIME", result.Name))
 			}
-			return scalar.NewConversion(planner.ctx, source, result.Type)
+			return scalar.NewConversion(binder.ctx, source, result.Type)
 		})
 		operand.conversions = append(operand.conversions, &item{value: value, output: result})
 	}

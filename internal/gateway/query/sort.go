@@ -29,8 +29,8 @@ type sortKey struct {
 	isDescending bool
 }
 
-func (planner *planner) makeSortKey(value sql.Expression, direction string) sortKey {
-	key := sortKey{value: value, valueType: value.Type(planner.ctx), isDescending: direction == ast.DescScr}
+func makeSortKey(ctx *sql.Context, value sql.Expression, direction string) sortKey {
+	key := sortKey{value: value, valueType: value.Type(ctx), isDescending: direction == ast.DescScr}
 	if key.collation = scalar.GetTextCollation(key.valueType); scalar.CheckCollation(key.collation) != nil || types.IsTuple(key.valueType) {
 		checkError(sqlerror.NewNotSupported("sorting or grouping values of the type %s", key.valueType))
 	}
@@ -38,9 +38,9 @@ func (planner *planner) makeSortKey(value sql.Expression, direction string) sort
 }
 
 // makeEqualityKeys returns keys that are equal exactly if left = right.
-func (planner *planner) makeEqualityKeys(left, right sql.Expression) (leftKey, rightKey sortKey, isHashable bool) {
-	if left, right, isHashable = scalar.SplitEquality(requireValue(scalar.NewCall(planner.ctx, "=", left, right))); isHashable {
-		leftKey, rightKey = planner.makeSortKey(left, ""), planner.makeSortKey(right, "")
+func makeEqualityKeys(ctx *sql.Context, left, right sql.Expression) (leftKey, rightKey sortKey, isHashable bool) {
+	if left, right, isHashable = scalar.SplitEquality(requireValue(scalar.NewCall(ctx, "=", left, right))); isHashable {
+		leftKey, rightKey = makeSortKey(ctx, left, ""), makeSortKey(ctx, right, "")
 	}
 	return leftKey, rightKey, isHashable
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // typeStoredParameters applies scalar.TypeStoredParameters to each column of queries, whose results are combined.
-func (planner *planner) typeStoredParameters(queries ...*boundQuery) (err error) {
+func typeStoredParameters(ctx *sql.Context, queries ...*boundQuery) (err error) {
 	for index := range queries[0].outputs {
 		values := make([]sql.Expression, len(queries))
 		for position, query := range queries {
@@ -22,28 +22,28 @@ func (planner *planner) typeStoredParameters(queries ...*boundQuery) (err error)
 				}
 			}
 		}
-		err = cmp.Or(err, scalar.TypeStoredParameters(planner.ctx, values...))
+		err = cmp.Or(err, scalar.TypeStoredParameters(ctx, values...))
 		for position, query := range queries {
-			query.outputs[index].Type = scalar.GetSelectedType(values[position], values[position].Type(planner.ctx))
+			query.outputs[index].Type = scalar.GetSelectedType(values[position], values[position].Type(ctx))
 		}
 	}
 	return err
 }
 
 // checkStoredBytes reports the result of typeStoredParameters only for a query. In a strict write, MySQL keeps the bytes or fails.
-func (planner *planner) checkStoredBytes(err error) {
-	if _, isQuery := planner.syntax.(ast.SelectStatement); isQuery {
+func (binder *binder) checkStoredBytes(err error) {
+	if _, isQuery := binder.syntax.(ast.SelectStatement); isQuery {
 		checkError(err)
 	}
 }
 
 // bindDerivedQuery is bindNestedQuery for a derived table or a common table.
-func (planner *planner) bindDerivedQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
-	planner.derivedTableDepth++
-	bound := planner.bindNestedQuery(parent, visible, syntax)
-	planner.derivedTableDepth--
-	if body, isBlock := bound.body.(*block); isBlock && !planner.isMerged(body) {
-		planner.checkStoredBytes(planner.typeStoredParameters(bound))
+func (binder *binder) bindDerivedQuery(parent *scope, visible *commonTable, syntax ast.SelectStatement) *boundQuery {
+	binder.derivedTableDepth++
+	bound := binder.bindNestedQuery(parent, visible, syntax)
+	binder.derivedTableDepth--
+	if body, isBlock := bound.body.(*block); isBlock && !isMerged(binder.ctx, body) {
+		binder.checkStoredBytes(typeStoredParameters(binder.ctx, bound))
 		for _, output := range bound.outputs {
 			if scalar.GetColumnType(output.Type) == types.Year {
 				output.Type = types.Year
@@ -54,9 +54,9 @@ func (planner *planner) bindDerivedQuery(parent *scope, visible *commonTable, sy
 }
 
 // typeOperandParameters skips the statement's own UNION ALL, for which MySQL needs no temporary table.
-func (planner *planner) typeOperandParameters(operation *setOperation, lastOperand ast.SelectStatement) {
-	outermost, _ := planner.syntax.(*ast.SetOp)
-	if insert, isInsert := planner.syntax.(*ast.Insert); isInsert {
+func (binder *binder) typeOperandParameters(operation *setOperation, lastOperand ast.SelectStatement) {
+	outermost, _ := binder.syntax.(*ast.SetOp)
+	if insert, isInsert := binder.syntax.(*ast.Insert); isInsert {
 		outermost, _ = insert.Rows.(*ast.SetOp)
 	}
 	var queries []*boundQuery
@@ -67,8 +67,8 @@ func (planner *planner) typeOperandParameters(operation *setOperation, lastOpera
 	}
 	if isStored {
 		// The outermost operation keeps bytes that are not UTF-8.
-		if err := planner.typeStoredParameters(queries...); isNested {
-			planner.checkStoredBytes(err)
+		if err := typeStoredParameters(binder.ctx, queries...); isNested {
+			binder.checkStoredBytes(err)
 		}
 	}
 }

@@ -36,13 +36,13 @@ type subquery struct {
 	memory sqlmemory.Reservation
 }
 
-func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
-	firstTableIndex := len(planner.correlatedVolatileTables)
-	planner.subqueryDepth++
-	created := &subquery{boundQuery: planner.bindNestedQuery(names, names.commonTable, syntax.Select), planner: planner, rowLimit: rowLimit}
-	planner.subqueryDepth--
-	planner.markReevaluatedTables(created.boundQuery, true)
-	for _, table := range planner.correlatedVolatileTables[firstTableIndex:] {
+func (binder *binder) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
+	firstTableIndex := len(binder.correlatedVolatileTables)
+	binder.subqueryDepth++
+	created := &subquery{boundQuery: binder.bindNestedQuery(names, names.commonTable, syntax.Select), planner: binder.planner, rowLimit: rowLimit}
+	binder.subqueryDepth--
+	binder.markReevaluatedTables(created.boundQuery, true)
+	for _, table := range binder.correlatedVolatileTables[firstTableIndex:] {
 		if table.dependencies.SubsetOf(created.outerSlots) {
 			table.cacheOwner = created
 		}
@@ -52,9 +52,9 @@ func (planner *planner) bindSubquery(names *scope, syntax *ast.Subquery, rowLimi
 		checkError(sqlerror.NewNotSupported("EXISTS over DISTINCT or GROUP BY with an OFFSET; use a derived table"))
 	}
 	// A subquery is not stored, so MySQL keeps bytes that are not UTF-8.
-	_ = planner.typeStoredParameters(created.boundQuery)
-	planner.subqueries = append(planner.subqueries, created)
-	created.number, created.inputSlots = len(planner.subqueries), makeSlotList(created.outerSlots)
+	_ = typeStoredParameters(binder.ctx, created.boundQuery)
+	binder.subqueries = append(binder.subqueries, created)
+	created.number, created.inputSlots = len(binder.subqueries), makeSlotList(created.outerSlots)
 	for _, output := range created.outputs {
 		if rowLimit != existenceRowLimit {
 			created.resultSlots = append(created.resultSlots, output.slot)

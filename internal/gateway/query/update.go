@@ -54,8 +54,8 @@ func newTarget(table *source, privileges ...sql.PrivilegeType) *target {
 }
 
 // omitReadPrivilege requires SELECT only if the statement has named a column of the target in an expression.
-func (planner *planner) omitReadPrivilege(changed *target) {
-	if !planner.references.Intersects(changed.slots) {
+func (binder *binder) omitReadPrivilege(changed *target) {
+	if !binder.references.Intersects(changed.slots) {
 		changed.privileges = slices.DeleteFunc(changed.privileges, func(privilege sql.PrivilegeType) bool { return privilege == sql.PrivilegeType_Select })
 	}
 }
@@ -65,25 +65,25 @@ func (changed *target) getValues(row sql.Row) sql.Row {
 }
 
 // bindDefinition binds the text of a default or a CHECK constraint under the fixed settings of ctx.
-func (planner *planner) bindDefinition(ctx *sql.Context, changed *target, text string) (sql.Expression, error) {
+func (binder *binder) bindDefinition(ctx *sql.Context, changed *target, text string) (sql.Expression, error) {
 	tree := requireValue(sqlparse.ParseStoredExpression(text))
 	return scalar.Bind(ctx, tree, func(node ast.Expr) (field sql.Expression, err error) {
-		planner.chargeNodes(1)
+		binder.chargeNodes(1)
 		if name, isName := node.(*ast.ColName); isName {
 			if index := changed.table.GetSchema().Columns.IndexOfColName(name.Name.String()); index >= 0 {
 				return scalar.NewLocalTime(ctx, changed.columns[index].makeField()), nil
 			}
 			// An earlier version accepted a variable in a CHECK constraint.
-			field = planner.resolveNode(&scope{block: &block{}, clause: whereClause}, name)
+			field = binder.resolveNode(&scope{block: &block{}, clause: whereClause}, name)
 		}
 		return field, nil
 	})
 }
 
-func (planner *planner) bindChecks(changed *target) {
+func (binder *binder) bindChecks(changed *target) {
 	for _, check := range changed.table.GetSchema().Descriptor.Checks {
 		if check.IsEnforced {
-			condition := requireValue(scalar.NewCondition(planner.ctx, requireValue(planner.bindDefinition(scalar.WithDefaultSettings(planner.ctx), changed, check.Expression))))
+			condition := requireValue(scalar.NewCondition(binder.ctx, requireValue(binder.bindDefinition(scalar.WithDefaultSettings(binder.ctx), changed, check.Expression))))
 			changed.checks = append(changed.checks, constraint{check.Name, condition})
 		}
 	}
@@ -103,8 +103,8 @@ func (changed *target) makeRowCheck(row sql.Row) sqltable.RowCheck {
 }
 
 // bindAssignment binds a value, or DEFAULT, for the column at index.
-func (planner *planner) bindAssignment(names *scope, changed *target, index int, syntax ast.Expr) assignment {
-	return changed.makeAssignment(index, planner.bindAssignedValue(names, changed, index, syntax))
+func (binder *binder) bindAssignment(names *scope, changed *target, index int, syntax ast.Expr) assignment {
+	return changed.makeAssignment(index, binder.bindAssignedValue(names, changed, index, syntax))
 }
 
 func (changed *target) makeAssignment(index int, value sql.Expression) assignment {
@@ -115,7 +115,7 @@ func (changed *target) makeAssignment(index int, value sql.Expression) assignmen
 	return made
 }
 
-func (planner *planner) bindAssignedValue(names *scope, changed *target, index int, syntax ast.Expr) sql.Expression {
+func (binder *binder) bindAssignedValue(names *scope, changed *target, index int, syntax ast.Expr) sql.Expression {
 	var value sql.Expression
 	assigned, text := changed.columns[index], changed.table.GetSchema().Descriptor.Columns[index].DefaultExpression
 	if declared := changed.table.GetSchema().Columns.Schema[index]; scalar.GetModifiers(declared.Type) != (scalar.NumberModifiers{}) {
@@ -124,37 +124,37 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 	switch keyword, isDefault := syntax.(*ast.Default); {
 	case changed.table.GetSchema().Descriptor.Columns[index].IsGenerated():
 		// mariadb-dump writes the values of generated columns.
-		if (!isDefault || keyword.ColName != "") && !scalar.IsRestoringDump(planner.ctx) {
+		if (!isDefault || keyword.ColName != "") && !scalar.IsRestoringDump(binder.ctx) {
 			checkError(sqlerror.GeneratedValueAssigned.New("The value specified for generated column '%s' in table '%s' is not allowed.", assigned.Name, changed.table.Name()))
 		}
 		// Package sqltable computes the value.
 		return expression.NewLiteral(nil, types.Null)
 	case !isDefault || keyword.ColName != "" && !strings.EqualFold(keyword.ColName, assigned.Name):
-		if infinity := scalar.BindRestoredInfinity(planner.ctx, syntax, assigned.Type); infinity != nil {
+		if infinity := scalar.BindRestoredInfinity(binder.ctx, syntax, assigned.Type); infinity != nil {
 			return infinity
 		}
-		if _, isConstant := syntax.(*ast.SQLVal); isConstant && types.IsJSON(assigned.Type) && planner.ctx.GetCollation() == sql.Collation_binary {
+		if _, isConstant := syntax.(*ast.SQLVal); isConstant && types.IsJSON(assigned.Type) && binder.ctx.GetCollation() == sql.Collation_binary {
 			// A dump with --default-character-set=binary holds documents in UTF-8.
 			syntax = &ast.UnaryExpr{Operator: ast.Utf8mb4Str, Expr: syntax}
 		}
-		if value = planner.bindExpression(names, scalar.AdaptLiteral(syntax, assigned.Type)); types.IsText(assigned.Type) {
-			planner.checkSubqueryScale(value)
+		if value = binder.bindExpression(names, scalar.AdaptLiteral(syntax, assigned.Type)); types.IsText(assigned.Type) {
+			checkSubqueryScale(binder.ctx, value)
 		}
 	case scalar.IsZeroDateDefault(text, assigned.Type):
 		// Unlike in MySQL, an existing default applies under any sql_mode, so that its table stays writable.
 		return expression.NewLiteral(assigned.Type.Zero(), assigned.Type)
 	case text != "":
-		ctx := scalar.WithStoredDefaultSettings(planner.ctx, text, assigned.Type)
-		bindDefault := func(ctx *sql.Context) (sql.Expression, error) { return planner.bindDefinition(ctx, changed, text) }
+		ctx := scalar.WithStoredDefaultSettings(binder.ctx, text, assigned.Type)
+		bindDefault := func(ctx *sql.Context) (sql.Expression, error) { return binder.bindDefinition(ctx, changed, text) }
 		// An earlier version accepted a binary string as the default of a JSON column.
-		if value = requireValue(bindDefault(ctx)); types.IsJSON(assigned.Type) && sqltypes.IsBinary(value.Type(planner.ctx).Type()) {
+		if value = requireValue(bindDefault(ctx)); types.IsJSON(assigned.Type) && sqltypes.IsBinary(value.Type(binder.ctx).Type()) {
 			text = "CONVERT(" + text + " USING utf8mb4)"
 			value = requireValue(bindDefault(ctx))
 		}
-		if scalar.GetTimeZone(ctx) != scalar.GetTimeZone(planner.ctx) {
+		if scalar.GetTimeZone(ctx) != scalar.GetTimeZone(binder.ctx) {
 			return requireValue(scalar.NewAssignment(ctx, value, assigned.Name, assigned.Type))
 		}
-		return requireValue(scalar.NewDefaultAssignment(planner.ctx, value, assigned.Column, bindDefault))
+		return requireValue(scalar.NewDefaultAssignment(binder.ctx, value, assigned.Column, bindDefault))
 	case changed.table.GetSchema().Columns.Schema[index].Nullable || assigned.AutoIncrement:
 		return expression.NewLiteral(nil, types.Null)
 	case types.IsEnum(assigned.Type):
@@ -166,7 +166,7 @@ func (planner *planner) bindAssignedValue(names *scope, changed *target, index i
 		// A conversion would clear the bit of a leading member '', or reject a stored 0000-00-00.
 		return value
 	}
-	return requireValue(scalar.NewAssignment(planner.ctx, value, assigned.Name, assigned.Type))
+	return requireValue(scalar.NewAssignment(binder.ctx, value, assigned.Name, assigned.Type))
 }
 
 func getImplicitDefault(columnType sql.Type) any {
@@ -226,18 +226,18 @@ func (changed *target) addAssignment(index int, bound assignment) {
 	changed.assignedColumns, changed.assignments = append(changed.assignedColumns, index), append(changed.assignments, bound)
 }
 
-func (planner *planner) bindWrittenTables(with *ast.With, tables ast.TableExprs) scope {
+func (binder *binder) bindWrittenTables(with *ast.With, tables ast.TableExprs) scope {
 	names := scope{commonTable: defineCommonTables(nil, nil, with), block: &block{}, clause: fromClause}
-	names.tableNames = planner.bindTables(names, &names.block.from, tables)
+	names.tableNames = binder.bindTables(names, &names.block.from, tables)
 	return names
 }
 
 // bindMatches returns the query for the rows that an UPDATE or a DELETE matches.
-func (planner *planner) bindMatches(names scope, targets []*target, clauses *ast.Select) *boundQuery {
+func (binder *binder) bindMatches(names scope, targets []*target, clauses *ast.Select) *boundQuery {
 	if len(names.tables) > 1 && (len(clauses.OrderBy) > 0 || clauses.Limit != nil) || clauses.Limit != nil && clauses.Limit.Offset != nil {
 		checkError(sqlerror.WrongUsage.New("A write can have no OFFSET, and one with several tables no ORDER BY or LIMIT"))
 	}
-	matches := planner.bindBlock(names, clauses)
+	matches := binder.bindBlock(names, clauses)
 	if names.block.isGrouped() || len(names.block.windows) > 0 {
 		checkError(sqlerror.AggregateMisused.New("Invalid use of group function"))
 	}
@@ -247,9 +247,9 @@ func (planner *planner) bindMatches(names scope, targets []*target, clauses *ast
 			checkError(sqlerror.NotUpdatable.New("The table '%s' with AS OF is not updatable", changed.name))
 		}
 		if len(names.tables) == 1 {
-			planner.omitReadPrivilege(changed)
+			binder.omitReadPrivilege(changed)
 		}
-		changed.storedRow = planner.addColumn(sql.Column{}).slot
+		changed.storedRow = binder.addColumn(sql.Column{}).slot
 		names.block.from.addStoredRow(changed.source)
 		needed.UnionWith(sql.NewColSet(changed.storedRow, changed.columns[0].slot))
 		for _, current := range changed.assignments {
@@ -279,8 +279,8 @@ type update struct {
 	isJoin  bool
 }
 
-func (planner *planner) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
-	names := planner.bindWrittenTables(syntax.With, syntax.TableExprs)
+func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
+	names := binder.bindWrittenTables(syntax.With, syntax.TableExprs)
 	bound := &update{isJoin: len(names.tables) > 1}
 	var assignedSlots sql.ColSet
 	for _, current := range syntax.Exprs {
@@ -288,9 +288,9 @@ func (planner *planner) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 		index := slices.IndexFunc(bound.targets, func(changed *target) bool { return changed.source == table })
 		if index < 0 {
 			index, bound.targets = len(bound.targets), append(bound.targets, newTarget(table, sql.PrivilegeType_Update))
-			planner.bindChecks(bound.targets[index])
+			binder.bindChecks(bound.targets[index])
 		}
-		added := planner.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr)
+		added := binder.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr)
 		if bound.isJoin && findSlots(added.value).Intersects(assignedSlots) {
 			// MySQL's join order decides whether it reads the old or the new value.
 			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that", formatName(current.Name)))
@@ -298,7 +298,7 @@ func (planner *planner) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 		bound.targets[index].addAssignment(columnIndex, added)
 		assignedSlots.Add(added.slot)
 	}
-	return planner.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
+	return binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
 }
 
 // changeRows lets an assignment see the earlier ones to its own table. A row that joins several others is updated once.
@@ -336,9 +336,9 @@ func (update *update) changeRows(ctx *sql.Context, input operator, row sql.Row) 
 // deletion is the targets of a DELETE.
 type deletion []*target
 
-func (planner *planner) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
+func (binder *binder) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
 	var targets deletion
-	names := planner.bindWrittenTables(syntax.With, syntax.TableExprs)
+	names := binder.bindWrittenTables(syntax.With, syntax.TableExprs)
 	for _, name := range syntax.Targets {
 		named, _ := partitionSlice(names.tables, func(table *source) bool { return table.hasName(name) })
 		if len(named) != 1 {
@@ -349,7 +349,7 @@ func (planner *planner) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
 	if len(targets) == 0 {
 		targets = deletion{newTarget(names.tables[0], sql.PrivilegeType_Delete)}
 	}
-	return planner.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), targets
+	return binder.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), targets
 }
 
 func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row) (result types.OkResult, err error) {

@@ -81,26 +81,26 @@ func listNames(columns []*column) (names []string) {
 }
 
 // bindViewQuery returns the syntax tree of a view and its binding.
-func (planner *planner) bindViewQuery(view openView) (ast.SelectStatement, *boundQuery) {
-	if slices.ContainsFunc(planner.views, func(outer openView) bool {
+func (binder *binder) bindViewQuery(view openView) (ast.SelectStatement, *boundQuery) {
+	if slices.ContainsFunc(binder.views, func(outer openView) bool {
 		return strings.EqualFold(outer.Database, view.Database) && strings.EqualFold(outer.Name, view.Name)
 	}) {
 		checkError(sqlerror.ViewRecursion.New("`%s`.`%s` contains view recursion", view.Database, view.Name))
-	} else if len(planner.views) == maxJoinedTableCount {
+	} else if len(binder.views) == maxJoinedTableCount {
 		checkError(sqlerror.TooManyTables.New("Too many tables; views may be nested %d deep", maxJoinedTableCount))
 	} else if len(view.Query) > maxViewBytes {
 		checkError(sqlerror.NewNotSupported("a view whose query has %d bytes; expected at most %d", len(view.Query), maxViewBytes))
 	}
-	checkError(planner.ctx.Err())
-	statement, _, err := sqlparse.Parse(planner.ctx, view.Query, ast.ParserOptions{})
+	checkError(binder.ctx.Err())
+	statement, _, err := sqlparse.Parse(binder.ctx, view.Query, ast.ParserOptions{})
 	checkError(err)
 	syntax, isQuery := statement.Tree.(ast.SelectStatement)
 	if !isQuery || statement.IsLocking || syntax.GetInto() != nil {
 		checkError(sqlerror.NewNotSupported("a write, INTO, FOR UPDATE or FOR SHARE in a view"))
 	}
-	planner.views = append(planner.views, view)
-	defer func() { planner.views = planner.views[:len(planner.views)-1] }()
-	return syntax, planner.bindDerivedQuery(nil, nil, syntax)
+	binder.views = append(binder.views, view)
+	defer func() { binder.views = binder.views[:len(binder.views)-1] }()
+	return syntax, binder.bindDerivedQuery(nil, nil, syntax)
 }
 
 func makeViewTable(view *pb.View, bound *boundQuery, alias string) *source {
@@ -112,19 +112,19 @@ func makeViewTable(view *pb.View, bound *boundQuery, alias string) *source {
 }
 
 // bindView checks the privileges of the view's query, so that ListAccesses requires only that on the view.
-func (planner *planner) bindView(view *pb.View, alias string) (created *source) {
-	tableCount := len(planner.tables)
-	checkError(planner.BindInView(view, func() (_ []Access, err error) {
+func (binder *binder) bindView(view *pb.View, alias string) (created *source) {
+	tableCount := len(binder.tables)
+	checkError(binder.BindInView(view, func() (_ []Access, err error) {
 		defer recoverBindError(&err)
-		_, bound := planner.bindViewQuery(openView{View: view})
+		_, bound := binder.bindViewQuery(openView{View: view})
 		if body, isBlock := bound.body.(*block); isBlock && view.Algorithm == "TEMPTABLE" {
 			// As in MySQL, a derived table with a limit is not merged.
 			body.hasLimit = true
 		}
-		created = planner.addUnroundedColumns(makeViewTable(view, bound, alias))
-		return listAccesses(planner.tables[tableCount:]), nil
+		created = binder.addUnroundedColumns(makeViewTable(view, bound, alias))
+		return listAccesses(binder.tables[tableCount:]), nil
 	}))
-	for _, table := range planner.tables[tableCount:] {
+	for _, table := range binder.tables[tableCount:] {
 		table.privileges = nil
 	}
 	for _, output := range created.columns {
@@ -138,11 +138,11 @@ func (planner *planner) bindView(view *pb.View, alias string) (created *source) 
 // expands each * and sets Sources and ColumnNames. The caller checks the accesses.
 func DefineView(ctx *sql.Context, environment Environment, view *pb.View) (_ []Access, err error) {
 	defer recoverBindError(&err)
-	planner := newPlanner(ctx, environment, &ast.Select{})
+	binder := newBinder(ctx, environment, &ast.Select{}, &planner{})
 	defined := openView{view, map[*ast.StarExpr][]string{}}
-	syntax, written := planner.bindViewQuery(defined)
+	syntax, written := binder.bindViewQuery(defined)
 	view.Query = requireValue(sqlparse.ExpandStars(view.Query, syntax, defined.expansions))
-	_, expanded := planner.bindViewQuery(defined)
+	_, expanded := binder.bindViewQuery(defined)
 	names := listNames(written.outputs)
 	for index, name := range names {
 		if name == "" || strings.HasSuffix(name, " ") || sqlparse.CheckIdentifier(name) != nil {
@@ -155,5 +155,5 @@ func DefineView(ctx *sql.Context, environment Environment, view *pb.View) (_ []A
 	for _, output := range makeViewTable(view, expanded, view.Name).columns {
 		checkError(sqlparse.CheckIdentifier(output.Name))
 	}
-	return listAccesses(planner.tables), nil
+	return listAccesses(binder.tables), nil
 }

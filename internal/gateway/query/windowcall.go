@@ -45,44 +45,44 @@ var windowArgumentCounts = map[string][2]int{
 	"lag": {1, 3}, "lead": {1, 3}, "first_value": {1, 1}, "last_value": {1, 1}, "nth_value": {2, 2},
 }
 
-func (planner *planner) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Expression {
+func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Expression {
 	call, inner := &windowCall{name: syntax.Name.Lowered(), count: 1}, *names
 	if names.clause != selectClause && names.clause != orderClause || names.isInAggregate || names.isInWindow {
 		checkError(sqlerror.WindowMisused.New("You cannot use the window function '%s' in this context", call.name))
 	}
 	inner.isInWindow = true
 	if slices.Contains(aggregateNames, call.name) && !syntax.Distinct {
-		call.aggregate = planner.bindAggregateCall(&inner, syntax)
-		if call.output, call.reads = call.aggregate.output, call.aggregate.findSlots(); planner.unorderedSlots.Contains(call.output.slot) {
+		call.aggregate = binder.bindAggregateCall(&inner, syntax)
+		if call.output, call.reads = call.aggregate.output, call.aggregate.findSlots(); binder.unorderedSlots.Contains(call.output.slot) {
 			checkError(sqlerror.NewNotSupported("MIN or MAX of an ENUM or a SET over a window; CAST the column to CHAR or add 0"))
 		}
 	} else {
-		planner.bindWindowArguments(&inner, call, syntax)
+		binder.bindWindowArguments(&inner, call, syntax)
 	}
-	planner.recordWindowRange(call)
+	binder.recordWindowRange(call)
 	definition := names.block.resolveWindow(ast.WindowDef(*syntax.Over), 0)
 	for _, key := range definition.PartitionBy {
-		call.partition = append(call.partition, planner.makeSortKey(planner.bindExpression(&inner, key), ""))
+		call.partition = append(call.partition, makeSortKey(binder.ctx, binder.bindExpression(&inner, key), ""))
 	}
 	for _, key := range definition.OrderBy {
 		if literal, isLiteral := key.Expr.(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal {
 			checkError(sqlerror.WrongWindow.New("The ORDER BY of a window cannot use the position %s", literal.Val))
 		}
-		call.order = append(call.order, planner.makeSortKey(scalar.NewSortValue(planner.ctx, planner.bindExpression(&inner, key.Expr)), key.Direction))
+		call.order = append(call.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, binder.bindExpression(&inner, key.Expr)), key.Direction))
 	}
 	call.isRange, call.start.kind, call.end.kind = true, ast.UnboundedPreceding, ast.CurrentRow
 	if frame := definition.Frame; frame != nil {
 		call.isRange = frame.Unit == ast.RangeUnit
-		if call.start = planner.bindFrameBound(call, frame.Extent.Start, ast.GreaterEqualStr); frame.Extent.End != nil {
-			call.end = planner.bindFrameBound(call, frame.Extent.End, ast.GreaterThanStr)
+		if call.start = binder.bindFrameBound(call, frame.Extent.Start, ast.GreaterEqualStr); frame.Extent.End != nil {
+			call.end = binder.bindFrameBound(call, frame.Extent.End, ast.GreaterThanStr)
 		}
 	}
 	call.reads = call.reads.Union(findKeySlots(call.partition)).Union(findKeySlots(call.order))
 	names.block.windows = append(names.block.windows, call)
-	return planner.readFunctionResult(call.output)
+	return readFunctionResult(binder.ctx, call.output)
 }
 
-func (planner *planner) bindWindowArguments(names *scope, call *windowCall, syntax *ast.FuncExpr) {
+func (binder *binder) bindWindowArguments(names *scope, call *windowCall, syntax *ast.FuncExpr) {
 	counts, isKnown := windowArgumentCounts[call.name]
 	if !isKnown {
 		checkError(sqlerror.NewNotSupported("the window function %s", ast.String(syntax)))
@@ -96,31 +96,31 @@ func (planner *planner) bindWindowArguments(names *scope, call *windowCall, synt
 	case call.name == "percent_rank" || call.name == "cume_dist":
 		result.Type = types.Float64
 	case call.name == "ntile":
-		call.count = planner.bindCount(arguments[0], call.name)
+		call.count = binder.bindCount(arguments[0], call.name)
 	case len(arguments) > 0:
-		call.value = planner.bindExpression(names, arguments[0])
-		result.Type, result.Nullable, call.reads = call.value.Type(planner.ctx), true, findSlots(call.value)
+		call.value = binder.bindExpression(names, arguments[0])
+		result.Type, result.Nullable, call.reads = call.value.Type(binder.ctx), true, findSlots(call.value)
 	}
 	if len(arguments) > 1 {
-		call.count = planner.bindCount(arguments[1], call.name)
+		call.count = binder.bindCount(arguments[1], call.name)
 	}
 	if call.count == 0 && (call.name == "ntile" || call.name == "nth_value") {
 		checkError(sqlerror.WrongArguments.New("Incorrect arguments to %s: the count is 0", call.name))
 	}
 	if len(arguments) > 2 {
-		call.fallback = planner.bindExpression(names, arguments[2])
+		call.fallback = binder.bindExpression(names, arguments[2])
 		if _, isParameter := call.fallback.(*scalar.Parameter); isParameter {
 			// The parameter takes the type of the value, as in COALESCE.
-			call.fallback = requireValue(scalar.NewCall(planner.ctx, "coalesce", call.value, call.fallback)).Children()[1]
+			call.fallback = requireValue(scalar.NewCall(binder.ctx, "coalesce", call.value, call.fallback)).Children()[1]
 		}
-		result.Type, call.reads = requireValue(scalar.FindCommonType(planner.ctx, call.value, call.fallback)), findSlots(call.value, call.fallback)
-		call.value = scalar.NewConversion(planner.ctx, call.value, result.Type)
-		call.fallback = scalar.NewConversion(planner.ctx, call.fallback, result.Type)
+		result.Type, call.reads = requireValue(scalar.FindCommonType(binder.ctx, call.value, call.fallback)), findSlots(call.value, call.fallback)
+		call.value = scalar.NewConversion(binder.ctx, call.value, result.Type)
+		call.fallback = scalar.NewConversion(binder.ctx, call.fallback, result.Type)
 	}
-	if call.output = planner.addColumn(result); isEnumerated(result.Type) {
-		planner.unorderedSlots.Add(call.output.slot)
-		call.value = planner.convertMemberToText(call.value)
-		call.output.Type = call.value.Type(planner.ctx)
+	if call.output = binder.addColumn(result); isEnumerated(result.Type) {
+		binder.unorderedSlots.Add(call.output.slot)
+		call.value = convertMemberToText(binder.ctx, call.value)
+		call.output.Type = call.value.Type(binder.ctx)
 	} else if types.IsBit(result.Type) {
 		checkError(sqlerror.NewNotSupported("%s of a BIT value; add 0 to it", call.name))
 	}
@@ -146,13 +146,13 @@ func (block *block) resolveWindow(definition ast.WindowDef, depth int) ast.Windo
 }
 
 // bindFrameBound is given the comparison that holds for an ascending key that is after the bound.
-func (planner *planner) bindFrameBound(call *windowCall, syntax *ast.FrameBound, comparison string) frameBound {
+func (binder *binder) bindFrameBound(call *windowCall, syntax *ast.FrameBound, comparison string) frameBound {
 	bound, isPreceding := frameBound{kind: syntax.Type}, syntax.Type == ast.ExprPreceding
 	switch {
 	case syntax.Expr == nil:
 		return bound
 	case !call.isRange:
-		if bound.rowOffset = planner.bindCount(syntax.Expr, "ROWS"); isPreceding {
+		if bound.rowOffset = binder.bindCount(syntax.Expr, "ROWS"); isPreceding {
 			bound.rowOffset = -bound.rowOffset
 		}
 		return bound
@@ -170,12 +170,12 @@ func (planner *planner) bindFrameBound(call *windowCall, syntax *ast.FrameBound,
 		// The bound may be outside the range of the key's type.
 		operand = &ast.BinaryExpr{Left: operand, Operator: ast.PlusStr, Right: ast.NewFloatVal([]byte("0.0"))}
 	}
-	bound.value = planner.bindExpression(&scope{block: &block{}, clause: fromClause}, &ast.BinaryExpr{Left: operand, Operator: operator, Right: syntax.Expr})
-	computed := planner.addColumnFor("bound", bound.value)
+	bound.value = binder.bindExpression(&scope{block: &block{}, clause: fromClause}, &ast.BinaryExpr{Left: operand, Operator: operator, Right: syntax.Expr})
+	computed := binder.addColumnFor("bound", bound.value)
 	operands := []sql.Expression{key.value, computed.makeField()}
 	if key.isDescending {
 		slices.Reverse(operands)
 	}
-	bound.valueSlot, bound.isAfter = computed.slot, planner.bindExpression(nil, makeComparison(operands[:1], comparison, operands[1:]))
+	bound.valueSlot, bound.isAfter = computed.slot, binder.bindExpression(nil, makeComparison(operands[:1], comparison, operands[1:]))
 	return bound
 }

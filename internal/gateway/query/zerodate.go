@@ -11,7 +11,7 @@ import (
 
 // includeZeroDate extends a conjunct of WHERE that applies IS NULL to a NOT NULL column of type DATE or
 // DATETIME. In MySQL, it also matches 0000-00-00.
-func (planner *planner) includeZeroDate(names *scope, conjunct ast.Expr) ast.Expr {
+func (binder *binder) includeZeroDate(names *scope, conjunct ast.Expr) ast.Expr {
 	var tested ast.Expr
 	switch node := removeParentheses(conjunct).(type) {
 	case *ast.IsExpr:
@@ -31,8 +31,8 @@ func (planner *planner) includeZeroDate(names *scope, conjunct ast.Expr) ast.Exp
 		if wireType := candidate.Type.Type(); wireType != sqltypes.Date && wireType != sqltypes.Datetime {
 			continue
 		}
-		for _, read := range planner.tables {
-			if index := slices.Index(read.columns, candidate); index >= 0 && read.table != nil && !read.table.Schema(planner.ctx)[index].Nullable {
+		for _, read := range binder.tables {
+			if index := slices.Index(read.columns, candidate); index >= 0 && read.table != nil && !read.table.Schema(binder.ctx)[index].Nullable {
 				zeroDate := InjectExpression(expression.NewLiteral(types.ZeroTime, candidate.Type))
 				return &ast.OrExpr{Left: conjunct, Right: &ast.ComparisonExpr{Left: name, Operator: ast.EqualStr, Right: zeroDate}}
 			}
