@@ -2,8 +2,6 @@ package member
 
 import (
 	"context"
-	"os"
-	"regexp"
 	"testing"
 	"time"
 
@@ -11,27 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/meta/databasetest"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 )
-
-func replaceDatabaseBytes(t *testing.T, member *Member, oldText, newText string) {
-	path := datadir.ToBackendFileName(member.getEtcdDirectory())
-	contents, err := os.ReadFile(path)
-	require.NoError(t, err)
-	matches := regexp.MustCompile(oldText).FindAllIndex(contents, -1)
-	require.NotEmpty(t, matches)
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	defer file.Close()
-	for _, match := range matches {
-		_, err = file.WriteAt([]byte(newText), int64(match[0]))
-		require.NoError(t, err)
-	}
-}
 
 func (cluster leaseCluster) flushTableKey(ctx context.Context, t *testing.T, writer *metakv.ExclusiveWriter) {
 	// A write after the flush removes the pair from etcd's read buffer.
@@ -63,8 +46,8 @@ func TestRunningMemberServesNoDamagedPair(t *testing.T) {
 	revision := writer.GetRevision()
 	cluster.flushTableKey(ctx, t, writer)
 	// No two members agree, so the comparison of hashes stops none.
-	replaceDatabaseBytes(t, cluster.members[0], "default_0", "default_1")
-	replaceDatabaseBytes(t, cluster.members[1], "default_0", "default_2")
+	databasetest.ReplaceBytes(t, cluster.members[0].getDatabasePath(), "default_0", "default_1")
+	databasetest.ReplaceBytes(t, cluster.members[1].getDatabasePath(), "default_0", "default_2")
 
 	entry, err := connectStore(addresses...).Get(ctx, "table")
 	require.NoError(t, err)

@@ -17,8 +17,10 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"rangefill/internal/meta/recordstore"
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -39,7 +41,7 @@ var (
 // hashKeys covers the keys that exist at revision. Unlike etcd's HashKV, it blocks no write and does not
 // depend on the revision of the last compaction.
 func hashKeys(ctx context.Context, server *etcdserver.EtcdServer, revision int64) (databaseScan, error) {
-	hash := crc32.New(castagnoliTable)
+	hash := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	var checksums []uint64
 	for startKey := []byte{0}; ; {
 		page, err := server.KV().Range(ctx, startKey, []byte{}, mvcc.RangeOptions{Rev: revision, Limit: hashPageLength})
@@ -75,9 +77,9 @@ func (member *Member) serveHash(request *http.Request, server *etcdserver.EtcdSe
 	return scan.hash, member.checkFile(request.Context(), server, scan)
 }
 
-// checkFile returns errDamagedRecord or errUnknownPair if the file from which scan was read is damaged.
+// checkFile returns recordstore.ErrDamagedRecord or errUnknownPair if the file from which scan was read is damaged.
 func (member *Member) checkFile(ctx context.Context, server *etcdserver.EtcdServer, scan databaseScan) error {
-	if err := server.KV().(*checksummedStore).checkRecords(); err != nil {
+	if err := server.KV().(*recordstore.Store).CheckRecords(); err != nil {
 		return err
 	}
 	return member.checksums.checkScan(ctx, scan)
@@ -109,7 +111,7 @@ func (member *Member) compareHashes(ctx context.Context, server *etcdserver.Etcd
 		return err
 	}
 	err = member.checkFile(ctx, server, scan)
-	hasDamagedRecord := errors.Is(err, errDamagedRecord)
+	hasDamagedRecord := errors.Is(err, recordstore.ErrDamagedRecord)
 	hasUnknownPair := hasDamagedRecord || errors.Is(err, errUnknownPair)
 	if err != nil && !hasUnknownPair {
 		return err
@@ -137,7 +139,7 @@ func (member *Member) compareHashes(ctx context.Context, server *etcdserver.Etcd
 				return errDamaged
 			}
 			result.err = errDisputed
-		} else if strings.HasSuffix(result.err.Error(), errDamagedRecord.Error()) {
+		} else if strings.HasSuffix(result.err.Error(), recordstore.ErrDamagedRecord.Error()) {
 			if damagedPeerCount++; damagedPeerCount == peerCount && !hasUnknownPair && !member.checksums.hasDamagedRead() {
 				return nil
 			}
@@ -186,10 +188,18 @@ func (member *Member) isSuspectedOfDamage() bool {
 
 func (member *Member) describeDispute() string {
 	if member.hasDamagedRecord.Load() {
-		return errDamagedRecord.Error()
+		return recordstore.ErrDamagedRecord.Error()
 	}
 	if member.isDisputed.Load() {
 		return errDisputed.Error()
 	}
 	return ""
+}
+
+// addRecordChecksums replaces the store of server, which has not started. etcd uses no damaged record before onDamagedRead has returned.
+func addRecordChecksums(server *etcdserver.EtcdServer, onDamagedRead func()) error {
+	store := recordstore.New(server.KV(), onDamagedRead)
+	*getEtcdField[mvcc.WatchableKV](server, "kv") = store
+	*getEtcdField[apply.UberApplier](server, "uberApply") = server.NewUberApplier()
+	return store.Restore(server.Backend())
 }

@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/meta/recordstore"
+	"rangefill/internal/meta/salvage"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 )
@@ -74,6 +76,10 @@ func (member *Member) makeRetiredPath() string {
 	return filepath.Join(member.config.Directory, "retired-"+time.Now().UTC().Format("20060102T150405.000"))
 }
 
+func (member *Member) getDatabasePath() string {
+	return datadir.ToBackendFileName(member.getEtcdDirectory())
+}
+
 // createServer waits until this member may take part, and returns its etcd server, not yet started.
 func (member *Member) createServer(ctx context.Context, progress progressRecord) (*etcdserver.EtcdServer, error) {
 	local, err := member.loadLocalState(progress)
@@ -114,7 +120,7 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 			if err := member.commitWholeLog(); err != nil {
 				return nil, fmt.Errorf("recover from the log in %s: %w", member.getEtcdDirectory(), err)
 			}
-			if err := member.salvageDatabase(); err != nil {
+			if err := salvage.RepairDatabase(member.getDatabasePath(), member.makeRetiredPath()+".db", member.config.Logger); err != nil {
 				return nil, fmt.Errorf("replace the database in %s: %w", member.getEtcdDirectory(), err)
 			}
 			return member.openEtcd(member.listFoundingMembers(nil), false, 0)
@@ -279,7 +285,7 @@ func (member *Member) openEtcd(initialMembers []memberAddress, isNewCluster bool
 	}
 	deduplicateAppends(server)
 	if member.identity.getIdentity().IsSoleSurvivor {
-		if damagedCount := writeChecksums(server.Backend(), true); damagedCount > 0 {
+		if damagedCount := recordstore.WriteChecksums(server.Backend(), true); damagedCount > 0 {
 			member.config.Logger.Error("the recovery continues with damaged records", "record_count", damagedCount)
 		}
 	}

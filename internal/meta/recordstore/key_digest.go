@@ -1,4 +1,4 @@
-package member
+package recordstore
 
 // A damaged page can hide records, and their checksums with them. The database therefore holds a digest of its
 // revision and of the keys that exist, which each write updates in its own bbolt transaction. A digest of the
@@ -16,7 +16,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-var digestKey = []byte("rangefill_key_digest")
+// DigestKey holds, in etcd's meta bucket, the sum of the revision and of ComputeKeyChecksum of each existing key.
+var DigestKey = []byte("rangefill_key_digest")
 
 // keyDigest is guarded by the lock of its database's BatchTx.
 type keyDigest struct {
@@ -26,7 +27,8 @@ type keyDigest struct {
 	checksums map[string]uint32
 }
 
-func computeKeyChecksum(key []byte, modRevision int64) uint32 {
+// ComputeKeyChecksum returns the term of key in the digest.
+func ComputeKeyChecksum(key []byte, modRevision int64) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, binary.BigEndian.AppendUint64(nil, uint64(modRevision)))
 }
 
@@ -43,7 +45,7 @@ func (digest *keyDigest) loadKeys(store mvcc.KV, database backend.Backend) (isIn
 	for _, pair := range index.KVs {
 		digest.addKey(pair.Key, pair.ModRevision)
 	}
-	_, values := transaction.UnsafeRange(schema.Meta, digestKey, nil, 0)
+	_, values := transaction.UnsafeRange(schema.Meta, DigestKey, nil, 0)
 	if len(values) == 0 {
 		digest.writeSum(transaction)
 		return true, nil
@@ -54,13 +56,13 @@ func (digest *keyDigest) loadKeys(store mvcc.KV, database backend.Backend) (isIn
 }
 
 func (digest *keyDigest) addKey(key []byte, modRevision int64) {
-	checksum := computeKeyChecksum(key, modRevision)
+	checksum := ComputeKeyChecksum(key, modRevision)
 	digest.checksums[string(key)] = checksum
 	digest.sum += uint64(checksum)
 }
 
 func (digest *keyDigest) writeSum(transaction backend.UnsafeWriter) {
-	transaction.UnsafePut(schema.Meta, digestKey, binary.AppendUvarint(nil, digest.sum))
+	transaction.UnsafePut(schema.Meta, DigestKey, binary.AppendUvarint(nil, digest.sum))
 }
 
 // applyRecord takes a put or a deletion that etcd is writing in transaction.
@@ -85,5 +87,5 @@ func deleteKeyDigest(database backend.Backend) {
 	transaction := database.BatchTx()
 	transaction.LockOutsideApply()
 	defer transaction.Unlock()
-	transaction.UnsafeDelete(schema.Meta, digestKey)
+	transaction.UnsafeDelete(schema.Meta, DigestKey)
 }

@@ -1,7 +1,6 @@
-package member
+package recordstore
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"os"
 	"strconv"
@@ -10,26 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-)
 
-// changePageHeaders changes the header of each page of bbolt that contains text.
-func changePageHeaders(t *testing.T, member *Member, text string, changeHeader func(header []byte)) {
-	const headerBytes = 16
-	path := datadir.ToBackendFileName(member.getEtcdDirectory())
-	contents, err := os.ReadFile(path)
-	require.NoError(t, err)
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	defer file.Close()
-	for offset := 0; offset < len(contents); offset += os.Getpagesize() {
-		if page := contents[offset:][:os.Getpagesize()]; bytes.Contains(page, []byte(text)) {
-			changeHeader(page[:headerBytes])
-			_, err = file.WriteAt(page[:headerBytes], int64(offset))
-			require.NoError(t, err)
-		}
-	}
-}
+	"rangefill/internal/meta/databasetest"
+)
 
 func TestHiddenRecordIsDamageUntilRecovery(t *testing.T) {
 	const elementCountOffset = 10
@@ -39,7 +21,7 @@ func TestHiddenRecordIsDamageUntilRecovery(t *testing.T) {
 	}{"put": {false, 1}, "deletion": {true, 1}, "put and deletion": {true, 2}} {
 		t.Run(name, func(t *testing.T) {
 			damagedReadCount := 0
-			member, database, store := openChecksummedStore(t, func() { damagedReadCount++ })
+			path, database, store := openChecksummedStore(t, func() { damagedReadCount++ })
 			// A smaller bucket has no page of its own.
 			store.Put([]byte("first_key"), make([]byte, os.Getpagesize()/2), lease.NoLease)
 			require.NoError(t, store.Restore(database))
@@ -48,16 +30,16 @@ func TestHiddenRecordIsDamageUntilRecovery(t *testing.T) {
 				store.DeleteRange([]byte("last_key"), nil)
 			}
 			database.ForceCommit()
-			changePageHeaders(t, member, "last_key", func(header []byte) { header[elementCountOffset] -= test.hiddenCount })
+			databasetest.ChangePageHeaders(t, path, "last_key", func(header []byte) { header[elementCountOffset] -= test.hiddenCount })
 			for restartCount := range 2 {
 				require.NoError(t, store.Restore(database))
-				require.ErrorIs(t, store.checkRecords(), errDamagedRecord)
+				require.ErrorIs(t, store.CheckRecords(), ErrDamagedRecord)
 				require.Equal(t, restartCount+1, damagedReadCount)
 				store.Put([]byte("last_key"), nil, lease.NoLease)
 			}
-			writeChecksums(database, true)
+			WriteChecksums(database, true)
 			require.NoError(t, store.Restore(database))
-			require.NoError(t, store.checkRecords())
+			require.NoError(t, store.CheckRecords())
 		})
 	}
 }
@@ -68,7 +50,7 @@ func TestKeyDigestMatchesAcrossCompactionsAndRestarts(t *testing.T) {
 	for round := range 10 {
 		// Restore interrupts the previous round's compaction, and resumes it.
 		require.NoError(t, store.Restore(database))
-		require.NoError(t, store.checkRecords())
+		require.NoError(t, store.CheckRecords())
 		for range 1000 {
 			transaction := store.Write(traceutil.TODO())
 			for _, number := range random.Perm(50)[:3] {

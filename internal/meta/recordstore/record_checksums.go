@@ -1,8 +1,9 @@
-package member
-
+// Package recordstore adds checksums and a digest of the keys to etcd's database.
+//
 // etcd stores each version of a pair as one record, under its revision. A member prefixes the record with a checksum
-// of both, as a protobuf field that etcd ignores. Unlike a checksumSet, that outlasts restarts and snapshots, and
+// of both, as a protobuf field that etcd ignores. Unlike those in its memory, that outlasts restarts and snapshots, and
 // covers what etcd reads for itself: the conditions of transactions, the history for watches, and its index of keys.
+package recordstore
 
 import (
 	"bytes"
@@ -13,8 +14,6 @@ import (
 	"slices"
 	"sync"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -22,12 +21,15 @@ import (
 )
 
 const (
-	checksumTag = byte(15<<3 | protowire.Fixed32Type)
-	// keyTag starts a record without a checksum, as formats 2 and 3 wrote it.
-	keyTag             = byte(1<<3 | protowire.BytesType)
-	checksumFieldBytes = 1 + crc32.Size
+	// ChecksumTag starts a record with a checksum.
+	ChecksumTag = byte(15<<3 | protowire.Fixed32Type)
+	// KeyTag starts a record without a checksum, as formats 2 and 3 wrote it.
+	KeyTag = byte(1<<3 | protowire.BytesType)
+	// ChecksumFieldBytes includes the tag.
+	ChecksumFieldBytes = 1 + crc32.Size
 
 	maxRewriteBatchBytes = 1 << 20
+	recordsPerPage       = 500
 )
 
 var (
@@ -35,27 +37,31 @@ var (
 	// endRevisionKey is greater than the key of any record.
 	endRevisionKey = bytes.Repeat([]byte{0xff}, 32)
 
-	errDamagedRecord = errors.New("the database has a record that does not match its checksum, or lacks one; start the remaining meta nodes, or move this node's " +
+	// ErrDamagedRecord is the result of CheckRecords for a damaged database.
+	ErrDamagedRecord = errors.New("the database has a record that does not match its checksum, or lacks one; start the remaining meta nodes, or move this node's " +
 		"data directory aside if they have a leader; if no meta node is intact, `rangefill cluster recover-meta` accepts the damage")
 )
 
-func makeChecksumField(revisionKey, pair []byte) [checksumFieldBytes]byte {
-	field := [checksumFieldBytes]byte{checksumTag}
+// MakeChecksumField returns the prefix of the record of the encoded pair at revisionKey.
+func MakeChecksumField(revisionKey, pair []byte) [ChecksumFieldBytes]byte {
+	field := [ChecksumFieldBytes]byte{ChecksumTag}
 	binary.LittleEndian.PutUint32(field[1:], crc32.Update(crc32.Checksum(revisionKey, castagnoliTable), castagnoliTable, pair))
 	return field
 }
 
-func prependChecksum(revisionKey, pair []byte) []byte {
-	field := makeChecksumField(revisionKey, pair)
+// PrependChecksum returns the record of the encoded pair at revisionKey.
+func PrependChecksum(revisionKey, pair []byte) []byte {
+	field := MakeChecksumField(revisionKey, pair)
 	return slices.Concat(field[:], pair)
 }
 
-func isRecordIntact(revisionKey, record []byte) bool {
-	return len(record) > checksumFieldBytes && [checksumFieldBytes]byte(record) == makeChecksumField(revisionKey, record[checksumFieldBytes:])
+// IsRecordIntact reports whether record has a checksum that matches it and revisionKey.
+func IsRecordIntact(revisionKey, record []byte) bool {
+	return len(record) > ChecksumFieldBytes && [ChecksumFieldBytes]byte(record) == MakeChecksumField(revisionKey, record[ChecksumFieldBytes:])
 }
 
-// checksummedStore is etcd's store on a checksummedBackend.
-type checksummedStore struct {
+// Store is etcd's store on a checksummedBackend.
+type Store struct {
 	mvcc.WatchableKV
 	onDamagedRead func()
 
@@ -66,20 +72,17 @@ type checksummedStore struct {
 	hasAllKeys bool
 }
 
-// addRecordChecksums replaces the store of server, which has not started. etcd uses no damaged record before onDamagedRead has returned.
-func addRecordChecksums(server *etcdserver.EtcdServer, onDamagedRead func()) error {
-	store := &checksummedStore{WatchableKV: server.KV(), onDamagedRead: onDamagedRead}
-	*getEtcdField[mvcc.WatchableKV](server, "kv") = store
-	*getEtcdField[apply.UberApplier](server, "uberApply") = server.NewUberApplier()
-	return store.Restore(server.Backend())
+// New returns a Store that writes no checksums before its first Restore.
+func New(inner mvcc.WatchableKV, onDamagedRead func()) *Store {
+	return &Store{WatchableKV: inner, onDamagedRead: onDamagedRead}
 }
 
 // Restore also receives the database of each snapshot.
-func (store *checksummedStore) Restore(database backend.Backend) (err error) {
+func (store *Store) Restore(database backend.Backend) (err error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.database = database
-	writeChecksums(database, false)
+	WriteChecksums(database, false)
 	digest := &keyDigest{}
 	if err := store.WatchableKV.Restore(checksummedBackend{database, store.onDamagedRead, digest}); err != nil {
 		return err
@@ -90,32 +93,32 @@ func (store *checksummedStore) Restore(database backend.Backend) (err error) {
 	return err
 }
 
-func (store *checksummedStore) Close() error {
+func (store *Store) Close() error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.database = nil
 	return store.WatchableKV.Close()
 }
 
-// checkRecords returns errDamagedRecord unless all records, including those of replaced pairs, are intact.
-func (store *checksummedStore) checkRecords() (err error) {
+// CheckRecords returns ErrDamagedRecord unless all records, including those of replaced pairs, are intact.
+func (store *Store) CheckRecords() (err error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if store.database == nil {
 		return net.ErrClosed
 	}
 	if !store.hasAllKeys {
-		return errDamagedRecord
+		return ErrDamagedRecord
 	}
 	defer func() {
 		// bbolt panics at a damaged page header.
 		if recover() != nil {
-			err = errDamagedRecord
+			err = ErrDamagedRecord
 		}
 	}()
 	visitRecords(store.database, func(revisionKey, record []byte) []byte {
-		if !isRecordIntact(revisionKey, record) {
-			err = errDamagedRecord
+		if !IsRecordIntact(revisionKey, record) {
+			err = ErrDamagedRecord
 		}
 		return nil
 	})
@@ -144,7 +147,7 @@ func visitRecords(database backend.Backend, visit recordVisitor) {
 func visitRecordPage(transaction backend.BatchTx, startKey string, visit recordVisitor) (nextKey string, writtenBytes int) {
 	transaction.LockOutsideApply()
 	defer transaction.Unlock()
-	revisionKeys, records := transaction.UnsafeRange(schema.Key, []byte(startKey), endRevisionKey, hashPageLength)
+	revisionKeys, records := transaction.UnsafeRange(schema.Key, []byte(startKey), endRevisionKey, recordsPerPage)
 	for index, revisionKey := range revisionKeys {
 		if replacement := visit(revisionKey, records[index]); replacement != nil {
 			transaction.UnsafeSeqPut(schema.Key, slices.Clone(revisionKey), replacement)
@@ -157,17 +160,17 @@ func visitRecordPage(transaction backend.BatchTx, startKey string, visit recordV
 	return "", 0
 }
 
-// writeChecksums adds the missing checksums, and replaces the wrong ones if isDamageAccepted. It returns the number of replacements.
-func writeChecksums(database backend.Backend, isDamageAccepted bool) (damagedCount int) {
+// WriteChecksums adds the missing checksums, and replaces the wrong ones if isDamageAccepted. It returns the number of replacements.
+func WriteChecksums(database backend.Backend, isDamageAccepted bool) (damagedCount int) {
 	visitRecords(database, func(revisionKey, record []byte) []byte {
-		if !bytes.HasPrefix(record, []byte{keyTag}) {
-			if !isDamageAccepted || isRecordIntact(revisionKey, record) {
+		if !bytes.HasPrefix(record, []byte{KeyTag}) {
+			if !isDamageAccepted || IsRecordIntact(revisionKey, record) {
 				return nil
 			}
-			record = record[min(checksumFieldBytes, len(record)):]
+			record = record[min(ChecksumFieldBytes, len(record)):]
 			damagedCount++
 		}
-		return prependChecksum(revisionKey, record)
+		return PrependChecksum(revisionKey, record)
 	})
 	if isDamageAccepted {
 		deleteKeyDigest(database)
@@ -176,7 +179,7 @@ func writeChecksums(database backend.Backend, isDamageAccepted bool) (damagedCou
 	return damagedCount
 }
 
-// checksummedBackend leaves ConcurrentReadTx unchecked: its pairs go to clients, after a check against the checksumSet.
+// checksummedBackend leaves ConcurrentReadTx unchecked: its pairs go to clients, after a check against the member's checksumSet.
 type checksummedBackend struct {
 	backend.Backend
 	onDamagedRead func()
@@ -199,7 +202,7 @@ type checksummedWriter struct {
 func (writer checksummedWriter) UnsafeSeqPut(bucket backend.Bucket, key, value []byte) {
 	if bucket.ID() == schema.Key.ID() {
 		writer.digest.applyRecord(writer.BatchTx, key, value)
-		value = prependChecksum(key, value)
+		value = PrependChecksum(key, value)
 	}
 	writer.BatchTx.UnsafeSeqPut(bucket, key, value)
 }
@@ -221,7 +224,7 @@ func (reader checksummedReader) UnsafeRange(bucket backend.Bucket, startKey, end
 	} else {
 		keys, values = reader.ReadTx.UnsafeRange(bucket, startKey, endKey, limit)
 	}
-	if !isComplete || !slices.EqualFunc(keys, values, isRecordIntact) {
+	if !isComplete || !slices.EqualFunc(keys, values, IsRecordIntact) {
 		reader.onDamagedRead()
 	}
 	return keys, values

@@ -1,4 +1,4 @@
-package member
+package salvage
 
 // bbolt trusts the headers of its pages and elements, and panics or reads beyond its file if one is damaged.
 // The recovery therefore reads the pages of etcd's records itself, with bounds checks.

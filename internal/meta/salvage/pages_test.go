@@ -1,9 +1,8 @@
-package member
+package salvage
 
 import (
 	"bytes"
 	"encoding/binary"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,13 +13,15 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"rangefill/internal/meta/databasetest"
+	"rangefill/internal/meta/recordstore"
 )
 
-// writeDatabase returns a member whose closed database has had writeCount puts, some deletions and a compaction.
-func writeDatabase(t *testing.T, writeCount int, hasChecksums bool) (member *Member, path string) {
-	source, database, store := openChecksummedStore(t, nil)
+// writeDatabase returns the path of a closed database that has had writeCount puts, some deletions and a compaction.
+func writeDatabase(t *testing.T, writeCount int, hasChecksums bool) string {
+	sourcePath, database, store := openChecksummedStore(t)
 	if hasChecksums {
 		require.NoError(t, store.Restore(database))
 	}
@@ -35,9 +36,7 @@ func writeDatabase(t *testing.T, writeCount int, hasChecksums bool) (member *Mem
 	require.NoError(t, err)
 	<-compaction
 	database.ForceCommit()
-	member = &Member{config: Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-	require.NoError(t, os.CopyFS(member.config.Directory, os.DirFS(source.config.Directory)))
-	return member, datadir.ToBackendFileName(member.getEtcdDirectory())
+	return databasetest.CopyDatabase(t, sourcePath)
 }
 
 func beginRead(t *testing.T, path string) (transaction *bbolt.Tx, contents []byte) {
@@ -61,9 +60,9 @@ func areRecordsEqual(expected, actual []bucketEntry) bool {
 func TestSalvageDoesNotChangeIntactDatabase(t *testing.T) {
 	for _, hasChecksums := range []bool{true, false} {
 		for _, writeCount := range []int{2, 4, 30, 3000} {
-			member, path := writeDatabase(t, writeCount, hasChecksums)
+			path := writeDatabase(t, writeCount, hasChecksums)
 			transaction, contents := beginRead(t, path)
-			actual, isChanged, err := salvageRecords(transaction, contents, member.config.Logger)
+			actual, isChanged, err := salvageRecords(transaction, contents, discardLogger)
 			require.NoError(t, err)
 			require.False(t, isChanged)
 			require.True(t, areRecordsEqual(listEntries(transaction.Bucket(schema.Key.Name())), actual))
@@ -72,7 +71,7 @@ func TestSalvageDoesNotChangeIntactDatabase(t *testing.T) {
 }
 
 func TestSalvageCorrectsEveryBitFlipInHeadersAndRecords(t *testing.T) {
-	member, path := writeDatabase(t, 30, true)
+	path := writeDatabase(t, 30, true)
 	transaction, contents := beginRead(t, path)
 	bucket := transaction.Bucket(schema.Key.Name())
 	expected, branch := listEntries(bucket), contents[int(bucket.Root())*os.Getpagesize():]
@@ -82,7 +81,7 @@ func TestSalvageCorrectsEveryBitFlipInHeadersAndRecords(t *testing.T) {
 	for name, region := range map[string][]byte{"branch": branch[:childIDOffset], "leaf": leaf[:flippedLeafBytes]} {
 		for bit := range 8 * len(region) {
 			region[bit/8] ^= 1 << (bit % 8)
-			actual, _, err := salvageRecords(transaction, contents, member.config.Logger)
+			actual, _, err := salvageRecords(transaction, contents, discardLogger)
 			require.NoError(t, err, "page=%s bit=%d", name, bit)
 			require.True(t, areRecordsEqual(expected, actual), "page=%s bit=%d", name, bit)
 			region[bit/8] ^= 1 << (bit % 8)
@@ -91,28 +90,28 @@ func TestSalvageCorrectsEveryBitFlipInHeadersAndRecords(t *testing.T) {
 }
 
 func TestSalvageRejectsLostPageWithoutChange(t *testing.T) {
-	member, path := writeDatabase(t, 30, true)
+	path := writeDatabase(t, 30, true)
 	transaction, expected := beginRead(t, path)
 	clear(expected[int(transaction.Bucket(schema.Key.Name()).Root())*os.Getpagesize():][:os.Getpagesize()])
 	require.NoError(t, os.WriteFile(path, expected, 0o600))
-	require.ErrorIs(t, member.salvageDatabase(), errUnreadablePage)
+	require.ErrorIs(t, RepairDatabase(path, filepath.Join(t.TempDir(), "retired"), discardLogger), errUnreadablePage)
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))
 }
 
 func TestKnownBugDamagedRootPagePreventsRecovery(t *testing.T) {
-	member, _ := writeDatabase(t, 30, true)
-	changePageHeaders(t, member, string(digestKey), func(header []byte) { header[0] ^= 1 })
-	err := member.salvageDatabase()
+	path := writeDatabase(t, 30, true)
+	databasetest.ChangePageHeaders(t, path, string(recordstore.DigestKey), func(header []byte) { header[0] ^= 1 })
+	err := RepairDatabase(path, filepath.Join(t.TempDir(), "retired"), discardLogger)
 	require.ErrorIs(t, err, errUnreadablePage)
 	t.Skipf("expected failure: %v", err)
 }
 
 func TestFailedCopyReportsDamage(t *testing.T) {
-	member, path := writeDatabase(t, 30, true)
-	replaceDatabaseBytes(t, member, "key_12", "lost_1")
-	isChanged, err := copyDatabase(path, filepath.Join(t.TempDir(), "absent", "db"), member.config.Logger)
+	path := writeDatabase(t, 30, true)
+	databasetest.ReplaceBytes(t, path, "key_12", "lost_1")
+	isChanged, err := copyDatabase(path, filepath.Join(t.TempDir(), "absent", "db"), discardLogger)
 	require.Error(t, err)
 	require.True(t, isChanged)
 }

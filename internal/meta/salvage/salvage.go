@@ -1,7 +1,8 @@
-package member
-
+// Package salvage repairs the closed etcd database of a sole survivor. No serving meta node uses it.
+//
 // bbolt panics when it opens a file whose keys are out of order, and etcd exits at a record that it cannot decode.
 // A sole survivor has no other copy, so its recovery first writes the records to a new file, which both can open.
+package salvage
 
 import (
 	"bytes"
@@ -22,19 +23,20 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/meta/recordstore"
 )
 
 const (
 	// revisionBytes is the length of a revision key without the mark of a tombstone.
 	revisionBytes        = 17
 	maxLoggedRecordBytes = 64
+	maxWriteBatchBytes   = 1 << 20
 	// maxRecordBytes is far above the size of any request that etcd accepts.
 	maxRecordBytes = 4 * metakv.MaxTransactionBytes
 )
@@ -46,40 +48,40 @@ type bucketEntry struct{ key, value []byte }
 // isIntact also checks the length of the key, since the checksum does not cover the boundary between key and value.
 func (record bucketEntry) isIntact() bool {
 	_, isValid := parseRevision(record.key)
-	return isValid && !record.lacksChecksum() && isRecordIntact(record.key, record.value)
+	return isValid && !record.lacksChecksum() && recordstore.IsRecordIntact(record.key, record.value)
 }
 
-func (record bucketEntry) lacksChecksum() bool { return bytes.HasPrefix(record.value, []byte{keyTag}) }
+func (record bucketEntry) lacksChecksum() bool {
+	return bytes.HasPrefix(record.value, []byte{recordstore.KeyTag})
+}
 
-// salvageDatabase replaces the database by a copy. It retires the original if the copy has other records.
+// RepairDatabase replaces the database at path by a copy. It keeps the original at retiredPath if the copy has other records.
 // It changes nothing if it returns an error for a damaged original.
-func (member *Member) salvageDatabase() error {
-	path := datadir.ToBackendFileName(member.getEtcdDirectory())
+func RepairDatabase(path, retiredPath string, logger *slog.Logger) error {
 	copyPath := path + ".tmp.salvage"
 	if err := os.Remove(copyPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	defer os.Remove(copyPath)
-	isChanged, err := copyDatabase(path, copyPath, member.config.Logger)
+	isChanged, err := copyDatabase(path, copyPath, logger)
 	if err != nil && !isChanged && !errors.Is(err, errUnreadablePage) {
 		// A disk without space for the copy must not prevent the recovery of an intact file.
-		member.config.Logger.Warn("cannot copy the database; the recovery continues with the original", "path", path, "error", err)
+		logger.Warn("cannot copy the database; the recovery continues with the original", "path", path, "error", err)
 		return nil
 	}
 	if err != nil {
 		// After a full disk, the process restarts without reporting err.
-		member.config.Logger.Error("cannot copy the damaged database", "path", path, "error", err)
+		logger.Error("cannot copy the damaged database", "path", path, "error", err)
 		return err
 	}
 	if isChanged {
-		retiredPath := member.makeRetiredPath() + ".db"
 		if err := os.Link(path, retiredPath); err != nil {
 			return err
 		}
-		if err := node.SyncDirectory(member.config.Directory); err != nil {
+		if err := node.SyncDirectory(filepath.Dir(retiredPath)); err != nil {
 			return err
 		}
-		member.config.Logger.Error("the recovery continues with a repaired copy of the database", "original_path", retiredPath)
+		logger.Error("the recovery continues with a repaired copy of the database", "original_path", retiredPath)
 	}
 	if err := os.Rename(copyPath, path); err != nil {
 		return err
@@ -159,15 +161,15 @@ func salvageRecords(transaction *bbolt.Tx, contents []byte, logger *slog.Logger)
 	slices.SortStableFunc(records, func(left, right bucketEntry) int { return bytes.Compare(left.key, right.key) })
 	recordsByKey, lastRevision := indexCurrentRecords(records)
 	revision := max(lastRevision.Main, compaction.Main)
-	storedSum, sumBytes := binary.Uvarint(metaBucket.Get(digestKey))
+	storedSum, sumBytes := binary.Uvarint(metaBucket.Get(recordstore.DigestKey))
 	// Formats 2 and 3 have no digest, so nothing shows that their repair is complete.
 	hasDigest := sumBytes != 0
-	digest, isComplete := keyDigest{sum: uint64(revision), checksums: map[string]uint32{}}, hasDigest || !isChanged
+	actualSum, isComplete := uint64(revision), hasDigest || !isChanged
 	for key, record := range recordsByKey {
-		digest.addKey([]byte(key), mvcc.BytesToRev(record.key).Main)
+		actualSum += uint64(recordstore.ComputeKeyChecksum([]byte(key), mvcc.BytesToRev(record.key).Main))
 		isComplete = isComplete && (record.isIntact() || !hasDigest && record.lacksChecksum())
 	}
-	if isComplete && (!hasDigest || storedSum == digest.sum) {
+	if isComplete && (!hasDigest || storedSum == actualSum) {
 		return records, isChanged, nil
 	}
 	if reader.hasDestroyedPage || reader.hasDamagedPageHeader && hasDigest {
@@ -186,7 +188,7 @@ func salvageRecords(transaction *bbolt.Tx, contents []byte, logger *slog.Logger)
 		if err != nil {
 			return nil, true, err
 		}
-		records, isChanged = append(records, bucketEntry{key, prependChecksum(key, value)}), true
+		records, isChanged = append(records, bucketEntry{key, recordstore.PrependChecksum(key, value)}), true
 	}
 	return records, isChanged, nil
 }
@@ -235,7 +237,7 @@ func writeBucket(database *bbolt.DB, name []byte, entries []bucketEntry) error {
 	for {
 		err := database.Update(func(transaction *bbolt.Tx) error {
 			bucket, err := transaction.CreateBucketIfNotExists(name)
-			for writtenBytes := 0; err == nil && len(entries) > 0 && writtenBytes < maxRewriteBatchBytes; entries = entries[1:] {
+			for writtenBytes := 0; err == nil && len(entries) > 0 && writtenBytes < maxWriteBatchBytes; entries = entries[1:] {
 				err = bucket.Put(entries[0].key, entries[0].value)
 				writtenBytes += len(entries[0].value)
 			}
@@ -264,7 +266,7 @@ func encodeRevision(revision mvcc.Revision, isTombstone bool) []byte {
 }
 
 // repairRecords omits the records that cannot be decoded and the puts with a wrong checksum, and gives the others
-// ascending revisions. It leaves the wrong checksums of deletions to writeChecksums.
+// ascending revisions. It leaves the wrong checksums of deletions to recordstore.WriteChecksums.
 func repairRecords(records []bucketEntry, compactedRevision int64, logger *slog.Logger) (repaired []bucketEntry, isChanged bool) {
 	previous, intactIndex := mvcc.Revision{Main: 1}, 0
 	for index, record := range records {
@@ -297,7 +299,7 @@ func repairRecords(records []bucketEntry, compactedRevision int64, logger *slog.
 // repairRecord gives record a revision between previous and end, both exclusive: the one that matches its checksum,
 // or else the lowest plausible one. A deleted key thus stays deleted, and the database's revision does not jump.
 func repairRecord(record bucketEntry, previous, end mvcc.Revision, compactedRevision int64) (repaired bucketEntry, isUsable bool) {
-	if len(record.value) > checksumFieldBytes && !record.lacksChecksum() {
+	if len(record.value) > recordstore.ChecksumFieldBytes && !record.lacksChecksum() {
 		record = correctFlippedBit(record)
 	}
 	var pair mvccpb.KeyValue
@@ -317,7 +319,7 @@ func repairRecord(record bucketEntry, previous, end mvcc.Revision, compactedRevi
 	// Only a compaction leaves gaps between revisions.
 	nextWrite := mvcc.Revision{Main: max(previous.Main, compactedRevision) + 1}
 	for _, revision := range []mvcc.Revision{stored, {Main: pair.ModRevision, Sub: stored.Sub}, declared, successor, nextWrite} {
-		if entry := makeEntry(revision); isInOrder(revision) && isRecordIntact(entry.key, entry.value) {
+		if entry := makeEntry(revision); isInOrder(revision) && recordstore.IsRecordIntact(entry.key, entry.value) {
 			return entry, true
 		}
 	}
@@ -337,11 +339,11 @@ func repairRecord(record bucketEntry, previous, end mvcc.Revision, compactedRevi
 	return bucketEntry{}, false
 }
 
-// correctFlippedBit returns a copy of record with checksumTag, and without the single flipped bit that explains its
+// correctFlippedBit returns a copy of record with recordstore.ChecksumTag, and without the single flipped bit that explains its
 // checksum, if there is one. CRC-32C has a Hamming distance of 4 up to 256 MiB, so no two flips look like one.
 func correctFlippedBit(record bucketEntry) bucketEntry {
-	keyBytes, pair := len(record.key), record.value[checksumFieldBytes:]
-	actual, stored := makeChecksumField(record.key, pair), record.value[1:checksumFieldBytes]
+	keyBytes, pair := len(record.key), record.value[recordstore.ChecksumFieldBytes:]
+	actual, stored := recordstore.MakeChecksumField(record.key, pair), record.value[1:recordstore.ChecksumFieldBytes]
 	syndrome := binary.LittleEndian.Uint32(actual[1:]) ^ binary.LittleEndian.Uint32(stored)
 	codeword := slices.Concat(record.key, pair, stored)
 	for bit, bitSyndrome := 8*len(codeword)-1, uint32(1<<31); bit >= 0; bit-- {
@@ -352,5 +354,5 @@ func correctFlippedBit(record bucketEntry) bucketEntry {
 		bitSyndrome = bitSyndrome>>1 ^ bitSyndrome&1*crc32.Castagnoli
 	}
 	checksumOffset := keyBytes + len(pair)
-	return bucketEntry{codeword[:keyBytes], slices.Concat([]byte{checksumTag}, codeword[checksumOffset:], codeword[keyBytes:checksumOffset])}
+	return bucketEntry{codeword[:keyBytes], slices.Concat([]byte{recordstore.ChecksumTag}, codeword[checksumOffset:], codeword[keyBytes:checksumOffset])}
 }

@@ -1,10 +1,11 @@
-package member
+package salvage
 
 import (
 	"bytes"
 	"encoding/binary"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -12,16 +13,17 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/meta/databasetest"
+	"rangefill/internal/meta/recordstore"
 )
 
 func TestSalvageWithoutDigestKeepsRecordsAfterBitFlipInPageHeader(t *testing.T) {
-	member, path := writeDatabase(t, 30, false)
+	path := writeDatabase(t, 30, false)
 	transaction, contents := beginRead(t, path)
 	bucket := transaction.Bucket(schema.Key.Name())
 	expected, branch := listEntries(bucket), contents[int(bucket.Root())*os.Getpagesize():]
@@ -33,7 +35,7 @@ func TestSalvageWithoutDigestKeepsRecordsAfterBitFlipInPageHeader(t *testing.T) 
 	for index, page := range pages {
 		for bit := 8*pageHeaderBytes - 1; bit >= 0; bit-- {
 			page[bit/8] ^= 1 << (bit % 8)
-			actual, _, err := salvageRecords(transaction, contents, member.config.Logger)
+			actual, _, err := salvageRecords(transaction, contents, discardLogger)
 			require.NoError(t, err, "page=%d bit=%d", index, bit)
 			require.True(t, areRecordsEqual(expected, actual[:min(len(expected), len(actual))]), "page=%d bit=%d", index, bit)
 			if bit/8 < pageCountOffset+2 { // The reader ignores the count of overflow pages.
@@ -48,7 +50,7 @@ func TestSalvageWithoutDigestKeepsRecordsAfterBitFlipInPageHeader(t *testing.T) 
 func TestSalvageKeepsNoDamagedValueOrExpiredKey(t *testing.T) {
 	const liveLease, revokedLease = 1, 2
 	keyspaceKey := metakv.MakeKeyspaceKey(1)
-	source, database, store := openChecksummedStore(t, nil)
+	sourcePath, database, store := openChecksummedStore(t)
 	require.NoError(t, store.Restore(database))
 	transaction := database.BatchTx()
 	transaction.LockOutsideApply()
@@ -64,12 +66,12 @@ func TestSalvageKeepsNoDamagedValueOrExpiredKey(t *testing.T) {
 	store.Put([]byte("owner"), []byte("worker"), liveLease)
 	database.ForceCommit()
 	var records [][]byte
-	visitRecords(database, func(revisionKey, record []byte) []byte {
-		records = append(records, slices.Concat(revisionKey, record))
-		return nil
-	})
+	snapshot, _ := beginRead(t, databasetest.CopyDatabase(t, sourcePath))
+	for _, record := range listEntries(snapshot.Bucket(schema.Key.Name())) {
+		records = append(records, slices.Concat(record.key, record.value))
+	}
 
-	const keyLengthOffset = revisionBytes + checksumFieldBytes + 1
+	const keyLengthOffset = revisionBytes + recordstore.ChecksumFieldBytes + 1
 	for name, test := range map[string]struct {
 		recordIndex, offset int
 		expectedCounter     string
@@ -82,15 +84,13 @@ func TestSalvageKeepsNoDamagedValueOrExpiredKey(t *testing.T) {
 		"adoption of keyspace":    {5, keyLengthOffset, "latest", true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			member := &Member{config: Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-			require.NoError(t, os.CopyFS(member.config.Directory, os.DirFS(source.config.Directory)))
-			path, damaged := datadir.ToBackendFileName(member.getEtcdDirectory()), slices.Clone(records[test.recordIndex])
+			path, damaged := databasetest.CopyDatabase(t, sourcePath), slices.Clone(records[test.recordIndex])
 			damaged[test.offset] ^= 96
 			contents, err := os.ReadFile(path)
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(contents, records[test.recordIndex], damaged), 0o600))
 			for range 2 {
-				require.NoError(t, member.salvageDatabase())
+				require.NoError(t, RepairDatabase(path, filepath.Join(t.TempDir(), "retired"), discardLogger))
 			}
 
 			database := backend.NewDefaultBackend(zap.NewNop(), path)
@@ -113,15 +113,13 @@ func TestSalvageKeepsNoDamagedValueOrExpiredKey(t *testing.T) {
 
 func TestSalvageCorrectsOffsetThatSelectsAnotherRecord(t *testing.T) {
 	const recordCount, recordBytes, valueBytes = 20, 64, 28
-	member, database, store := openChecksummedStore(t, nil)
+	sourcePath, database, store := openChecksummedStore(t)
 	require.NoError(t, store.Restore(database))
 	for index := range recordCount {
 		store.Put([]byte{'k', 'e', 'y', byte(index)}, make([]byte, valueBytes), lease.NoLease)
 	}
 	database.ForceCommit()
-	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS(member.getEtcdDirectory())))
-	transaction, contents := beginRead(t, datadir.ToBackendFileName(directory))
+	transaction, contents := beginRead(t, databasetest.CopyDatabase(t, sourcePath))
 	bucket := transaction.Bucket(schema.Key.Name())
 	expected, page := listEntries(bucket), contents[int(bucket.Root())*os.Getpagesize():]
 	require.Len(t, expected[0].value, recordBytes-revisionBytes)

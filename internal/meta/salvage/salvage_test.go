@@ -1,4 +1,4 @@
-package member
+package salvage
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,18 +14,27 @@ import (
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/meta/databasetest"
+	"rangefill/internal/meta/recordstore"
 )
 
 const historyCompactedRevision, historyLastRevision = 8, 12
 
-// writeHistory returns a member whose closed database has the keys "counter" and "table", and the records of that database.
-func writeHistory(t *testing.T, hasChecksums bool) (member *Member, records []bucketEntry) {
-	source, database, store := openChecksummedStore(t, nil)
+var discardLogger = slog.New(slog.DiscardHandler)
+
+func openChecksummedStore(t *testing.T) (string, backend.Backend, *recordstore.Store) {
+	path, database, store := databasetest.OpenDatabase(t)
+	return path, database, recordstore.New(store, nil)
+}
+
+// writeHistory returns the path of a closed database that has the keys "counter" and "table", and the records of that database.
+func writeHistory(t *testing.T, hasChecksums bool) (path string, records []bucketEntry) {
+	sourcePath, database, store := openChecksummedStore(t)
 	if hasChecksums {
 		require.NoError(t, store.Restore(database))
 	}
@@ -44,26 +54,24 @@ func writeHistory(t *testing.T, hasChecksums bool) (member *Member, records []bu
 	store.Put([]byte("counter"), []byte("latest"), lease.NoLease)
 	store.DeleteRange([]byte("lock_3"), nil)
 	database.ForceCommit()
-	visitRecords(database, func(revisionKey, record []byte) []byte {
-		records = append(records, bucketEntry{slices.Clone(revisionKey), slices.Clone(record)})
-		return nil
-	})
-	member = &Member{config: Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-	require.NoError(t, os.CopyFS(member.config.Directory, os.DirFS(source.config.Directory)))
-	return member, records
+	snapshot, _ := beginRead(t, databasetest.CopyDatabase(t, sourcePath))
+	for _, record := range listEntries(snapshot.Bucket(schema.Key.Name())) {
+		records = append(records, bucketEntry{slices.Clone(record.key), slices.Clone(record.value)})
+	}
+	return databasetest.CopyDatabase(t, sourcePath), records
 }
 
 func TestRepairKeepsOrderAfterEveryBitFlipInRevision(t *testing.T) {
 	for _, hasChecksums := range []bool{true, false} {
-		member, expected := writeHistory(t, hasChecksums)
-		_, isChanged := repairRecords(expected, historyCompactedRevision, member.config.Logger)
+		_, expected := writeHistory(t, hasChecksums)
+		_, isChanged := repairRecords(expected, historyCompactedRevision, discardLogger)
 		require.False(t, isChanged)
 		for damagedIndex, record := range expected {
 			for bit := range 8 * len(record.key) {
 				damaged := slices.Clone(expected)
 				damaged[damagedIndex].key = slices.Clone(record.key)
 				damaged[damagedIndex].key[bit/8] ^= 1 << (bit % 8)
-				actual, _ := repairRecords(damaged, historyCompactedRevision, member.config.Logger)
+				actual, _ := repairRecords(damaged, historyCompactedRevision, discardLogger)
 				if hasChecksums {
 					require.Equal(t, expected, actual, "damagedIndex=%d bit=%d", damagedIndex, bit)
 				}
@@ -89,16 +97,16 @@ func TestSalvagedDatabaseOpens(t *testing.T) {
 		"revision of tombstone":   {5, 5, 1, "is_dropped=false.*lock_1"},
 		"last revision":           {8, 5, 1, "is_dropped=false.*lock_3"},
 		"checksum tag":            {0, revisionBytes, 2, "is_dropped=false.*table"},
-		"length of key":           {7, revisionBytes + checksumFieldBytes + 1, 64, "is_dropped=false.*counter"},
-		"two bits of deleted put": {2, revisionBytes + checksumFieldBytes + 1, 96, "is_dropped=true.*lock_1"},
-		"two bits of current put": {7, revisionBytes + checksumFieldBytes + 1, 96, "(?s)is_dropped=true.*counter.*accept-old-meta"},
+		"length of key":           {7, revisionBytes + recordstore.ChecksumFieldBytes + 1, 64, "is_dropped=false.*counter"},
+		"two bits of deleted put": {2, revisionBytes + recordstore.ChecksumFieldBytes + 1, 96, "is_dropped=true.*lock_1"},
+		"two bits of current put": {7, revisionBytes + recordstore.ChecksumFieldBytes + 1, 96, "(?s)is_dropped=true.*counter.*accept-old-meta"},
 		"two bits of value":       {0, 100, 3, "(?s)is_dropped=true.*table.*accept-old-meta"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			member, records := writeHistory(t, true)
+			path, records := writeHistory(t, true)
 			var log bytes.Buffer
-			member.config.Logger = slog.New(slog.NewTextHandler(&log, nil))
-			path, record := datadir.ToBackendFileName(member.getEtcdDirectory()), records[test.recordIndex]
+			logger := slog.New(slog.NewTextHandler(&log, nil))
+			retiredDirectory, record := t.TempDir(), records[test.recordIndex]
 			contents, err := os.ReadFile(path)
 			require.NoError(t, err)
 			damaged := slices.Concat(record.key, record.value)
@@ -106,8 +114,8 @@ func TestSalvagedDatabaseOpens(t *testing.T) {
 			contents = bytes.ReplaceAll(contents, slices.Concat(record.key, record.value), damaged)
 			require.NoError(t, os.WriteFile(path, contents, 0o600))
 
-			for range 2 {
-				require.NoError(t, member.salvageDatabase())
+			for attempt := range 2 {
+				require.NoError(t, RepairDatabase(path, filepath.Join(retiredDirectory, strconv.Itoa(attempt)), logger))
 			}
 			database := backend.NewDefaultBackend(zap.NewNop(), path)
 			defer database.Close()
@@ -128,7 +136,7 @@ func TestSalvagedDatabaseOpens(t *testing.T) {
 				require.Equal(t, expectedKeys[index], string(pair.Key))
 			}
 
-			retiredPaths, err := filepath.Glob(filepath.Join(member.config.Directory, "retired-*"))
+			retiredPaths, err := filepath.Glob(filepath.Join(retiredDirectory, "*"))
 			require.NoError(t, err)
 			if test.mask == 0 {
 				require.Empty(t, retiredPaths)
