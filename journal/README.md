@@ -130,6 +130,7 @@ it was written; [docs/](../docs/) describes the current product.
 
 ## Tests, reviews and measurements
 
+- [source-structure](source-structure.md): the split of the planner and of offline repair, and why the readers of old formats remain.
 - [baseline](baseline.md): the first complete version, against which later ones are measured.
 - [benchmark-method](benchmark-method.md): open-loop traffic, faults in short builds, and PostgreSQL.
 - [local-clusters](local-clusters.md): ports, process identity and sizing on one host.

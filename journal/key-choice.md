@@ -36,3 +36,16 @@ worst slowdown was 1.58 times, and the best speedup about 2,000 times. This was 
 
 Two later runs gave 2.05 times on the same busy host, which exceeds the goal of 2, and 1.73 times on an idle VM of 8 cores. The worst query in both was
 `MAX(created_at) ... WHERE id < 20000`, with an index on `created_at DESC, status`. Without the index it takes 14 ms on the host and 35 ms on the VM.
+
+## After block scans
+
+Measured once with `test/plans -rows 10000000 -seed 431007`, as two runs of five indexes each, on 10 cores of a busy 32-core host. All answers were equal.
+
+| Query | Without the index | Index | Slowdown |
+|---|---|---|---|
+| `WHERE status = 9 ORDER BY created_at DESC, id DESC LIMIT 10` | 188 ms | `created_at` | 6.38 |
+| `MAX(created_at) ... WHERE id < 20000` | 12 ms | `created_at` | 1.87 |
+| `WHERE id BETWEEN 400000 AND 400099 AND status = 1` | 1.7 ms | `status` | 1.69 |
+| The other 27 | | any | at most 1.20 |
+
+The first misses the goal of 2.
