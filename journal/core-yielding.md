@@ -84,7 +84,7 @@ At 21,000 writes/s, a probe measured a p90 of 32 against a true 20.5, presumably
 
 ## Result
 
-The unchanged benchmark on one quiet machine, row by row. Every index was verified and every statement served. The new version is 173c28e1, but for a few unrelated commits. Bold figures miss the guard; reads always held it.
+The unchanged benchmark on one quiet machine, row by row. Every index was verified and every statement served. The new version is 173c28e1, but for a few unrelated commits. Bold figures miss the guard, which reads held in these runs.
 
 | 3983302: seconds | Write p99 | New: seconds | Write p99 | New, 500 writes/s: seconds | Write p99 |
 |---|---|---|---|---|---|
@@ -97,6 +97,16 @@ The unchanged benchmark on one quiet machine, row by row. Every index was verifi
 
 **The ETA was within 20% in none of the eight builds.** Its errors ranged from -29% to +31% at 5,000 writes/s, and from -40% to +50% at 500. The three slowest ingests gave the earliest estimates.
 The late ones may come from the probe, which falls into the first checkpoints and now stops them completely.
+
+On a second machine:
+
+| Scenario | Seconds | Read p99 | Write p99 | ETA error, % |
+|---|---|---|---|---|
+| `calm`, 3983302 | 2.92, 2.12, 2.22 | | | |
+| `calm`, alternating with it | 2.04, 1.79, 1.89 | | | -14 to 14, -14 to 17, -3 to 34 |
+| `churn` | 6.44 | 8.3 (8.4) | 18.2 (18.1) | -33 to -12 |
+| 21,000 writes/s, contended, with a write p99 of 83 before the statement | 10.75 | **45** (18) | **101** (35) | -31 to 3 |
+| 21,000 writes/s | 19.52 | 19.2 (13.3) | 37.3 (25.8) | -9 to 244 |
 
 Still untried:
 
