@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -24,6 +25,9 @@ const (
 	// maxOptionalHashRowCount is the most rows that are hashed although a key could find them.
 	maxOptionalHashRowCount = 2_000_000
 )
+
+// matchCheckRowCount is the number of rows between two calls of exceedsUnmatchedBudget.
+const matchCheckRowCount = 1024
 
 // errBudgetExceeded means that a tableAccess has given up an ordered path. Its next run reads the fallback.
 var errBudgetExceeded = errors.New("the path has exceeded its budget of rows")
@@ -175,6 +179,7 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 	if err != nil {
 		return err
 	}
+	initialMatchCount := access.usage.matchCount
 	for blockScanStart := reader.GetBlockScanStart(); err == nil; {
 		if rowCount >= max(blockScanStart, choice.RowBudget) {
 			attempt := blockScanAttempt{access: access, reader: reader, path: path, readRowCount: rowCount}
@@ -194,9 +199,21 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 		}
 		if err = emit(); err == nil && rowCount == choice.RowBudget {
 			err = access.reviseBudget(ctx, choice)
+		} else if err == nil && rowCount%matchCheckRowCount == 0 && access.usage.matchCount == initialMatchCount &&
+			choice.Path == path && access.exceedsUnmatchedBudget(ctx, choice, rowCount) {
+			access.nextChoice, err = choice.Fallback, errBudgetExceeded
 		}
 	}
 	return err
+}
+
+// exceedsUnmatchedBudget reports whether to abandon the row lookups of choice after the filter has rejected all rowCount rows.
+func (access *tableAccess) exceedsUnmatchedBudget(ctx *sql.Context, choice *sqltable.Choice, rowCount int64) bool {
+	if choice.Fallback == nil || choice.IsCovering || !access.isOnlyRead || len(access.filterConjuncts) == 0 || slices.ContainsFunc(access.query.Conjuncts, isSerial) {
+		return false
+	}
+	filterQuery := makePathQuery(access.member, request{needed: findSlots(access.query.Conjuncts...)})
+	return rowCount >= access.table.EstimateUnmatchedRowBudget(ctx, choice, filterQuery.ColumnIndexes)
 }
 
 // reviseBudget raises the exhausted budget of choice, or returns errBudgetExceeded.

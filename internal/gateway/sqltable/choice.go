@@ -150,6 +150,14 @@ func (table *Table) chooseCheapestPath(choice *Choice, rowCounts []float64) {
 // maxWastedShare is the share of the fallback's cost that an ordered path may spend before it is given up.
 const maxWastedShare = 0.3
 
+// EstimateUnmatchedRowBudget is choice.RowBudget for a filter on filterColumnIndexes that accepts no row. The
+// fallback, which must not be nil, then sorts nothing and converts no other column.
+func (table *Table) EstimateUnmatchedRowBudget(ctx context.Context, choice *Choice, filterColumnIndexes []int) int64 {
+	rowCount := table.getEstimator().estimatePaths(ctx, []*accesspath.Path{choice.Fallback.Path})[0]
+	cost := table.estimateCompleteCost(&accesspath.Query{ColumnIndexes: filterColumnIndexes}, choice.Fallback.Path, rowCount, 0)
+	return int64(cost*maxWastedShare/choice.GetRowCost()) + 1
+}
+
 // EstimateRowCount returns the approximate number of rows of the table.
 func (table *Table) EstimateRowCount(ctx context.Context) float64 {
 	return table.getEstimator().estimatePaths(ctx, []*accesspath.Path{accesspath.NewFullScan(table.schema.primaryKey)})[0]
