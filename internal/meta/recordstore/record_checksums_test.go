@@ -32,7 +32,7 @@ func TestRecordChecksumsFromUpgradeToRecovery(t *testing.T) {
 		result, err := store.Range(t.Context(), []byte{0}, []byte{}, mvcc.RangeOptions{})
 		require.NoError(t, err)
 		for _, pair := range result.KVs {
-			pairs = append(pairs, fmt.Sprint(pair.Key, pair.Value, pair.CreateRevision, pair.ModRevision, pair.Version, pair.Lease))
+			pairs = append(pairs, fmt.Sprintf("%q %q %d %d %d %d", pair.Key, pair.Value, pair.CreateRevision, pair.ModRevision, pair.Version, pair.Lease))
 		}
 		return pairs
 	}
