@@ -48,4 +48,11 @@ Measured once with `test/plans -rows 10000000 -seed 431007`, as two runs of five
 | `WHERE id BETWEEN 400000 AND 400099 AND status = 1` | 1.7 ms | `status` | 1.69 |
 | The other 27 | | any | at most 1.20 |
 
-The first misses the goal of 2.
+The first missed the goal of 2. Its row lookups could cost 30% of a scan that converts and sorts every row, because no key estimates the filter.
+A block scan does neither for a rejected row. So while no row has matched, the budget is now 30% of a scan that only filters.
+
+Measured alternately with `-indexes created_at`, twice each, the slowdown was 4.88 and 4.80 before, and 1.48 and 1.46 after. With the seed 77120 and six of the
+ten indexes, it was 1.30, and the worst query was again the `MAX`, at 1.99.
+
+The rule omits joins, subqueries and filters that cannot run on several threads, whose fallback costs more than the scan. One early match restores the
+larger budget, so a filter that matches once and then rarely can still have the former slowdown. Extrapolating the observed rate of matches is untried.
