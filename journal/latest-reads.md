@@ -111,5 +111,7 @@ With uniform keys on 10 reserved cores and a shared disk, `oltp_read_write` went
 | **Replay each statement on one revision plus the earlier writes** | Chosen. |
 
 The clients bound each statement's revision by the commits acknowledged before it and sent before its end. A response rarely identifies the revision, so the test keeps every set of writes that explains the responses so far.
-Plain reads under `REPEATABLE READ` get only the snapshot. A statement that names the key of an earlier write or locking read may go back to that one's revision.
+Plain reads under `REPEATABLE READ` get only the snapshot. A write or locking read has two older views. A lookup by primary key may see that row as it was locked, and a repetition of the last search that found rows may see exactly that search's revision.
+The first model let a statement go back whenever any of its arguments equalled an earlier key. It accepted all six stale reads of `TestReplayRejectsStaleReads`.
+The present one rejects them, and seeds 1 to 6 pass with 3,228 such statements (measured).
 Committed and `SERIALIZABLE` transactions, and those that overlap no commit, are replayed as before. Uncommitted `READ COMMITTED` ones, which were skipped, are now checked too.

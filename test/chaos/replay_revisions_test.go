@@ -8,8 +8,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/operator/localcluster/mysqltest"
+	"rangefill/test/history"
 )
 
 const (
@@ -38,6 +42,40 @@ type tenantReference struct {
 type transactionState struct {
 	writes, savepointWrites ticketRows
 	minRevision             int
+	// lockedRows has the locked rows as the transaction has read them. ROLLBACK TO keeps them.
+	lockedRows ticketRows
+	lastSearch searchRecord
+}
+
+// searchRecord is a condition, other than a primary key, by which a transaction has changed or locked rows.
+type searchRecord struct {
+	condition string
+	revision  int
+}
+
+// rowSearch is the WHERE clause of a write or a locking read. An insert has the zero value.
+type rowSearch struct {
+	// idQuery returns the ids of the matching rows.
+	idQuery replayStatement
+	// A lookup by primary key has a lower-case id, and any other search a condition.
+	id, condition string
+	hasLimit      bool
+}
+
+func parseRowSearch(statement replayStatement) rowSearch {
+	head, clauses, hasCondition := strings.Cut(statement.text, " WHERE ")
+	if !hasCondition || statement.isPlainRead() {
+		return rowSearch{}
+	}
+	clauses, _, _ = strings.Cut(clauses, " FOR ")
+	arguments := statement.arguments[strings.Count(head, "?"):]
+	search := rowSearch{idQuery: makeStatement("SELECT LOWER(id) FROM tickets WHERE "+clauses, arguments...), hasLimit: strings.Contains(clauses, " LIMIT ")}
+	if clauses == "tenant = ? AND id = ?" {
+		search.id = strings.ToLower(fmt.Sprint(arguments[1]))
+	} else {
+		search.condition = fmt.Sprint(clauses, arguments)
+	}
+	return search
 }
 
 func (reference *tenantReference) getResponse(statement replayStatement) string {
@@ -73,84 +111,119 @@ func (reference *tenantReference) loadRows(revision int, writes ticketRows) tick
 	return rows
 }
 
-// runAtRevision returns MySQL's response to statement, and previousWrites together with the statement's changes.
-func (reference *tenantReference) runAtRevision(statement replayStatement, revision int, previousWrites ticketRows) (response string, writes ticketRows) {
-	before := reference.loadRows(revision, previousWrites)
-	response, writes = reference.getResponse(statement), maps.Clone(previousWrites)
+// statementView is what a statement may read: a revision, in which the row cachedID, if any, is as the transaction has locked it.
+type statementView struct {
+	revision int
+	cachedID string
+}
+
+// listViews returns the revisions that were the latest while statement ran, and the two older views of journal/latest-reads.md.
+func (reference *tenantReference) listViews(statement replayStatement, snapshotRevision int, state transactionState) (views []statementView) {
+	isRepeatableRead, search := tenantIsolationLevels[reference.tenantNumber] == repeatableRead, parseRowSearch(statement)
+	if isRepeatableRead && statement.isPlainRead() {
+		return []statementView{{revision: snapshotRevision}}
+	}
+	if isRepeatableRead && search.condition != "" && search.condition == state.lastSearch.condition {
+		views = append(views, statementView{revision: state.lastSearch.revision})
+	}
+	for revision := max(statement.minRevision, state.minRevision); revision <= min(statement.maxRevision, len(reference.rowsByRevision)-1); revision++ {
+		views = append(views, statementView{revision: revision})
+		if row, isLocked := state.lockedRows[search.id]; isLocked && row != reference.rowsByRevision[revision][search.id] {
+			views = append(views, statementView{revision, search.id})
+		}
+	}
+	return views
+}
+
+// runInView returns MySQL's response to statement, and the states that may follow it.
+func (reference *tenantReference) runInView(statement replayStatement, view statementView, previous transactionState) (response string, _ []transactionState) {
+	ownRows, next, search := ticketRows{}, previous, parseRowSearch(statement)
+	if view.cachedID != "" {
+		ownRows[view.cachedID] = previous.lockedRows[view.cachedID]
+	}
+	maps.Copy(ownRows, previous.writes)
+	before := reference.loadRows(view.revision, ownRows)
+	next.writes, next.lockedRows, next.minRevision = maps.Clone(previous.writes), maps.Clone(previous.lockedRows), max(view.revision, previous.minRevision)
+	recordLock := func(id string) {
+		if _, isWritten := previous.writes[id]; !isWritten && before[id] != (ticketRow{}) {
+			next.lockedRows[id] = before[id]
+		}
+	}
+	if search.idQuery.text != "" {
+		for id := range strings.FieldsSeq(reference.getResponse(search.idQuery)) {
+			if recordLock(id); search.condition != "" {
+				next.lastSearch = searchRecord{search.condition, view.revision}
+			}
+		}
+	}
+	response = reference.getResponse(statement)
 	after := reference.readRows()
 	for _, rows := range []ticketRows{before, after} {
 		for id := range rows {
 			if before[id] != after[id] {
-				writes[id] = after[id]
+				recordLock(id)
+				next.writes[id] = after[id]
 			}
 		}
 	}
-	return response, writes
-}
-
-// getMinRevision returns the oldest revision that the write or locking read statements[index] may see. One that repeats the condition of another,
-// or names the row that it has locked, may see the same rows again. Each such condition ends with its id, code or score.
-func getMinRevision(statements []replayStatement, index, previousRevision int) int {
-	foldKey := func(argument any) string { return strings.ReplaceAll(strings.ToLower(fmt.Sprint(argument)), "é", "e") }
-	for _, earlier := range statements[:index] {
-		if !earlier.isPlainRead() && strings.Contains(earlier.text, " WHERE ") && slices.ContainsFunc(statements[index].arguments, func(argument any) bool {
-			return argument != nil && foldKey(argument) == foldKey(earlier.arguments[len(earlier.arguments)-1])
-		}) {
-			return earlier.minRevision
-		}
+	if search.hasLimit {
+		// Whether a search ends at its LIMIT, and so cannot be repeated, depends on the indexes.
+		incomplete := next
+		incomplete.lastSearch = previous.lastSearch
+		return response, []transactionState{next, incomplete}
 	}
-	return max(statements[index].minRevision, previousRevision)
+	return response, []transactionState{next}
 }
 
-// listNextStates returns the states in which request.statements[index] has its recorded response, and MySQL's other responses by revision.
-func (reference *tenantReference) listNextStates(request replayRequest, index int, state transactionState) (next []transactionState, mismatches map[int]string) {
-	statement := request.statements[index]
-	minRevision, maxRevision := max(statement.minRevision, state.minRevision), min(statement.maxRevision, len(reference.rowsByRevision)-1)
+// listNextStates returns the states in which statement has its recorded response, and MySQL's other responses.
+func (reference *tenantReference) listNextStates(statement replayStatement, snapshotRevision int, state transactionState) (next []transactionState, mismatches map[statementView]string) {
 	switch {
 	case strings.HasPrefix(statement.text, "SAVEPOINT"):
-		return []transactionState{{state.writes, state.writes, state.minRevision}}, nil
+		state.savepointWrites = state.writes
+		return []transactionState{state}, nil
 	case strings.HasPrefix(statement.text, "ROLLBACK TO"):
-		return []transactionState{{state.savepointWrites, state.savepointWrites, state.minRevision}}, nil
-	case !statement.isPlainRead():
-		minRevision = getMinRevision(request.statements, index, state.minRevision)
-	case tenantIsolationLevels[reference.tenantNumber] == repeatableRead:
-		minRevision, maxRevision = request.revision, request.revision
+		state.writes = state.savepointWrites
+		return []transactionState{state}, nil
 	}
-	mismatches = map[int]string{}
-	for revision := minRevision; revision <= maxRevision; revision++ {
-		if response, writes := reference.runAtRevision(statement, revision, state.writes); response == statement.response {
-			next = append(next, transactionState{writes, state.savepointWrites, max(revision, state.minRevision)})
+	mismatches = map[statementView]string{}
+	for _, view := range reference.listViews(statement, snapshotRevision, state) {
+		if response, states := reference.runInView(statement, view, state); response == statement.response {
+			next = append(next, states...)
 		} else {
-			mismatches[revision] = response
+			mismatches[view] = response
 		}
 	}
 	return next, mismatches
 }
 
-// replayAcrossRevisions requires that some choice of revisions gives every response of request.
-func (reference *tenantReference) replayAcrossRevisions(request replayRequest) {
+// replayAcrossRevisions returns an error unless some choice of views gives every response of request.
+func (reference *tenantReference) replayAcrossRevisions(request replayRequest) error {
 	reference.getResponse(makeStatement("BEGIN"))
-	states := []transactionState{{writes: ticketRows{}, minRevision: request.revision}}
+	defer reference.getResponse(makeStatement("COMMIT"))
+	states := []transactionState{{writes: ticketRows{}, lockedRows: ticketRows{}, minRevision: request.revision}}
 	for index, statement := range request.statements {
-		previousStates, expectedByRevision := states, map[int]string{}
+		previousStates, expectedByView := states, map[statementView]string{}
 		states = nil
 		for _, state := range previousStates {
-			next, mismatches := reference.listNextStates(request, index, state)
-			maps.Copy(expectedByRevision, mismatches)
+			next, mismatches := reference.listNextStates(statement, request.revision, state)
+			maps.Copy(expectedByView, mismatches)
 			for _, added := range next {
 				if !slices.ContainsFunc(states, added.isCoveredBy) {
 					states = append(states, added)
 				}
 			}
 		}
-		require.NotEmpty(reference.cluster.t, states, "tenant=%d revision=%d: response=%q, expected by revision: %#v:%s",
-			reference.tenantNumber, request.revision, statement.response, expectedByRevision, formatTranscript(request.statements[:index+1]))
+		if len(states) == 0 {
+			return fmt.Errorf("tenant=%d revision=%d: response=%q, expected one of %#v:%s",
+				reference.tenantNumber, request.revision, statement.response, expectedByView, formatTranscript(request.statements[:index+1]))
+		}
 	}
-	reference.getResponse(makeStatement("COMMIT"))
+	return nil
 }
 
 func (state transactionState) isCoveredBy(other transactionState) bool {
-	return other.minRevision <= state.minRevision && maps.Equal(state.writes, other.writes) && maps.Equal(state.savepointWrites, other.savepointWrites)
+	return other.minRevision <= state.minRevision && state.lastSearch == other.lastSearch &&
+		maps.Equal(state.writes, other.writes) && maps.Equal(state.savepointWrites, other.savepointWrites) && maps.Equal(state.lockedRows, other.lockedRows)
 }
 
 func formatTranscript(statements []replayStatement) string {
@@ -159,4 +232,45 @@ func formatTranscript(statements []replayStatement) string {
 		fmt.Fprintf(&transcript, "\nrevisions %d to %d: %s %.40q", statement.minRevision, statement.maxRevision, statement.text, statement.arguments)
 	}
 	return transcript.String()
+}
+
+// TestReplayRejectsStaleReads gives the model locking reads of three revisions, in which each row's score is the revision.
+func TestReplayRejectsStaleReads(t *testing.T) {
+	requireFullRun(t)
+	config := mysqltest.StartServer(t)
+	config.InterpolateParams = true
+	session, err := history.OpenConfiguredSession(t.Context(), config)
+	require.NoError(t, err)
+	defer session.Close()
+	reference := &tenantReference{cluster: &testCluster{t: t, ctx: t.Context()}, connection: &replayConnection{Session: session}}
+	for _, text := range slices.Concat(ticketSchema, []string{"USE support", duplicateColumnChange,
+		"INSERT INTO tickets (tenant, id, code, token) VALUES ('tenant-0', 'a', 'e1', 'a'), ('tenant-0', 'b', 'e2', 'b')"}) {
+		reference.getResponse(makeStatement(text))
+	}
+	for revision := range 3 {
+		reference.getResponse(makeStatement("UPDATE tickets SET score = ?", revision))
+		reference.rowsByRevision = append(reference.rowsByRevision, reference.readRows())
+	}
+	makeRead := func(column string, value any, minRevision, maxRevision int, score string) replayStatement {
+		return replayStatement{"SELECT score FROM tickets WHERE tenant = ? AND " + column + " = ? FOR UPDATE", []any{"tenant-0", value}, score, minRevision, maxRevision}
+	}
+	staleUpdate := replayStatement{"UPDATE tickets SET score = ? WHERE tenant = ? AND code = ?", []any{0, "tenant-0", "e1"}, "affected_rows=0", 1, 1}
+	for name, testCase := range map[string]struct {
+		isStale    bool
+		statements []replayStatement
+	}{
+		"latest revision":             {false, []replayStatement{makeRead("code", "e1", 0, 0, "0"), makeRead("code", "e2", 1, 1, "1")}},
+		"repeated condition":          {false, []replayStatement{makeRead("code", "e1", 0, 1, "1"), makeRead("code", "e1", 2, 2, "1")}},
+		"locked row":                  {false, []replayStatement{makeRead("id", "a", 0, 1, "1"), makeRead("id", "A", 2, 2, "1")}},
+		"value of another column":     {true, []replayStatement{makeRead("score", 0, 0, 0, "0\n0"), staleUpdate}},
+		"older than the first search": {true, []replayStatement{makeRead("code", "e1", 0, 1, "1"), makeRead("code", "e1", 2, 2, "0")}},
+		"older than the lock":         {true, []replayStatement{makeRead("id", "a", 0, 1, "1"), makeRead("id", "a", 2, 2, "0")}},
+		"intermediate revision":       {true, []replayStatement{makeRead("code", "e1", 0, 0, "0"), makeRead("code", "e1", 2, 2, "1")}},
+		"condition without a match":   {true, []replayStatement{makeRead("score", 1, 0, 0, ""), makeRead("score", 1, 1, 1, "")}},
+		"condition before the last":   {true, []replayStatement{makeRead("code", "e1", 0, 0, "0"), makeRead("code", "e2", 1, 1, "1"), makeRead("code", "e1", 1, 1, "0")}},
+	} {
+		if err := reference.replayAcrossRevisions(replayRequest{statements: testCase.statements}); (err != nil) != testCase.isStale {
+			t.Errorf("%s: err=%v, expected is_stale=%t", name, err, testCase.isStale)
+		}
+	}
 }

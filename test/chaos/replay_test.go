@@ -364,7 +364,7 @@ func (workload *replayWorkload) replayTenant(reference *tenantReference, counts 
 	require.Equal(t, getExpected(generator.makeFullQuery()), finalRows, "tenant=%d: final rows", tenantNumber)
 	require.True(t, tenantNumber >= sharedTenantCount || revision > 0 && revision == len(committedIDs), "tenant=%d revision=%d commit_count=%d", tenantNumber, revision, len(committedIDs))
 	for _, request := range overlappingRequests {
-		reference.replayAcrossRevisions(request)
+		require.NoError(t, reference.replayAcrossRevisions(request))
 		counts["statements_across_revisions"] += len(request.statements)
 	}
 }
