@@ -21,7 +21,7 @@ Two more defects concern other rules.
 - A gateway that had not yet learned of a finalization sent no [exclusive timestamp](shared-locks.md), and so lost one that its common timestamp had lowered. It now lowers its conflict timestamp (`testShareBesideLaggingGate`).
 - The fix of the [lock probes](lock-probes.md) found two further ways for an entry to pass them.
 
-The simulation had found none of these, and has no scenario for their fixes. Before the fixes, `new_foreign_keys*` passed for another 86 CPU minutes.
+The simulation had found none of these, and has no scenario for their fixes. Before the fixes, `new_foreign_keys*` passed for another 86 CPU minutes. After them, 4,000 new seeds passed, and so did `TestNoOrphanUnderFaults`.
 
 ## No defect found
 
@@ -41,3 +41,4 @@ The simulation had found none of these, and has no scenario for their fixes. Bef
 
 No fault test changed between 0d2a47ba and 173c28e1 is weaker. The simulation's higher limit of entries per run applies only to a new workload. Its check of locked rows now uses the actual commit timestamp.
 The removed expected failures have passing tests in their place.
+The replay that replaces `getMinRevision` accepts fewer old revisions. Its only new view has a locked row from the cache beside the latest other rows, as [latest reads](latest-reads.md) allow.
