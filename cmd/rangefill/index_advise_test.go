@@ -64,7 +64,7 @@ func TestIndexAdvice(t *testing.T) {
 	require.Empty(t, append(advice.Redundant, advice.Unused...))
 
 	t.Run("finished build in a browser", func(t *testing.T) {
-		require.Regexp(t, `<td>1 → 1</td><td>20K → 3</td>(<td>[^<]*</td>){2}<td[^>]*><code>SELECT \* FROM orders WHERE customer_id`, renderPage(t, gateways[1], fmt.Sprint("/#job-", jobID)))
+		require.Regexp(t, `<td[^>]*>1 → 1</td><td[^>]*>20K → 3</td>(<td[^>]*>[^<]*</td>){2}<td[^>]*><code>SELECT \* FROM orders WHERE customer_id`, renderPage(t, gateways[1], fmt.Sprint("/#job-", jobID)))
 	})
 
 	require.NoError(t, cluster.KillNode(gateways[1].Name))

@@ -37,7 +37,7 @@ func readBuildHistory(ctx context.Context, store metakv.Store, jobID uint64) (po
 }
 
 // storeBuildHistory appends the observed points that follow the stored ones, up to the first after the end of
-// job. Every gateway calls it; one that finds a recent point, or loses the race, writes nothing.
+// job. Every gateway calls it; one that finds a recent point and adds no outage or stall, or loses the race, writes nothing.
 func storeBuildHistory(ctx context.Context, store metakv.Store, job *queue.JobStatus, observed []point) error {
 	points, revision, err := readBuildHistory(ctx, store, job.ID)
 	if err != nil {
@@ -48,12 +48,23 @@ func storeBuildHistory(ctx context.Context, store metakv.Store, job *queue.JobSt
 		storedMilliseconds = points[len(points)-1].UnixMilliseconds
 	}
 	lastMilliseconds := storedMilliseconds
+	hasNewOutage := false
 	for _, next := range observed {
+		// A gateway without a viewer samples rarely, and may have stored this interval without its outage.
+		if index := slices.IndexFunc(points, func(stored point) bool {
+			return stored.UnixMilliseconds >= next.UnixMilliseconds && stored.UnixMilliseconds-int64(1000*stored.Seconds) < next.UnixMilliseconds
+		}); index >= 0 {
+			merged := points[index]
+			merged.IsOutage = merged.IsOutage || next.IsOutage
+			merged.StalledCount = max(merged.StalledCount, next.StalledCount)
+			merged.LongestStallMilliseconds = max(merged.LongestStallMilliseconds, next.LongestStallMilliseconds)
+			hasNewOutage, points[index] = hasNewOutage || merged != points[index], merged
+		}
 		if next.UnixMilliseconds > lastMilliseconds && (!job.IsFinished() || lastMilliseconds < getEndTime(job).UnixMilli()) {
 			points, lastMilliseconds = append(points, next), next.UnixMilliseconds
 		}
 	}
-	if added := lastMilliseconds - storedMilliseconds; added == 0 || !job.IsFinished() && added < unviewedInterval.Milliseconds() {
+	if added := lastMilliseconds - storedMilliseconds; !hasNewOutage && (added == 0 || !job.IsFinished() && added < unviewedInterval.Milliseconds()) {
 		return nil
 	}
 	encoded, _ := json.Marshal(downsamplePoints(points)) // A point has no NaN.

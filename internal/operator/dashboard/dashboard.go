@@ -76,6 +76,7 @@ func (dashboard *Dashboard) RegisterHandlers(mux *http.ServeMux) {
 		_, _ = writer.Write(dashboard.getView(context.WithoutCancel(request.Context())))
 	})
 	mux.HandleFunc("GET /api/builds/{id}", dashboard.serveBuildHistory)
+	mux.HandleFunc("GET /api/jobs/{id}", dashboard.serveJob)
 }
 
 func (dashboard *Dashboard) serveBuildHistory(writer http.ResponseWriter, request *http.Request) {
@@ -93,6 +94,28 @@ func (dashboard *Dashboard) serveBuildHistory(writer http.ResponseWriter, reques
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(points)
+}
+
+// serveJob reports one job with its events, also one that the view omits.
+func (dashboard *Dashboard) serveJob(writer http.ResponseWriter, request *http.Request) {
+	dashboard.getView(context.WithoutCancel(request.Context()))
+	dashboard.mutex.Lock()
+	state := dashboard.state
+	dashboard.mutex.Unlock()
+	for _, job := range state.jobs {
+		if strconv.FormatUint(job.ID, 10) == request.PathValue("id") {
+			result := jobView{JobStatus: *job, Maps: makeMaps(job.Subtasks)}
+			result.Subtasks, result.ActiveSubtasks = nil, nil
+			writer.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(writer).Encode(result)
+			return
+		}
+	}
+	if state.err != nil {
+		http.Error(writer, state.err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	http.NotFound(writer, request)
 }
 
 // Run records the history, and stores that of builds, until ctx ends.
@@ -148,7 +171,7 @@ func (dashboard *Dashboard) readState(ctx context.Context) (state clusterState) 
 		return clusterState{err: errors.New(status.Warning)}
 	}
 	state.status = *status
-	if state.jobs, state.err = dashboard.client.Jobs.ListStatuses(ctx); state.err == nil {
+	if state.jobs, state.err = dashboard.client.Jobs.ListAllStatuses(ctx); state.err == nil {
 		state.events, state.err = events.ListEvents(ctx, dashboard.client.Meta.KV)
 	}
 	return state

@@ -90,6 +90,6 @@ func TestBrowserListsTheOwnerAndAFailedStoreFirstInALargeCluster(t *testing.T) {
 	} {
 		require.Contains(t, page, expected)
 	}
-	require.Less(t, strings.Index(page, "<td>store-271</td>"), strings.Index(page, "<td>store-1</td>"))
-	require.Less(t, strings.Index(page, "<td>worker-47</td>"), strings.Index(page, "<td>worker-1</td>"))
+	require.Less(t, strings.Index(page, ">store-271</td>"), strings.Index(page, ">store-1</td>"))
+	require.Less(t, strings.Index(page, ">worker-47</td>"), strings.Index(page, ">worker-1</td>"))
 }

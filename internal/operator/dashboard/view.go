@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/jobs/queue"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// maxFinishedJobCount applies to the public and to the rolled-back jobs separately.
+	// maxFinishedJobCount applies to each kind and final state separately.
 	maxFinishedJobCount = 10
 	// maxEventCount applies to the events of jobs and to those of the cluster separately.
 	maxEventCount = 200
@@ -37,6 +38,8 @@ type view struct {
 type jobView struct {
 	queue.JobStatus
 	Maps []keyspaceMap `json:"maps"`
+	// DroppedIndexes are those of a build that a later job has dropped.
+	DroppedIndexes []string `json:"dropped_indexes,omitempty"`
 }
 
 // keyspaceMap shows the subtasks of one phase in key order.
@@ -72,10 +75,10 @@ func makeView(state clusterState, points []point) *view {
 	if state.err != nil {
 		result.Error = state.err.Error()
 	}
-	claims, countsByState := map[string][]string{}, map[string]int{}
+	claims, finishedCounts := map[string][]string{}, map[string]int{}
 	for _, job := range slices.SortedStableFunc(slices.Values(state.jobs), func(left, right *queue.JobStatus) int { return getEndTime(right).Compare(getEndTime(left)) }) {
 		if job.IsFinished() {
-			if countsByState[job.State]++; countsByState[job.State] > maxFinishedJobCount {
+			if finishedCounts[job.Kind+job.State]++; finishedCounts[job.Kind+job.State] > maxFinishedJobCount {
 				continue
 			}
 		}
@@ -87,7 +90,7 @@ func makeView(state clusterState, points []point) *view {
 				result.Events = append(result.Events, events.Event{Time: event.Time, Kind: event.Kind, Message: fmt.Sprintf("job %d: %s", job.ID, event.Message)})
 			}
 		}
-		summary := jobView{JobStatus: *job, Maps: makeMaps(job.Subtasks)}
+		summary := jobView{JobStatus: *job, Maps: makeMaps(job.Subtasks), DroppedIndexes: listDroppedIndexes(job, state.jobs)}
 		summary.Subtasks, summary.ActiveSubtasks, summary.Events = nil, nil, nil
 		result.Jobs = append(result.Jobs, summary)
 	}
@@ -108,9 +111,19 @@ func makeView(state clusterState, points []point) *view {
 	return result
 }
 
+func listDroppedIndexes(build *queue.JobStatus, jobs []*queue.JobStatus) []string {
+	return slices.DeleteFunc(slices.Clone(build.Indexes), func(name string) bool {
+		return build.State != "public" || !slices.ContainsFunc(jobs, func(job *queue.JobStatus) bool {
+			// A build that replaces an index creates the drop of its predecessor before it ends.
+			return job.Kind == "index_drop" && job.State == "succeeded" && job.CreatedAt.After(getEndTime(build).Add(time.Millisecond)) &&
+				job.Table == build.Table && slices.Contains(job.Indexes, name)
+		})
+	})
+}
+
 func makeMaps(allSubtasks []queue.SubtaskStatus) []keyspaceMap {
 	var result []keyspaceMap
-	for _, phase := range []string{"scan", "combine", "ingest", "validate"} {
+	for _, phase := range []string{"survey", "count", "probe", "scan", "combine", "load", "ingest", "validate"} {
 		subtasks := slices.DeleteFunc(slices.Clone(allSubtasks), func(subtask queue.SubtaskStatus) bool { return subtask.Phase != phase })
 		if len(subtasks) == 0 {
 			continue

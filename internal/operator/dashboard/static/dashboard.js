@@ -13,16 +13,28 @@ const MAX_CELL_LENGTH = 20;
 function createElement(tag, attributes, ...children) {
   const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat().filter((child) => child !== null));
+  element.append(...children.flat().filter((child) => child !== null && child !== ""));
   return element;
 }
 
 const createText = (className, text) => createElement("span", { class: className }, text);
 
+// updateChildren gives element the content of source. It reuses the nodes, so that a link keeps its focus and a click in progress.
+function updateChildren(element, source) {
+  const children = [...source.childNodes];
+  children.forEach((child, index) => {
+    const existing = element.childNodes[index];
+    if (!existing) element.append(child);
+    else if (existing.cloneNode().isEqualNode(child.cloneNode())) updateChildren(existing, child);
+    else existing.replaceWith(child);
+  });
+  while (element.childNodes.length > children.length) element.lastChild.remove();
+}
+
 // replaceContent leaves an element unchanged while text in it is selected, so that it can be copied.
 function replaceContent(id, ...children) {
   const element = document.getElementById(id), selection = getSelection();
-  if (!element.classList.toggle("frozen", !selection.isCollapsed && element.contains(selection.anchorNode))) element.replaceChildren(...children.flat());
+  if (!element.classList.toggle("frozen", !selection.isCollapsed && element.contains(selection.anchorNode))) updateChildren(element, createElement("div", {}, ...children));
 }
 
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
@@ -41,9 +53,9 @@ function formatSeconds(seconds) {
 
 function createTable(headings, rows) {
   if (rows.length === 0) return createText("muted", "None.");
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => {
+  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell, index) => {
     const text = cell.textContent ?? String(cell);
-    return createElement(tag, text.length > MAX_CELL_LENGTH ? { title: text } : {}, cell);
+    return createElement(tag, { "data-heading": headings[index], ...text.length > MAX_CELL_LENGTH && { title: text } }, cell);
   }));
   return createElement("table", {}, createRow("th", headings), rows.map((cells) => createRow("td", cells)));
 }
@@ -64,21 +76,27 @@ function createMap(job, map) {
     map.phase, createElement("div", { class: "map" }, cells), createText("muted", `${rows}${formatCount(map.subtask_count)} subtasks`));
 }
 
-const createHistoryLink = (job) => createElement("a", { href: `#job-${job.id}`, title: "Show the charts of this build" }, `Job ${job.id}`);
+const createHistoryLink = (job) => createElement("a", { href: `#job-${job.id}`, title: "Show this job" }, `Job ${job.id}`);
 
-function createActiveJob(job) {
+const isFinished = (job) => ["public", "succeeded", "rolled_back"].includes(job.state);
+const formatKind = (job) => job.kind.replaceAll("_", " ");
+
+function createJobDetails(job) {
+  const rowCounts = [["rows in total", job.rows_total], ["rows read", job.rows_scanned], ["rows written", job.rows_ingested], ["rows validated", job.rows_validated]];
   const figures = [
-    ["state", `${job.state}: ${job.phase}`],
-    ["of all phases", formatPercent(job.progress)],
-    ["rows in the table", formatCompact(job.rows_total)],
-    ["remaining", job.eta_seconds ? formatSeconds(job.eta_seconds) : "unknown"],
-    ["rows/s", formatCompact(job.rows_per_second)],
+    ...isFinished(job) ? [["result", job.state]] : [
+      ["state", `${job.state}: ${job.phase}`],
+      ["of all phases", formatPercent(job.progress)],
+      ["remaining", job.eta_seconds ? formatSeconds(job.eta_seconds) : "unknown"],
+      ["rows/s", formatCompact(job.rows_per_second)],
+    ],
+    ...rowCounts.filter(([, count]) => count).map(([label, count]) => [label, formatCompact(count)]),
     ["elapsed", formatSeconds(job.elapsed_seconds)],
     ["interrupted claims", formatCount(job.interrupted_claim_count)],
     ["stale epochs / tokens", `${formatCount(job.stale_epoch_rejection_count)} / ${formatCount(job.stale_token_rejection_count)}`],
   ];
   return createElement("article", {},
-    createElement("h3", {}, createHistoryLink(job), `: ${job.kind} ${job.indexes.join(", ")} on ${job.table}`),
+    createElement("h3", {}, createHistoryLink(job), ": ", [formatKind(job), job.indexes?.join(", "), job.table && `on ${job.table}`].filter(Boolean).join(" ")),
     createElement("div", { class: "figures" },
       figures.map(([label, value]) => createElement("div", {}, createElement("strong", {}, value), createText("muted", label)))),
     job.wait_reason ? createElement("p", { class: "warning" }, `Waiting: ${job.wait_reason}`) : null,
@@ -88,16 +106,16 @@ function createActiveJob(job) {
 }
 
 function renderJobs(jobs) {
-  const isFinished = (job) => ["public", "succeeded", "rolled_back"].includes(job.state);
-  const activeJobs = jobs.filter((job) => !isFinished(job)).sort((left, right) => left.id - right.id).map(createActiveJob);
+  const activeJobs = jobs.filter((job) => !isFinished(job)).sort((left, right) => left.id - right.id).map(createJobDetails);
   const finishedRows = jobs.filter(isFinished).map((job) => [
     createHistoryLink(job), formatDateTime(Date.parse(job.created_at) + 1000 * job.elapsed_seconds),
-    job.table, job.indexes.join(", "), formatCount(job.rows_total), formatSeconds(job.elapsed_seconds),
-    job.state === "rolled_back" ? createText("bad", `rolled back: ${job.error}`) : createText("good", job.state),
+    formatKind(job), job.table, job.indexes?.join(", ") ?? "", job.rows_scanned ? formatCount(job.rows_scanned) : "", formatSeconds(job.elapsed_seconds),
+    job.state === "rolled_back" ? createText("bad", `rolled back: ${job.error}`) :
+      job.dropped_indexes ? createText("muted", `dropped since: ${job.dropped_indexes.join(", ")}`) : createText("good", job.state),
   ]);
   replaceContent("jobs",
-    activeJobs.length ? activeJobs : createElement("p", { class: "muted" }, "No build is running. CREATE INDEX starts one."),
-    finishedRows.length ? createTable(["Job", "Ended", "Table", "Indexes", "Rows", "Duration", "Result"], finishedRows) : []);
+    activeJobs.length ? activeJobs : createElement("p", { class: "muted" }, "No job is running. CREATE INDEX starts one."),
+    finishedRows.length ? createTable(["Job", "Ended", "Kind", "Table", "Indexes", "Rows read", "Duration", "Result"], finishedRows) : []);
 }
 
 // A scale maps a value to a share of the chart's height, or to NaN for a gap in the line.
@@ -150,13 +168,28 @@ function renderCharts(points) {
 
 const getSelectedJobID = () => location.hash.match(/^#job-(\d+)$/)?.[1];
 
-async function renderSelectedBuild() {
+let livePoints = [];
+
+async function renderSelectedJob() {
   const jobID = getSelectedJobID();
-  document.getElementById("selected-build").hidden = !jobID;
-  if (!jobID) return;
-  replaceContent("selected-job-id", jobID);
-  const points = await fetchJSON(`api/builds/${jobID}`).catch((error) => replaceContent("selected-job-id", `${jobID}, which failed to load (${error.message})`));
-  if (jobID === getSelectedJobID()) renderCharts(points ?? []);
+  document.getElementById("job-page").hidden = !jobID;
+  document.getElementById("jobs").parentElement.hidden = Boolean(jobID);
+  if (!jobID) return renderCharts(livePoints);
+  let content, events = [], points = [];
+  try {
+    const [job, storedPoints] = await Promise.all([fetchJSON(`api/jobs/${jobID}`), fetchJSON(`api/builds/${jobID}`)]);
+    const startTime = Date.parse(job.created_at), storedTime = storedPoints?.at(-1)?.unix_ms ?? startTime;
+    const endTime = isFinished(job) ? startTime + 1000 * job.elapsed_seconds : Infinity;
+    points = [...storedPoints ?? [], ...livePoints.filter((point) => point.unix_ms > storedTime && point.unix_ms - 1000 * point.seconds < endTime)];
+    content = createJobDetails(job);
+    if (job.events?.length) events = createTable(["Time", "Kind", "Details"], job.events.reverse().map((event) => [formatDateTime(event.time), event.kind, event.message]));
+  } catch (error) {
+    content = createText("bad", error.cause === 404 ? `There is no job ${jobID}.` : `Job ${jobID} failed to load (${error.message}).`);
+  }
+  if (jobID !== getSelectedJobID()) return;
+  replaceContent("selected-job", content);
+  replaceContent("job-events", events);
+  renderCharts(points);
 }
 
 function renderNodes(nodes, isOutdated) {
@@ -197,15 +230,17 @@ function listAlerts(view) {
 
 function renderView(view) {
   const points = view.points ?? [], alerts = listAlerts(view), problems = view.range_problems ?? [];
+  const nodeProblems = [...Map.groupBy(view.nodes.filter((node) => node.problem), (node) => node.problem)].map(([problem, nodes]) =>
+    createElement("p", {}, createText("bad", `${problem}: `), nodes.map((node) => node.name).join(", ")));
   replaceContent("summary",
     alerts.length ? createText("bad", alerts.join(" · ")) : createText("good", `all ${view.nodes.length} nodes are healthy`),
     ` · ${formatCount(view.range_count)} ranges · ${formatCount(points.at(-1)?.statements_per_second ?? 0)} statements/s · ${view.version}`);
-  document.getElementById("problems").parentElement.hidden = problems.length === 0;
-  replaceContent("problems", problems.map((problem) => createElement("p", {},
+  document.getElementById("problems").parentElement.hidden = problems.length + nodeProblems.length === 0;
+  replaceContent("problems", nodeProblems, problems.map((problem) => createElement("p", {},
     createText(problem.is_unavailable ? "bad" : "warning", `${formatCount(problem.range_count)} ${problem.is_unavailable ? "unavailable" : "under-replicated"} ranges: `),
     `${problem.cause}. `, createText("muted", problem.remedy && `Remedy: ${problem.remedy}`))));
   renderJobs(view.jobs ?? []);
-  if (!getSelectedJobID()) renderCharts(points);
+  livePoints = points;
   renderNodes(view.nodes, view.error !== "");
   replaceContent("events", createTable(["Time", "Kind", "Details"],
     (view.events ?? []).reverse().map((event) => [formatDateTime(event.time), event.kind, createText(event.is_problem ? "bad" : "", event.message)])));
@@ -214,7 +249,7 @@ function renderView(view) {
 async function fetchJSON(path) {
   // A relative URL would inherit any password in the page's URL, which fetch rejects.
   const response = await fetch(`${location.origin}${location.pathname}${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  if (!response.ok) throw new Error(`HTTP status ${response.status}`, { cause: response.status });
   return response.json();
 }
 
@@ -230,9 +265,9 @@ async function refreshPage() {
   }
   document.getElementById("error").hidden = !message;
   replaceContent("error", message);
+  await renderSelectedJob();
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
-addEventListener("hashchange", renderSelectedBuild);
-renderSelectedBuild();
+addEventListener("hashchange", renderSelectedJob);
 refreshPage();
