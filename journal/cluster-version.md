@@ -54,6 +54,25 @@ An independent reading found two gaps in the first implementation. A restarted s
 becoming ready, and its gate stayed at 5; one that has adopted before now follows the version from its start. And a store that had an id but had
 never become ready had no node record, so the finalization did not wait for it. `cluster status` and `cluster remove-node` did not know that store either, and now use the same list.
 
+## Under load
+
+`go test ./test/upgrade -v -run Rolling -args -full` upgrades and downgrades 10 nodes twice, upgrades them zone by zone and finalizes.
+One rate-limited build of 1,000,000 rows and one recorded history span all 50 restarts. Measured once, on 22 cores of a shared 32-core host:
+17,440 statements and 2,298 transactions succeeded with no violation, and the index verified. A probe writes every 0.1 s, which each gap includes.
+
+| Longest gap between a probe's writes | Seconds |
+|---|---|
+| Through a gateway that is not restarting | 0.23 (0.34 in the short form) |
+| Through a restarting gateway | 0.4 to 1.04 |
+| Through the restarting gateway of 3983302 that had received the `CREATE INDEX` | 3.43 |
+
+Both versions close the listener and then wait up to 3 s for running statements. A client that has a second address can reconnect at once, so the test
+limits only the first row; it has no probe that changes its gateway. When two gateways restart in succession, the second step has no gap of that row.
+A stopping gateway can also interrupt a statement with error 1053, which the test accepts from its index probes.
+
+`cluster upgrade --zone` still restarts one node at a time, because the quorum check answers for one node. The command first lets the given binary
+query the cluster. Otherwise a wrong path, or the previous release after finalization, would stop a node that it cannot start again.
+
 ## Not covered
 
 etcd's own peer connections state no version. A meta node starts etcd only after its peers have answered a request that does.

@@ -23,7 +23,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterEventsCommand(), newClusterStopCommand(), newAddNodeCommand(),
-		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newWaitUntilStoppableCommand(),
+		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newUpgradeCommand(), newWaitUntilStoppableCommand(),
 		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newDeleteOrphanedDataCommand(), newConfirmDiskCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
 }
 

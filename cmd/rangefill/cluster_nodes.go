@@ -131,33 +131,3 @@ func newWaitUntilStoppableCommand() *cobra.Command {
 		return waitUntilStoppable(command, client, arguments[0])
 	})
 }
-
-func newRollingRestartCommand() *cobra.Command {
-	return makeLocalCommand(&cobra.Command{
-		Use:     "rolling-restart --dir DIR",
-		Short:   "Restart every node of a local cluster with this binary, one at a time",
-		Long:    "Start the stopped nodes of a local cluster, and then restart every node with this binary.\nEach waits until every range and the meta nodes have a quorum without it.",
-		Example: "  rangefill cluster rolling-restart --dir /tmp/shop",
-	}, func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
-		client, err := admin.ConnectLocal(cluster)
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		if err := cluster.StartAll(command.Context()); err != nil {
-			return err
-		}
-		for _, member := range cluster.GetNodes() {
-			if err := waitUntilStoppable(command, client, member.Name); err != nil {
-				return err
-			}
-			if err := cluster.RestartNode(command.Context(), member.Name); err != nil {
-				return err
-			}
-			if err := reportStartedNode(command, cluster, member); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}

@@ -88,6 +88,11 @@ func (cluster versionedCluster) createGatedObjects(t *testing.T) (results []erro
 		"CREATE TABLE app.sharded (id INT PRIMARY KEY) PARTITION BY KEY () PARTITIONS 2",
 		`CREATE INDEX sharded ON app.items (amount) SECONDARY_ENGINE_ATTRIBUTE '{"shards": 2}'`,
 		"CREATE VIEW app.amounts AS SELECT amount FROM app.items", "CREATE TABLE app.prices (price FLOAT(8,2))",
+		"CREATE TABLE app.tree (id INT PRIMARY KEY, parent_id INT, FOREIGN KEY (parent_id) REFERENCES app.tree (id))",
+		"CREATE TABLE app.doubled (id INT PRIMARY KEY, twice INT AS (2 * id))",
+		"ALTER TABLE imports.earlier ADD COLUMN note INT",
+		"ALTER TABLE app.items DROP INDEX by_amount, ADD INDEX by_amount (amount, id)",
+		"SELECT * FROM app.items WHERE id = 1 FOR UPDATE NOWAIT",
 	} {
 		_, err := clustertest.OpenDatabase(t, cluster.Cluster).ExecContext(t.Context(), statement)
 		results = append(results, err)
@@ -137,9 +142,10 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	restartNodes(current, "meta-1 meta-2 meta-3 store-1 store-2 worker-1")
 	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=6: gateway-1, store-3;")
 	restartNodes(current, "store-3 gateway-1")
-	for _, err := range current.createGatedObjects(t) {
-		require.ErrorContains(t, err, "finalize-upgrade")
+	for index, err := range current.createGatedObjects(t) {
+		assert.ErrorContains(t, err, "finalize-upgrade", "statement_index=%d", index)
 	}
+	current.requireFailure(t, "backup create --to file://"+t.TempDir(), "finalize-upgrade")
 
 	// This command has open connections when the upgrade is finalized.
 	churn := previous.makeCommand(t, "churn --rate 5")
