@@ -72,6 +72,7 @@ A stopping gateway can also interrupt a statement with error 1053, which the tes
 
 `cluster upgrade --zone` still restarts one node at a time, because the quorum check answers for one node. The command first lets the given binary
 query the cluster. Otherwise a wrong path, or the previous release after finalization, would stop a node that it cannot start again.
+It also waits for each node's registration, which follows readiness: in one of four runs, the last node still had its old record when the command returned.
 
 ## Not covered
 

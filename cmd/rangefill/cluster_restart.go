@@ -1,15 +1,21 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/platform/concurrency"
 )
+
+const registrationTimeout = time.Minute
 
 func newRollingRestartCommand() *cobra.Command {
 	return makeLocalCommand(&cobra.Command{
@@ -82,9 +88,28 @@ func restartNodes(command *cobra.Command, cluster *localcluster.Cluster, members
 		if err := cluster.RestartNode(command.Context(), member.Name); err != nil {
 			return err
 		}
+		if err := waitForRegistration(command.Context(), client, member.Name, cluster.GetPID(member.Name)); err != nil {
+			return err
+		}
 		if err := reportStartedNode(command, cluster, member); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitForRegistration is needed because a node registers after it is ready, and finalize-upgrade reads its record.
+func waitForRegistration(ctx context.Context, client *admin.Client, name string, pid int) error {
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	var backoff concurrency.Backoff
+	for {
+		records, listError := node.ListRecords(ctx, client.Meta.KV)
+		if slices.ContainsFunc(records, func(record node.Record) bool { return record.Name == name && record.PID == pid }) {
+			return nil
+		}
+		if err := backoff.Wait(ctx, concurrency.System); err != nil {
+			return fmt.Errorf("wait for the registration of %s, pid=%d: %w", name, pid, errors.Join(err, listError))
+		}
+	}
 }
