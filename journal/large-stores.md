@@ -33,7 +33,7 @@ So the cache was not the problem that I expected. With the file's index in the p
 
 ## Three stores with capped disks
 
-[docs/scale.md](../docs/scale.md#wide-rows-on-three-stores) has the method and the final figures. Loading 4 million rows through SQL took 15 minutes, and
+[docs/scale.md](../docs/scale.md#wide-rows) has the method and the final figures. Loading 4 million rows through SQL took 15 minutes, and
 the machines had no room for many more.
 
 **Wrong guess.** I expected a larger table to widen the ratio of 6.3 to 22dcf4d. It narrowed to 3.7, against a target of 10. On this table, whose delta had

@@ -157,3 +157,92 @@ so churn and the dead store may account for part of the ratio; no run separated 
 
 The slowdown of the second build affected writes only. No machine showed more CPU use or I/O wait, and the nodes' logs were not kept. A move or a split of the append range is the first suspect.
 Scaling at 100 stores was not measured again.
+
+## Smaller runs of 3bddb47 and earlier
+
+### 36 stores
+
+36 stores, 8 workers and 10 gateways, each on a machine with 4 cores. Latencies are from one client.
+
+| Table | Writes/s | Seconds | Read p99 (ms), during and after | Write p99 (ms), during and after |
+|---|---|---|---|---|
+| 23 million wide, aged rows | 6,000 | 4.5 | 34, 29 | 70, 61 |
+| The same | 6,000 | 3.2 | 32, 28 | 84, 72 |
+| The same | 6,000 | 3.3 | 30, 31 | 92, 67 |
+
+Every statement was served, and the builds were verified. They ran at commit 8d5329a, whose pacing steered
+by the p99 alone.
+
+The wide table comes from `workload init --rows 24000000 --ranges 800 --schema freight --state aged` with
+`--gc-retention 5s`. Each store holds 6.8 GB, has 5 GB of free memory and a disk capped at 150 MB/s, and its page cache is
+dropped before each build. The traffic, `workload run --rate 8400 --uniform-share 0.5`, is 500 replica writes/s per store.
+The scans took 2.0, 1.3 and 1.2 s.
+
+On three such stores with 1.4 million rows, `workload run --rate 500 --read-share 0 --updates-only --uniform-share 1`
+caused 4.8 to 5.9 MB/s of disk traffic per store over four minutes, with a write p99 of 15 ms.
+
+Without traffic, with 40 million small rows per store of 3 cores and one worker per two stores, 12 stores built in 12 and 13 s, and 36 stores in 14.4 and 13.6 s.
+That is about 89% of linear scaling. These builds, at commit a71987c, were not verified.
+
+### Wide rows on three stores
+
+Three stores and a worker, each on a machine with 4 cores; a fifth has the meta nodes, the gateway and the client. A store holds 14 GB, has 6 GB of memory
+and a disk capped at 150 MB/s. Its page cache is dropped 10 s before each build. The table is `workload init --rows 4000000 --ranges 160 --schema freight --state aged`,
+and the traffic `workload run --rate 700 --uniform-share 0.5 --window 500ms`. Every build was verified.
+
+| 3.9 million rows | Seconds | Read p99 over its baseline | Write p99 over its baseline |
+|---|---|---|---|
+| Aged | 2.73, 2.23, 3.00, 2.72 | 1.37, 1.13, 1.31, 1.09 | 1.16, 1.30, 1.33, 1.02 |
+| Loaded in bulk | 2.51, 2.20, 2.52 | 0.95, 1.13, 1.16 | 1.10, 1.01, 1.27 |
+| Loaded, then a tenth set to `created_at = NOW(6)` | 2.86, 3.24, 2.84 | 1.18, 1.07, 1.29 | 1.36, 1.08, 1.85 |
+
+One thread scans two numeric columns of a store with 400 GB of aged rows in 16 to 21 s, with about 124,000 disk reads. A row from a file whose index is not cached
+takes 0.3 to 0.9 ms. Both come from sparse files: `go test ./internal/store/mvcc -run '^$' -bench LargeStore -benchtime 1x -range-count 4000`.
+
+### Projection for 40 TB
+
+Projected, for 12 billion wide rows on 300 stores with 150 MB/s each. A store then scans 63 times as many rows as on
+36 stores, which gives 75 to 127 s. Planning, ingest and finalization do not depend on the width of a row, and are
+part of the 109 to 133 s above. Taking half of that for them gives **2 to 3.5 minutes**, without the latency guard holding.
+
+The projection extrapolates from scans of two seconds, and has not been checked against a larger table.
+
+### One host
+
+`test/scale/one-host.sh STORES WORKERS ROWS RANGES [STATEMENTS_PER_SECOND]` runs hundreds of nodes on one host.
+
+`test/scale/meta-failover.sh DIRECTORY RANGES STATEMENTS_PER_SECOND [SIGNAL]` starts a loaded cluster with cold caches,
+and signals the meta leader after 5 s of traffic. Three runs each, with the previous release's timeouts, on a 32-core virtual machine with a load average
+of 120 to 165 from other work. No statement failed.
+
+| Cluster and traffic | Signal | Slowest statement (s) |
+|---|---|---|
+| 20 stores, 2 gateways, 2 million rows in 400,000 ranges, 2,800 statements/s | KILL | 1.2, 1.6, 1.4 |
+| 3 stores, 2 gateways, 1,000 ranges, 1,000 statements/s | STOP | 2.3, 2.3, 2.4 |
+
+### A build of 45 minutes
+
+`test/scale/soak.sh OUTPUT_DIRECTORY` slows one build on 500,000 wide, aged rows to 45 minutes, under 700 statements/s that more than double the table. It moves a range
+of about 100 MB every 17 s, and kills one to three nodes every 3 minutes. It fails if the index is wrong or a resource keeps growing.
+
+With 5 stores, 3 workers and 2 gateways on one machine with 8 cores, the build verified after 23 kills and 159 moves. 99.6% of the statements were served; nearly all
+others fell into the two periods of 20 s in which two stores were down.
+
+| Peak of any node, MiB | First 15 minutes | Second | Third |
+|---|---|---|---|
+| Memory of a store | 573 | 617 | 697 |
+| Memory of a worker; a gateway; a meta node | 103; 169; 47 | 106; 143; 50 | 103; 161; 49 |
+| Pebble, which holds delta | 159 | 225 | 269 |
+| etcd's database | 3 | 4 | 5 |
+| Runs and snapshots in transit | 28 | 17 | 15 |
+
+That is commit 9f441c6. A run at 60b796e also verified, with peaks of 697 MiB for a store and 206 MiB for Pebble. Delta grows with the table, because its compaction
+waits for a share of each segment to change.
+
+### Notes on the two full-size builds
+
+- In the 4 s measured after the first build, without churn, the read and write p99 were 132 and 314 ms. The second build has no baseline.
+- In the second build, writes slowed for about 20 s, a minute after the last fault and for an unknown reason. Their backlog of 10 to 15 s outlasted the build.
+- No statement took more than 2.5 s in the failures of stores, the worker and the owner.
+- With the index public and 100,000 writes/s offered for 20 s, the cluster served about 83,000, by a sample of five gateways.
+- The lost store's 4,000 replicas were restored within three minutes of its replacement.

@@ -56,7 +56,6 @@ record_interval() {
 measure_build() {
 	record_interval before sleep 10
 	record_interval job rangefill sql -e "CREATE INDEX idx ON shop.orders (customer_id, created_at) ${INDEX_OPTIONS:-}"
-	rangefill job show --json >> "$output_directory/jobs.json"
 	# The stores delete the build's runs in this time.
 	sleep 5
 	record_interval baseline sleep 15
