@@ -80,14 +80,14 @@ func (session *Session) SetLoginCollation(parent context.Context, collationID ui
 		return nil
 	}
 	defer session.loadSettings()
-	ctx, collation := sql.NewContext(parent, sql.WithSession(session.BaseSession)), sql.CollationID(collationID)
+	ctx, collation := sql.NewContext(parent, sql.WithSession(session.engineSession)), sql.CollationID(collationID)
 	if characterSet := collation.CharacterSet(); characterSet != sql.CharacterSet_Unspecified && characterSet != sql.CharacterSet_utf8mb4 {
 		for _, name := range []string{"character_set_client", "character_set_results"} {
-			err = errors.Join(err, session.BaseSession.SetSessionVariable(ctx, name, characterSet.Name()))
+			err = errors.Join(err, session.engineSession.SetSessionVariable(ctx, name, characterSet.Name()))
 		}
 	}
 	if slices.Contains(loginCollations, collation) {
-		err = errors.Join(err, session.BaseSession.SetSessionVariable(ctx, "collation_connection", collation.Name()))
+		err = errors.Join(err, session.engineSession.SetSessionVariable(ctx, "collation_connection", collation.Name()))
 	}
 	return err
 }

@@ -39,7 +39,7 @@ type diagnosticCounts struct{ warningCount, errorCount uint64 }
 // resetDiagnostics starts the diagnostics of a statement, and saves the counts of the previous one.
 func (session *Session) resetDiagnostics() {
 	session.previousDiagnostics = diagnosticCounts{}
-	for _, warning := range session.BaseSession.Warnings() {
+	for _, warning := range session.engineSession.Warnings() {
 		if session.previousDiagnostics.warningCount++; warning.Level == "Error" {
 			session.previousDiagnostics.errorCount++
 		}
@@ -49,7 +49,7 @@ func (session *Session) resetDiagnostics() {
 
 // Warnings implements sql.Session with the oldest warning first, as MySQL lists them.
 func (session *Session) Warnings() []*sql.Warning {
-	warnings := session.BaseSession.Warnings()
+	warnings := session.engineSession.Warnings()
 	slices.Reverse(warnings)
 	return warnings
 }

@@ -20,6 +20,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	sqle "github.com/dolthub/go-mysql-server"
@@ -60,13 +61,15 @@ type Executor struct {
 	// router is nil until EnableForwarding.
 	router        Router
 	proxySessions proxySessionPool
+	// getSessionDefaults is first called after the gateway has assigned the global variables.
+	getSessionDefaults func() *sessionDefaults
 
 	lockQueueReads namedlock.ReadLimiter
 }
 
 // NewExecutor returns an executor whose only account is root. The caller runs Run.
 func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, error) {
-	executor := &Executor{Statistics: statementstats.NewRecorder(), cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
+	executor := &Executor{getSessionDefaults: sync.OnceValue(newSessionDefaults), Statistics: statementstats.NewRecorder(), cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
 	executor.processList.budget, executor.processList.cacheBudget = &executor.Memory, &executor.CacheMemory
 	databases := newProvider(executor)
 	engineAnalyzer := analyzer.NewBuilder(databases).

@@ -128,7 +128,7 @@ func (session *Session) makeForwardRequest(plan *txn.RetryPlan) *pb.ForwardReque
 
 // computeChangedVariables returns false if a variable cannot be encoded.
 func (session *Session) computeChangedVariables() bool {
-	current, defaults := session.GetAllSessionVariables(), getDefaultVariables()
+	current, defaults := session.assignedVariables, session.defaults.values
 	changed := []*pb.NamedValue{}
 	for _, name := range slices.Sorted(maps.Keys(current)) {
 		if current[name] == defaults[name] {
@@ -143,9 +143,6 @@ func (session *Session) computeChangedVariables() bool {
 	session.settings.changedVariables = changed
 	return true
 }
-
-// getDefaultVariables describes a new session of any gateway, because SET GLOBAL changes no session variable.
-var getDefaultVariables = sync.OnceValue(func() map[string]any { return newBaseSession(0, sql.Client{}).GetAllSessionVariables() })
 
 func (session *Session) encodeLastQueryInfo() *pb.LastQueryInfo {
 	info := session.GetLastQueryInfo()

@@ -13,7 +13,6 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/namedlock"
 	"rangefill/internal/gateway/sqltable"
@@ -37,7 +36,7 @@ type ResultWriter interface {
 
 // Session is the state of one connection. It is not safe for concurrent use.
 type Session struct {
-	*sql.BaseSession
+	*engineSession
 	// ClientHost is the IP address of the connection.
 	ClientHost string
 
@@ -75,20 +74,13 @@ type Session struct {
 // NewSession returns the session of an authenticated connection. It must be closed.
 func (executor *Executor) NewSession(connectionID uint32, client sql.Client, services sql.Services) *Session {
 	session := &Session{
-		BaseSession: newBaseSession(connectionID, client), executor: executor, services: services,
+		engineSession: newEngineSession(executor.getSessionDefaults(), connectionID, client), executor: executor, services: services,
 		namedStatements: map[string]namedStatement{},
 	}
 	session.clearPlans()
 	session.namedLocks = session.makeLockHolder()
 	session.process = executor.processList.addProcess(connectionID, client)
 	session.loadSettings()
-	return session
-}
-
-// newBaseSession returns the variables with which every session starts.
-func newBaseSession(connectionID uint32, client sql.Client) *sql.BaseSession {
-	session := sql.NewBaseSessionWithClientServer("", client, connectionID)
-	_ = rowcodec.SetLiteralCollation(&sql.Context{Session: session}) // The variable and its value are constants.
 	return session
 }
 

@@ -17,8 +17,7 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
-// settings are the session variables that every statement reads. The engine keeps them in a map of
-// several hundred entries per session, which is seldom in the processor's cache.
+// settings are the session variables that every statement reads. They are parsed once per assignment.
 type settings struct {
 	isAutocommit, isReadOnly      bool
 	idleTimeout, executionTimeout time.Duration
@@ -53,7 +52,7 @@ func (session *Session) loadSettings() {
 		executionTimeout: time.Duration(executionMilliseconds) * time.Millisecond,
 		isAutocommit:     isEnabled(sql.AutoCommitSessionVar), isReadOnly: isEnabled(readOnlyVariables[0]),
 		idleTimeout: time.Duration(idleSeconds) * time.Second, parserOptions: sql.LoadSqlMode(&sql.Context{Session: session}).ParserOptions(),
-		collation: session.BaseSession.GetCollation(), resultCharacterSet: session.BaseSession.GetCharacterSetResults(),
+		collation: session.engineSession.GetCollation(), resultCharacterSet: session.engineSession.GetCharacterSetResults(),
 	}
 	zoneName, _ := session.GetSessionVariable(nil, timeZoneVariable)
 	session.settings.timeZone, _, _ = scalar.ParseTimeZone(fmt.Sprint(zoneName))
@@ -110,14 +109,14 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 		session.clearPlans()
 	}
 	if aliases := findAliases(name); aliases != nil {
-		return cmp.Or(session.BaseSession.SetSessionVariable(ctx, aliases[0], value), session.BaseSession.SetSessionVariable(ctx, aliases[1], value))
+		return cmp.Or(session.engineSession.SetSessionVariable(ctx, aliases[0], value), session.engineSession.SetSessionVariable(ctx, aliases[1], value))
 	}
-	if err := session.BaseSession.SetSessionVariable(ctx, name, value); err != nil {
+	if err := session.engineSession.SetSessionVariable(ctx, name, value); err != nil {
 		return err
 	}
 	// The engine has normalized the value. After an error, the undo log restores the variable.
 	name = strings.ToLower(name)
-	if stored, _ := session.BaseSession.GetSessionVariable(ctx, name); slices.Contains(fixedVariables, name) && stored != getDefaultVariables()[name] {
+	if stored, _ := session.engineSession.GetSessionVariable(ctx, name); slices.Contains(fixedVariables, name) && stored != session.defaults.values[name] {
 		return sqlerror.NewNotSupported("%s=%v; keep its default", name, value)
 	} else if insertID, isInteger := stored.(int64); isInteger && name == insertIDVariable {
 		session.GetLastQueryInfo().LastInsertId.Store(insertID)
@@ -137,7 +136,7 @@ func (session *Session) GetSessionVariable(ctx *sql.Context, name string) (any, 
 	if computeValue := computedVariables[strings.ToLower(name)]; computeValue != nil {
 		return computeValue(session, ctx), nil
 	}
-	return session.BaseSession.GetSessionVariable(ctx, name)
+	return session.engineSession.GetSessionVariable(ctx, name)
 }
 
 // IsWritingWithoutIgnore implements scalar.WritingSession.

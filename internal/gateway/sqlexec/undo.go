@@ -79,9 +79,9 @@ func (session *Session) SetUserVariable(ctx *sql.Context, name string, value any
 	session.undo.replacedBytes += estimateVariableBytes(oldValue)
 	session.undo.restorations = append(session.undo.restorations, func(ctx *sql.Context) error {
 		memory.ReleaseBytes(newBytes)
-		return session.BaseSession.SetUserVariable(ctx, name, oldValue, oldType)
+		return session.engineSession.SetUserVariable(ctx, name, oldValue, oldType)
 	})
-	return session.BaseSession.SetUserVariable(ctx, name, value, valueType)
+	return session.engineSession.SetUserVariable(ctx, name, value, valueType)
 }
 
 func estimateVariableBytes(value any) int64 {
