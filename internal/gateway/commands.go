@@ -106,6 +106,7 @@ func (connection *connection) listFields(table, pattern string) error {
 
 // runQuery runs the statements of text up to the first that fails.
 func (connection *connection) runQuery(text string) error {
+	defer connection.session.ReleaseTemplates()
 	for packetBytes := connection.packetMemory.GetUsedBytes(); ; {
 		// This releases the previous statement's syntax tree.
 		connection.packetMemory.ReleaseBytes(connection.packetMemory.GetUsedBytes() - packetBytes)

@@ -79,6 +79,8 @@ func (connection *connection) serveClient() {
 		}
 		connection.cancel()
 		connection.closeSession()
+		// A pooled plan can keep the connection reachable.
+		connection.parsed = nil
 		connection.parsedMemory.ReleaseAll()
 	}()
 	connection.logIn(func() (wire.Login, error) {

@@ -33,7 +33,6 @@ func (session *Session) refreshAccount() error {
 		session.account = current
 		// information_schema filters by this set, and takes version 0 for none.
 		session.SetPrivilegeSet(current.GetPrivileges(), 1)
-		clear(session.plans)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@
 //   - A result is complete only after its statement has committed.
 //   - An autocommit statement is retried only while the client has received none of its rows.
 //   - Every plan is authorized when it is bound, and a change to any account invalidates cached plans.
+//   - A plan serves one session at a time, and only sessions with the same cacheKey.
 //   - A statement is executed only if its kind is listed in Session.dispatchStatement or Session.executeCommand.
 package sqlexec
 
@@ -61,6 +62,7 @@ type Executor struct {
 	// router is nil until EnableForwarding.
 	router        Router
 	proxySessions proxySessionPool
+	templates     templatePool
 	// getSessionDefaults is first called after the gateway has assigned the global variables.
 	getSessionDefaults func() *sessionDefaults
 
@@ -70,7 +72,7 @@ type Executor struct {
 // NewExecutor returns an executor whose only account is root. The caller runs Run.
 func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, error) {
 	executor := &Executor{getSessionDefaults: sync.OnceValue(newSessionDefaults), Statistics: statementstats.NewRecorder(), cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
-	executor.processList.budget, executor.processList.cacheBudget = &executor.Memory, &executor.CacheMemory
+	executor.processList.budget = &executor.Memory
 	databases := newProvider(executor)
 	engineAnalyzer := analyzer.NewBuilder(databases).
 		AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: scalar.DefinitionParser{Parser: sql.DefaultMySQLParser}}}).Build()

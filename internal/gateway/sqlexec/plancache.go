@@ -13,14 +13,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// A session caches the plans of statements on one table, within these limits. A plan weighs
+// A cache holds the plans of statements on one table, within these limits. A plan weighs
 // planWeight and the number of its parameters.
 const (
 	maxCacheWeight          = 2048
@@ -44,8 +46,13 @@ var (
 	})
 )
 
-// planCache is the part of a session that saves parsing and planning.
+// planCache saves parsing and planning, for one session at a time.
 type planCache struct {
+	// user is the session that the plans see.
+	user planUser
+	// account has passed the privilege checks of the plans. A change of grants replaces it.
+	account     *accounts.Account
+	memory      sqlmemory.Account
 	plans       map[planKey]*cachedPlan
 	cacheWeight int
 	// planBytes and templateBytes estimate the memory of plans and templates.
@@ -53,6 +60,29 @@ type planCache struct {
 	// templates holds statements by the result of sqlparse.Parameterize, and nil for those that cannot be cached.
 	templates      map[string]*sqlparse.Statement
 	templateBuffer []byte
+}
+
+// planUser is an indirection, because a plan keeps the session with which it was bound.
+type planUser struct{ *Session }
+
+func (cache *planCache) attachSession(session *Session) {
+	if cache.user.Session = session; cache.plans == nil {
+		cache.plans, cache.templates, cache.memory.Budget = map[planKey]*cachedPlan{}, map[string]*sqlparse.Statement{}, &session.executor.CacheMemory
+	}
+}
+
+func (cache *planCache) clearEntries() {
+	clear(cache.plans)
+	clear(cache.templates)
+	cache.cacheWeight, cache.planBytes, cache.templateBytes = 0, 0, 0
+	cache.memory.ReleaseAll()
+}
+
+// sessionPlans holds the caches of a session.
+type sessionPlans struct {
+	preparedCache planCache
+	// borrowedCache is nil between commands.
+	borrowedCache *templateCache
 	// lastTemplate is what Parse last returned for lastText.
 	lastTemplate *sqlparse.Statement
 	lastText     string
@@ -60,8 +90,23 @@ type planCache struct {
 	integerParameters map[string]bool
 }
 
-func (cache *planCache) clearPlans() {
-	*cache = planCache{plans: map[planKey]*cachedPlan{}, templates: map[string]*sqlparse.Statement{}}
+// releasePlans precedes a change of variables.
+func (session *Session) releasePlans() {
+	session.preparedCache.clearEntries()
+	session.ReleaseTemplates()
+}
+
+// selectCache returns the cache for statement, without the plans of other grants.
+func (session *Session) selectCache(statement *sqlparse.Statement) *planCache {
+	cache := &session.preparedCache
+	if statement == session.lastTemplate {
+		cache = &session.borrowedCache.planCache
+	}
+	if cache.account != session.account {
+		clear(cache.plans)
+		cache.account = session.account
+	}
+	return cache
 }
 
 // Parse is sqlparse.Parse, but it may turn the statement's literals into bindings, so that statements
@@ -81,21 +126,22 @@ func (session *Session) parseTemplate(ctx context.Context, text string) (*sqlpar
 	if len(text) > maxCachedTextBytes || session.GetCollation() == sql.Collation_binary {
 		return nil, nil
 	}
-	template, values, ok := sqlparse.Parameterize(session.templateBuffer[:0], text)
-	if session.templateBuffer = template; !ok || len(values) > maxCachedParameterCount {
+	cache := session.borrowTemplates()
+	template, values, ok := sqlparse.Parameterize(cache.templateBuffer[:0], text)
+	if cache.templateBuffer = template; !ok || len(values) > maxCachedParameterCount {
 		return nil, nil
 	}
-	statement, isKnown := session.templates[string(template)]
+	statement, isKnown := cache.templates[string(template)]
 	if !isKnown {
-		if len(session.templates) >= maxTemplateCount {
-			session.clearPlans()
+		if len(cache.templates) >= maxTemplateCount {
+			cache.clearEntries()
 		}
 		if parsed, _, err := sqlparse.Parse(ctx, string(template), session.GetParserOptions()); err == nil && parsed.IsCacheable {
 			statement, parsed.IsTemplate = parsed, true
 		}
-		session.templates[string(template)] = statement
-		session.templateBytes += EstimateTreeBytes(len(template))
-		session.chargePlanCache()
+		cache.templates[string(template)] = statement
+		cache.templateBytes += EstimateTreeBytes(len(template))
+		cache.chargeMemory()
 	}
 	if statement == nil {
 		return nil, nil
@@ -161,19 +207,22 @@ func (session *Session) getPlan(ctx *sql.Context, statement *sqlparse.Statement,
 	if !isCacheable {
 		return session.bindQuery(ctx, statement.Tree, bindings)
 	}
-	if cached := session.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) && cached.replaceValues(bindings) {
+	cache := session.selectCache(statement)
+	if cached := cache.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) && cached.replaceValues(bindings) {
 		planReuseCount.Inc()
 		return cached.plan, nil
 	}
-	delete(session.plans, key)
+	delete(cache.plans, key)
 	parameters, placeholders := make([]*scalar.Parameter, len(bindings)), make(Bindings, len(bindings))
 	for position, name := range parameterNames[:len(bindings)] {
 		parameters[position] = &scalar.Parameter{Literal: bindings[name].(*expression.Literal), IsLiteral: statement.IsTemplate}
 		placeholders[name] = parameters[position]
 	}
-	bound, err := session.bindQuery(ctx, statement.Tree, placeholders)
+	bindContext := *ctx
+	bindContext.Session = &cache.user
+	bound, err := session.bindQuery(&bindContext, statement.Tree, placeholders)
 	if err == nil && bound.GetReusableSchema() != nil {
-		session.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema(), parameters: parameters})
+		cache.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema(), parameters: parameters})
 	}
 	return bound, err
 }
@@ -191,20 +240,21 @@ func (cached *cachedPlan) replaceValues(bindings Bindings) bool {
 // getDescribingPlan returns a plan without parameter values. It is cached, because many drivers prepare before every execution.
 func (session *Session) getDescribingPlan(ctx *sql.Context, statement *sqlparse.Statement) (*query.Plan, error) {
 	key := planKey{statement, session.GetCurrentDatabase(), "description"}
-	if cached := session.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) {
+	cache := session.selectCache(statement)
+	if cached := cache.plans[key]; cached != nil && session.statement.IsCurrent(ctx, cached.schema) {
 		session.integerParameters = cached.integerParameters
 		return cached.plan, nil
 	}
 	session.integerParameters = nil
 	bound, err := session.bindQuery(ctx, statement.Tree, nil)
 	if err == nil && statement.IsCacheable && len(statement.Text) <= maxCachedTextBytes && bound.GetReusableSchema() != nil {
-		session.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema(), integerParameters: session.integerParameters})
+		cache.storePlan(key, &cachedPlan{plan: bound, schema: bound.GetReusableSchema(), integerParameters: session.integerParameters})
 	}
 	return bound, err
 }
 
 // RecordIntegerParameter implements scalar.DescribingSession.
-func (cache *planCache) RecordIntegerParameter(name string) {
+func (cache *sessionPlans) RecordIntegerParameter(name string) {
 	if cache.integerParameters == nil {
 		cache.integerParameters = map[string]bool{}
 	}
@@ -212,7 +262,7 @@ func (cache *planCache) RecordIntegerParameter(name string) {
 }
 
 // ListIntegerParameters returns, once after DescribeResult, whether each parameter of its statement is an integer.
-func (cache *planCache) ListIntegerParameters(statement *sqlparse.Statement, parameterCount int) []bool {
+func (cache *sessionPlans) ListIntegerParameters(statement *sqlparse.Statement, parameterCount int) []bool {
 	isInteger := make([]bool, parameterCount)
 	for position := range isInteger {
 		name := fmt.Sprint("v", position+1)
@@ -222,8 +272,8 @@ func (cache *planCache) ListIntegerParameters(statement *sqlparse.Statement, par
 	return isInteger
 }
 
-func (session *Session) storePlan(key planKey, cached *cachedPlan) {
-	cache, weight := &session.planCache, planWeight+len(cached.parameters)
+func (cache *planCache) storePlan(key planKey, cached *cachedPlan) {
+	weight := planWeight + len(cached.parameters)
 	if cache.cacheWeight+weight > maxCacheWeight {
 		clear(cache.plans)
 		cache.cacheWeight, cache.planBytes = 0, 0
@@ -231,19 +281,19 @@ func (session *Session) storePlan(key planKey, cached *cachedPlan) {
 	cache.plans[key] = cached
 	cache.cacheWeight += weight
 	cache.planBytes += EstimateTreeBytes(len(key.statement.Text)) + int64(len(cached.schema.Descriptor.Columns))*planColumnBytes
-	session.chargePlanCache()
+	cache.chargeMemory()
 }
 
 // EstimateTreeBytes returns the memory of the syntax tree, or the expressions, of a statement of textBytes.
 func EstimateTreeBytes(textBytes int) int64 { return int64(textBytes) * treeBytesPerTextByte }
 
-// chargePlanCache empties the cache if the gateway's CacheMemory has no room for it.
-func (session *Session) chargePlanCache() {
-	memory := &session.process.cacheMemory
-	if memory.AddBytes(session.planBytes+session.templateBytes-memory.GetUsedBytes()) != nil {
-		clear(session.plans)
-		clear(session.templates)
-		session.cacheWeight, session.planBytes, session.templateBytes = 0, 0, 0
-		memory.ReleaseAll()
+// chargeMemory evicts the idle caches, and then empties this one, if the gateway's CacheMemory has no room for it.
+func (cache *planCache) chargeMemory() {
+	addedBytes := cache.planBytes + cache.templateBytes - cache.memory.GetUsedBytes()
+	if cache.memory.AddBytes(addedBytes) == nil {
+		return
+	}
+	if cache.user.executor.templates.evictCaches(0); cache.memory.AddBytes(addedBytes) != nil {
+		cache.clearEntries()
 	}
 }

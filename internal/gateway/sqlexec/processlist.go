@@ -19,7 +19,7 @@ const slowQueryDuration = 10 * time.Second
 // processList serves SHOW PROCESSLIST and KILL. It replaces the engine's list, in which every
 // statement takes one global mutex twice and creates a context.
 type processList struct {
-	budget, cacheBudget *sqlmemory.Budget
+	budget *sqlmemory.Budget
 	// processes maps a connection id to its *process.
 	processes sync.Map
 }
@@ -31,8 +31,6 @@ type process struct {
 	memory, sessionMemory sqlmemory.Account
 	// transactionMemory is that of the open transaction's writes.
 	transactionMemory sqlmemory.Account
-	// cacheMemory is that of the planCache.
-	cacheMemory sqlmemory.Account
 	// admissionDelay is how long the next statement has waited, and lastDuration how long the last one has run. Only the session accesses them.
 	admissionDelay, lastDuration time.Duration
 
@@ -48,7 +46,6 @@ func (list *processList) addProcess(connectionID uint32, client sql.Client) *pro
 		Connection: connectionID, Command: sql.ProcessCommandSleep, Host: client.Address, User: client.User, StartedAt: time.Now(),
 	}}
 	added.memory.Budget, added.sessionMemory.Budget, added.transactionMemory.Budget = list.budget, list.budget, list.budget
-	added.cacheMemory.Budget = list.cacheBudget
 	list.processes.Store(connectionID, added)
 	sql.StatusVariables.IncrementGlobal("Threads_connected", 1)
 	return added
@@ -59,7 +56,6 @@ func (list *processList) removeProcess(removed *process) {
 		sql.StatusVariables.IncrementGlobal("Threads_connected", -1)
 	}
 	removed.sessionMemory.ReleaseAll()
-	removed.cacheMemory.ReleaseAll()
 	removed.cancel(nil)
 }
 

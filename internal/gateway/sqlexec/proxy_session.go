@@ -194,7 +194,7 @@ func (executor *Executor) takeProxySession(settings *pb.SessionSettings) (*proxy
 }
 
 func (executor *Executor) returnProxySession(session *proxySession) {
-	session.Close()
+	session.releaseResources()
 	pool := &executor.proxySessions
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()

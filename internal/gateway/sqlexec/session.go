@@ -64,7 +64,7 @@ type Session struct {
 	undo       undoLog
 	// previousDiagnostics belongs to the statement before the running one.
 	previousDiagnostics diagnosticCounts
-	planCache
+	sessionPlans
 	// namedStatements holds the statements of PREPARE by lowercase name.
 	namedStatements map[string]namedStatement
 	forwarding      forwardingState
@@ -77,7 +77,7 @@ func (executor *Executor) NewSession(connectionID uint32, client sql.Client, ser
 		engineSession: newEngineSession(executor.getSessionDefaults(), connectionID, client), executor: executor, services: services,
 		namedStatements: map[string]namedStatement{},
 	}
-	session.clearPlans()
+	session.preparedCache.attachSession(session)
 	session.namedLocks = session.makeLockHolder()
 	session.process = executor.processList.addProcess(connectionID, client)
 	session.loadSettings()
@@ -86,10 +86,21 @@ func (executor *Executor) NewSession(connectionID uint32, client sql.Client, ser
 
 // Close rolls back the open transaction. Index builds that the session has started continue.
 func (session *Session) Close() {
+	session.releaseResources()
+	// A pooled plan can keep the session reachable.
+	session.userVariables, session.undo.restorations = sql.NewUserVars(), nil
+	clear(session.namedStatements)
+	session.preparedCache.clearEntries()
+}
+
+// releaseResources keeps the plans of prepared statements, which a proxy session reuses.
+func (session *Session) releaseResources() {
 	session.rollBackTransaction()
 	session.releaseTableLocks()
 	session.namedLocks.ReleaseAllLocks()
 	session.namedLocks.FinishStatement()
+	session.ReleaseTemplates()
+	session.preparedCache.memory.ReleaseAll()
 	session.executor.processList.removeProcess(session.process)
 }
 

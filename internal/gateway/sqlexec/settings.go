@@ -35,6 +35,8 @@ type settings struct {
 
 	checksForeignKeys bool
 	isolation         string
+	// planVariables is "" until encodePlanVariables.
+	planVariables string
 	// changedVariables is nil until a statement is forwarded.
 	changedVariables []*pb.NamedValue
 }
@@ -106,7 +108,7 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 	defer session.loadSettings()
 	// Plans depend on variables such as sql_mode. Connection pools set autocommit for each transaction.
 	if !strings.EqualFold(name, sql.AutoCommitSessionVar) {
-		session.clearPlans()
+		session.releasePlans()
 	}
 	if aliases := findAliases(name); aliases != nil {
 		return cmp.Or(session.engineSession.SetSessionVariable(ctx, aliases[0], value), session.engineSession.SetSessionVariable(ctx, aliases[1], value))
