@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,8 +95,7 @@ func (queue *admissionQueue) addTicket(now time.Duration) *ticket {
 	entry := &ticket{queue: queue, arrivalUptime: now}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.isFull(now) {
-		queue.recordRejection(now)
+	if queue.rejectIfFull(now) {
 		return nil
 	}
 	if queue.waiting.Len() == 0 && queue.findFreeSlot() {
@@ -187,6 +187,13 @@ func (queue *admissionQueue) isFull(now time.Duration) bool {
 	return now < queue.saturationEndUptime && queue.waiting.Len() >= int(queue.slotCount) && now-queue.waiting.Front().Value.(*ticket).startUptime > minWaitLimit
 }
 
+func (queue *admissionQueue) rejectIfFull(now time.Duration) (isRejected bool) {
+	if isRejected = queue.isFull(now); isRejected {
+		queue.recordRejection(now)
+	}
+	return isRejected
+}
+
 func (queue *admissionQueue) recordRejection(now time.Duration) {
 	queue.saturationEndUptime = now + saturationDuration
 	shedCount.Inc()
@@ -249,6 +256,24 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	}
 	queue.addCredits(creditsPerTick)
 	queue.admitWaiters(now)
+}
+
+// rejectsUnparsed reports whether the queue for the first keyword of text is full. Under overload most statements
+// are rejected, so the cost of a rejection decides the goodput.
+func (connection *connection) rejectsUnparsed(text string) bool {
+	queue := connection.server.writeQueue
+	switch keyword := text[:min(len(text), len("SELECT "))]; {
+	case strings.EqualFold(keyword, "SELECT "):
+		queue = connection.server.readQueue
+	case !strings.EqualFold(keyword, "INSERT ") && !strings.EqualFold(keyword, "UPDATE ") && !strings.EqualFold(keyword, "DELETE "):
+		return false
+	}
+	if connection.session.HasSnapshot() {
+		return false
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.rejectIfFull(time.Duration(getUptime()))
 }
 
 // admitStatement waits for a slot of queue. finishAdmission must follow.

@@ -106,6 +106,10 @@ func (connection *connection) listFields(table, pattern string) error {
 
 // runQuery runs the statements of text up to the first that fails.
 func (connection *connection) runQuery(text string) error {
+	if connection.rejectsUnparsed(text) {
+		failureCount.Inc()
+		return errOverloaded
+	}
 	defer connection.session.ReleaseTemplates()
 	for packetBytes := connection.packetMemory.GetUsedBytes(); ; {
 		// This releases the previous statement's syntax tree.

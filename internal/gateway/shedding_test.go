@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/gateway/sqlexec"
 )
 
 func TestRejectionsDoNotProlongShedding(t *testing.T) {
@@ -34,4 +37,17 @@ func TestFullQueueRejectsOnArrivalWhileSaturated(t *testing.T) {
 	require.Nil(t, queue.addTicket(now))
 	queue.running.Front().Value.(*ticket).yieldSlot(now)
 	require.NotNil(t, queue.addTicket(now), "the queue has room again")
+}
+
+func TestOnlyStatementsOfTheFullQueueAreRejectedUnparsed(t *testing.T) {
+	queue, _, waiting := fillQueue(initialSlotCount)
+	client := &connection{server: &server{readQueue: newAdmissionQueue(), writeQueue: queue}, session: &sqlexec.Session{}}
+	waiting[0].startUptime = -time.Second
+	require.False(t, client.rejectsUnparsed("DELETE FROM t"), "no client has timed out")
+	queue.saturationEndUptime = math.MaxInt64
+	for text, expected := range map[string]bool{
+		"DELETE FROM t": true, "insert INTO t VALUES ()": true, "Update t SET a = 1": true, "SELECT 1": false, "COMMIT": false, "ROLLBACK": false, "": false,
+	} {
+		require.Equal(t, expected, client.rejectsUnparsed(text), text)
+	}
 }
