@@ -32,6 +32,8 @@ type columnConversion struct {
 	keepsFields, keepsValues bool
 	// mayFail is set if some row may not convert.
 	mayFail bool
+	// changesSignedness is set if one type is a signed integer and the other an unsigned one.
+	changesSignedness bool
 	// assignment converts the source column. It is nil if that is not needed.
 	assignment    *compiledExpression
 	nullErrorCode sqlerror.Code
@@ -95,6 +97,7 @@ func (conversion *Conversion) addColumn(columnIndex int, origin *pb.ColumnOrigin
 	if admitsAll {
 		return nil
 	}
+	column.changesSignedness = column.source.isInteger() && column.target.isInteger() && source.Kind != target.Kind
 	column.assignment, err = compileAssignment(column.source, column.target)
 	return err
 }

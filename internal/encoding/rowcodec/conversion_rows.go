@@ -51,14 +51,28 @@ func chooseConversionText(source, target *Column) (string, error) {
 	return "v", nil
 }
 
-// convertField returns the field of the target column for that of the source column.
-func (column *columnConversion) convertField(field []byte) ([]byte, error) {
+// convertSignedness writes the target's field to buffer. It reports false unless both integer types admit the value.
+func (column *columnConversion) convertSignedness(buffer *[8]byte, field []byte) bool {
+	if len(field) != len(buffer) {
+		return false
+	}
+	encoded := binary.BigEndian.Uint64(field)
+	binary.BigEndian.PutUint64(buffer[:], encoded^signBit)
+	// A value from 0 to math.MaxInt64 has signBit set in a signed field, and clear in an unsigned one.
+	isSourceSigned := column.source.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_INTEGER
+	return (encoded&signBit != 0) == isSourceSigned && column.target.isCertainlyValid(buffer[:])
+}
+
+// convertField returns the field of the target column for that of the source column. The result may alias buffer or field.
+func (column *columnConversion) convertField(buffer *[8]byte, field []byte) ([]byte, error) {
 	converted, target := field, column.target.Descriptor
 	switch {
 	case column.origin.LacksValue:
 		return nil, sqlerror.TruncatedValue.New("Incorrect %s value: '0000-00-00' for column '%s'; give the column a default", target.SqlType, target.Name)
 	case column.source == nil:
 		return target.MissingValue, nil
+	case column.changesSignedness && column.convertSignedness(buffer, field):
+		converted = buffer[:]
 	case field != nil && column.assignment != nil && (!column.keepsFields || !column.target.isCertainlyValid(field)):
 		var err error
 		converted, err = column.assignment.evaluateRow(evaluationLimits{}, [][]byte{field}, column.target)
@@ -135,9 +149,10 @@ func (conversion *Conversion) computeColumns(fields [][]byte) error {
 // sets only the columns that NewIndexes read.
 func (conversion *Conversion) ConvertRow(rowKey []byte, fields [][]byte) (targetKey []byte, targetFields [][]byte, err error) {
 	targetFields = make([][]byte, len(conversion.columns))
+	fieldBuffers := make([][8]byte, len(conversion.columns))
 	for _, columnIndex := range conversion.copiedColumns {
 		column := &conversion.columns[columnIndex]
-		if targetFields[columnIndex], err = column.convertField(fields[max(column.origin.ColumnIndex, 0)]); err != nil {
+		if targetFields[columnIndex], err = column.convertField(&fieldBuffers[columnIndex], fields[max(column.origin.ColumnIndex, 0)]); err != nil {
 			return nil, nil, conversion.describeRow(err, rowKey)
 		}
 	}
@@ -152,8 +167,9 @@ func (conversion *Conversion) ConvertRow(rowKey []byte, fields [][]byte) (target
 
 // BlockConverter is ConvertRow for the blocks of a scan. It is not safe for concurrent use.
 type BlockConverter struct {
-	conversion *Conversion
-	projection *Projection
+	conversion  *Conversion
+	projection  *Projection
+	fieldBuffer [8]byte
 	// columns, buffers and fields are indexed by the columns of Target.
 	columns []*block.Vector
 	buffers []block.Vector
@@ -205,7 +221,7 @@ func (converter *BlockConverter) ConvertRows(stored *block.Rows) ([]*block.Vecto
 		}
 		output := converter.resetBuffer(columnIndex)
 		for row := range rows.Len() {
-			field, err := column.convertField(input.At(row))
+			field, err := column.convertField(&converter.fieldBuffer, input.At(row))
 			if err != nil {
 				return nil, conversion.describeRow(err, rows.Keys.At(row))
 			}
