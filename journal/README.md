@@ -132,6 +132,7 @@ it was written; [docs/](../docs/) describes the current product.
 
 - [source-structure](source-structure.md): the split of the planner and of offline repair, and why the readers of old formats remain.
 - [baseline](baseline.md): the first complete version, against which later ones are measured.
+- [figures-of-3bddb47](figures-of-3bddb47.md): that release against PostgreSQL, and its roofline, wide rows, overload and outages.
 - [benchmark-method](benchmark-method.md): open-loop traffic, faults in short builds, and PostgreSQL.
 - [local-clusters](local-clusters.md): ports, process identity and sizing on one host.
 - [scale](scale.md): what failed at 400,000 ranges and 300 stores.

@@ -27,7 +27,7 @@ checked, on a shared 32-core host. The figure is the slowest round of 20 locking
 | Hung database on the meta leader | 3.1, 4.6, 4.6 |
 
 The 3.5 s of silence after which a connection is closed dominate the first two rows.
-[On separate machines](../docs/availability.md) they took 3.6 to 4.3 s. The second run there used an account other than root, whose statements also need a lease from meta.
+[On separate machines](figures-of-3bddb47.md#outages-on-separate-machines) they took 3.6 to 4.3 s. The second run there used an account other than root, whose statements also need a lease from meta.
 
 ## A full disk
 

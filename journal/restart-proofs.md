@@ -53,7 +53,7 @@ locked a row in each of 20 ranges. The histories passed.
 | Power loss 5 s after the death | 0.83 |
 | Power loss 5 s before the death | 0.89 |
 
-[On separate machines](../docs/availability.md) the same faults took 1.4 to 4.0 s. There a dead peer is silent instead of refusing connections, which is the likely cause.
+[On separate machines](figures-of-3bddb47.md#outages-on-separate-machines) the same faults took 1.4 to 4.0 s. There a dead peer is silent instead of refusing connections, which is the likely cause.
 
 ## Two processes of one store
 

@@ -34,7 +34,7 @@ overloaded 32-core AMD EPYC virtual machine, one run each. The figures are write
 | 15 to 20 | 6.4, 1,497 | 5.0, 26 |
 | 20 to 25 | 501, 2,487 | 5.5, 29 |
 
-With a real limit of 20 IOPS [on separate machines](../docs/availability.md), closed-loop clients completed these requests per second. Under that
+With a real limit of 20 IOPS [on separate machines](figures-of-3bddb47.md#outages-on-separate-machines), closed-loop clients completed these requests per second. Under that
 noise, no loss is visible after the first 4 s. The table fitted in memory, so cold reads from the slow disk were not measured.
 
 | Code | The 22 s before | 10 to 20 s after | From 10 s to the fault's end |
