@@ -21,7 +21,7 @@ Comparing every `FOR SHARE` costs two reads per statement at the commit: 1.1 s a
 ## Histories under faults
 
 About 110 clients ran beside churn and index builds, through kills, pauses, one-way and full partitions, packet loss and resets. All runs but the first and the fifth also drew clock jumps of up to an hour,
-duplicated requests and the loss of unsynced writes.
+duplicated requests and the loss of unsynced writes, but those three [never reached the nodes](independent-test-of-foreign-keys-and-scans.md#limits).
 
 | Promise | Check |
 |---|---|
