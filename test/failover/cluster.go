@@ -31,6 +31,7 @@ type cluster struct {
 func startCluster(ctx context.Context, directory string) (*cluster, error) {
 	started, err := localcluster.Start(ctx, localcluster.Config{
 		Directory: directory, BinaryPath: *binaryPath, StoreCount: *storeCount, WorkerCount: zoneCount, GatewayCount: zoneCount, ZoneCount: zoneCount, IsAttached: true,
+		LeaseTTL: *leaseTTL,
 	})
 	return &cluster{started, workload.Dataset{RowCount: *rowCount, Keys: workload.IntegerKeys, Seed: uint64(rand.Uint32())}}, err
 }

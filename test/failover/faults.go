@@ -74,8 +74,9 @@ var targets = map[string]target{
 	"gateway": func(_ context.Context, cluster *cluster) ([]localcluster.Node, error) {
 		return []localcluster.Node{cluster.GetNodes(node.RoleGateway)[rand.IntN(zoneCount)]}, nil
 	},
-	"zone": selectLeadingZone,
-	"all":  func(_ context.Context, cluster *cluster) ([]localcluster.Node, error) { return cluster.GetNodes(), nil },
+	"zone":       selectLeadingZone,
+	"owner-zone": moveOwnerToLeadingZone,
+	"all":        func(_ context.Context, cluster *cluster) ([]localcluster.Node, error) { return cluster.GetNodes(), nil },
 }
 
 func parseFault(name string) (fault, error) {
@@ -160,4 +161,23 @@ func selectLeadingZone(ctx context.Context, cluster *cluster) ([]localcluster.No
 	return slices.DeleteFunc(cluster.GetNodes(), func(member localcluster.Node) bool {
 		return member.Zone != leader.Zone && member != owner
 	}), errors.Join(leaderError, ownerError)
+}
+
+// moveOwnerToLeadingZone returns exactly one zone. The restarts also reset the workers' tolerance of missed heartbeats.
+func moveOwnerToLeadingZone(ctx context.Context, cluster *cluster) ([]localcluster.Node, error) {
+	leader, err := cluster.findNode(ctx, "meta leader", func(status admin.NodeStatus) bool { return status.IsMetaLeader })
+	workers := cluster.GetNodes(node.RoleWorker)
+	for _, member := range workers {
+		err = errors.Join(err, cluster.StopNode(ctx, member.Name))
+	}
+	// The first worker to start becomes the owner.
+	firstIndex := max(slices.IndexFunc(workers, func(member localcluster.Node) bool { return member.Zone == leader.Zone }), 0)
+	for _, member := range slices.Concat(workers[firstIndex:], workers[:firstIndex]) {
+		err = errors.Join(err, cluster.StartNode(ctx, member.Name))
+	}
+	victims, selectionError := selectLeadingZone(ctx, cluster)
+	if slices.ContainsFunc(victims, func(member localcluster.Node) bool { return member.Zone != leader.Zone }) {
+		err = errors.Join(err, fmt.Errorf("the owner or the meta leader is not in zone %s", leader.Zone))
+	}
+	return victims, errors.Join(err, selectionError)
 }

@@ -5,7 +5,8 @@
 //
 // A fault is ACTION:TARGET. The actions are kill (SIGKILL), freeze (SIGSTOP), stop (SIGTERM), restart (SIGTERM and an
 // immediate start), throttle (running a fifth of the time), drop (lost packets) and none. The targets are store (the leader of the
-// range that receives all inserts), meta (its leader), gateway, zone (that of the meta leader, and the owner) and all.
+// range that receives all inserts), meta (its leader), gateway, zone (that of the meta leader, and the owner),
+// owner-zone (the same, after the owner has moved into that zone) and all.
 package main
 
 import (
@@ -23,20 +24,22 @@ const defaultFaults = "kill:store,freeze:store,stop:store,restart:store,throttle
 	"kill:gateway,freeze:gateway,stop:gateway,kill:zone,freeze:zone,stop:zone"
 
 var (
-	binaryPath       = flag.String("binary", "bin/rangefill", "the rangefill binary to measure")
-	clusterDirectory = flag.String("dir", "", "a new directory for the cluster, which is kept (default: a temporary one)")
-	faultNames       = flag.String("faults", defaultFaults, "comma-separated faults")
-	runCount         = flag.Int("runs", 1, "number of injections of each fault")
-	capacity         = flag.Float64("capacity", 0, "sustained statements per second (default: measured first)")
-	capacityShare    = flag.Float64("share", 0.75, "offered load as a share of the capacity")
-	faultDuration    = flag.Duration("fault-duration", 5*time.Second, "time until the nodes are resumed or restarted")
-	settlingDuration = flag.Duration("settling-duration", 2*time.Second, "duration of the traffic before the fault, and again after its end")
-	rowCount         = flag.Uint64("rows", 2_000_000, "number of loaded rows")
-	rangeCount       = flag.Int("ranges", 200, "number of ranges of the table")
-	storeCount       = flag.Int("stores", 9, "number of stores, in three zones")
-	dropPercent      = flag.Uint("drop-percent", 10, "share of the packets that the action drop loses")
-	shouldBuild      = flag.Bool("build", false, "start an index build just before each fault, which then lasts at least until the build ends")
-	isVerbose        = flag.Bool("v", false, "print the latencies of every window")
+	binaryPath        = flag.String("binary", "bin/rangefill", "the rangefill binary to measure")
+	clusterDirectory  = flag.String("dir", "", "a new directory for the cluster, which is kept (default: a temporary one)")
+	faultNames        = flag.String("faults", defaultFaults, "comma-separated faults")
+	runCount          = flag.Int("runs", 1, "number of injections of each fault")
+	capacity          = flag.Float64("capacity", 0, "sustained statements per second (default: measured first)")
+	capacityShare     = flag.Float64("share", 0.75, "offered load as a share of the capacity")
+	faultDuration     = flag.Duration("fault-duration", 5*time.Second, "time until the nodes are resumed or restarted")
+	settlingDuration  = flag.Duration("settling-duration", 2*time.Second, "duration of the traffic before the fault, and again after its end")
+	rowCount          = flag.Uint64("rows", 2_000_000, "number of loaded rows")
+	rangeCount        = flag.Int("ranges", 200, "number of ranges of the table")
+	storeCount        = flag.Int("stores", 9, "number of stores, in three zones")
+	dropPercent       = flag.Uint("drop-percent", 10, "share of the packets that the action drop loses")
+	shouldBuild       = flag.Bool("build", false, "start an index build just before each fault, which then lasts at least until the build ends")
+	buildLeadDuration = flag.Duration("build-lead", 500*time.Millisecond, "time from the start of a build to the fault")
+	leaseTTL          = flag.Duration("lease-ttl", 0, "the nodes' --lease-ttl (default: theirs)")
+	isVerbose         = flag.Bool("v", false, "print the latencies of every window")
 )
 
 func main() {

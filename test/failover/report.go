@@ -31,7 +31,7 @@ type trialResult struct {
 	slowCount int
 	// buildDuration is 0 without a build.
 	buildDuration time.Duration
-	// jobSeconds ends when the index is public. The statement then waits for the schema leases of failed gateways.
+	// jobSeconds ends when the index is public.
 	jobSeconds float64
 }
 
@@ -62,7 +62,7 @@ func (result *trialResult) findRecoveryDuration(baseline workload.Summary) (reco
 
 func (result *trialResult) printReport() {
 	// A statement from just before the fault may be delayed by it.
-	startTime := result.faultTime.Add(-buildLeadDuration)
+	startTime := result.faultTime.Add(-2 * windowDuration)
 	baseline, total := result.samples.Summarize(startTime.Add(-time.Second), startTime), result.samples.Summarize(startTime, result.endTime)
 	fmt.Printf("%-15s time=%s slowest_ms=%-5.0f over_1s=%-5d failed=%-4d recovery_s=%-5.2f baseline_p99_ms=%-4.0f baseline_slowest_ms=%-4.0f range_elections=%-4.0f meta_leader_changes=%.0f",
 		result.faultName, result.faultTime.Format("15:04:05.000"), getMaxMilliseconds(total), result.slowCount, total.Reads.FailedCount+total.Writes.FailedCount,

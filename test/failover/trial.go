@@ -23,8 +23,6 @@ const (
 	// victimLoadShare is the additional, unmeasured load on a gateway that will fail, which therefore holds locks.
 	victimLoadShare = 0.1
 	builtIndexName  = "idx_amount"
-	// buildLeadDuration separates the start of a build from the fault.
-	buildLeadDuration = 500 * time.Millisecond
 )
 
 func listGatewayAddresses(nodes []localcluster.Node) (addresses []string) {
@@ -104,7 +102,7 @@ func (cluster *cluster) runTrial(ctx context.Context, injected fault, rate float
 	}
 	injectFault := func() error {
 		defer stopTraffic()
-		time.Sleep(*settlingDuration - buildLeadDuration)
+		time.Sleep(*settlingDuration - *buildLeadDuration)
 		var build sync.WaitGroup
 		if *shouldBuild {
 			build.Add(1)
@@ -114,7 +112,7 @@ func (cluster *cluster) runTrial(ctx context.Context, injected fault, rate float
 				return err
 			})
 		}
-		time.Sleep(buildLeadDuration)
+		time.Sleep(*buildLeadDuration)
 		result.faultTime = time.Now()
 		var injections errgroup.Group
 		faultEnd := make(chan struct{})
