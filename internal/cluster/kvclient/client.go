@@ -84,7 +84,7 @@ func NewWithMeta(runtime concurrency.Runtime, transport Transport, meta *metacli
 func New(runtime concurrency.Runtime, transport Transport) *Client {
 	return &Client{
 		Gate:    clusterversion.NewGate(clusterversion.Current),
-		runtime: runtime, transport: transport, cache: newRangeCache(), lookups: sharedLookups{keyspaces: map[uint32]*keyspaceLookups{}}, health: newStoreHealth(runtime),
+		runtime: runtime, transport: transport, cache: newRangeCache(), lookups: sharedLookups{keyspaces: map[uint32]*keyspaceLookups{}}, health: newStoreHealth(runtime, transport),
 	}
 }
 

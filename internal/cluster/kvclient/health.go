@@ -25,16 +25,25 @@ type suspectStore struct {
 // storeHealth selects replicas. It avoids unreachable stores, and balances reads by the number of
 // outstanding batches, which steers them away from a slow store.
 type storeHealth struct {
-	runtime     concurrency.Runtime
-	mutex       sync.Mutex
-	suspects    map[uint64]suspectStore
-	batchCounts map[uint64]int
+	runtime concurrency.Runtime
+	// isStoreSilent does not block.
+	isStoreSilent func(storeID uint64) bool
+	mutex         sync.Mutex
+	suspects      map[uint64]suspectStore
+	batchCounts   map[uint64]int
 	// rangeFailureUptimes has, by range id, the first failed attempt since the last successful one.
 	rangeFailureUptimes map[uint64]time.Duration
 }
 
-func newStoreHealth(runtime concurrency.Runtime) *storeHealth {
-	return &storeHealth{runtime: runtime, suspects: map[uint64]suspectStore{}, batchCounts: map[uint64]int{}, rangeFailureUptimes: map[uint64]time.Duration{}}
+func newStoreHealth(runtime concurrency.Runtime, transport Transport) *storeHealth {
+	health := &storeHealth{
+		runtime: runtime, isStoreSilent: func(uint64) bool { return false },
+		suspects: map[uint64]suspectStore{}, batchCounts: map[uint64]int{}, rangeFailureUptimes: map[uint64]time.Duration{},
+	}
+	if network, isNetwork := transport.(*networkTransport); isNetwork {
+		health.isStoreSilent = network.isStoreSilent
+	}
+	return health
 }
 
 func (health *storeHealth) recordFailure(storeID uint64) {
@@ -64,11 +73,11 @@ func (health *storeHealth) isSuspectLocked(storeID uint64) bool {
 	return isPresent && isRecent(health.runtime.Now(), suspect.failureTime, suspectInterval)
 }
 
-// IsStoreSuspect reports whether the last request to the store failed to reach it, and recently.
+// IsStoreSuspect reports whether the store answers no ping, or the last request failed to reach it, and recently.
 func (client *Client) IsStoreSuspect(storeID uint64) bool {
 	client.health.mutex.Lock()
 	defer client.health.mutex.Unlock()
-	return client.health.isSuspectLocked(storeID)
+	return client.health.isStoreSilent(storeID) || client.health.isSuspectLocked(storeID)
 }
 
 // selectLeader returns the store most likely to lead the range. A suspect leader is bypassed, since
@@ -124,7 +133,7 @@ func (health *storeHealth) selectVoterLocked(descriptor *pb.RangeDescriptor, sta
 		if replica.StoreId == state.avoidedStoreID {
 			cost += avoidedCost
 		}
-		if health.isSuspectLocked(replica.StoreId) {
+		if health.isStoreSilent(replica.StoreId) || health.isSuspectLocked(replica.StoreId) {
 			cost += suspectCost
 		}
 		if replica.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER {

@@ -38,7 +38,8 @@ type kvStream struct {
 	mutex  sync.Mutex
 	lastID uint64
 	// calls holds the waiting callers by request id. Whoever removes one sends its only result.
-	calls map[uint64]chan kvResult
+	calls            map[uint64]chan kvResult
+	stalledBulkCalls map[*bulkCall]bool
 }
 
 func (transport *networkTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
@@ -146,14 +147,14 @@ func (transport *networkTransport) getStream(storeID uint64) *kvStream {
 	if stream, isPresent := transport.streams.Load(storeID); isPresent {
 		return stream.(*kvStream)
 	}
-	stream := &kvStream{storeID: storeID, calls: map[uint64]chan kvResult{}, largePrewriteLock: make(chan struct{}, 1)}
+	stream := &kvStream{storeID: storeID, calls: map[uint64]chan kvResult{}, stalledBulkCalls: map[*bulkCall]bool{}, largePrewriteLock: make(chan struct{}, 1)}
 	stream.frames = transport.Pool.NewFrameClient(rpc.FrameClientConfig{
 		Protocol:       rpc.KVProtocol,
 		ResolveAddress: func(ctx context.Context) (string, error) { return transport.GetStoreAddress(ctx, storeID) },
 		OnFrame:        stream.handleResponse,
 		OnFailure:      stream.failCalls,
 	})
-	stream.monitor = &rpc.PeerMonitor{Client: stream.frames, HasPendingRequests: stream.hasCalls, OnSuspicion: func() { stream.failCalls(errStoreSuspected, true) }}
+	stream.monitor = &rpc.PeerMonitor{Client: stream.frames, HasPendingRequests: stream.hasCalls, OnSuspicion: stream.handleSuspicion}
 	actual, _ := transport.streams.LoadOrStore(storeID, stream)
 	return actual.(*kvStream)
 }
@@ -170,7 +171,7 @@ func (stream *kvStream) handleResponse(frame []byte) error {
 func (stream *kvStream) hasCalls() bool {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	return len(stream.calls) > 0
+	return len(stream.calls) > 0 || len(stream.stalledBulkCalls) > 0
 }
 
 // finishCall does nothing if the call has finished.

@@ -53,6 +53,8 @@ func convertTransportError(ctx context.Context, storeID uint64, err error) error
 		return nil
 	case status.Code(err) == codes.DeadlineExceeded || errors.Is(context.Cause(ctx), context.DeadlineExceeded):
 		return fmt.Errorf("store_id=%d: %w", storeID, context.DeadlineExceeded)
+	case errors.Is(context.Cause(ctx), errStoreSuspected):
+		return fmt.Errorf("store_id=%d: %w", storeID, errStoreSuspected)
 	case ctx.Err() != nil:
 		return ctx.Err()
 	default:
@@ -61,6 +63,15 @@ func convertTransportError(ctx context.Context, storeID uint64, err error) error
 }
 
 func callBulk[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
+	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+) (*Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer transport.monitorBulkCall(storeID, cancel).stopWaiting()
+	return callBulkUnmonitored(ctx, transport, storeID, request, method)
+}
+
+func callBulkUnmonitored[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
 ) (response *Response, err error) {
 	bulk, err := transport.GetBulkClient(ctx, storeID)
@@ -94,16 +105,33 @@ func (transport *networkTransport) Seal(ctx context.Context, storeID uint64, req
 	return callBulk(ctx, transport, storeID, request, pb.BulkClient.Seal)
 }
 
+// ChecksumRanges waits for a suspected store, because no other one can answer.
 func (transport *networkTransport) ChecksumRanges(ctx context.Context, storeID uint64, request *pb.ChecksumRangesRequest) (*pb.ChecksumRangesResponse, error) {
-	return callBulk(ctx, transport, storeID, request, pb.BulkClient.ChecksumRanges)
+	return callBulkUnmonitored(ctx, transport, storeID, request, pb.BulkClient.ChecksumRanges)
 }
 
-// withIdleTimer returns a context that times out when the timer fires.
-func (transport *networkTransport) withIdleTimer(ctx context.Context, idleTimeout time.Duration) (context.Context, concurrency.Timer, context.CancelFunc) {
+// idleTimer ends a streaming call that makes no progress.
+type idleTimer struct {
+	timer concurrency.Timer
+	call  *bulkCall
+}
+
+func (idle idleTimer) stopTimer() {
+	idle.timer.Stop()
+	idle.call.stopWaiting()
+}
+
+func (idle idleTimer) resetTimer(idleTimeout time.Duration) {
+	idle.timer.Reset(idleTimeout)
+	idle.call.startWaiting()
+}
+
+// withIdleTimer returns a context that ends when the timer fires, or earlier if the store is suspected.
+func (transport *networkTransport) withIdleTimer(ctx context.Context, storeID uint64, idleTimeout time.Duration) (context.Context, idleTimer, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := transport.Runtime.AfterFunc(idleTimeout, func() { cancel(context.DeadlineExceeded) })
+	timer := idleTimer{transport.Runtime.AfterFunc(idleTimeout, func() { cancel(context.DeadlineExceeded) }), transport.monitorBulkCall(storeID, cancel)}
 	return ctx, timer, func() {
-		timer.Stop()
+		timer.stopTimer()
 		cancel(nil)
 	}
 }
@@ -112,7 +140,7 @@ func receiveStream[Request, Sent, Response any](ctx context.Context, transport *
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Sent], error),
 	idleTimeout time.Duration, getEmptyResponse func() *Response, onResponse func(*Response) error,
 ) error {
-	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
+	ctx, timer, cancel := transport.withIdleTimer(ctx, storeID, idleTimeout)
 	defer cancel()
 	bulk, err := transport.GetBulkClient(ctx, storeID)
 	if err != nil {
@@ -131,11 +159,11 @@ func receiveStream[Request, Sent, Response any](ctx context.Context, transport *
 		if err != nil {
 			return convertTransportError(ctx, storeID, err)
 		}
-		timer.Stop()
+		timer.stopTimer()
 		if err := onResponse(response); err != nil {
 			return err
 		}
-		timer.Reset(idleTimeout)
+		timer.resetTimer(idleTimeout)
 	}
 }
 
@@ -199,7 +227,7 @@ func (transport *networkTransport) startUpload(ctx context.Context, storeID uint
 }
 
 func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, request *pb.PutFileRequest, idleTimeout time.Duration) (*pb.BulkResponse, error) {
-	ctx, timer, cancel := transport.withIdleTimer(ctx, idleTimeout)
+	ctx, timer, cancel := transport.withIdleTimer(ctx, storeID, idleTimeout)
 	defer cancel()
 	stream, err := transport.startUpload(ctx, storeID, len(request.Data))
 	if err != nil {
@@ -217,9 +245,9 @@ func (transport *networkTransport) PutFile(ctx context.Context, storeID uint64, 
 		if message.File == nil {
 			getCounters(ctx).TransferredMessageCount.Add(1)
 		}
-		timer.Reset(idleTimeout)
+		timer.resetTimer(idleTimeout)
 	}
-	timer.Reset(idleTimeout + time.Duration(len(request.Data)/minSyncBytesPerSecond)*time.Second)
+	timer.resetTimer(idleTimeout + time.Duration(len(request.Data)/minSyncBytesPerSecond)*time.Second)
 	response, err := stream.CloseAndRecv()
 	return response, convertTransportError(ctx, storeID, err)
 }
