@@ -68,7 +68,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [commit-approval](commit-approval.md): how a gateway finds the outcome of a write whose home has failed.
 - [hot-ranges](hot-ranges.md): splits by load, and the behaviour of an overloaded range.
 - [sharded-keys](sharded-keys.md): when the last range limits ascending inserts, and hash-sharded keys.
-- [overload](overload.md): the congestion collapse, and admission at the gateways.
+- [overload](overload.md): the congestion collapse, admission at the gateways, and the cost of a session.
 - [statement-cost](statement-cost.md): timers, system calls and thread wake-ups in the gateway.
 - [sql-engine-integration](sql-engine-integration.md): how much of go-mysql-server to use.
 - [statement-cpu](statement-cpu.md): the floor of a statement, huge pages, and the savings that did not appear.

@@ -100,12 +100,47 @@ four for the client, and three other clusters on the rest:
 
 **Recovery is faster, but goodput has not gained,** and the p99 was 126 to 848 ms in the third second afterwards. Timeouts continued at 2,000 to 7,000 per second.
 Without any overload, 16,000 connections reach only half to two thirds of the capacity, and the goodput is 77 to 86% of that. So admission is probably not the main cause.
-A gateway then has about 160 KB per session, and each session parses and plans for itself. Sharing plans and the engine's variables between sessions has not been built.
+A gateway then has about 160 KB per session, and each session parses and plans for itself.
 
 Letting rejections prolong the shedding would spare a wave of timeouts every 10 s. It was dropped, since clients without a timeout could then be rejected for longer, and two runs on a busy host showed no gain.
 
+## The cost of a session and of a rejection
+
+In a closed loop over 16,000 connections, the engine's copies of its status and system variables were 304 MB of a gateway's heap of 612 MB. Parsing took 14% of its CPU time, binding 10%,
+the garbage collector 8%, comparing all variables for a session's first forwarded statement 6%, and copying stacks 4%. Three changes follow, each on top of the previous one:
+
+- **Shared defaults** (4dc45288). A session holds only the variables that it has assigned.
+- **Pooled plans** (8ef6ffe7). A session borrows a whole cache of templates and plans for one command. Plans keep the state of their run, so a concurrent cache would need a copy per execution;
+  a borrowed one has one user. The pool's key is the account, the client's capabilities, the database and every assigned variable but `autocommit`. Each use checks the grants and the schema version.
+  A plan reaches its session through `planUser`. `TestSessionsSharePlansButNoState` fails without that indirection, without the check of the grants, and without the variables in the key.
+  Prepared statements still have their plans per session.
+- **Rejection before parsing** (b96378ad), for a text statement whose first keyword selects a full queue. `rangefill.statements` and the latency histograms do not count these.
+
+All figures are measured, one per run, with `NODE_CORES=0-3 taskset -c 4-7 test/statements/scenarios.sh BINARY STATEMENTS_BINARY overload` on 32-core AMD EPYC virtual machines. The quiet one ran the three variants
+at once, on rotating cores. The busy one alternated them, gave the client six cores, and kept the data in memory. For the closed loop, the scenario's rates were only `0`, and its second 4 s count.
+The memory and the profiles are from one such loop of 15 s, with 100,000 rows and on shared cores.
+
+| | a67939c1 | Shared defaults | Pooled plans | Rejection before parsing |
+|---|---|---|---|---|
+| Live heap of a gateway with 4,000 connections, its reserve of 50 MB included | 641 MB | 251 MB | 173 MB | |
+| Its resident memory | 1,319 MB | 580 MB | 446 MB | |
+| Parsing and binding, of its CPU time | 24% | 28% | 10% | |
+| Closed loop over 16,000 connections, of the capacity (busy) | 60; 71; 76% | 62; 58; 78% | 109; 84; 77% | |
+| Worst p99 of a second at half the capacity, before the overload (quiet) | 879; 572; 333 ms | 962; 126; 753 ms | 147; 101; 53 ms | |
+| Goodput at three times the capacity, of 7,800 to 10,200/s (quiet) | 26; 28; 52% | 28; 35; 38% | 36; 36; 39% | |
+| The same, of 4,900 to 5,700/s (busy) | | | 43; 46; 65% | 48; 76; 58% |
+
+**Memory falls to a third, and 16,000 connections reach 77 to 109% of the capacity. No gain in goodput under overload exceeds the spread of the runs, and both targets are missed.**
+With all three changes, the p99 in the third second after the overload was 411, 529 and 49 ms, against 12 to 112 ms before it.
+
+**Rejections are the likely limit.** Let a rejection or a failed reconnection cost a fraction r of a statement's CPU time, on cores that gateways and stores share. At three times the capacity,
+the goodput is then (1 - 3r) / (1 - r) of it (projected). 40 to 60% corresponds to an r of 0.23 to 0.17, and 90% needs 0.05, or about 22 microseconds on the quiet host.
+In one profile under overload, on contended cores and before the third change, executing statements had 9% of a gateway, reading and writing the sockets 33%, parsing 15%, admission 9% and logins 7%.
+The client used as much CPU time as the four gateways; it was not profiled. Gateways on cores of their own, and batched socket I/O, have not been tried.
+
 ## Wrong guesses
 
+- The state of sessions seemed to cause the low goodput under overload. It explained the low capacity with many connections, and removing it left the goodput about the same.
 - The first target was 100 ms, with at least 16 slots. On a host whose disk was merely slow, the limit then throttled 7,000
   statements/s that the cluster could serve. It is now 250 ms.
 - Four departures were enough to start rejecting. A load generator that exited thus caused 13,900 rejections. Departures must now continue for 250 ms.
