@@ -39,6 +39,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [directory-and-scheduler](directory-and-scheduler.md): the directory and the scheduler at 400,000 ranges.
 - [meta-failover](meta-failover.md): a copy of the directory on the followers, and filling a cold cache.
 - [failover](failover.md): what each fault costs a client, and suspicions ahead of the long timeouts.
+- [zone-loss](zone-loss.md): what a lost zone costs a build, and three changes that fell short.
 - [range-merges](range-merges.md): merging small ranges without undoing a deliberate split.
 - [transport](transport.md): frames for small messages, and detecting paused peers.
 - [go-runtime](go-runtime.md): timer slack, thread counts, garbage collection and the cost of an idle node.

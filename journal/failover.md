@@ -232,7 +232,7 @@ Each figure is the slower of the fault and the return from it. A time limit ende
 | Zone killed | 16.1; 4.7; 16.5; 10.4; 8.5; 12.4 | **1.0 to 2.7x** | 354 to 1,235 |
 | Zone frozen | 14.7; 12.2; none; 20.4; 16.3; 22.2 | **2.5 to 4.0x** | 634 to 1,021 |
 
-**The target of 1.6x is still missed, and the wrong guess was that the final wait dominated.** The job itself now takes that time. Two causes are likely, and neither is confirmed:
+**The target of 1.6x is still missed, and the wrong guess was that the final wait dominated.** The job itself now takes that time. [zone-loss.md](zone-loss.md) tests two hypotheses:
 
 - The fault comes 0.5 s into the build. If that precedes the barrier, the owner must wait for the lease. Eight of twelve builds that lost only a gateway took 11 to 12 s, and the others 3 to 6.
 - Bulk calls ignore suspicions, and leave a frozen store only after `scanIdleTimeout`, `ingestTimeout` or `fileIdleTimeout`, of 2 to 5 s each. In one traced build, the new owner came after 2.0 s, and the backfill took 5.4 s more.
