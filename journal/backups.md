@@ -32,7 +32,34 @@ These runs were not alternated, so they show only the order of magnitude.
 | `backup` | 30 million | 2.5 s, 248 MB | 4.0 s |
 
 After an update of the newest 1% of 30 million rows, the increment had 2.5 MB and took 2.5 s. `verify` took 1.1 s.
-Not measured: 100 million rows on a quiet host, and the latency guard (`guard` as METHOD). One attempt timed out, probably in the script's own check, which looked up half of the skewed table through the index.
+A first attempt at 100 million rows timed out, probably in the script's own check, which looked up half of the skewed table through the index.
+
+### 100 million rows
+
+Measured with the same script at 396136c4, alternating with 3983302, on a 32-core AMD EPYC virtual machine with one disk that ran nothing else. Its host was contended, most in rounds 1 and 3.
+
+| Seconds | Rows | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| Dump of 3983302 | 1M | 3.38 | 2.10 | 2.07 |
+| Its restore | 1M | 32.8 | 22.8 | 25.7 |
+| Backup, 844 MB | 100M | 1.49 | 1.48 | 1.81 |
+| Increment after an update of the newest 1%, 8.6 to 8.8 MB | 100M | 1.79 | 1.81 | 1.82 |
+| `backup verify` | 100M | 0.90 | 0.81 | 0.87 |
+| Restore, with the index | 100M | 4.69 | 4.40 | 5.45 |
+
+Every restored index verified. The dump was not run at 100M rows. Its medians **project** linearly to 210 s and 2,570 s, which gives 140x and 550x against a target of 20x.
+That projection also multiplies the dump's fixed cost; even if that were half of its time, the backup would be 70x.
+
+**The backup misses the latency guard.** `guard` repeats full backups of 100M rows for 8 s under 5,000 writes/s and 2,000 reads/s. Every statement was served, the longest in 41 ms.
+
+| Round | Seconds per backup | Read p99 before, during, after, ms | Write p99 before, during, after, ms |
+|---|---|---|---|
+| 1 | 2.1 to 3.1 | 9.9, 9.4, 6.4 | 15.6, 21.6, 10.3 |
+| 2 | 1.6 to 2.4 | 5.7, 9.9, 5.3 | 9.6, 24.3, 8.7 |
+| 3 | 3.2 to 3.3 | 6.7, 10.3, 5.6 | 11.3, 21.6, 9.6 |
+
+The cause is not established. The destination is on the stores' disk, and the workers' writes to it bypass the stores' disk scheduler; a destination in tmpfs would test that.
+A job of 2 s may also end before pacing converges; a larger table would test that.
 
 ## Mistakes
 

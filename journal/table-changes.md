@@ -128,5 +128,36 @@ The table has one index, which is rebuilt too. No statement failed in the runs t
 
 5,000 writes/s saturated these threads: the p99 without any change was 207 ms. The unfinished `ADD COLUMN`, and another that took 38 s, precede the fixes for [starvation](#starvation-of-the-switch), as do all these runs.
 
-At 3M rows the rewrite ran at 9.7 times MySQL's rate, but MySQL ran minutes earlier, when the host was busier. 100M rows are not measured; the projection from 20M is 140 s on these threads.
+At 3M rows the rewrite ran at 9.7 times MySQL's rate, but MySQL ran minutes earlier, when the host was busier.
 This measures both: `make bench-peers PEER_FLAGS="-alter 'MODIFY status INT UNSIGNED NOT NULL'"`.
+
+### Conversion without the evaluator
+
+A changed field went through the SQL evaluator. Since 396136c4, a change of signedness inverts one bit and checks the range; a value outside it still gets the evaluator's error.
+Measured alternately with `--scenario calm --rows 10000000` and `MODIFY`, on 10 reserved threads of the Xeon, in tmpfs:
+
+| | Seconds | Scan, s | Workers' CPU, s |
+|---|---|---|---|
+| Evaluator | 2.90, 2.88, 3.01 | 1.27, 1.30, 1.25 | 12.5, 12.5, 12.7 |
+| Direct | 1.87, 1.95, 2.33 | 0.74, 0.82, 0.70 | 8.2, 8.6, 7.3 |
+
+The gain is the scan's 0.5 s. The rest of the difference lies between the seal and the switch, which the change does not affect.
+Other types still use the evaluator: `BenchmarkConvertField` took 41 ns from `INT` to `BIGINT UNSIGNED`, 580 to `VARCHAR` and 1,460 to `DECIMAL`, once each on the overloaded Xeon.
+So the `MODIFY` below is now the cheapest conversion; those two would add about 55 and 140 CPU seconds at 100M rows (projected).
+
+### 100 million rows
+
+Measured at 396136c4 with `rangefill bench --scenario live --rows 100000000 --baseline-duration 8s --alter` and `MODIFY`, under 5,000 writes/s and 2,000 reads/s, on a 32-core AMD EPYC virtual machine with one disk that ran nothing else.
+Its host was contended, most in rounds 1 and 3. Every statement was served, and the index verified. MySQL ran before each round, from `test/peers -alter`, without traffic.
+
+| Round | Seconds | Scan, ingest, s | Read p99, ms (baseline) | Write p99, ms (baseline) | Longest statement, ms | MySQL 8.4 at 3M rows, s |
+|---|---|---|---|---|---|---|
+| 1 | 20.2 | 8.3, 10.2 | 12.0 (9.8) | 33.8 (18.8) | 170 | Stopped after 70 with its load |
+| 2 | 17.8 | 5.5, 10.1 | 10.3 (5.5) | 33.5 (9.7) | 183 | 26.6 |
+| 3 | 26.5 | 7.7, 16.0 | 12.4 (11.5) | 40.4 (34.5) | 154 | 25.8 |
+
+MySQL **projects** linearly to 870 s at 100M rows. That is 43 times the median and 33 times the slowest run, against a target of 10x.
+
+**The rewrite misses the latency guard.** Round 3 passed only because its baseline was disturbed: the write p99 before the statement was 13.1 ms.
+Workers used 56 to 58 CPU seconds, stores 145 to 211 and gateways 59 to 88, traffic included, so a faster conversion would gain little more.
+The cause of the miss is not established. A rewrite stores each write twice and the baseline does not, which no pacing can remove; the p99 during a paused rewrite would show that share.
