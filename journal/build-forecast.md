@@ -42,3 +42,32 @@ The Xeon is 10 cores of a busy virtual machine with `--stores 3 --workers 1 --ga
 
 The runs before the change had other row counts. **The target of 20% holds in 7 of 11 builds.** The validations took 0.43 and 0.47 of their ingests, so their factor rose from 0.3 to 0.45 after these runs.
 The paced ingests reached 0.21 to 0.26 of the peak rate where 0.3 is assumed. That share follows the pacing: to fit it again, divide the `write_seconds` of the owner's log line `planned` by the ingest's duration.
+
+## Probes and the budget
+
+Eight builds were recorded on 10 cores of the busy Xeon, with a shared disk, at 2cec95f4: the job's records about every 0.1 s, and each published budget. The command was
+`rangefill bench --scenario live --rows 30000000 --stores 3 --workers 2 --gateways 1 --ranges 300 --read-rate 1000 --baseline-duration 1s --write-rate N`.
+The forecast was then replayed offline with rescaled timestamps: a probe takes no time, and in the last two columns other time is weighted by the ratio of its budget's share to the current one.
+The replay knows the exact history of the budget, which the job's records lack. No constant was fitted, and the variants were chosen after seeing only the first build.
+Each cell is the range of the error in percent, over 36 to 61 samples from a fifth to nine tenths of the build, which is stricter than the nine samples above.
+
+| Writes/s | Seconds | Unchanged | Without probes | Also weighted by the ratio's square root | Also weighted by the ratio |
+|---|---|---|---|---|---|
+| 500 | 8.9 | -25 to 90 | -29 to 64 | -1 to 70 | -3 to 150 |
+| 2,000 | 7.6 | -2 to 16 | -12 to 4 | -15 to 24 | -21 to 64 |
+| 500 | 5.3 | -17 to -1 | -22 to -4 | -20 to -3 | -19 to -2 |
+| 2,000 | 5.8 | -14 to 210 | -16 to 66 | -18 to 40 | -22 to 20 |
+| 500 | 5.5 | -23 to -2 | -28 to -2 | -32 to -1 | -35 to 4 |
+| 2,000 | 6.8 | -17 to 105 | -19 to 20 | -20 to 13 | -22 to 7 |
+| 1,000 | 5.0 | -16 to 39 | -22 to -4 | -22 to -2 | -25 to 3 |
+| 500, `--keys text` | 7.1 | 0 to 182 | 0 to 45 | 0 to 36 | 0 to 30 |
+| Builds within 20%, before rounding | | 2 | 2 | 0 | 1 |
+| Samples within 20%, of 379 | | 273 | 281 | 301 | 287 |
+
+**No variant meets the target in more builds, and the forecast is unchanged.**
+
+- The first probe causes most of the largest overestimates. It starts at about 0.57 s, during the first checkpoints, and lasted 0.3 s in seven builds.
+  Excluding probes lowers the worst error from 210% to 66%, but needs the workers to record their paused time, which is not built.
+- The current budget is a poor predictor of the later one. In the first build it fell from 0.3 to 0.04 and rose to 0.64.
+- Excluding probes enlarges the underestimates. The seven ingests of integers took 1.06 to 2.0 times the disks' bound, with a median of 1.65.
+  A new fit of `pacedWriteShare` together with the exclusion is untried.

@@ -111,5 +111,5 @@ On a second machine:
 Still untried:
 
 - A gradual start of the ingest. Its first quarter of a second was the worst one in four of the eight builds, with a p99 of up to 66.
-- Leaving probes out of the forecast's rates, and scaling the predicted ingest by the current budget.
+- Leaving probes out of the forecast's rates, which was [only replayed offline](build-forecast.md#probes-and-the-budget).
 - Longer probes near the capacity.
