@@ -36,6 +36,9 @@ From 1acb1cc3 on, 16 of the clients wrote one hot row.
 | 2cec95f4 | Whole zones, coarse runs, backups, column changes | 53 | 23,821 |
 | 2cec95f4 | 2 s for leases and retention | 57 | 26,415 |
 | 2cec95f4 | No row locks; almost no unique indexes | 31 | 37,073 |
+| d71c7496 | A store and a meta node lose their disks; no reboots or power losses | 36 | 30,262 |
+| 2cfd21f0 | Whole zones, coarse runs, backups, column changes | 33 | 27,179 |
+| 2cfd21f0 | 2 s for leases and retention; column changes | 40 | 23,374 |
 
 The second to eighth runs had 6,447 anti-joins, 529 validations of which 119 succeeded, 72,253 inserts of UUIDs, 26,209 reads of the changing view, 145 index builds and 13 backups.
 
