@@ -41,3 +41,21 @@ func TestBlockedBuildYieldsItsSlot(t *testing.T) {
 		cluster.waitForPublic(blockedJobID)
 	})
 }
+
+func TestWaitReasonNamesTheRowLimitAndEveryStoreFault(t *testing.T) {
+	runWithCluster(t, 10_000, func(t *testing.T, cluster *fakeCluster) {
+		healthyStores := slices.Clone(cluster.stores)
+		cluster.stores[0], cluster.stores[1] = healthyStores[0].CloneVT(), healthyStores[1].CloneVT()
+		cluster.stores[0].Store.Name, cluster.stores[1].Store.Name = "store-1", "store-2"
+		cluster.stores[0].Store.IsAlive, cluster.stores[1].Statistics = false, &pb.StoreStatistics{IsDiskStalled: true, BuildShare: 1}
+		require.NoError(t, cluster.jobs.SetRowLimit(t.Context(), 200))
+		cluster.startNamedWorker("worker", cluster, 1, sizing.Options{})
+		jobID := cluster.submitBuild("limited")
+		time.Sleep(30 * time.Second)
+		require.Regexp(t, "^row limit: .*=200; stalled disk: store-2; unreachable store: store-1$", cluster.getStatus(jobID).WaitReason)
+		cluster.Lock()
+		cluster.stores = healthyStores
+		cluster.Unlock()
+		cluster.waitForPublic(jobID)
+	})
+}

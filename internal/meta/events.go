@@ -18,6 +18,7 @@ const (
 	observationInterval = 500 * time.Millisecond
 	// minOutageDuration exceeds an election, and the error of the time at which the last leader ended.
 	minOutageDuration = 4 * time.Second
+	stoppedProblem    = "was stopped"
 )
 
 // recordEvents writes the changes of nodes and ranges to the event log until ctx ends.
@@ -37,7 +38,7 @@ func (leader *leader) recordEvents(ctx context.Context, nodeName string) error {
 		if err := cmp.Or(recorder.RecordChanges(ctx, observations), concurrency.SleepUntilTick(ctx, leader.runtime, observationInterval)); err != nil {
 			return err
 		}
-		observations = append(observeNodes(*records.Load()), observeStores(leader.registry.ListStores())...)
+		observations = append(observeNodes(*records.Load()), observeStores(leader.registry.ListStores(), *records.Load())...)
 		// A new leader first takes every store for alive.
 		if health := leader.health.Load(); health.GetUnavailableRangeCount() > 0 || leader.runtime.GetUptime()-startUptime > 2*registry.LivenessTimeout {
 			observations = append(observations, observeRanges(health))
@@ -70,6 +71,8 @@ func observeNodes(records []node.Record) (observations []events.Observation) {
 			problem := "is dead"
 			if record.IsAlive {
 				problem = ""
+			} else if record.IsStopped {
+				problem = stoppedProblem
 			}
 			observations = append(observations, observeCondition("node/"+record.Name, record.Name, problem))
 		}
@@ -82,7 +85,11 @@ func observeCondition(subject, name, problem string) events.Observation {
 	return makeNodeObservation(subject, name, problem, cmp.Or(problem, "is healthy again"), problem != "")
 }
 
-func observeStores(stores []registry.Store) (observations []events.Observation) {
+func observeStores(stores []registry.Store, records []node.Record) (observations []events.Observation) {
+	isStopped := map[string]bool{}
+	for _, record := range records {
+		isStopped[record.Name] = record.IsStopped
+	}
 	for _, store := range stores {
 		var problem string
 		switch {
@@ -94,6 +101,8 @@ func observeStores(stores []registry.Store) (observations []events.Observation) 
 			problem = "was replaced by another disk"
 		case store.IsLost:
 			problem = "is presumed lost, and its replicas are being replaced"
+		case !store.IsAlive && isStopped[store.Name]:
+			problem = stoppedProblem
 		case !store.IsAlive:
 			problem = "is dead"
 		case store.Statistics == nil:

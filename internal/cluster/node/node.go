@@ -61,12 +61,12 @@ func Start(ctx context.Context, config Config) (*Environment, error) {
 		environment.Close()
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	var registration sync.WaitGroup
 	registration.Go(func() { environment.registerNode(ctx) })
 	registration.Go(func() { environment.followClusterVersion(ctx) })
 	environment.addCleanup(func() {
-		cancel()
+		cancel(errRoleExited)
 		registration.Wait()
 	})
 	return environment, nil

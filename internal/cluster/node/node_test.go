@@ -113,7 +113,7 @@ func TestRecordOutlivesLiveness(t *testing.T) {
 	require.Equal(t, []Record{{Name: "worker-1", Role: RoleWorker, IsAlive: true}}, listRecords())
 	cancel()
 	<-stopped
-	require.Equal(t, []Record{{Name: "worker-1", Role: RoleWorker}}, listRecords())
+	require.Equal(t, []Record{{Name: "worker-1", Role: RoleWorker, IsStopped: true}}, listRecords())
 	require.NoError(t, RemoveRecord(t.Context(), store, "worker-1"))
 	require.Empty(t, listRecords())
 }

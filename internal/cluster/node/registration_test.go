@@ -39,3 +39,12 @@ func TestNodeStaysAliveAfterDelayedRegistration(t *testing.T) {
 		require.True(t, records[0].IsAlive)
 	})
 }
+
+func TestFailedRoleIsNotRecordedAsStopped(t *testing.T) {
+	store := metakvtest.NewMemory(concurrency.System)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	maintainRegistration(ctx, store, Record{Name: "gateway-1"}, func() { cancel(errRoleExited) })
+	records, err := ListRecords(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, []Record{{Name: "gateway-1"}}, records)
+}

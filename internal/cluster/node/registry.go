@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -38,7 +39,12 @@ type Record struct {
 	MaxClusterVersion clusterversion.Version `json:"max_cluster_version"`
 	// IsAlive is true while the node renews its liveness lease.
 	IsAlive bool `json:"is_alive"`
+	// IsStopped is true if the process with PID has received a request to stop.
+	IsStopped bool `json:"is_stopped,omitempty"`
 }
+
+// errRoleExited is the cause that ends a registration without a request to stop.
+var errRoleExited = errors.New("the node's role has exited")
 
 // ListRecords returns the registered nodes, ordered by name.
 func ListRecords(ctx context.Context, store metakv.Store) ([]Record, error) {
@@ -99,10 +105,9 @@ func RemoveRecord(ctx context.Context, store metakv.Store, name string) error {
 
 // maintainRegistration keeps record registered and alive until ctx ends.
 func maintainRegistration(ctx context.Context, store metakv.Store, record Record, onRenewed func()) {
-	value, _ := json.Marshal(record) // A Record always encodes.
 	var backoff concurrency.Backoff
 	for {
-		holdRegistration(ctx, store, record.Name, value, onRenewed)
+		holdRegistration(ctx, store, record, onRenewed)
 		if backoff.Wait(ctx, concurrency.System) != nil {
 			return
 		}
@@ -110,7 +115,8 @@ func maintainRegistration(ctx context.Context, store metakv.Store, record Record
 }
 
 // holdRegistration registers the node under a new lease and returns once a renewal fails or ctx ends.
-func holdRegistration(ctx context.Context, store metakv.Store, name string, value []byte, onRenewed func()) {
+func holdRegistration(ctx context.Context, store metakv.Store, record Record, onRenewed func()) {
+	name := record.Name
 	requestContext, cancel := context.WithTimeout(ctx, livenessTTL)
 	defer cancel()
 	lease, err := store.GrantLease(requestContext, livenessTTL)
@@ -123,7 +129,7 @@ func holdRegistration(ctx context.Context, store metakv.Store, name string, valu
 	}
 	// Without the condition, a delayed request would attach the key to a lease that nobody renews.
 	result, err := store.Commit(requestContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, previous.ModRevision)},
-		metakv.Put(recordPrefix+name, value), metakv.PutWithLease(livenessPrefix+name, nil, lease))
+		putRecord(record), metakv.PutWithLease(livenessPrefix+name, nil, lease))
 	for err == nil && result.IsApplied {
 		if onRenewed(); concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval) != nil {
 			break
@@ -132,9 +138,20 @@ func holdRegistration(ctx context.Context, store metakv.Store, name string, valu
 		err = store.RenewLease(renewalContext, lease)
 		cancel()
 	}
-	if ctx.Err() != nil {
-		revocationContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 300*time.Millisecond)
-		defer cancel()
-		_ = store.RevokeLease(revocationContext, lease) // Otherwise the lease expires.
+	if ctx.Err() == nil {
+		return
 	}
+	revocationContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 300*time.Millisecond)
+	defer cancel()
+	// After a failure the lease expires, and the node appears as dead.
+	if record.IsStopped = result.IsApplied && !errors.Is(context.Cause(ctx), errRoleExited); record.IsStopped {
+		_, _ = store.Commit(revocationContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, result.Revision)}, putRecord(record), metakv.Delete(livenessPrefix+name))
+	} else {
+		_ = store.RevokeLease(revocationContext, lease)
+	}
+}
+
+func putRecord(record Record) metakv.Operation {
+	value, _ := json.Marshal(record) // A Record always encodes.
+	return metakv.Put(recordPrefix+record.Name, value)
 }

@@ -269,8 +269,9 @@ func (driver *Driver) RunWithChangingWaitReason(ctx context.Context, getReason f
 	group, _ := concurrency.NewGroup(ctx, driver.Runtime, 0)
 	group.Go(func() error {
 		for concurrency.Sleep(timerContext, driver.Runtime, waitReportDelay) == nil {
+			stores, _ := driver.Cluster.ListStores(timerContext)
 			// If this write fails, so does the step's next one.
-			if reason := getReason(timerContext); timerContext.Err() != nil || driver.SetWaitReason(ctx, reason) != nil {
+			if reason := queue.JoinWaitReasons(getReason(timerContext), describeStoreFaults(stores)); timerContext.Err() != nil || driver.SetWaitReason(ctx, reason) != nil {
 				break
 			}
 		}

@@ -2,9 +2,7 @@ package owner
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"rangefill/internal/cluster/metakv"
@@ -151,34 +149,6 @@ func (driver *Driver) revokeStalledClaims(ctx context.Context, current *Snapshot
 	}
 	revokedClaimsCounter.Add(float64(revokedCount))
 	return nil
-}
-
-// describeSlowStores names the stores that most likely slow a job, or returns "".
-func describeSlowStores(stores []*pb.StoreStatus) string {
-	for _, cause := range []struct {
-		description string
-		isAffected  func(status *pb.StoreStatus) bool
-	}{
-		{"stalled disk", func(status *pb.StoreStatus) bool { return status.Statistics.GetIsDiskStalled() }},
-		{"full disk", func(status *pb.StoreStatus) bool { return status.Statistics.GetIsDiskFull() }},
-		{"unreachable store", func(status *pb.StoreStatus) bool { return !status.Store.IsAlive }},
-		{"pacing for foreground latency", func(status *pb.StoreStatus) bool { return status.Statistics != nil && status.Statistics.BuildShare < 1 }},
-	} {
-		var names []string
-		for _, status := range stores {
-			if !status.Store.IsLost && cause.isAffected(status) {
-				names = append(names, status.Store.Name)
-			}
-		}
-		if len(names) > maxNamedStoreCount {
-			// The exact set changes too often to be worth a write each time.
-			return cause.description + ": many stores"
-		}
-		if len(names) > 0 {
-			return fmt.Sprintf("%s: %s", cause.description, strings.Join(names, ", "))
-		}
-	}
-	return ""
 }
 
 // supervisePause notices a dropped table, and resumes a job that a full disk paused.

@@ -287,14 +287,19 @@ func (job *Job) getWaitReason(status *JobStatus, environment statusEnvironment) 
 	case record.Step != pb.JobStep_JOB_STEP_BACKFILL || record.State != pb.JobState_JOB_STATE_RUNNING:
 		return record.WaitReason
 	case status.Phase == "ingest" && job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN):
-		return "recomputing lost runs"
+		return JoinWaitReasons("recomputing lost runs", record.WaitReason)
 	case status.Phase == "ingest" && job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE):
-		return "combining runs"
+		return JoinWaitReasons("combining runs", record.WaitReason)
 	case environment.rowLimit > 0 && (record.WaitReason == "" || status.RowsPerSecond > 0.8*float64(environment.rowLimit)):
-		return fmt.Sprintf("row limit: %s=%d", RowLimitSetting, environment.rowLimit)
+		return JoinWaitReasons(fmt.Sprintf("row limit: %s=%d", RowLimitSetting, environment.rowLimit), record.WaitReason)
 	default:
 		return record.WaitReason
 	}
+}
+
+// JoinWaitReasons omits the empty ones of reasons, which start with the main one.
+func JoinWaitReasons(reasons ...string) string {
+	return strings.Join(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }), "; ")
 }
 
 // FormatKind returns scan, combine, ingest or validate.

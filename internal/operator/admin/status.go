@@ -69,7 +69,7 @@ type NodeStatus struct {
 	Address       string `json:"address"`
 	HTTPAddress   string `json:"http_address"`
 	Version       string `json:"version"`
-	// State is alive, dead, paused, unresponsive (which includes starting), waiting, draining or lost.
+	// State is alive, dead, stopped (on request), paused, unresponsive (which includes starting), waiting, draining or lost.
 	State        string       `json:"state"`
 	IsAlive      bool         `json:"is_alive"`
 	IsOwner      bool         `json:"is_owner"`
@@ -242,6 +242,9 @@ func (status *Status) addRecords(records []node.Record) {
 	for _, record := range records {
 		if member := status.FindNode(record.Name); member != nil {
 			member.Version = record.Version
+			if member.State == "dead" && record.IsStopped && record.PID == member.PID {
+				member.State = "stopped"
+			}
 			continue
 		}
 		member := NodeStatus{
@@ -250,6 +253,8 @@ func (status *Status) addRecords(records []node.Record) {
 		}
 		if record.IsAlive {
 			member.State, member.IsAlive = "alive", true
+		} else if record.IsStopped {
+			member.State = "stopped"
 		}
 		status.Nodes = append(status.Nodes, member)
 	}
@@ -288,7 +293,7 @@ func (member *NodeStatus) addMetaView(view metaView) {
 	switch {
 	case store.Refusal != "":
 		member.State, member.IsAlive, member.Problem = "waiting", false, store.Refusal
-	case member.State == "dead" && member.LogPath == "" && store.Store.IsAlive && len(statistics.GetRecoveringRangeIds()) > 0:
+	case (member.State == "dead" || member.State == "stopped") && member.LogPath == "" && store.Store.IsAlive && len(statistics.GetRecoveringRangeIds()) > 0:
 		// A node enters the node registry only once it is ready.
 		member.State, member.Problem = "waiting", "some replicas cannot vote until they have heard from other stores"
 	case store.Store.IsLost:

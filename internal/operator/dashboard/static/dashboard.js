@@ -192,13 +192,15 @@ async function renderSelectedJob() {
   renderCharts(points);
 }
 
+const getProblemClass = (problem) => problem === "stopped" ? "warning" : "bad";
+
 function renderNodes(nodes, isOutdated) {
   // Among hundreds of nodes, the first are those with a problem, the leaders and the stores that slow a build.
   const getRank = (node) => node.problem ? -2 : node.is_owner || node.is_meta_leader ? -1 : node.store?.build_share ?? 1;
   const selectNodes = (...roles) => nodes.filter((node) => roles.includes(node.role)).sort((left, right) => getRank(left) - getRank(right));
   const createClaims = (claims) => createElement("span", { title: claims.join("\n") },
     claims.length > MAX_LISTED_CLAIM_COUNT ? `${claims.length} claims: ${claims[0]}, …` : claims.join(", "));
-  const createState = (node) => node.problem ? createText("bad", node.problem) : isOutdated ? createText("muted", "unknown") : createText("good", "alive");
+  const createState = (node) => node.problem ? createText(getProblemClass(node.problem), node.problem) : isOutdated ? createText("muted", "unknown") : createText("good", "alive");
   replaceContent("workers", createTable(["Name", "State", "Role", "Claims under its lease"], selectNodes("worker").map((node) => [
     node.name, createState(node), node.is_owner ? "owner" : "", createClaims(node.claims ?? []),
   ])));
@@ -231,7 +233,7 @@ function listAlerts(view) {
 function renderView(view) {
   const points = view.points ?? [], alerts = listAlerts(view), problems = view.range_problems ?? [];
   const nodeProblems = [...Map.groupBy(view.nodes.filter((node) => node.problem), (node) => node.problem)].map(([problem, nodes]) =>
-    createElement("p", {}, createText("bad", `${problem}: `), nodes.map((node) => node.name).join(", ")));
+    createElement("p", {}, createText(getProblemClass(problem), `${problem}: `), nodes.map((node) => node.name).join(", ")));
   replaceContent("summary",
     alerts.length ? createText("bad", alerts.join(" · ")) : createText("good", `all ${view.nodes.length} nodes are healthy`),
     ` · ${formatCount(view.range_count)} ranges · ${formatCount(points.at(-1)?.statements_per_second ?? 0)} statements/s · ${view.version}`);
