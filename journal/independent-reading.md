@@ -42,3 +42,13 @@ The simulation had found none of these, and has no scenario for their fixes. Bef
 No fault test changed between 0d2a47ba and 173c28e1 is weaker. The simulation's higher limit of entries per run applies only to a new workload. Its check of locked rows now uses the actual commit timestamp.
 The removed expected failures have passing tests in their place.
 The replay that replaces `getMinRevision` accepts fewer old revisions. Its only new view has a locked row from the cache beside the latest other rows, as [latest reads](latest-reads.md) allow.
+
+## A second reading
+
+Another reader, who had written neither the code nor the fixes above, read what the first had left.
+
+### Defects
+
+| Order of events | Fix | Test |
+|---|---|---|
+| A commit tests changed rows against a copy of each statement's conditions. That copy shared with the plan every comparison without a parameter, and the upper bound of a temporal `BETWEEN`. Since 8ef6ffe7 another session can run the plan meanwhile. Both then rewrote the comparison's cached constants, and an `UPDATE` missed up to 50 of 3,000 matching rows. | The copy shares no mutable node. | `TestCommitDoesNotEvaluateBorrowedPlan` |

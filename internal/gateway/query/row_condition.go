@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/sqlengine/scalar"
@@ -92,7 +91,7 @@ func (access *tableAccess) copyConjuncts() func() copiedConjuncts {
 		readSlots.Add(access.member.columns[index].slot)
 	}
 	var conditions []sql.Expression
-	// A cached plan replaces the values of its parameters.
+	// A cached plan replaces the values of its parameters, and another session may run it during the commit.
 	values := map[*scalar.Parameter]scalar.Parameter{}
 	for _, conjunct := range access.conjuncts {
 		if !conjunct.hasSubquery && conjunct.slots.SubsetOf(readSlots) {
@@ -105,9 +104,9 @@ func (access *tableAccess) copyConjuncts() func() copiedConjuncts {
 		// An expression caches its constants by process id, and no statement has this one.
 		ctx, texts := sql.NewContext(context.Background(), sql.WithPid(math.MaxUint64)), []string{}
 		for _, condition := range conditions {
-			withLiterals := replaceParameters(ctx, condition, func(parameter *scalar.Parameter) sql.Expression { return values[parameter].Literal })
+			withLiterals := scalar.ReplaceParameters(condition, func(parameter *scalar.Parameter) sql.Expression { return values[parameter].Literal })
 			if withLiterals != nil && scalar.IsDeterministic(ctx, withLiterals) {
-				withValues := replaceParameters(ctx, condition, func(parameter *scalar.Parameter) sql.Expression { return new(values[parameter]) })
+				withValues := scalar.ReplaceParameters(condition, func(parameter *scalar.Parameter) sql.Expression { return new(values[parameter]) })
 				copied.conditions, texts = append(copied.conditions, withValues), append(texts, withLiterals.String())
 			}
 		}
@@ -153,18 +152,4 @@ func copyParameters(values map[*scalar.Parameter]scalar.Parameter, root sql.Expr
 	for _, child := range root.Children() {
 		copyParameters(values, child)
 	}
-}
-
-// replaceParameters returns nil if root cannot be rebuilt.
-func replaceParameters(ctx *sql.Context, root sql.Expression, getReplacement func(*scalar.Parameter) sql.Expression) sql.Expression {
-	replaced, _, err := transform.Expr(ctx, root, func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if parameter, isParameter := node.(*scalar.Parameter); isParameter {
-			return getReplacement(parameter), transform.NewTree, nil
-		}
-		return node, transform.SameTree, nil
-	})
-	if err != nil {
-		return nil
-	}
-	return replaced
 }

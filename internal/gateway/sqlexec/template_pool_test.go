@@ -2,6 +2,7 @@ package sqlexec
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -100,4 +101,44 @@ func TestIdleCachesStayWithinTheirLimit(t *testing.T) {
 	}
 	require.Empty(t, pool.idleByKey)
 	require.Zero(t, pool.idleBytes)
+}
+
+// A commit evaluates the conditions of its transaction's statements, whose plans other sessions may have borrowed since.
+func TestCommitDoesNotEvaluateBorrowedPlan(t *testing.T) {
+	const rowCount = 3000
+	harness := newHarness(t)
+	committer, borrower := harness.NewSession(), harness.NewSession()
+	runCommands := func(ctx *sql.Context, statements ...string) string {
+		defer ctx.Session.(*Session).ReleaseTemplates()
+		return harness.run(ctx, statements...)
+	}
+	require.NotContains(t, runCommands(borrower, "CREATE DATABASE a", "CREATE TABLE a.counter (id INT PRIMARY KEY, n INT)", "INSERT INTO a.counter VALUES (1, 0)",
+		"CREATE TABLE a.t (id INT AUTO_INCREMENT PRIMARY KEY, n INT DEFAULT 1, is_active BOOL DEFAULT TRUE, day DATE DEFAULT '2030-06-01')",
+		"INSERT INTO a.t VALUES ()"+strings.Repeat(", ()", rowCount-1)), "error")
+	// The commit must test the changed rows of t, which unmatchedUpdate has passed.
+	beginTransaction := func(unmatchedUpdate string) {
+		const increment = "UPDATE a.counter SET n = n + 1 WHERE id = 1"
+		require.NotContains(t, runCommands(committer, "BEGIN", unmatchedUpdate), "error")
+		require.NotContains(t, runCommands(borrower, "UPDATE a.t SET n = n + 1", increment), "error")
+		require.NotContains(t, runCommands(committer, increment), "error")
+	}
+
+	const updateByDay = "UPDATE a.t SET n = n WHERE day BETWEEN '2040-01-01' AND '%s'"
+	beginTransaction(fmt.Sprintf(updateByDay, "2040-02-01"))
+	require.Contains(t, runCommands(borrower, fmt.Sprintf(updateByDay, "invalid")), "error")
+	assert.NotContains(t, runCommands(committer, "COMMIT"), "error")
+
+	// The first comparison has no parameter.
+	const updateActive = "UPDATE a.t SET n = n WHERE is_active = TRUE AND n > %d"
+	for range 5 {
+		beginTransaction(fmt.Sprintf(updateActive, rowCount))
+		borrower.Session.(*Session).borrowTemplates()
+		commitResult := make(chan string, 1)
+		go func() { commitResult <- harness.run(committer, "COMMIT") }()
+		for len(commitResult) == 0 {
+			assert.Equal(t, fmt.Sprintf("[[%d]]", rowCount), harness.run(borrower, fmt.Sprintf(updateActive, 0), "SELECT FOUND_ROWS()"))
+		}
+		require.NotContains(t, <-commitResult, "error")
+		borrower.Session.(*Session).ReleaseTemplates()
+	}
 }

@@ -14,19 +14,33 @@ import (
 
 // CopyExpression returns an equal expression that one other goroutine may evaluate under WithWarningList during
 // the current statement. It returns nil if root is volatile, or has a node of another package, such as a subquery.
-func CopyExpression(root sql.Expression) sql.Expression {
-	var state copier
+func CopyExpression(root sql.Expression) sql.Expression { return new(copier).copyTree(root) }
+
+// ReplaceParameters is CopyExpression for use after the statement. It reads nothing that a concurrent execution of a cached plan writes.
+func ReplaceParameters(root sql.Expression, getReplacement func(*Parameter) sql.Expression) sql.Expression {
+	return (&copier{getReplacement: getReplacement}).copyTree(root)
+}
+
+type copier struct {
+	// getReplacement is nil for a copy within the statement.
+	getReplacement func(*Parameter) sql.Expression
+	hasFailed      bool
+}
+
+func (state *copier) copyTree(root sql.Expression) sql.Expression {
 	if copied := state.copyNode(root); !state.hasFailed {
 		return copied
 	}
 	return nil
 }
 
-type copier struct{ hasFailed bool }
-
 func (state *copier) copyNode(source sql.Expression) sql.Expression {
 	switch node := source.(type) {
-	case *expression.GetField, *expression.Literal, *Parameter, *expression.UserVar:
+	case *expression.GetField, *expression.Literal, *expression.UserVar:
+	case *Parameter:
+		if state.getReplacement != nil {
+			return state.getReplacement(node)
+		}
 	case *expression.And:
 		return expression.NewAnd(state.copyNode(node.LeftChild), state.copyNode(node.RightChild))
 	case *expression.Or:
@@ -44,8 +58,13 @@ func (state *copier) copyNode(source sql.Expression) sql.Expression {
 		copied.operands, state.hasFailed = state.copyOperands(node.operands), state.hasFailed || node.function.isVolatile
 		return &copied
 	case *comparison:
-		copied := *node
-		copied.operands, copied.mixedConstants, copied.constants = state.copyOperands(node.operands), state.copyOperands(node.mixedConstants), slices.Clone(node.constants)
+		copied := comparison{
+			operator: node.operator, results: node.results, rules: node.rules, isConstantList: node.isConstantList,
+			operands: state.copyOperands(node.operands), mixedConstants: state.copyOperands(node.mixedConstants),
+		}
+		if state.getReplacement == nil {
+			copied.otherBound, copied.statementID, copied.constants = node.otherBound, node.statementID, slices.Clone(node.constants)
+		}
 		if node.upperBound != nil {
 			copied.upperBound = state.copyNode(node.upperBound).(*comparison)
 		}
