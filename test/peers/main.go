@@ -1,7 +1,8 @@
 // Command peers times the same index build in PostgreSQL and in rangefill, alternately, on the same
-// rows and cores and under the same traffic. Run it with `make bench-peers`.
+// rows and cores and under the same traffic. Run it with `make bench-peers`. -alter, -features and
+// -warehouses compare with MySQL instead.
 //
-// PostgreSQL keeps one copy and uses no TLS; rangefill keeps three and uses TLS. Both use fsync.
+// The peers keep one copy and use no TLS; rangefill keeps three and uses TLS. Both use fsync.
 package main
 
 import (
@@ -32,7 +33,9 @@ var (
 	binaryPath       = flag.String("binary", "bin/rangefill", "rangefill binary")
 	postgresqlPath   = flag.String("postgresql", "", "directory with postgres, initdb and psql (default: from PATH, or installed into .tools by micromamba)")
 	alteration       = flag.String("alter", "", "compare an ALTER TABLE with these clauses with MySQL instead, such as 'MODIFY status INT UNSIGNED NOT NULL'")
-	mysqlPath        = flag.String("mysqld", cmp.Or(os.Getenv("RANGEFILL_MYSQLD"), "mysqld"), "MySQL 8.4 server, for -alter")
+	timesFeatures    = flag.Bool("features", false, "compare every feature with MySQL instead")
+	warehouseCount   = flag.Uint64("warehouses", 0, "compare TPC-C of this size with MySQL instead; requires go-tpc on the PATH")
+	mysqlPath        = flag.String("mysqld", cmp.Or(os.Getenv("RANGEFILL_MYSQLD"), "mysqld"), "MySQL 8.4 server")
 	rowCount         = flag.Uint64("rows", 100_000_000, "number of rows")
 	keyKind          = flag.String("keys", string(workload.IntegerKeys), "integer, text or uuid, as in `rangefill bench`")
 	collationList    = flag.String("collations", "ai_ci", "PostgreSQL's collations of text keys, each with its own builds: ai_ci, an ICU collation that ignores accents and case as rangefill's default does, or others such as C")
@@ -55,14 +58,26 @@ func main() {
 	}
 }
 
-func compareSystems(ctx context.Context) (err error) {
+func compareSystems(ctx context.Context) error {
 	dataset := workload.Dataset{RowCount: *rowCount, Seed: *seed, Keys: workload.KeyKind(*keyKind)}
 	if err := dataset.Validate(); err != nil {
 		return err
 	}
-	if *alteration != "" {
+	switch usesMySQL := *alteration != "" || *timesFeatures || *warehouseCount > 0; {
+	case !usesMySQL:
+		return compareBuilds(ctx, dataset)
+	case dataset.Keys != workload.IntegerKeys || *runCount < 1:
+		return errors.New("-alter, -features and -warehouses require -keys integer and -runs >= 1")
+	case *timesFeatures:
+		return runWithServers(ctx, bufferBytesPerRow*dataset.RowCount, func(servers [2]*mysqlServer) error { return compareFeatures(ctx, servers, dataset) })
+	case *warehouseCount > 0:
+		return runWithServers(ctx, bufferBytesPerWarehouse**warehouseCount, func(servers [2]*mysqlServer) error { return compareTPCC(ctx, servers) })
+	default:
 		return compareRewrites(ctx, dataset)
 	}
+}
+
+func compareBuilds(ctx context.Context, dataset workload.Dataset) (err error) {
 	scenarios := strings.Split(*scenarioList, ",")
 	if *runCount < 1 || slices.ContainsFunc(scenarios, func(name string) bool { return name != "calm" && name != "live" }) {
 		return fmt.Errorf("expected -runs >= 1 and -scenarios from calm and live; got %d and %q", *runCount, *scenarioList)
