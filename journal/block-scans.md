@@ -23,6 +23,16 @@ of their runs is a first one, and their answers were not compared. The new figur
 | 10: arithmetic | | 446 (423-507) | 39,402 | 422 (395-439) |
 | 13: `DOUBLE` sum and deviation | | 8,503 (8,382-8,564) | 30,835 | |
 
+The same command and loaded table on an idle 32-core AMD EPYC virtual machine, on disk, in three alternating runs with equal answers:
+
+| Query | 3983302 | 5b0e5411 | Ratio |
+|---|---|---|---|
+| 1 | 8,642 (8,269-9,191) | 123 (112-153) | 70 |
+| 2 | 15,907 (14,321-16,453) | 163 (160-198) | 98 |
+| 5 | 16,983 (15,891-17,372) | 160 (152-164) | 106 |
+
+On 5b0e5411 alone, the medians of queries 1 to 13 were 113, 161, 202, 185, 175, 752, 619, 140, 193, 193, 178, 256 and 6,621 ms.
+
 ## Why the rows are right
 
 No store rule is new. A query sends the `ScanBlocks` of backups and `index verify` with its own snapshot timestamp. Any replica serves it after a read index, which also voids the leader's

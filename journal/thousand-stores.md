@@ -16,9 +16,13 @@ that ran nothing else, but shared memory and caches: one load took 69 s on them,
 | 3983302, 1,000,000 | 287 | 74; 7.8 | 1,385 | 8,289; 2,207 | 100% | 4.0 GiB |
 | d05abc0, 1,000,000 | 440 | 96; 3.6 | 1,905 | 15,362; 9,066 | 94.5% | 1.3 GiB |
 | d05abc0, 1,000 | 33 | 67; 1.0 | 996 | 73; 15 | 100% | 0.4 GiB |
+| 5b0e5411, 1,000,000 | 341 | 74; 3.2 | 1,458 | 15,210; 7,732 | 99.93% | 1.3 GiB |
+| 5b0e5411, 1,000 | 17 | 68; 4.2 | 993 | 1,978; 28 | 100% | 0.4 GiB |
 
-The first two verified; the third was stopped during its verification. All miss the guard. The ratio of 1.44 meets the aim of 1.5 only because the build over 1,000 ranges is slow:
-an earlier pair of runs of 3983302, on another host, took 102 and 42 s.
+The third was stopped during its verification; the others verified. All miss the guard. The ratios of 1.44 and 1.09 meet the aim of 1.5 only because the builds over 1,000 ranges are slow:
+an earlier pair of runs of 3983302, on another host, took 102 and 42 s. In the last run the virtual CPUs waited for the host 11% of the time, against 3% in the run above it.
+
+5b0e5411 has all the changes below, and is no faster than 3983302. Its write p99 was 33 ms before the statement. With the index public, a statement took 3.3 ms of CPU, or 23 cores in all, and the backlog outlasted the baseline's 10 s.
 
 **The suspected regression of d05abc0 did not reproduce.** Its virtual CPUs had waited 379 s for the host, against 10 s for 3983302. These runs alternated on such a machine, with 150 million rows in 1,000 ranges and `--baseline-duration 5s`:
 
@@ -40,7 +44,7 @@ of its logs at every tick, which now runs less often.
 
 ## The cost of a range
 
-These changes have not been timed at a million ranges.
+At a million ranges, these changes were timed only together, in 5b0e5411.
 
 | Cost | Change | Effect |
 |---|---|---|
