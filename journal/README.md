@@ -16,6 +16,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [garbage-collection](garbage-collection.md): removing old versions and compacting delta into base.
 - [admission](admission.md): pacing background work by foreground latency.
 - [pacing](pacing.md): one budget from statement latency, the first pass of the log, and CPU affinity; replaces the controller of the entry above.
+- [latency-attribution](latency-attribution.md): why unrelated latency slows a build, and two prototypes that were not adopted.
 - [interference](interference.md): where a statement waits during a build; time slices and the sample.
 
 ## Replication and meta

@@ -49,7 +49,7 @@ With the suspicions, on the Xeon and in memory, `owner-zone` mostly cost less:
 | The same without the suspicions | 7.4 | 11.1 | 8.8 |
 
 **The next hypothesis is pacing.** In the build of 26.6 s, the new owner came after 2.4 s and the backfill took 22.8 s more. `rangefill_meta_build_share` was sampled only in the three fast builds.
-It fell to its minimum of 0.04 at the failover, and was above 0.2 again within 2 s. The new meta leader imports the latency baseline of three zones, which two zones may be unable to meet.
+It fell to its minimum of 0.04 at the failover, and was above 0.2 again within 2 s. The new meta leader imports the latency baseline of three zones, which two zones may be unable to meet. [A model](latency-attribution.md#kalman-filters) of the controller gives 1.7x.
 
 ## A gateway that fails before the barrier
 
