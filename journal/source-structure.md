@@ -36,3 +36,12 @@ They are not confined to one migration package. A migration reads old data once,
 | Meta records without checksums | `recordstore`, `salvage` | They are converted at each start, but a repair precedes that. |
 | Accounts in one value | `accounts/storage.go`, `accounts/migration.go` | A conversion at finalization. |
 | Format 5 | The code marked `Delete with clusterversion.Previous` | A cluster writes it until finalization. |
+
+The readers cannot leave the live paths before those conversions exist. One package could not hold them all either: `keycodec` would import it, and must not depend on the SQL engine, as `scalarv1` does.
+The segment reader and `layoutMigration` also use unexported state of `segment.Reader` and `dataservice.Service`. A directory of several packages would be possible, and was not tried.
+
+Smaller readers are a branch or a field each: `markIndexesOfEarlierFormat` in `catalog`, `migrateDirectory` in `node`, `decodeIdentity` in `member`, `initialKeyspaces` in `meta`, and `Subtask.output_parts`.
+
+## Unreachable code
+
+`deadcode -test -tags gms_pure_go,faultinject ./...` finds nothing. Without `-test` it finds test support and `bulkload.Load.AnnotateError`, which two tests call.
