@@ -77,7 +77,7 @@ chaos: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/chaos -parallel $(or $(PARALLEL),2) \
 		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/knownbugs -parallel $(or $(PARALLEL),2) -args -full
-	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 ./test/simulation -run WithoutSafeguard -args -rare-safeguards
+	CGO_ENABLED=0 go test -tags $(TAGS),faultinject -count=1 -timeout 0 ./test/simulation -run WithoutSafeguard -args -rare-safeguards
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/upgrade -run Rolling -args -full
 
 # Django, Rails, Sequelize and Knex against MySQL 8.4. Requires micromamba, npm, and Debian's ruby-rails and ruby-mysql2.
