@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - A read returns bytes of the listed version of an object, or fails with ErrChanged.
-//   - S3 credentials come only from the process's environment and credentials file. No URL, Object or error holds them.
+//   - S3 credentials come only from the process's environment and AWS profile. No URL, Object or error holds them.
 package objectstore
 
 import (
@@ -14,6 +14,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // ErrChanged means that an object differs from its listed version.
@@ -63,6 +65,9 @@ func parseURL(rawURL string) (backend, *url.URL, error) {
 	case location.Scheme == "file" && location.Host == "" && path.IsAbs(location.Path):
 		return fileSystem{}, location, nil
 	case location.Scheme == "s3" && location.Host != "" && location.Port() == "" && location.Path != "":
+		if s3utils.CheckValidBucketName(location.Host) != nil {
+			return nil, nil, errors.New("invalid bucket name (expected 3 to 63 letters, digits, dots or hyphens; * matches only in a key)")
+		}
 		return s3Service{}, location, nil
 	}
 	return nil, nil, errors.New("invalid URL (expected file:///PATH or s3://BUCKET/KEY, with % spelled as %25)")

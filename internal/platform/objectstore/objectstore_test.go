@@ -3,6 +3,8 @@ package objectstore
 import (
 	"io"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,5 +99,16 @@ func TestInvalidURLIsNotRepeated(t *testing.T) {
 		err := ValidateURL(rawURL)
 		require.Error(t, err, rawURL)
 		require.NotContains(t, err.Error(), "secret")
+	}
+}
+
+func TestInvalidBucketNameIsRejected(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	useEnvironment(t, "AWS_ENDPOINT_URL_S3="+server.URL, "AWS_ACCESS_KEY_ID="+s3test.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+s3test.SecretAccessKey)
+	for _, rawURL := range []string{"s3://logs-*/orders.csv", "s3://ab/orders.csv", "s3://bucket./"} {
+		_, err := ListObjects(t.Context(), rawURL)
+		require.ErrorContains(t, err, "invalid bucket name", rawURL)
+		require.Error(t, ValidateURL(rawURL), rawURL)
 	}
 }
