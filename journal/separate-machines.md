@@ -8,6 +8,7 @@ One 32-core host cannot answer these, because its nodes share cores, memory band
 2. On one host the workers' memory traffic is much of a [build's disturbance](build-disturbance.md). How near to its idle time is a build whose workers have their own machines?
 3. How fast does a store scan aged 3.3 KB rows beyond its memory under the customer's writes per store, and does a model fitted on 3 stores predict 9?
 4. With capped disks, does the time to repair a lost store fall in proportion to the number of stores? It has been [timed](thousand-stores.md) only on simulated disks.
+5. At the full size of 300 stores, which one host's memory cannot hold: how long does a build take with churn and crashes, without faults, and when a zone is lost? Do shards remove the write p50 of 147 to 343 ms, and what write rate is sustained?
 
 The first cluster has 6 stores, the smallest of question 1, and grows only once that works.
 
