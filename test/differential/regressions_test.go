@@ -64,6 +64,12 @@ func checkRegressions(t *testing.T, reference, gateway *sql.DB) {
 	checkOutcome(rejected, target, insertLabel+"1, "+computedPrice, "INSERT INTO target (id, label) VALUES (1, "+computedPrice+")", "UPDATE target SET data = "+computedPrice)
 	checkOutcome(equalAnswers, target, insertLabel+"1, ROUND("+computedPrice+", 3)", insertLabel+"1, (SELECT price FROM source WHERE id = 0)")
 
+	for _, value := range []string{"created", "elapsed", "starts", "DATE(created)", "TIME '01:02:03.50'"} {
+		for _, query := range []string{"SELECT ABS(%s), -%[1]s, CONCAT(ABS(%[1]s)), ABS(%[1]s) * 1.50, ABS(%[1]s) * -%[1]s FROM source", "SELECT AVG(ABS(%s)), MIN(-%[1]s) FROM source"} {
+			checkOutcome(equalAnswers, nil, fmt.Sprintf(query, value))
+		}
+	}
+
 	checkOutcome(equalAnswers, nil, "SELECT 0X42, 0x42, 1 0X43, @0X42 FROM source")
 	checkOutcome(equalErrors, nil, "SELECT 0X41", "SELECT 0x")
 

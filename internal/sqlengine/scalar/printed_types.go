@@ -16,8 +16,8 @@ import (
 // These types have the values of a column type, and another text. The expressions of a table definition
 // do not use them, because existing index entries hold the text of the column type.
 
-// fixedDouble is the type of PI(), of a FLOAT(M,D) or DOUBLE(M,D), and of arithmetic on those and exact numbers.
-// MySQL prints it with scale fractional digits.
+// fixedDouble is the type of PI(), of a FLOAT(M,D) or DOUBLE(M,D), of the absolute or negated value of a date or time,
+// and of arithmetic on those and exact numbers. MySQL prints it with scale fractional digits.
 type fixedDouble struct {
 	sql.NumberType
 	scale int
@@ -63,6 +63,7 @@ func derivePrintedType(ctx *sql.Context, bound *call, inferred sql.Type) sql.Typ
 		return computedYear{types.Year, isStoredDefinition(ctx)}
 	case bound.name == "pi":
 		return fixedDouble{types.Float64, piScale, false}
+	case (bound.name == "abs" || bound.name == "negate") && bound.operands[0].kind.isTemporal():
 	case !slices.Contains(fixedScaleFunctions, bound.name) || !containsKind(bound.listOperands(classAny), kind.isApproximate):
 		return inferred
 	}
