@@ -29,10 +29,19 @@ SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.De
 # These tests have one goroutine, and the race detector would only slow them.
 MODEL_TEST := EngineMatchesReference
 
-.PHONY: build demo test lint test-unit test-process test-deterministic test-models test-race chaos frameworks simulate bench-peers bench-plans generate clean
+.PHONY: build release demo test lint test-unit test-process test-deterministic test-models test-race chaos frameworks simulate bench-peers bench-plans generate clean
 
 build:
 	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
+
+# An archive of the static binary, the manual and the deployment files, and its checksum. Example: make release GOARCH=arm64
+RELEASE = rangefill-$(or $(VERSION),unknown)-linux-$(or $(GOARCH),$(shell go env GOARCH))
+release:
+	rm -rf dist/$(RELEASE)
+	GOOS=linux $(BUILD) -trimpath -tags $(TAGS) -o dist/$(RELEASE)/rangefill ./cmd/rangefill
+	cp -R README.md CHANGELOG.md CONTRIBUTING.md LICENSE deploy docs journal dist/$(RELEASE)
+	tar -C dist --owner 0 --group 0 --remove-files -czf dist/$(RELEASE).tar.gz $(RELEASE)
+	cd dist && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 
 demo: build
 	bin/rangefill demo
@@ -127,4 +136,4 @@ generate:
 	PATH=$(TOOLS)/bin:$$PATH proto/generate.sh
 
 clean:
-	rm -rf bin $(TOOLS)
+	rm -rf bin dist $(TOOLS)
