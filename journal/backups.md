@@ -61,6 +61,14 @@ That projection also multiplies the dump's fixed cost; even if that were half of
 The cause is not established. The destination is on the stores' disk, and the workers' writes to it bypass the stores' disk scheduler; a destination in tmpfs would test that.
 A job of 2 s may also end before pacing converges; a larger table would test that.
 
+The code shows three ways in which a backup bypasses pacing. **Their costs were not measured, and none is fixed.**
+
+| Bypass | Proposed |
+|---|---|
+| `objectstore.PutObject` writes and syncs a whole file without the disk's lock. | Under traffic, write it back in requests of 512 KiB that each hold the lock. |
+| The worker does not [yield its core](core-yielding.md) while it decodes, hashes, compresses or writes to a local file. | Yield per block, as a build does. |
+| A scan buffers 4 MiB, and 2 MiB per stream. The worker keeps encoding those rows during a probe, which may raise the measured baseline. Builds and rewrites do so too. | Wait before each chunk while the budget is paused. |
+
 ## Mistakes
 
 - Subtasks were sized by rows, as for a verification. 200,000 rows of 2.5 KB were then one subtask: 2.4 to 2.7 s, against 0.8 to 0.9 s when sized by bytes (measured three times each, 10 reserved cores, tmpfs).

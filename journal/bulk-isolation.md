@@ -106,6 +106,11 @@ for the disk. That square was added after the experiments above, to keep the min
 
 Unprivileged on two cores of a busy Intel Xeon host (10 million rows, 3 stores, 300 writes/s), 3983302 took 7.0, 4.6 and 3.8 s, and 8387d3b 3.2, 3.5 and 3.7 s. Other load on the disk made the latencies meaningless.
 
+One later run used the user `nobody` and two shared cores of an AMD EPYC host with a load average above 75:
+`taskset -c 20,21 setpriv --reuid=65534 --regid=65534 --clear-groups --no-new-privs rangefill bench --scenario live --rows 10000000 --ranges 100 --stores 3 --workers 1 --gateways 1 --write-rate 300 --read-rate 100`.
+The binary was 5b0e5411 with a draft of the [proposals for backups](backups.md#100-million-rows). The index was verified and every statement served.
+The build took 23.2 s at a write p99 of 191 ms against 152, which on that host says nothing about speed or the guard. No container engine was available, so a container remains untested.
+
 ## The roofline
 
 The mean sync rose by about 1.1 ms divided by the build's seconds, for requests from 300 KiB to 1 MiB and builds of 3.2 to 6 s; in 3983302 it was 1.6 to 2.1. The guard allows about 0.3 ms,

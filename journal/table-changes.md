@@ -161,3 +161,5 @@ MySQL **projects** linearly to 870 s at 100M rows. That is 43 times the median a
 **The rewrite misses the latency guard.** Round 3 passed only because its baseline was disturbed: the write p99 before the statement was 13.1 ms.
 Workers used 56 to 58 CPU seconds, stores 145 to 211 and gateways 59 to 88, traffic included, so a faster conversion would gain little more.
 The cause of the miss is not established. A rewrite stores each write twice and the baseline does not, which no pacing can remove; the p99 during a paused rewrite would show that share.
+Its bulk work uses a build's pipeline, and so the disk scheduler, the yields and the budget. But a probe stops neither [the encoding of buffered rows](backups.md#100-million-rows) nor a merge that streams its input,
+and `segment.Writer.Finish` computes a file's key filter without a yield. Those costs were not measured.
