@@ -173,6 +173,22 @@ After these fixes, the tester's histories on real processes had 14 forced commit
 If a gateway dies during a commit and a range of the index is unavailable, that commit's rows wait for about 16 s: the lock's expiry, 5 s of attempts, and the list's 8 s. Older snapshots then get
 1213 from the ranges of those keys. Each process that scans reads the list from etcd every 2 s.
 
+## Older snapshots after a forced commit
+
+`TestKnownBugForcedCommitFailsBackup` is open. A commit at c that is forced at f makes its ranges refuse every snapshot below f, and a backup whose own scan forces it has such a snapshot.
+These designs were only reasoned about. None was built, simulated or reviewed.
+
+| Design | Verdict |
+|---|---|
+| Keep the bound only in the index's ranges | Unsafe. A snapshot between c and f may have scanned the index while an entry's lock was missing, and would then see the row without its entry. |
+| Commit at f instead of c | Unsafe. The gateway may have acknowledged the commit, and an entry may already be a version at c. |
+| Roll back | Unsafe, for the same reason. |
+| Refuse only the snapshots from c to f | It appears safe, since an earlier snapshot sees none of the transaction. It needs a second replicated bound behind the version gate. It would restore `AS OF` before c, but not that backup. |
+| Admit an old snapshot whose reader has a list from after f | That reader sees the whole commit, but one `AS OF` timestamp could give two answers. A running backup would have to discard any index span that it has read. |
+| Restart the backup at a new timestamp | It changes no read rule, and the test shows that a second backup holds the commit. It repeats all work, and does nothing for `AS OF`. |
+
+The fourth and the last together are the most promising. Only `AS OF` between c and f would then fail.
+
 ## Scans pass committed locks
 
 With B, a row keeps its lock for up to 100 ms after its commit. A scan that met it waited for a Raft round, and a build's scan recovered the transaction.

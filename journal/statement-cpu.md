@@ -150,6 +150,41 @@ On the Intel host with its data in memory, a statement at this rate made 9.6 soc
 
 In three later alternating runs on the AMD host, 3983302 took 932, 930 and 983 us, and the code of 78df4c2f 1,080, 987 and 947, of which the first had a contended host.
 
+## The regression with many stores
+
+On [60 stores](thousand-stores.md#a-build-over-a-million-ranges), a statement costs the stores 12 to 21% more than in 3983302. **That is still open.** One differential profile gave suspects, and none is confirmed.
+
+Clusters of 3983302 and 5b0e5411 ran side by side, each with 30 stores, 2 gateways, 2 million rows in 500 ranges, the index public and its data in memory. `perf record -e cpu-clock -F 999 -g` sampled the stores
+during `workload run --rate 700 --duration 15s`. The 32-core virtual machine had no instruction counter and a load average of 90, and the write p50 was 2.8 and 4.3 s. Idle costs and timeouts therefore weigh more than on a quiet host.
+
+| Samples, one run; rows overlap | 3983302 | 5b0e5411 |
+|---|---|---|
+| All | 39,114 | 43,062 |
+| Go's monitor thread | 8,055 | 8,903 |
+| Writes of frames | 4,295 | 5,092 |
+| Those of the standby goroutine, which runs the ticks | 630 | 981 |
+| Those that echo a [port check](bugs/store-with-blocked-port-leads.md) | 382 | 316 |
+| The timer of lazy resolves | 437 | 681 |
+| The monitor of packet loss | 0 | 347 |
+| The expiry of row locks, with its pings | 66 | 198 |
+| Loading a Raft state machine | 15 | 144 |
+
+No single function explains the difference. The main suspect, from the code, is the parallel commit: a staged row in a range with few writes needs a second log entry for its resolve.
+The range usually quiesces between the two, so it also announces its commit index twice.
+
+Four changes were built together, and are not in the history:
+
+| Change | What it costs |
+|---|---|
+| A leader quiesces only after three idle ticks. | Followers apply the last entry 300 ms later. |
+| A port check waits for 16 batches, or for 1 s. | Stores with little traffic detect a blocked port up to 750 ms later. |
+| A socket's TCP counters are read only after 16 writes. | Packet loss on a quiet connection counts later. |
+| A gateway does not ping for a deferred resolve during its first 150 ms. | Without other requests, it suspects that store 150 ms later. |
+
+Their only comparison had three clusters of 24 stores side by side, at 400 statements/s and a load average of up to 345. The first two windows of 8 s served as little as 77%. In the third, which served all, the stores took
+2,285 us per statement in 3983302, 2,450 in 5b0e5411 and 2,569 with the changes, with 76, 77 and 79 context switches. That shows no gain, and such a host decides nothing.
+The next step is to turn staging off in one binary on a quiet host with 60 stores, which tests the main suspect by itself.
+
 ## What remains
 
 Projected from the profiles, local changes are each worth about 1% of the total or less: Pebble's snapshot per read, Raft's clone of
