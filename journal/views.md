@@ -13,6 +13,15 @@ CH-benCHmark's Q15 and the dumps of many applications create a view, which was e
 A view costs round trips to etcd, and its plan is not cached. A point `SELECT` took 4.1 to 4.7 ms through a view and 0.9 to 1.1 ms on its table
 (measured: three medians of 300 alternating statements from one client, on a local cluster on a busy 32-core host). A cache under a lease, as for accounts, is untried.
 
+In `test/peers -features` it took 13 times as long as in MySQL, the largest ratio of any query. A statement first requested a lease on a table of that name, and a gateway makes one such request per name
+at a time, so its sessions queued. A gateway now remembers which names were views, and reads their key first. That read is still linearizable, and an absent key leads to the request for a lease.
+The shortcut is not used for `AS OF`, or if the transaction has used a table of that name.
+
+| Point reads per second; three alternating runs of 1 s at a load average of 90 on 32 cores | 1 client | 32 clients |
+|---|---|---|
+| Lease request first | 33, 35, 33 | 91, 103, 107 |
+| Known views first | 64, 44, 57 | 326, 499, 658 |
+
 Tables and views share names. Creating either requires, in one etcd transaction, that both keys are absent and that the name's release key is unchanged.
 `DROP VIEW` rewrites that release key, so a delayed attempt of an earlier `CREATE` cannot apply. After a lost reply, a random token in the value tells whether the write was this call's.
 
