@@ -152,9 +152,6 @@ func (statement *Statement) resolveTable(ctx *sql.Context, database, name string
 
 func (database *database) getTable(ctx *sql.Context, name string, options sqlparse.TableOptions) (sql.Table, bool, error) {
 	statement := getStatement(ctx)
-	if view, isFound, err := database.getKnownView(ctx, name, options); isFound || err != nil {
-		return view, isFound, err
-	}
 	schema, unreadable, err := statement.resolveTable(ctx, database.Name(), name, options)
 	switch {
 	case errors.Is(err, catalog.ErrTableNotFound):

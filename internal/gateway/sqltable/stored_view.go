@@ -43,34 +43,13 @@ func FindListedView(ctx *sql.Context, database, name string) *pb.View {
 	return getStatement(ctx).listedViews[[2]string{strings.ToLower(database), name}]
 }
 
-// getKnownView is getView for a name that was that of a view at its last use. No table can have the name of an
-// existing view, so this saves the request for a lease, which the gateway's sessions would make one at a time.
-func (database *database) getKnownView(ctx *sql.Context, name string, options sqlparse.TableOptions) (sql.Table, bool, error) {
-	statement := getStatement(ctx)
-	if _, isKnown := database.cluster.viewNames.Load(database.makeViewName(name)); !isKnown || options.IsPast || options.IsIndexListing ||
-		statement.IsMetadataOnly || statement.listedTables != nil || statement.transaction.findTable(database.Name(), name) != nil {
-		return nil, false, nil
-	}
-	// The definition must not be older than an open transaction's snapshot.
-	if _, err := statement.transaction.describeAccess(ctx, database.Name(), name); err != nil {
-		return nil, false, statement.recordError(err)
-	}
-	return database.getView(ctx, name, options)
-}
-
-func (database *database) makeViewName(name string) [2]string {
-	return [2]string{strings.ToLower(database.Name()), strings.ToLower(name)}
-}
-
 func (database *database) getView(ctx *sql.Context, name string, options sqlparse.TableOptions) (sql.Table, bool, error) {
 	descriptor := FindListedView(ctx, database.Name(), name)
 	if descriptor == nil {
 		stored, err := database.cluster.Catalog.FindView(ctx, database.Name(), name)
 		if descriptor = stored.View; descriptor == nil {
-			database.cluster.viewNames.Delete(database.makeViewName(name))
 			return nil, false, getStatement(ctx).recordError(err)
 		}
-		database.cluster.viewNames.LoadOrStore(database.makeViewName(name), nil)
 	}
 	listNoRows := func(*sql.Context) ([]sql.Row, error) { return nil, nil }
 	switch {

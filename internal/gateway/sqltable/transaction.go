@@ -36,8 +36,6 @@ type Cluster struct {
 	usage     usageTracker
 	// sequences maps a sequenceID to its *sequence.
 	sequences sync.Map
-	// viewNames is the set of the results of makeViewName for which the last lookup found a view.
-	viewNames sync.Map
 }
 
 // NewCluster returns a Cluster whose schema leases last leaseTTL. The caller runs Leases, Transactions and RecordKeyUsage.

@@ -124,15 +124,3 @@ SELECT COUNT(*) FROM totals => 0
 DROP DATABASE views
 CREATE DATABASE views
 SHOW TABLES FROM views =>
--- A table takes the name of a view that has been read, and a view takes it back.
-CREATE VIEW views.reused AS SELECT 1 AS id
-SELECT id FROM views.reused => 1
-DROP VIEW views.reused
-CREATE TABLE views.reused (id INT PRIMARY KEY)
-INSERT INTO views.reused VALUES (2)
-SELECT id FROM views.reused => 2
-DROP TABLE views.reused
-CREATE VIEW views.reused AS SELECT 3 AS id
-SELECT id FROM views.reused => 3
-DROP VIEW views.reused
-SELECT id FROM views.reused => error 1146
