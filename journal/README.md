@@ -65,6 +65,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [shared-locks](shared-locks.md): a replicated timestamp for each shared row, after two designs with lock records.
 - [independent-test-of-locks](independent-test-of-locks.md): a lost update and other finds in the lock table, and histories with backups and column changes.
 - [independent-test-of-foreign-keys-and-scans](independent-test-of-foreign-keys-and-scans.md): histories with shared locks, foreign keys, block scans, key filters and views, and faults that a test had never injected.
+- [final-check](final-check.md): the promises, histories with proven faults, TPC-C under kills, and the failures of `make chaos`.
 - [hot-rows](hot-rows.md): commit groups and forwarding for contended rows.
 - [hot-row-throughput](hot-row-throughput.md): shared streams and early approvals, against the cost of approving forwarded commits.
 - [commit-approval](commit-approval.md): how a gateway finds the outcome of a write whose home has failed.
