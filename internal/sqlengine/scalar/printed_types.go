@@ -90,7 +90,7 @@ func formatFixedDouble(number float64, scale int) string {
 	if len(fraction) > scale {
 		return strconv.FormatFloat(number, 'f', scale, 64)
 	}
-	return whole + "." + fraction + strings.Repeat("0", scale-len(fraction))
+	return strings.TrimSuffix(whole+"."+fraction+strings.Repeat("0", scale-len(fraction)), ".")
 }
 
 // findTolerance returns the difference below which MySQL's binary comparisons consider two DOUBLE values equal.
