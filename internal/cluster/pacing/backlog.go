@@ -17,11 +17,6 @@ const (
 	// rateTolerance is the relative error of the arrival rate.
 	rateTolerance = 0.01
 
-	// Statements queue inside the cluster at minQueueRatio times the usual concurrency, if that adds at least the arrivals
-	// of minQueueWindowCount windows. A queue that lasts for saturatedWindowCount windows shows a lack of capacity.
-	minQueueRatio, minQueueWindowCount = 1.4, 0.5
-	saturatedWindowCount               = 30
-
 	// The throughput at MinBudget is measured over drainWindowCount windows. The first measurement follows
 	// another such period, in which a failover can end.
 	drainWindowCount = 40
@@ -44,10 +39,6 @@ type backlogControl struct {
 	// statementCount is the shortfall of the completions against the arrivals.
 	statementCount   float64
 	stallWindowCount int
-	// hasStalled means that the current congestion began with a stall.
-	hasStalled bool
-	// queueWindowCount counts the consecutive windows with a queue.
-	queueWindowCount int
 
 	// budget is 0 without a backlog.
 	budget, overloadBudget Budget
@@ -59,15 +50,6 @@ type backlogControl struct {
 }
 
 func (backlog *backlogControl) isActive() bool { return backlog.budget > 0 }
-
-func (backlog *backlogControl) hasQueue() bool {
-	return backlog.concurrency > max(minQueueRatio*backlog.usualConcurrency, backlog.usualConcurrency+minQueueWindowCount*backlog.arrivalRate)
-}
-
-// isSaturated reports a queue that has grown gradually, as it does if work takes the last of the capacity. Faults cause stalls.
-func (backlog *backlogControl) isSaturated() bool {
-	return backlog.queueWindowCount > saturatedWindowCount && !backlog.hasStalled
-}
 
 func (backlog *backlogControl) addWindow(latencies *[classCount]Histogram) {
 	var completionCount, concurrency float64
@@ -81,10 +63,6 @@ func (backlog *backlogControl) addWindow(latencies *[classCount]Histogram) {
 	if backlog.stallWindowCount++; completionCount >= stalledRateShare*backlog.arrivalRate {
 		backlog.stallWindowCount = 0
 	}
-	if backlog.queueWindowCount++; !backlog.hasQueue() {
-		backlog.queueWindowCount = 0
-	}
-	backlog.hasStalled = backlog.stallWindowCount >= minBacklogWindowCount || backlog.hasStalled && (isCongested || backlog.hasQueue())
 	switch {
 	case isCongested && backlog.isActive():
 		backlog.continuePeriod(completionCount)

@@ -33,9 +33,6 @@ func (budget Budget) GetShare() float64 {
 	return float64(budget / (1 + budget))
 }
 
-// convertShare is the inverse of GetShare.
-func convertShare(share float64) Budget { return min(Budget(share/(1-share)), Unlimited) }
-
 // Class groups the statements that share a p99.
 type Class int
 

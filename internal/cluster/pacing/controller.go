@@ -26,15 +26,6 @@ var budgetGauge = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "rangefill_meta_build_share", Help: "Share of the workers' capacity that the latency guard leaves to bulk work, from 0 to 1.",
 })
 
-var (
-	baselineGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "rangefill_meta_baseline_p90_seconds", Help: "Estimated p90 latency of statements without bulk work.",
-	}, []string{"class"})
-	effectGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "rangefill_meta_build_latency_ratio", Help: "Estimated factor by which bulk work at its budget raises the p90 latency of statements.",
-	}, []string{"class"})
-)
-
 // Controller runs the policy on the meta leader. It is safe for concurrent use.
 type Controller struct {
 	runtime concurrency.Runtime
@@ -62,7 +53,6 @@ func (controller *Controller) Run(ctx context.Context) {
 		hasWork := controller.wasPolled || controller.pollCount > 0
 		budget := controller.policy.applyWindow(&controller.latencies, hasWork)
 		if hasWork {
-			controller.publishEstimates()
 			controller.state = cmp.Or(controller.policy.exportState(), controller.state)
 		}
 		controller.latencies, controller.wasPolled = [classCount]Histogram{}, false
@@ -74,16 +64,6 @@ func (controller *Controller) Run(ctx context.Context) {
 		controller.condition.Unlock()
 		if interval = windowDuration; budget == Unlimited && !hasWork {
 			interval = idleInterval
-		}
-	}
-}
-
-func (controller *Controller) publishEstimates() {
-	for index, name := range [classCount]string{ClassRead: "read", ClassWrite: "write"} {
-		if class := &controller.policy.classes[index]; class.hasEstimate {
-			baselineSeconds := class.predictSeconds(p90, 0)
-			baselineGauge.WithLabelValues(name).Set(baselineSeconds)
-			effectGauge.WithLabelValues(name).Set(class.predictSeconds(p90, controller.policy.getBudget().GetShare()) / baselineSeconds)
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (histogram *Histogram) getMedian() time.Duration { return histogram.getPerc
 
 // GetP90 returns 0 for an empty histogram.
 func (histogram *Histogram) GetP90() time.Duration {
-	return histogram.getPercentile(tailShares[p90])
+	return histogram.getPercentile(percentileTargets[p90].tailShare)
 }
 
 // GetP99 returns 0 for an empty histogram.

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"math"
 	"time"
 
 	"rangefill/internal/rpc/pb"
@@ -10,20 +9,27 @@ import (
 const (
 	windowDuration = 50 * time.Millisecond
 
+	// A probe pauses the work until every class that limits it has probeSampleCount samples. It discards its
+	// first window, in which the work is still stopping, and those that the baseline's p99 spans, up to maxDelayWindowCount.
+	probeSampleCount    = 400
+	maxProbeWindowCount = 6
+	maxDelayWindowCount = 8
+	// The first probe follows firstProbeWindowCount windows of work, by when a build has its index maintained. The later ones take
+	// 1/probeIntervalFactor of the time. At MinBudget, or once outliers have taken the budget below suspectBudgetShare of its
+	// moving average, their interval is floorProbeWindowCount, since the latency may have another cause.
+	firstProbeWindowCount = 12
+	probeIntervalFactor   = 30
+	floorProbeWindowCount = 12
+	suspectBudgetShare    = 0.6
 	// Before the first probe, all workers start to scan at once, and the index's ranges elect their leaders.
-	// A build does not use its budget while it plans, so low latency then says nothing about a higher one.
 	maxUnprobedBudget = 0.75 * InitialBudget
+	// The effects of work at a higher budget than this may outlast a probe.
+	maxTrustedBudget = InitialBudget / 2
 
-	// meanWindowCount is the length of the budget's moving average.
-	meanWindowCount = 40
-	// One window multiplies the share by at least minShareFactor, and the budget by at most maxGrowthFactor,
-	// or by maxRecoveryFactor up to its moving average.
-	minShareFactor    = 0.9
-	maxGrowthFactor   = 1.05
-	maxRecoveryFactor = 1.3
-	// One window multiplies capacityShare by capacityDecay while the cluster is saturated, and otherwise by capacityGrowth.
-	capacityDecay, capacityGrowth = 0.96, 1.002
-
+	// The work may have caused a backlog, so it resumes at resumedBudgetShare of its earlier budget.
+	resumedBudgetShare = 0.7
+	// After a backlog the cluster is near its capacity, so the budget stays within maxCautiousLead of its moving average.
+	maxCautiousLead = 1.05
 	// failoverWindowCount is the time for which statements are presumed to have waited for a new meta leader.
 	failoverWindowCount = 40
 )
@@ -35,47 +41,49 @@ const (
 type policy struct {
 	classes [classCount]latencyControl
 	backlog backlogControl
-	probes  probeSchedule
-	// budget applies outside probes and backlogs. It is at most unprobedBudget until the first probe.
-	budget, unprobedBudget Budget
-	// meanShare is the moving average of the budget's share, and capacityShare its upper bound.
-	meanShare, capacityShare float64
+	// meanBudget is the moving average of the budgets that classes have set.
+	meanBudget Budget
+	// probeWindowCount is the number of the running probe's current window, or 0.
+	probeWindowCount, probeCount int
+	// workWindowCount counts the windows since the work started or a probe ended. isLimiting marks
+	// the classes that lowered a budget in one of them.
+	workWindowCount, probeIntervalWindowCount int
+	isLimiting                                [classCount]bool
 }
 
 func newPolicy() *policy {
-	state := &policy{}
-	state.resetWork()
-	return state
-}
-
-func (state *policy) resetWork() {
-	state.probes, state.budget, state.unprobedBudget = probeSchedule{}, InitialBudget, maxUnprobedBudget
-	state.meanShare, state.capacityShare = maxUnprobedBudget.GetShare(), 1
+	return &policy{probeIntervalWindowCount: firstProbeWindowCount, meanBudget: InitialBudget}
 }
 
 // applyWindow returns the budget for the next window.
 func (state *policy) applyWindow(latencies *[classCount]Histogram, hasWork bool) Budget {
-	hadBacklog := state.backlog.isActive()
 	for index := range state.classes {
-		state.classes[index].advanceWindow(&latencies[index], hasWork, hadBacklog || hasWork && state.probes.startedCount == 0)
+		state.classes[index].updateRate(latencies[index].countFrom(0), hasWork)
 	}
+	hadBacklog := state.backlog.isActive()
 	if state.backlog.addWindow(latencies); !state.hasTraffic() {
 		state.backlog = backlogControl{}
 	}
 	switch {
 	case state.backlog.isActive():
-		state.probes.cancelProbe()
+		state.probeWindowCount = 0
 	case !hasWork:
-		state.resetWork()
-		state.observeWindow(latencies, 0)
-	case !state.hasTraffic():
-		state.resetWork()
-	case state.probes.isRunning:
+		*state = policy{classes: state.classes, backlog: state.backlog, probeIntervalWindowCount: firstProbeWindowCount, meanBudget: InitialBudget}
+		for index := range state.classes {
+			state.classes[index].learnBaseline(&latencies[index])
+		}
+	case hadBacklog:
+		state.meanBudget, state.workWindowCount = max(resumedBudgetShare*state.meanBudget, MinBudget), 0
+		for index := range state.classes {
+			state.classes[index].setBudget(state.meanBudget)
+			state.classes[index].isCautious = true
+		}
+	case state.probeWindowCount > 0:
 		state.continueProbe(latencies)
 	default:
 		state.controlWork(latencies)
 	}
-	if state.probes.isRunning {
+	if state.probeWindowCount > 0 {
 		return Paused
 	}
 	return state.getBudget()
@@ -86,89 +94,102 @@ func (state *policy) hasTraffic() bool {
 }
 
 func (state *policy) getBudget() Budget {
-	switch {
-	case state.backlog.isActive():
+	if state.backlog.isActive() {
 		return state.backlog.budget
-	case !state.hasTraffic():
-		return Unlimited
 	}
-	return state.budget
-}
-
-func (state *policy) observeWindow(latencies *[classCount]Histogram, share float64) {
-	for index := range state.classes {
-		state.classes[index].observeWindow(&latencies[index], share)
-	}
-}
-
-func (state *policy) findLimitingClass() Class {
-	if state.classes[ClassRead].getAllowedShare(state.budget) < state.classes[ClassWrite].getAllowedShare(state.budget) {
-		return ClassRead
-	}
-	return ClassWrite
+	return min(state.classes[ClassRead].getBudget(), state.classes[ClassWrite].getBudget(), Unlimited)
 }
 
 func (state *policy) controlWork(latencies *[classCount]Histogram) {
-	if state.probes.advanceWindow() {
-		state.observeWindow(latencies, state.budget.GetShare())
+	for index := range state.classes {
+		if class := &state.classes[index]; class.isActive() && (!class.hasBaseline() || class.adjustBudget(&latencies[index], state.meanBudget)) {
+			state.isLimiting[index] = true
+		}
 	}
-	state.adjustCapacityShare()
-	class := &state.classes[state.findLimitingClass()]
-	share := min(max(class.getAllowedShare(state.budget), minShareFactor*state.budget.GetShare()), state.capacityShare)
-	maxBudget := max(maxGrowthFactor*state.budget, min(maxRecoveryFactor*state.budget, convertShare(state.meanShare)))
-	if state.probes.startedCount == 0 {
-		maxBudget = state.unprobedBudget
+	budget := state.getBudget()
+	state.meanBudget += (budget - state.meanBudget) / baselineWindowCount
+	for index := range state.classes {
+		if state.classes[index].limitBudget(maxBudgetLead * budget); state.classes[index].isCautious {
+			state.classes[index].limitBudget(max(maxCautiousLead*state.meanBudget, InitialBudget))
+		}
+		// A build does not use its budget while it plans, so low latency then says nothing about a higher one.
+		if state.probeCount == 0 {
+			state.classes[index].capBudget(maxUnprobedBudget)
+		}
 	}
-	state.budget = max(min(convertShare(share), maxBudget), MinBudget)
-	share = state.budget.GetShare()
-	state.meanShare += (share - state.meanShare) / meanWindowCount
-	if state.probes.isProbeDue(share, math.Sqrt(class.percentiles[p90].getEstimate().baselineVariance)) {
-		state.probes.startProbe(share, max(state.classes[ClassRead].predictSeconds(p99, share), state.classes[ClassWrite].predictSeconds(p99, share)))
+	state.workWindowCount++
+	if state.isProbeDue(budget) {
+		state.probeWindowCount = 1
+		for index := range state.classes {
+			state.classes[index].samples = Histogram{}
+			state.isLimiting[index] = state.isLimiting[index] && state.classes[index].getBudget() == budget
+		}
 	}
+}
+
+func (state *policy) isProbeDue(budget Budget) bool {
+	if !state.hasTraffic() || state.workWindowCount < floorProbeWindowCount {
+		return false
+	}
+	for index := range state.classes {
+		if class := &state.classes[index]; budget < suspectBudgetShare*state.meanBudget && class.measureOutlierShare(&class.period) > 0 {
+			return true
+		}
+	}
+	return budget == MinBudget || state.workWindowCount >= state.probeIntervalWindowCount
 }
 
 func (state *policy) continueProbe(latencies *[classCount]Histogram) {
-	if !state.probes.advanceWindow() {
+	slowestSeconds := max(state.classes[ClassRead].baselineSeconds[p99], state.classes[ClassWrite].baselineSeconds[p99])
+	delayWindowCount := min(int(slowestSeconds/windowDuration.Seconds()), maxDelayWindowCount)
+	isComplete := state.probeWindowCount > 1+delayWindowCount
+	for index := range state.classes {
+		if class := &state.classes[index]; state.probeWindowCount > 1+delayWindowCount {
+			class.samples.addHistogram(&latencies[index])
+			isComplete = isComplete && (!state.isLimiting[index] || class.samples.countFrom(0) >= probeSampleCount)
+		}
+	}
+	if !isComplete && state.probeWindowCount < maxProbeWindowCount+delayWindowCount {
+		state.probeWindowCount++
 		return
 	}
-	state.observeWindow(latencies, 0)
-	state.probes.addSamples(latencies[state.findLimitingClass()].countFrom(0))
+	state.probeCount++
+	isTrusted := state.probeCount <= pooledProbeCount || state.getBudget() <= maxTrustedBudget
+	for index := range state.classes {
+		state.classes[index].finishProbe(isTrusted)
+	}
+	state.probeIntervalWindowCount = probeIntervalFactor * state.probeWindowCount
+	state.probeWindowCount, state.workWindowCount, state.isLimiting = 0, 0, [classCount]bool{}
 }
 
-// exportState returns nil without an estimate.
+// exportState returns nil without a baseline.
 func (state *policy) exportState() *pb.PacingState {
-	if !state.classes[ClassRead].hasEstimate && !state.classes[ClassWrite].hasEstimate {
+	if !state.classes[ClassRead].hasBaseline() && !state.classes[ClassWrite].hasBaseline() {
 		return nil
 	}
-	exported := &pb.PacingState{Budget: float64(convertShare(state.meanShare)), StatementsPerWindow: state.backlog.arrivalRate, Concurrency: state.backlog.usualConcurrency}
+	exported := &pb.PacingState{Budget: float64(state.meanBudget), StatementsPerWindow: state.backlog.arrivalRate, Concurrency: state.backlog.usualConcurrency}
 	for index := range state.classes {
-		exported.BaselineP90Seconds = append(exported.BaselineP90Seconds, state.classes[index].predictSeconds(p90, 0))
-		exported.BaselineP99Seconds = append(exported.BaselineP99Seconds, state.classes[index].predictSeconds(p99, 0))
+		exported.BaselineP90Seconds = append(exported.BaselineP90Seconds, state.classes[index].baselineSeconds[p90])
+		exported.BaselineP99Seconds = append(exported.BaselineP99Seconds, state.classes[index].baselineSeconds[p99])
 	}
 	return exported
 }
 
-// importState continues at the budget of an earlier meta leader. The fault may have changed the baseline, so a probe follows soon.
+// importState continues from an earlier meta leader. A new one would take the backlog of the failover for the baseline.
 func (state *policy) importState(imported *pb.PacingState) {
 	if len(imported.BaselineP90Seconds) != len(state.classes) || len(imported.BaselineP99Seconds) != len(state.classes) {
 		return
 	}
-	budget := min(max(Budget(imported.Budget), MinBudget), Unlimited)
-	state.probes, state.budget, state.unprobedBudget, state.meanShare = probeSchedule{}, budget, budget, budget.GetShare()
+	state.meanBudget, state.probeCount = Budget(imported.Budget), pooledProbeCount
 	for index := range state.classes {
-		state.classes[index].importEstimate([...]float64{imported.BaselineP90Seconds[index], imported.BaselineP99Seconds[index]}, imported.StatementsPerWindow, budget)
+		state.classes[index] = latencyControl{
+			meanCount: imported.StatementsPerWindow, trustedSeconds: imported.BaselineP90Seconds[index], probeCount: pooledProbeCount,
+			baselineSeconds: [...]float64{imported.BaselineP90Seconds[index], imported.BaselineP99Seconds[index]},
+		}
+		state.classes[index].setBudget(state.meanBudget)
 	}
 	state.backlog = backlogControl{
 		arrivalRate: imported.StatementsPerWindow, usualConcurrency: imported.Concurrency, concurrency: imported.Concurrency,
-		sampleCount: meanWindowCount, statementCount: failoverWindowCount * imported.StatementsPerWindow, hasStalled: true,
-	}
-}
-
-// adjustCapacityShare covers queues that outlast a probe, which takes them for the baseline.
-func (state *policy) adjustCapacityShare() {
-	if state.backlog.isSaturated() {
-		state.capacityShare = max(capacityDecay*min(state.capacityShare, max(state.meanShare, state.budget.GetShare())), minOverloadBudget.GetShare())
-	} else {
-		state.capacityShare = min(capacityGrowth*state.capacityShare, 1)
+		sampleCount: baselineWindowCount, statementCount: failoverWindowCount * imported.StatementsPerWindow,
 	}
 }

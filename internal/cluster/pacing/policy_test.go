@@ -97,16 +97,12 @@ func TestStallsWithOtherCausesDoNotKeepTheBudgetLow(t *testing.T) {
 	for _, stall := range []struct{ windowCount, intervalWindowCount int }{{20, 140}, {1, 3}, {10, 10}} {
 		model := newLoadModel(90*time.Millisecond, 1000, 0.1)
 		model.runWindows(100, false)
-		// The mean covers the intervals between the stalls in the last quarter of the run, including their probes.
 		var budget float64
-		cycleCount := 800 / (stall.windowCount + stall.intervalWindowCount)
-		for cycle := range cycleCount {
+		for range 800 / (stall.windowCount + stall.intervalWindowCount) {
 			model.baselineP99 *= 3
 			model.runWindows(stall.windowCount, true)
 			model.baselineP99 /= 3
-			if intervalBudget, _ := model.runWindows(stall.intervalWindowCount, true); cycle >= cycleCount-cycleCount/4 {
-				budget += intervalBudget / float64(cycleCount/4)
-			}
+			budget, _ = model.runWindows(stall.intervalWindowCount, true)
 		}
 		require.Greater(t, budget, 1.0, "%+v", stall)
 	}

@@ -12,19 +12,16 @@ const (
 	// Bulk work may raise the p90 of a resource's delays by its baseline, or by toleratedDelay if that is more.
 	// A write meets about six such delays, which are about half of its latency, so this approximates the latency guard.
 	toleratedDelay = 600 * time.Microsecond
-	// It may also add toleratedDeviationCount times the mean absolute deviation of the p90 without bulk work.
-	toleratedDeviationCount = 3
 	// A window ends once it has minDelayCount samples, and is discarded after maxWindowIntervalCount intervals.
 	minDelayCount          = 20
 	maxWindowIntervalCount = 8
 	// baselineWeight is the weight of one window in the baseline.
-	baselineWeight = 0.15
+	baselineWeight = 0.25
 	// One window changes a budget by a factor within these bounds.
 	minBudgetFactor, maxBudgetFactor = 0.5, 1.5
-	// A delay that persists for futileWindowCount windows at the lowest budget has another cause, and becomes the baseline.
-	futileWindowCount = 2
-	// The whole job waits for its slowest store, so that budget is at least minCeilingShare of the ceiling.
-	minLocalBudget, minCeilingShare pacing.Budget = 0.2, 0.125
+	// A delay that persists for futileWindowCount windows at minLocalBudget has another cause, and becomes the baseline.
+	futileWindowCount               = 2
+	minLocalBudget    pacing.Budget = 0.2
 )
 
 // Resource derives a store's own budget for the CPU or the disk from the delays that foreground work meets there.
@@ -35,8 +32,8 @@ type Resource struct {
 	mutex                      sync.Mutex
 	window                     pacing.Histogram
 	sampleCount, intervalCount int
-	// baseline is the p90 that bulk work does not cause, or 0. idleBaseline and deviation date from the last window without it.
-	baseline, idleBaseline, deviation, previousDelay time.Duration
+	// baseline is the p90 without bulk work, or 0.
+	baseline time.Duration
 	// budget is 0 while the resource sets no limit.
 	budget           pacing.Budget
 	floorWindowCount int
@@ -74,28 +71,18 @@ func (resource *Resource) finishInterval(ceiling pacing.Budget) {
 }
 
 func (resource *Resource) applyDelay(delay time.Duration, usedBudget, ceiling pacing.Budget) {
-	allowedIncrease := max(resource.baseline, toleratedDelay, toleratedDeviationCount*resource.deviation)
-	// One slow window is a stall, which a lower budget comes too late for.
-	increase, minBudget := min(delay, resource.previousDelay)-resource.baseline, max(minLocalBudget, minCeilingShare*ceiling)
-	resource.previousDelay = delay
-	if resource.floorWindowCount++; usedBudget > minBudget || increase <= allowedIncrease {
+	allowedIncrease, increase := max(resource.baseline, toleratedDelay), delay-resource.baseline
+	if resource.floorWindowCount++; usedBudget > minLocalBudget || increase <= allowedIncrease {
 		resource.floorWindowCount = 0
 	}
 	switch {
 	case resource.baseline == 0, resource.floorWindowCount >= futileWindowCount:
 		resource.baseline, resource.budget = delay, 0
-	case ceiling == 0:
-		change := min(delay-resource.baseline, allowedIncrease)
-		resource.deviation += time.Duration(baselineWeight * float64(change.Abs()-resource.deviation))
-		resource.baseline, resource.budget = resource.baseline+time.Duration(baselineWeight*float64(change)), 0
-		resource.idleBaseline = resource.baseline
-	case increase <= 0:
-		// Only the fastest windows get here, so they may undo a raise but not lower the baseline further.
-		lowered := resource.baseline + time.Duration(baselineWeight*float64(increase))
-		resource.baseline, resource.budget = max(lowered, min(resource.baseline, resource.idleBaseline)), 0
+	case ceiling == 0, increase <= 0:
+		resource.baseline, resource.budget = resource.baseline+time.Duration(baselineWeight*float64(min(increase, allowedIncrease))), 0
 	default:
 		factor := min(max(math.Sqrt(float64(allowedIncrease)/float64(increase)), minBudgetFactor), maxBudgetFactor)
-		if resource.budget = max(usedBudget*pacing.Budget(factor), minBudget); resource.budget >= ceiling {
+		if resource.budget = max(usedBudget*pacing.Budget(factor), minLocalBudget); resource.budget >= ceiling {
 			resource.budget = 0
 		}
 	}

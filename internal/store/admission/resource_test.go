@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -58,24 +56,4 @@ func TestDelayWithAnotherCauseSlowsBulkWorkOnlyBriefly(t *testing.T) {
 		share, _ := controller.GetStatistics()
 		require.InDelta(t, pacing.InitialBudget.GetShare(), share, 1e-9)
 	}
-}
-
-// A build waits for its slowest store, and among hundreds some always meet a busy host.
-func TestVaryingDelayWithAnotherCauseRarelyLowersTheBudget(t *testing.T) {
-	const storeCount, intervalCount, deviation, retention = 100, 120, 0.6, 0.6
-	random, limitedCount := rand.New(rand.NewPCG(1, 2)), 0
-	for range storeCount {
-		controller, logDelay := NewController(concurrency.System, nil), 0.0
-		getDelay := func() float64 { return math.Exp(logDelay) }
-		controller.setClusterBudget(1)
-		for interval := -intervalCount; interval < intervalCount; interval++ {
-			logDelay = retention*logDelay + deviation*math.Sqrt(1-retention*retention)*random.NormFloat64()
-			controller.isFollowing.Store(interval >= 0)
-			runIntervals(controller, 1, getDelay, getDelay)
-			if share, _ := controller.GetStatistics(); share < pacing.Budget(0.6).GetShare() {
-				limitedCount++
-			}
-		}
-	}
-	require.Less(t, float64(limitedCount)/storeCount/intervalCount, 0.02)
 }
