@@ -102,15 +102,3 @@ At 9f441c6, which has both fixes, 54,000 new seeds passed (26,000 from 200,001 a
   `crash_during_stalled_sync` still pass, so only its directed test guards it.
 - Long runs exhausted 32 GB. Pooled objects keep finished runs reachable for one more collection, and the collector
   then sets its next target from that. We first blamed slow machines. The test now sets a memory limit.
-
-## The gateway's index maintenance
-
-The simulation had its own copy of the rules for each index state. It now calls `sqltable/index_maintenance.go`, which needs a transaction but no statement.
-The statement's part (row locks on unique values, upserts, unverified indexes) is not in that file. Four defects were planted in it, under `index_changes`:
-
-| Defect | First failing seed |
-|---|---|
-| No tombstone before the index is public | 1: an extra entry |
-| No guard on a unique value | 9: a duplicate |
-| The search for duplicates ignores an entry that is newer than its view | 9: a duplicate |
-| Entries are added in `delete_only` | None before a timeout of 200 s on a busy host, so it has no test. Other scenarios were not tried. |

@@ -1,7 +1,7 @@
 package simulation
 
-// The gateway stands for the SQL layer: it leases the schema and retries by that layer's rules,
-// on top of the production transaction client and index maintenance.
+// The gateway stands for the SQL layer: it leases the schema, retries and maintains the indexes by
+// that layer's rules, on top of the production transaction client.
 
 import (
 	"bytes"
@@ -15,7 +15,6 @@ import (
 	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -245,17 +244,54 @@ func (attempt *transaction) writeRow(ctx context.Context, rowID int, previous, n
 		return err
 	}
 	attempt.record.recordWrite(getVersion(rowID, previous), getVersion(rowID, next))
-	schema, rowKey := world.getSchema(attempt.getTable()), world.makeRowKey(rowID)
-	requireNoError(schema.WriteRow(attempt.Transaction, rowKey, previous, next, !isRead))
-	for _, key := range schema.GetMaintainedIndexes() {
-		_, uniquePrefix, err := sqltable.WriteEntries(ctx, attempt.Transaction, key, rowKey, previous, next)
-		if requireNoError(err); uniquePrefix == nil {
-			continue
-		}
-		duplicate, err := schema.FindStoredRow(ctx, attempt.Transaction, key, uniquePrefix, func(otherKey []byte) bool { return bytes.Equal(otherKey, rowKey) })
-		if err != nil || duplicate != nil {
-			return cmp.Or(err, errDuplicateEntry)
+	switch rowKey := world.makeRowKey(rowID); {
+	case next == nil:
+		requireNoError(attempt.Delete(rowKey))
+	case isRead && previous != nil:
+		requireNoError(attempt.Update(rowKey, mustSucceed(world.codec.MakeTuple(next)), previous, next))
+	case isRead:
+		requireNoError(attempt.PutNewRow(rowKey, mustSucceed(world.codec.MakeTuple(next))))
+	default:
+		requireNoError(attempt.Insert(rowKey, mustSucceed(world.codec.MakeTuple(next))))
+	}
+	for _, index := range attempt.getTable().Indexes {
+		if err := attempt.writeEntries(ctx, index, rowID, world.makeEntry(index, previous), world.makeEntry(index, next)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (attempt *transaction) writeEntries(ctx context.Context, index *pb.Index, rowID int, oldEntry, newEntry []byte) error {
+	if index.IsAbandoned || bytes.Equal(oldEntry, newEntry) {
+		return nil
+	}
+	if oldEntry != nil {
+		requireNoError(attempt.DeleteEntry(oldEntry))
+	}
+	if newEntry == nil || index.State == pb.IndexState_INDEX_STATE_DELETE_ONLY {
+		return nil
+	}
+	requireNoError(attempt.PutEntry(newEntry))
+	world := attempt.gateway.world
+	encoder := world.getEncoder(index)
+	prefix, hasNull := encoder.GetUniquePrefix(newEntry)
+	if !index.IsUnique || hasNull {
+		return nil
+	}
+	requireNoError(attempt.LockEntry(prefix))
+	options := txn.ScanOptions{IsKeysOnly: true, MinTimestamp: catalog.GetMinSearchTimestamp(attempt.getTable(), index)}
+	entries := attempt.Scan(&pb.Span{StartKey: prefix, EndKey: keys.MakePrefixEnd(prefix)}, options)
+	return visitPairs(ctx, entries, func(entry, _ []byte) error {
+		otherKey := mustSucceed(encoder.AppendRowKey(nil, entry))
+		if getRowID(otherKey) == rowID {
+			return nil
+		}
+		// Until the index is public, only the row is authoritative.
+		tuple, _, err := attempt.Get(ctx, otherKey)
+		if bytes.HasPrefix(world.makeEntry(index, world.decodeRow(getRowID(otherKey), tuple)), prefix) || entries.IsAheadOfView() {
+			return errDuplicateEntry
+		}
+		return err
+	})
 }

@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	rareSafeguards       = []faults.Safeguard{faults.ParentRepublication, faults.ValidationRepublication, faults.ChildSearchTimestamp, faults.UniqueGuard, faults.NewerEntryConflict}
-	checksRareSafeguards = flag.Bool("rare-safeguards", false, "also remove the safeguards whose loss takes many seconds to show")
+	rareSafeguards       = []faults.Safeguard{faults.ParentRepublication, faults.ValidationRepublication, faults.ChildSearchTimestamp}
+	checksRareSafeguards = flag.Bool("rare-safeguards", false, "also remove the safeguards whose loss takes hundreds of seeds to show")
 )
 
 // TestSimulationFailsWithoutSafeguard shows that each safeguard is needed, and that the simulation would
@@ -43,9 +43,6 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.GarbageCollectionHold:    "garbage_collection",
 		faults.SchemaLeaseWait:          "slow_and_large_transactions",
 		faults.ActivationTimestamp:      "slow_and_large_transactions",
-		faults.BackfillTombstone:        "index_changes",
-		faults.UniqueGuard:              "index_changes",
-		faults.NewerEntryConflict:       "index_changes",
 		faults.AbandonedIndex:           "index_changes",
 		faults.LeaseRetention:           "index_changes",
 		faults.DroppedIndexRetention:    "index_changes",

@@ -21,7 +21,6 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
@@ -77,7 +76,6 @@ type world struct {
 	table    *pb.Table
 	codec    *rowcodec.Table
 	encoders map[uint32]*rowcodec.IndexEncoder
-	schemas  map[*pb.Table]*sqltable.Schema
 	lastCode int64
 	history  history
 	// lockIntervals has the row locks of the committed locking transactions.
@@ -124,7 +122,7 @@ func (world *world) reportViolation(format string, arguments ...any) {
 func newWorld(config Config) *world {
 	world := &world{
 		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler), appliedEntries: map[uint64][]*pb.AppliedRecord{},
-		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, forceTimes: map[uint64]time.Duration{}, schemas: map[*pb.Table]*sqltable.Schema{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
+		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, forceTimes: map[uint64]time.Duration{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
 	}
 	if config.LogOutput != nil {
 		world.logger = slog.New(slog.NewTextHandler(config.LogOutput, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {

@@ -9,7 +9,6 @@ import (
 	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/rpc/pb"
 )
@@ -107,14 +106,6 @@ func (world *world) decodeRow(rowID int, tuple []byte) row {
 		world.reportViolation("G6: row %d of transaction %d has a wrong payload", rowID, fields.getInteger(writerColumn))
 	}
 	return fields
-}
-
-func (world *world) getSchema(table *pb.Table) *sqltable.Schema {
-	if world.schemas[table] == nil {
-		world.schemas[table] = mustSucceed(sqltable.NewSchema(table))
-		requireNoError(world.schemas[table].IndexError)
-	}
-	return world.schemas[table]
 }
 
 func (world *world) getEncoder(index *pb.Index) *rowcodec.IndexEncoder {

@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -134,30 +135,84 @@ func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
 
 func (editor *editor) writeRow(change *rowChange) error {
 	transaction := editor.statement.transaction
-	err := editor.schema.WriteRow(transaction.started, change.rowKey, change.before, change.after, editor.needsAbsenceCheck(change) && transaction.isAutocommit)
-	if _, isDuplicate := errors.AsType[*txn.KeyExistsError](err); isDuplicate {
-		return editor.makePrimaryKeyError(change)
+	if change.after == nil {
+		if change.before == nil {
+			return nil
+		}
+		return transaction.started.Delete(change.rowKey)
 	}
-	return err
+	tuple, err := editor.schema.Codec.MakeTuple(change.after)
+	if err != nil {
+		return err
+	}
+	if editor.needsAbsenceCheck(change) && transaction.isAutocommit {
+		err := transaction.started.Insert(change.rowKey, tuple)
+		if _, isDuplicate := errors.AsType[*txn.KeyExistsError](err); isDuplicate {
+			return editor.makePrimaryKeyError(change)
+		}
+		return err
+	}
+	if change.before == nil {
+		return transaction.started.PutNewRow(change.rowKey, tuple)
+	}
+	codec := editor.schema.Codec
+	return transaction.started.Update(change.rowKey, tuple, codec.ListStoredFields(change.before), codec.ListStoredFields(change.after))
 }
 
 // writeEntries maintains one index for one change, and appends the unique check that it needs.
 func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, key *accesspath.Key, change *rowChange) ([]uniqueCheck, error) {
-	transaction := editor.statement.transaction
-	entry, prefix, err := WriteEntries(ctx, transaction.started, key, change.rowKey, change.before, change.after)
-	if err != nil || prefix == nil {
+	if change.before != nil && change.after != nil && hasEqualFields(change.before, change.after, key.Encoder.GetColumnIndexes()) {
+		return checks, nil
+	}
+	transaction := editor.statement.transaction.started
+	encoder := key.Encoder.WithContext(ctx)
+	var oldEntry, newEntry []byte
+	var oldErr, newErr error
+	if change.before != nil {
+		// A row whose entry cannot be computed has none, and will roll the build back if it stays.
+		oldEntry, oldErr = encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.before)
+	}
+	isWritable := key.Descriptor.State != pb.IndexState_INDEX_STATE_DELETE_ONLY
+	if change.after != nil {
+		newEntry, newErr = encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.after)
+	}
+	if (oldErr != nil || newErr != nil) && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if newErr != nil && isWritable {
+		return nil, newErr
+	}
+	if bytes.Equal(oldEntry, newEntry) {
+		return checks, nil
+	}
+	// The tombstone is unconditional: the backfill may ingest the entry later.
+	if oldEntry != nil {
+		if err := transaction.DeleteEntry(oldEntry); err != nil {
+			return nil, err
+		}
+	}
+	if newEntry == nil || !isWritable {
+		return checks, nil
+	}
+	if err := transaction.PutEntry(newEntry); err != nil || !key.Descriptor.IsUnique {
 		return checks, err
+	}
+	prefix, hasNull := key.Encoder.GetUniquePrefix(newEntry)
+	// An entry that keeps its unique value still moves, which could hide a duplicate from validation.
+	if hasNull || isPublic(key) && bytes.HasPrefix(oldEntry, prefix) {
+		return checks, nil
 	}
 	if err := editor.requireCompleteIndex(ctx, key); err != nil {
 		return nil, err
 	}
 	if !change.isChecked || !isEnforced(key) {
-		checks = append(checks, uniqueCheck{key: key, entry: entry, prefix: prefix, change: change})
+		checks = append(checks, uniqueCheck{key: key, entry: newEntry, prefix: prefix, change: change})
 	}
-	if !transaction.isAutocommit {
+	// The guard makes two transactions that add one value conflict; neither sees the other's entry.
+	if !editor.statement.transaction.isAutocommit {
 		editor.guardKeys = append(editor.guardKeys, prefix)
 	}
-	return checks, nil
+	return checks, transaction.LockEntry(prefix)
 }
 
 func hasEqualFields[Index int | uint32](left, right [][]byte, columnIndexes []Index) bool {
@@ -206,6 +261,35 @@ func (editor *editor) admitDuplicate(ctx context.Context, key *accesspath.Key) e
 	return fmt.Errorf("%w: index %s is being validated, and holds a value that the statement adds", catalog.ErrSchemaChanged, key.Descriptor.Name)
 }
 
+// findStoredRow returns a row of the transaction that has a unique value and is not excluded, or nil.
 func (editor *editor) findStoredRow(ctx context.Context, key *accesspath.Key, prefix []byte, isExcluded func(rowKey []byte) bool) ([][]byte, error) {
-	return editor.schema.FindStoredRow(ctx, editor.statement.transaction.started, key, prefix, isExcluded)
+	span := &pb.Span{StartKey: prefix, EndKey: keys.MakeSpanEnd(prefix)}
+	minTimestamp := catalog.GetMinSearchTimestamp(editor.schema.Descriptor, key.Descriptor)
+	entries := editor.statement.transaction.started.Scan(span, txn.ScanOptions{IsKeysOnly: true, MinTimestamp: minTimestamp})
+	for {
+		entry, _, err := entries.Next(ctx)
+		if err != nil || entry == nil {
+			return nil, err
+		}
+		rowKey, err := key.Encoder.AppendRowKey(nil, entry)
+		if err != nil {
+			return nil, fmt.Errorf("index %s: %w", key.Descriptor.Name, err)
+		}
+		if isExcluded(rowKey) {
+			continue
+		}
+		// Until the index is public, its base may hold entries that a scan read at a later
+		// timestamp or that an expired worker wrote. Only the row is authoritative.
+		fields, err := editor.readRow(ctx, rowKey)
+		var storedPrefix []byte
+		if err == nil && fields != nil {
+			storedPrefix, err = getUniquePrefix(ctx, key, rowKey, fields)
+		}
+		if err != nil || bytes.Equal(storedPrefix, prefix) {
+			return fields, err
+		}
+		if entries.IsAheadOfView() {
+			return nil, &txn.ConflictError{Reason: "another transaction has stored a value of key " + key.Descriptor.Name + " that this one writes"}
+		}
+	}
 }

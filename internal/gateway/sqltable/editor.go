@@ -227,7 +227,7 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 		if err := editor.statement.lockRows(ctx, [][]byte{newKey}, txn.LockOptions{}); err != nil {
 			return nil, err
 		}
-		return editor.schema.readRow(ctx, editor.statement.transaction.started, newKey)
+		return editor.readRow(ctx, newKey)
 	}
 	prefix, err := getUniquePrefix(ctx, key, newKey, fields)
 	if prefix == nil {
@@ -251,6 +251,15 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 		return nil, err
 	}
 	return stored, nil
+}
+
+// readRow returns the fields of a row in the transaction, or nil.
+func (editor *editor) readRow(ctx context.Context, rowKey []byte) ([][]byte, error) {
+	tuple, isFound, err := editor.statement.transaction.started.Get(ctx, rowKey)
+	if err != nil || !isFound {
+		return nil, err
+	}
+	return editor.schema.Codec.SplitTuple(nil, tuple)
 }
 
 func isPublic(key *accesspath.Key) bool {

@@ -148,7 +148,7 @@ func (statement *Statement) checkUniqueValues(ctx context.Context, schema *Schem
 				continue
 			}
 			var writtenPrefix []byte
-			written, err := schema.readRow(ctx, statement.transaction.started, rowKey)
+			written, err := (&editor{statement: statement, schema: schema}).readRow(ctx, rowKey)
 			if written != nil {
 				writtenPrefix, err = getUniquePrefix(ctx, key, rowKey, written)
 			}

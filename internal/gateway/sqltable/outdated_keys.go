@@ -51,7 +51,7 @@ func (editor *editor) checkOutdatedPrimaryKey(ctx context.Context) error {
 			continue
 		}
 		group.Go(func() error {
-			existing, err := editor.schema.readRow(groupContext, editor.statement.transaction.started, change.rowKey)
+			existing, err := editor.readRow(groupContext, change.rowKey)
 			if change.isKeyAbsent = existing == nil; change.isKeyAbsent || err != nil {
 				return err
 			}
@@ -144,7 +144,7 @@ func (editor *editor) checkSpanForValue(ctx context.Context, key *accesspath.Key
 		}
 		var other [][]byte
 		if err == nil && !bytes.Equal(rowKey, change.rowKey) {
-			other, err = editor.schema.readRow(ctx, editor.statement.transaction.started, rowKey)
+			other, err = editor.readRow(ctx, rowKey)
 		}
 		switch {
 		case err != nil:

@@ -45,12 +45,6 @@ const (
 	SnapshotRowConflict   Safeguard = "snapshot_row_conflict"
 	GapValidation         Safeguard = "gap_validation"
 	IndexOverlay          Safeguard = "index_overlay"
-	// Without BackfillTombstone, writes remove entries only from a public index.
-	BackfillTombstone Safeguard = "backfill_tombstone"
-	// Without UniqueGuard, two transactions that add one unique value do not conflict.
-	UniqueGuard Safeguard = "unique_guard"
-	// Without NewerEntryConflict, a search for duplicates ignores an entry whose row is newer than its transaction's view.
-	NewerEntryConflict Safeguard = "newer_entry_conflict"
 	// Without CommitApproval, a home commits a forwarded statement without waiting for its sender.
 	CommitApproval Safeguard = "commit_approval"
 	// Without ApprovedCommitRollback, a sender only reads the state of the commit that it has approved.
