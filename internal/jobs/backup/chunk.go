@@ -8,6 +8,7 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/threads"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -34,6 +35,7 @@ func (merger *chunkMerger) visitRows(chunk *pb.ScanChunk, visit func(rows *block
 		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
 			return err
 		}
+		threads.YieldCore()
 		if rowCount += uint64(rows.Len()); rows.Len() > 0 {
 			cursors = append(cursors, blockCursor{rows: rows})
 		}
@@ -49,6 +51,7 @@ func (merger *chunkMerger) visitRows(chunk *pb.ScanChunk, visit func(rows *block
 		visit(first.rows, first.nextRow, endRow)
 		if first.nextRow = endRow; endRow == first.rows.Len() {
 			cursors = cursors[1:]
+			threads.YieldCore()
 		}
 		for index := 1; index < len(cursors) && compareCursors(cursors[index-1], cursors[index]) > 0; index++ {
 			cursors[index-1], cursors[index] = cursors[index], cursors[index-1]

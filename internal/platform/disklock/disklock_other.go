@@ -4,6 +4,7 @@ package disklock
 
 import (
 	"errors"
+	"os"
 	"time"
 )
 
@@ -15,3 +16,6 @@ func (*Lock) Acquire(time.Duration) bool { return false }
 
 // Release does nothing.
 func (*Lock) Release() {}
+
+// WriteBack does nothing.
+func WriteBack(*os.File, int64) error { return nil }

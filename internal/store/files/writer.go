@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"rangefill/internal/platform/threads"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +12,7 @@ import (
 
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/platform/faults"
+	"rangefill/internal/platform/threads"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -153,13 +152,7 @@ func (writer *Writer) Append(data []byte) error {
 
 func (writer *Writer) writeToPageCache(data []byte) error {
 	defer writer.releaseUnwrittenBytes(uint64(len(data)))
-	for chunk := range slices.Chunk(data, threads.YieldIntervalBytes) {
-		if _, err := writer.file.Write(chunk); err != nil {
-			return err
-		}
-		threads.YieldCore()
-	}
-	return nil
+	return threads.WriteWithYields(writer.file, data)
 }
 
 // flushBuffer pads the last write of a direct file with zeros. Readers know the size from the name.
