@@ -8,7 +8,6 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/worker"
-	"rangefill/internal/platform/threads"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -35,7 +34,6 @@ func (merger *chunkMerger) visitRows(chunk *pb.ScanChunk, visit func(rows *block
 		if err := entries.DecodeRowBlock(rows, rowBlock); err != nil {
 			return err
 		}
-		threads.YieldCore()
 		if rowCount += uint64(rows.Len()); rows.Len() > 0 {
 			cursors = append(cursors, blockCursor{rows: rows})
 		}
@@ -51,7 +49,6 @@ func (merger *chunkMerger) visitRows(chunk *pb.ScanChunk, visit func(rows *block
 		visit(first.rows, first.nextRow, endRow)
 		if first.nextRow = endRow; endRow == first.rows.Len() {
 			cursors = cursors[1:]
-			threads.YieldCore()
 		}
 		for index := 1; index < len(cursors) && compareCursors(cursors[index-1], cursors[index]) > 0; index++ {
 			cursors[index-1], cursors[index] = cursors[index], cursors[index-1]

@@ -101,9 +101,6 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 		}
 		options.Span, options.RowLimit, options.Duration = &pb.Span{StartKey: copied.scannedKey, EndKey: task.Subtask.Span.EndKey}, grant, task.GetTimeUntilCheckpoint()
 		copied.scannedKey, err = task.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
-			if err := task.Limits.Compute.WaitWhilePaused(ctx); err != nil {
-				return err
-			}
 			grant, remainingRowCount = grant-chunk.RowCount, remainingRowCount-chunk.RowCount
 			if err := copied.merger.visitRows(chunk, copied.addRows); err != nil || len(copied.file) < fullFileBytes {
 				return err

@@ -17,7 +17,6 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/segment"
-	"rangefill/internal/platform/threads"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -103,9 +102,7 @@ func (writer *ExtentWriter) AddRows(rows *block.Rows, firstRow, endRow int, isFu
 
 func (writer *ExtentWriter) finishBlock() {
 	writer.digest.Write(writer.canonical)
-	threads.YieldCore()
 	writer.encoded = block.EncodeSorted(writer.encoded[:0], &writer.pending)
-	threads.YieldCore()
 	writer.compressed = getCompressor().EncodeAll(writer.encoded, writer.compressed[:0])
 	writer.data, writer.canonical = keys.AppendField(writer.data, writer.compressed), writer.canonical[:0]
 	writer.pending.Reset()

@@ -67,10 +67,6 @@ func (source TableSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit 
 // encodeChunk fails if the entries exceed the slot, because a checkpoint cannot end within a chunk. The next attempt reads fewer rows at once.
 func (source TableSource) encodeChunk(ctx context.Context, chunk *pb.ScanChunk, run *Run) error {
 	task, rowCount := run.task, uint64(0)
-	// A scan buffers up to a million rows, whose encoding would disturb a probe of the baseline latency.
-	if err := task.Limits.Compute.WaitWhilePaused(ctx); err != nil {
-		return err
-	}
 	rows, builder := &task.buffers.rows, &task.buffers.builder
 	maxBytes := max(int(task.SlotBytes), builder.GetMemoryBytes()+minChunkLimitBytes)
 	for _, rowBlock := range chunk.Blocks {

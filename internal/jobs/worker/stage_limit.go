@@ -52,14 +52,6 @@ func (limit StageLimit) RunLimited(ctx context.Context, run func() error) error 
 	return run()
 }
 
-// WaitWhilePaused precedes short work that needs no permit, but must not run while the limit is 0. It returns nil or ctx.Err().
-func (limit StageLimit) WaitWhilePaused(ctx context.Context) error {
-	if limit.GetSlotCount() > 0 {
-		return nil
-	}
-	return limit.RunLimited(ctx, func() error { return nil })
-}
-
 // RunTransfer is RunLimited for work that waits for stores. It holds its permit for at most
 // maxTransferPermitDuration, so that a slow or unreachable store does not block the other subtasks.
 func (limit StageLimit) RunTransfer(ctx context.Context, runtime concurrency.Runtime, transfer func() error) error {

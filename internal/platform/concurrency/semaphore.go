@@ -46,13 +46,6 @@ func (semaphore *Semaphore) Acquire(ctx context.Context) error {
 	return err
 }
 
-// GetSlotCount returns the limit.
-func (semaphore *Semaphore) GetSlotCount() int {
-	semaphore.mutex.Lock()
-	defer semaphore.mutex.Unlock()
-	return semaphore.slotCount
-}
-
 // SetSlotCount changes the limit. Holders above a lowered limit keep their slots.
 func (semaphore *Semaphore) SetSlotCount(slotCount int) {
 	semaphore.mutex.Lock()

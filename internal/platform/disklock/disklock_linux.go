@@ -22,19 +22,17 @@ type semaphoreOperation struct {
 }
 
 // Open returns the lock of the device that holds path.
-func Open(path string) (*Lock, error) { return openDeviceLock(path, unix.IPC_CREAT) }
-
-func openDeviceLock(path string, flags uintptr) (*Lock, error) {
+func Open(path string) (*Lock, error) {
 	var status unix.Stat_t
 	if err := unix.Stat(path, &status); err != nil {
 		return nil, &os.PathError{Op: "stat", Path: path, Err: err}
 	}
 	// The key 0 would select a private semaphore.
-	return openSemaphore(crc32.ChecksumIEEE(fmt.Append(nil, "rangefill disk", os.Geteuid(), status.Dev))|1, flags)
+	return openSemaphore(crc32.ChecksumIEEE(fmt.Append(nil, "rangefill disk", os.Geteuid(), status.Dev)) | 1)
 }
 
-func openSemaphore(key uint32, flags uintptr) (*Lock, error) {
-	semaphoreID, _, errno := unix.Syscall(unix.SYS_SEMGET, uintptr(key), 1, flags|0o600)
+func openSemaphore(key uint32) (*Lock, error) {
+	semaphoreID, _, errno := unix.Syscall(unix.SYS_SEMGET, uintptr(key), 1, unix.IPC_CREAT|0o600)
 	if errno != 0 {
 		return nil, os.NewSyscallError("semget", errno)
 	}

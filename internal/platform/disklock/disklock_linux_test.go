@@ -21,7 +21,7 @@ func TestLockExcludesOtherProcessesUntilItsHolderDies(t *testing.T) {
 		time.Sleep(time.Minute)
 		return
 	}
-	lock, err := openSemaphore(unix.IPC_PRIVATE, unix.IPC_CREAT)
+	lock, err := openSemaphore(unix.IPC_PRIVATE)
 	require.NoError(t, err)
 	defer func() { _, _, _ = unix.Syscall(unix.SYS_SEMCTL, lock.semaphoreID, 0, unix.IPC_RMID) }()
 	require.True(t, lock.Acquire(0))

@@ -4,7 +4,6 @@ package disklock
 
 import (
 	"errors"
-	"os"
 	"time"
 )
 
@@ -16,6 +15,3 @@ func (*Lock) Acquire(time.Duration) bool { return false }
 
 // Release does nothing.
 func (*Lock) Release() {}
-
-// WriteBack does nothing.
-func WriteBack(*os.File, int64) error { return nil }

@@ -10,9 +10,6 @@ import (
 	"path/filepath"
 
 	"github.com/minio/minio-go/v7"
-
-	"rangefill/internal/platform/disklock"
-	"rangefill/internal/platform/threads"
 )
 
 // PutObject creates or replaces an object atomically and durably. New files and directories are private to their owner.
@@ -45,9 +42,7 @@ func (fileSystem) putObject(_ context.Context, location *url.URL, data []byte) e
 	if err != nil {
 		return err
 	}
-	if err = threads.WriteWithYields(file, data); err == nil && threads.IsYielding() {
-		err = disklock.WriteBack(file, int64(len(data)))
-	}
+	_, err = file.Write(data)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), location.Path)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"rangefill/internal/platform/threads"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +14,6 @@ import (
 
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/platform/faults"
-	"rangefill/internal/platform/threads"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -152,7 +153,13 @@ func (writer *Writer) Append(data []byte) error {
 
 func (writer *Writer) writeToPageCache(data []byte) error {
 	defer writer.releaseUnwrittenBytes(uint64(len(data)))
-	return threads.WriteWithYields(writer.file, data)
+	for chunk := range slices.Chunk(data, threads.YieldIntervalBytes) {
+		if _, err := writer.file.Write(chunk); err != nil {
+			return err
+		}
+		threads.YieldCore()
+	}
+	return nil
 }
 
 // flushBuffer pads the last write of a direct file with zeros. Readers know the size from the name.
