@@ -79,3 +79,5 @@ The code shows three ways in which a backup bypasses pacing. **Their costs were 
 ## Limits
 
 A manifest takes about 115 bytes per extent. It passes through etcd and every worker's memory: 150 MB for 40 TB (projected). That size needs a second level.
+
+An untested draft that paces the backup's files and encoding is in the history as 41cf28eb; the next commit removes it.

@@ -110,3 +110,27 @@ go run -tags gms_pure_go ./test/history/cmd/historycheck --join "$RANGEFILL_JOIN
 
 The clients completed about 800 requests/s. Each of 25 probes per gateway writes one row every 100 ms, and an outage is the interval between two
 acknowledged writes of a probe. The command prints both every second.
+
+## The last two builds on 300 stores
+
+These runs are of 3bddb47, and a percentile is the median over the clients' windows. 3 machines for meta (8 cores), 100 for stores (6 cores, **three stores each** with `GOMAXPROCS=4`, as one zone), 60 for
+workers (4 cores, `--memory-bytes 4GiB`), and 40 for gateways and their clients (4 cores).
+
+```sh
+rangefill workload init --rows 12000000000 --ranges 400000 --seed SEED --shard I/60   # 77 s
+rangefill workload run --rate 70000 --connections 400 --window 1s --shard I/40
+rangefill churn --rate 50
+rangefill sql -e 'CREATE INDEX idx ON shop.orders (customer_id, created_at)'
+rangefill index verify shop.orders idx                                                # 30 s
+```
+
+Within the first 25 s of a build, one store loses its process and its data, another is killed and restarted, the owner is killed,
+a worker is paused for 40 s, and the meta leader is killed. Both builds ran on one cluster, merged 5,000 runs and verified.
+`test/history/cmd/historycheck -max-id -1` checked the history of 20,000 further rows with negative ids, and found no violation.
+
+| Seconds | Served | Read p50, p99 (ms) | Write p50, p99 (ms) | Slowest read; write in the meta failover (s) |
+|---|---|---|---|---|
+| 109 | 100% | 57, 290 | 147, 516 | 3.4; 10.0 |
+| 133 | 99.6% | 27, 143 | 343, 1,067 | 3.2; 6.1 |
+
+After the first build, without churn, the read and write p99 were 132 and 314 ms, so **the guard did not hold**. In the second, writes slowed for 20 s for an unknown reason.

@@ -64,3 +64,5 @@ Three versions failed in the package's tests:
 - Treating an uncertain sensitivity as a high one held it at 0.47 under frequent short stalls.
 
 Only one of the last five tunings passed all of those tests, so the design is fragile.
+
+The change to a store's baseline and the Kalman filter are in the history as 1026e5fb and 2c076385; the next commit removes both.

@@ -108,3 +108,40 @@ Loading and aging took 13 to 14 minutes. The builds ran at 547af1d2 with `maxRes
 A store then used 0.4 to 0.6 cores without a build, and five minutes later 0.16, when a fifth build took 3.5 and 3.1 s. So background work after the aging probably slowed the first four.
 [3bddb47](scale.md#wide-rows-on-three-stores) took 2.2 to 3.0 s on three stores with twice the cores; the two were not compared on one cluster.
 The disks hold a 27th of the customer's bytes per store, so the projection's error in that direction is unknown.
+
+## 300 stores
+
+One cluster of 1,628 cores at b6f88e2b, 894 core-hours, seed 307514415. Stores had `GOMAXPROCS=4` and workers `--memory-bytes 4GiB`.
+[docs/scale.md](../docs/scale.md#300-stores) has the three builds; their percentiles come from every twentieth statement. Every target was missed.
+
+**Wrong guess: with shards and twice the cores per store, the run would beat that of 3bddb47.** Loading took 235 s instead of 77, verification 116 s instead of 30, and the foreground collapsed.
+
+| Seconds after the first `CREATE INDEX` | Event | Slowest statement scheduled then, s | Failed, of 70,000 per second |
+|---|---|---|---|
+| -2 | | 1.0 | 0 |
+| 5, 6 | A store loses its disk; writes begin to maintain the index | 2.1 | 0 |
+| 9, 12 | A store and the owner are killed | 7 to 9 | 0 |
+| 16 to 20 | A worker is paused | 16 to 20 | 149 to 2,183 |
+| 21 to 24 | The meta leader is killed | 21 | Nearly all |
+| 28 to 38 | | 30 | 28,000 to 46,000 |
+| 42 | The next meta leader serves | | |
+
+There are three separate findings, and none has a reproduction on one host.
+
+1. **The meta failover took 21 s.** From 5 s after the kill at the latest, the successor answered "not the meta leader" and named itself as the leader. So etcd's election was over, and the time passed before it began to lead. The failover of the lost zone, without churn, took 1.8 s.
+2. **The overload sustains itself.** A minute after the index's drop had begun, and three after the churn's end, 17% of the statements still failed. Gateways used 30 of their 160 cores and stores 44 to 60 of 1,200, although the hypervisor stole 120 to 180 more. Most errors were client timeouts, and the rest the gateways' error 1205. New clients, without the index, were served fully.
+3. **Pacing takes the overload for its baseline.** The share moved between 0.03 and 0.5, and often returned to 0.28.
+
+Suspects for the second, all untested:
+
+- A gateway admits at least 32 writes, and steers their median latency towards 250 ms. Each needs 1,250 writes/s, so 32 slots suffice only below a mean of 26 ms. If latency comes from elsewhere, fewer slots only lower the throughput. 3bddb47 had no such [limit](overload.md).
+- Statements that queue for a hot row may hold those slots, and the clients' 400 connections.
+- An [indexed write](indexed-writes.md) may cost more in [rarely written ranges](statement-cpu.md). Statements took 2 s before the first fault.
+- 256 shards had never run at this size.
+
+With the index and no reads, 100,000 to 320,000 writes/s were offered for 30 s each. Between 1.9 and 2.4 million of each step were served, up to 30 s late and overlapping the next step. So the capacity is below 79,000 writes/s, and **no sustained rate with an index was established**.
+
+**Mistake in the method:** the steps ran unattended, with timeouts sized for builds of two minutes. The second verification finished, but its client had been stopped and its verdict is lost. The third verification and the second history were cut off. The first history had 24,614 statements and 2,587 transactions, and no violation.
+A run on 54 stores with these faults and shards should have come first, and is the next step.
+
+A rehearsal on one host reported a lost write of id 0. `historycheck -max-id -1` appends rows after the greatest id, which was -1, and never reads above `-max-id`. Its rows must end far below that limit; here they ended near -1,000,000,000.

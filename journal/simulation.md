@@ -102,3 +102,7 @@ At 9f441c6, which has both fixes, 54,000 new seeds passed (26,000 from 200,001 a
   `crash_during_stalled_sync` still pass, so only its directed test guards it.
 - Long runs exhausted 32 GB. Pooled objects keep finished runs reachable for one more collection, and the collector
   then sets its next target from that. We first blamed slow machines. The test now sets a memory limit.
+
+## Real index maintenance
+
+2860d6ad replaces the model by the gateway's index maintenance. Three of four planted bugs failed `index_changes`; adding entries in `delete_only` went undetected for 200 s. The next commit removes it, because it reorders the write path and has had neither a review nor a complete run of the gateway's tests.
