@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -141,6 +142,12 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	build.waitUntil("300 subtasks are in flight and some are done", func(status *queue.JobStatus) bool {
 		return len(status.ActiveSubtasks) >= minActiveCount && status.RowsScanned >= 300_000
 	})
+	// A successor is elected within about 1 s. Its writes are paused, so that the next checkpoints commit without an owner's help.
+	survivors := slices.DeleteFunc(cluster.getControllers(node.RoleWorker), func(worker *nodeController) bool { return worker == owner })
+	for _, worker := range survivors {
+		worker.setTriggers(faults.Trigger{Point: "owner.before_write", Action: faults.ActionPause})
+	}
+	require.Same(t, owner, cluster.findOwner(cluster.makeStepContext()), "the owner changed before its crash")
 	interruptedCounts := map[string]int{}
 	defer build.crashWorker(owner, interruptedCounts)()
 	atCrash := build.getStatus()
@@ -148,7 +155,9 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	withoutOwner := build.waitUntil("100 more checkpoints commit", func(status *queue.JobStatus) bool {
 		return status.CheckpointCount >= atCrash.CheckpointCount+100
 	})
-	require.Same(t, owner, cluster.findOwner(cluster.makeStepContext()), "the checkpoints committed only under the next owner")
+	for _, worker := range survivors {
+		worker.setTriggers()
+	}
 	cluster.waitUntil("another worker is the owner", func(ctx context.Context) error {
 		successor := cluster.findOwner(ctx)
 		return expectTrue(successor != nil && successor != owner, "none is")
