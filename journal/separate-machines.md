@@ -128,13 +128,13 @@ One cluster of 1,628 cores at b6f88e2b, 894 core-hours, seed 307514415. Stores h
 
 There are three separate findings, and none has a reproduction on one host.
 
-1. **The meta failover took 21 s.** From 5 s after the kill at the latest, the successor answered "not the meta leader" and named itself as the leader. So etcd's election was over, and the time passed before it began to lead. The failover of the lost zone, without churn, took 1.8 s.
-2. **The overload sustains itself.** A minute after the index's drop had begun, and three after the churn's end, 17% of the statements still failed. Gateways used 30 of their 160 cores and stores 44 to 60 of 1,200, although the hypervisor stole 120 to 180 more. Most errors were client timeouts, and the rest the gateways' error 1205. New clients, without the index, were served fully.
+1. **The meta failover took 21 s.** From 5 s after the kill at the latest, the successor answered "not the meta leader" and named itself as the leader. So etcd's election was over, and timestamps were still refused 13 s after the kill. That points to `timestamp.Start` in `loadLeader`; nothing was logged, and the node used 2 to 3 of its 8 cores. The failover of the lost zone, without churn, took 1.8 s.
+2. **The overload sustains itself.** 40 s after the index's drop had begun, and nearly three minutes after the churn's end, 17% of the statements still failed. Gateways used 30 of their 160 cores and stores 44 to 60 of 1,200, although the hypervisor stole 120 to 180 more. Most errors were client timeouts, and the rest the gateways' error 1205. New clients, without the index, were served fully.
 3. **Pacing takes the overload for its baseline.** The share moved between 0.03 and 0.5, and often returned to 0.28.
 
 Suspects for the second, all untested:
 
-- A gateway admits at least 32 writes, and steers their median latency towards 250 ms. Each needs 1,250 writes/s, so 32 slots suffice only below a mean of 26 ms. If latency comes from elsewhere, fewer slots only lower the throughput. 3bddb47 had no such [limit](overload.md).
+- A gateway admits at least 32 writes, and steers their median latency towards 250 ms. Each needs 1,250 writes/s, so 32 slots suffice only below a mean of 26 ms. If latency comes from elsewhere, fewer slots only lower the throughput. 3bddb47 had the same [limits](overload.md), so they can only amplify another cause.
 - Statements that queue for a hot row may hold those slots, and the clients' 400 connections.
 - An [indexed write](indexed-writes.md) may cost more in [rarely written ranges](statement-cpu.md). Statements took 2 s before the first fault.
 - 256 shards had never run at this size.
