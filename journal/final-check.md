@@ -2,7 +2,7 @@
 
 A model that had written none of the product ran these checks. All figures are measured on one 32-core AMD EPYC virtual machine, at load averages of 70 to 600, so no duration is a benchmark.
 
-**No history had a lost write, a wrong answer or an orphan. `make chaos` has no passing run**, and only parts of it ran on the last code, e8d1ad97.
+**No history had a lost write, a wrong index entry or an orphan. One had an outdated answer, in a transaction that then failed. `make chaos` has no complete passing run.** Parts of it ran on e8d1ad97, which precedes the last fix, 3a816238.
 
 ## Promises and checks
 
@@ -38,13 +38,21 @@ a fault counts only with an observed effect: dropped packets, a stopped or ended
 | e8d1ad97 | All faults | 23 | 2,313 | 0 |
 | e8d1ad97 | Whole zones, coarse runs | 29 | 2,888 | 0 |
 | e8d1ad97 | 2 s for leases and retention | 30 | 7,823 | 0 |
+| e8d1ad97 | No faults | 0 | 12,940 | 0 |
+| e8d1ad97 | A store and a meta node lose their disks | 32 | 10,444 | 0 |
+| e8d1ad97 | Only clock jumps, duplicates and power losses | 24 | 10,845 | 0 |
+| 3a816238 | All faults | 30 | 1,965 | 1 |
+
+**The violation on 3a816238.** A `REPEATABLE READ` transaction updated a row and rolled back to a savepoint. It then lost the row lock, probably through churn, and another update committed.
+0.4 s later, its second `UPDATE` returned `LAST_INSERT_ID` 16 instead of at least 17. By reading, `findLockedRow` serves a locked row from its cache. `COMMIT` returned error 1213, as documented after a lost lock, and the write was not stored.
+That writes read [the latest commits](../docs/sql.md#transactions) thus holds only while the lock does. Neither the product nor the checker was changed, and no test reproduces this.
 
 The first two runs reported 11 violations, which were the checker's. It fixed a `SERIALIZABLE` snapshot at the first plain read, but a transaction advances it if its reads have the same results there.
 The checker now requires one snapshot for all its reads, and that no response precedes a commit that it shows. It still rejects all 19 violations that are planted in a recorded history.
 
 **TPC-C.** Unmodified go-tpc ran with 2 warehouses and 8 threads for 200 s on 5b0e5411, through 17 kills, 22 builds and 800 operations of churn. Of its new orders, 1,075 succeeded and 13 failed. Seven indexes and all replicas were verified.
 `check --check-all` stopped at condition 3.3.2.11, which holds only before the first delivery: orders exceeded new orders by 42,850, the initial 42,000 plus 10 for each of 85 deliveries.
-
+On e8d1ad97, **the default `check` passed** after 110 s with churn, 10 kills and 40 builds, and reported a planted error. 2,297 new orders succeeded and 9 failed.
 
 ## `make chaos` on 5b0e5411
 
@@ -70,13 +78,25 @@ These scripts reproduce the bugs of earlier releases, and are not in this reposi
 | Scripts | Cause | With a corrected script |
 |---|---|---|
 | 2 | They fail on 3983302 too: [a documented rule](bugs/unique-build-admits-duplicate.md), and a fault that is not injected. | |
-| 6 | They take the import's job for the build's. Five passing scripts did too. | 3 and those five passed. The other 3 failed in their import. |
+| 6 | They take the import's job for the build's. Five passing scripts did too. | 3 and those five passed. The other 3 failed in their import, and passed on e8d1ad97 at a lower load. |
 | 5 | They expect a second writer not to wait. | 4 passed, also unchanged without `row_locks`. `apply_batch_overflow_panics_at_every_start` was not corrected. |
 | 4 | Timeouts, twice each: `multi_statement_quadratic_parse`, `information_schema_quadratic`, `many_tables_expire_schema_leases`, `transaction_retains_scanned_pages` | |
 
 ## The same suites on e8d1ad97
 
-Starting all suites at once was a mistake: the load average reached 600, many tests timed out, and the run was stopped after 15 minutes. The simulation's part and the tests of deposed leaders passed.
+Starting all suites at once was a mistake: the load average reached 600, many tests timed out, and the run was stopped after 15 minutes. There was no time for a complete second run.
+
+| Suite | Result |
+|---|---|
+| `test/simulation` | Passed |
+| `test/chaos` | 11 tests timed out. All passed at a load of about 60, the three seeded ones with one other seed. Both tests of deposed leaders passed. Most others did not run. |
+| `test/knownbugs` | 3 scripts failed, and passed at the lower load. Most others did not run. |
+| `test/upgrade` | Not run |
+| The first suite of scripts | 3 further timeouts; 40 of 41 again at the lower load |
+| The second suite | 66 passed, some only when corrected or repeated. 3 failed as above, and 88 did not run. |
+
+`information_schema_quadratic` passed. `multi_statement_quadratic_parse` passed in one of two runs, in the 77 s of its control, so parsing is not quadratic.
+But 3983302 ran those 40,000 inserts of one transaction in 46 s at the same time. That one comparison suggests that such inserts now take 1.7 times as long.
 
 ## Not checked
 
