@@ -103,3 +103,8 @@ But 3983302 ran those 40,000 inserts of one transaction in 46 s at the same time
 - The histories have small tables, no full disk, no S3 and one release. Only stores lose unsynced writes, and no write is torn.
 - No latency, outage duration or scale target was checked.
 - The checks of replica agreement, finished jobs, recovery, failed DDL and grants, and `index verify`, got no planted violation.
+
+## On 3a816238
+
+At a load average near 10, the full rolling upgrade test passed in its one run. `multi_statement_quadratic_parse` failed again, with 39,991 of 40,000 statements in its 90 s, so load alone does not explain that.
+The archive of `make release`, and `go install` from a fresh clone, both ran `rangefill demo` outside the checkout, and left no file in shared memory.
