@@ -243,9 +243,30 @@ In 0ee0ea29, each leader's store released two missed entries per new proposal, r
 The p99 after a killed zone's return was still 106 to 411 ms, against mostly 18 to 47 ms before the fault. There was no control run without it. On one host, the start of six processes takes the same cores.
 It missed the guard and prolonged the time with two copies, so it was removed. Separate machines might show a gain.
 
+## A planned stop and the node's return
+
+Earlier figures took the slower of the two. These separate them, for aa477b52 with `-rows 1000000 -capacity 7166 -fault-duration 2s -runs 3`. Three clusters ran at once, on eight cores each of an otherwise idle
+32-core AMD EPYC virtual machine. No statement failed. A time limit ended each series before its last trial and its verification.
+
+| Slowest statement (ms) | The stop | The return |
+|---|---|---|
+| No fault, nine runs | 38 to 68 | 31 to 68 |
+| Store | 69; 46; 119; 51; 74; 42; 46; 63; 38 | 52 to 200 |
+| Meta leader | 81; 72; 91; 95; 114; 96; 108; 145; 138 | 44 to 136 |
+| Gateway | 44; 50; 45; 61; 49; 53 | 71 to 242 |
+
+The hand-over did not change, and the runs without a fault were faster too. **The target of 100 ms is missed in five of 24 stops.** The slowest statements belong to the return, probably because the starting process shares the cores.
+No statement was traced. By reading, a meta leader stops its oracle before the transfer, and timestamps then wait for an election, two etcd reads, two etcd writes and a retry delay of up to 20 ms.
+
+## A hung disk
+
+A prototype counted a log sync that had run for five ticks as the store's latency, so that the [rule for slow stores](slow-disks.md) handed over before the store fell silent.
+`TestWritesResumeDuringEachFault/hung_disk/store` then had outages of 1.4 and 1.5 s on a saturated host, against the earlier 2.7 s; there was no alternating control.
+It is not in the repository, because nothing had tested it for needless hand-overs when all disks are slow.
+
 ## Open
 
-- Planned stops miss 100 ms at this load, as all six runs without a fault do. The cause of the 1,282 ms is unknown.
+- Some planned stops miss 100 ms at this load, mostly those of the meta leader. The cause of the 1,282 ms is unknown.
 - A hung store disk still costs 2.7 s, and a meta leader that is cut only from its peers 1.5 s. Meta nodes and gateways do not detect lost packets.
 - The simulation has no etcd, so only unit tests cover the order of meta recoveries. It covers early lock expiry in `suspected_gateways`, and the retention of frozen replicas in `merges_with_late_replicas`.
 - Nothing here was measured on several machines.

@@ -138,6 +138,37 @@ the goodput is then (1 - 3r) / (1 - r) of it (projected). 40 to 60% corresponds 
 In one profile under overload, on contended cores and before the third change, executing statements had 9% of a gateway, reading and writing the sockets 33%, parsing 15%, admission 9% and logins 7%.
 The client used as much CPU time as the four gateways; it was not profiled. Gateways on cores of their own, and batched socket I/O, have not been tried.
 
+## The first timeouts and the latency tail
+
+**The target is still missed, and none of these prototypes is in the repository.** They were built on aa477b52, and were not finished with tests before the release.
+
+In a profile of the nodes under overload, on contended cores, executing statements in the gateways had 11% of the CPU time, logins 10%, and accepting and closing sockets 9%.
+
+- **Steering the p90.** While clients time out, a statement above the target latency removes nine times `slotStep`, and one below adds it once. The median leaves the p99 near the timeout, so connections keep closing.
+- **A known timeout.** The gateway starts with a confirmed client timeout of 1 s, as a flag could set it. There is then no first wave.
+- **Probes.** A growing queue withholds up to 16 statements and polls their clients every 4 ms, to see timeouts before the other statements reach theirs. The slot count does not grow meanwhile, except in the last row.
+- **Faster logins.** `saturatedLoginIntervalPerThread` is 4 ms instead of 20.
+
+Measured with the scenario `overload` on an otherwise idle 32-core AMD EPYC virtual machine. Four clusters ran at once, each with four cores for the nodes and four for the client. Capacities were 6,900 to 8,900/s. Each figure is one run.
+
+| Variant | Goodput over capacity (%) | Timeouts in 15 s (thousands) | p99 in the third second afterwards (ms) |
+|---|---|---|---|
+| aa477b52 | 51; 64; 59 | 71; 49; 84 | 981; 111; 48 |
+| Steering the p90 | 66; 70 | 44; 42 | 664; 38 |
+| A known timeout | 52; 62; 52 | 22; 48; 45 | 642; 139; 471 |
+| **Both** | 87; 92 | 0.5; 0.2 | 14; 45 |
+| Probes | 51; 53; 51 | 40; 60; 63 | 767; 615; 186 |
+| Probes, and steering the p90 | 51; 64; 63 | 42; 10; 41 | 118; 34; 50 |
+| Faster logins | 62; 65 | 31; 43 | 116; 87 |
+| Faster logins and probes | 62; 68 | 32; 31 | 29; 24 |
+
+**Lost connections limit the goodput, and the previous section was wrong about rejections:** the best variant rejects 16,500 statements/s. The client's cores were 31 to 53% idle, and the nodes' at most 5%.
+Two sources of timeouts must both go, the first wave and the tail. A known timeout cannot be the default, because it rejects statements of clients that have none, also during a failover.
+Probes came too late: in one trace, the oldest ordinary statement had waited 878 ms when two probes had timed out.
+
+A last prototype waited for a slot before parsing, so that a waiter holds no cache of plans, and steered the p90. It gave 75%, and 96% with probes, in one run each on a saturated host.
+Their capacities of 3,500 and 2,100/s are too low to conclude anything. The next step is a flag for the client timeout, with steering of the p90.
+
 ## Wrong guesses
 
 - The state of sessions seemed to cause the low goodput under overload. It explained the low capacity with many connections, and removing it left the goodput about the same.
