@@ -78,3 +78,11 @@ It also waits for each node's registration, which follows readiness: in one of f
 
 etcd's own peer connections state no version. A meta node starts etcd only after its peers have answered a request that does.
 A finalized cluster whose meta nodes are restored from an earlier copy reports version 5, still refuses the old binary, and must be finalized again.
+
+## Three versions
+
+Version 7 keeps version 5 (`Oldest`) runnable. A cluster of 23a1ea9f need not have been finalized, and the rolling upgrade from 3983302 is a promise.
+Treating such a cluster as version 6 would have deleted about 25 branches, but a node of 3983302 can still be connected to a node of 23a1ea9f, and would then receive commands of version 6.
+
+A node adopts the versions up to the target one after another, and its gate opens for one only once that is active. A restarted node reads its adopted
+version from its stamp, so it follows up to that version before it is ready; any later adoption waits for readiness. Protocol 6 belongs to version 7.

@@ -133,7 +133,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, wrapError(fmt.Errorf("%s holds no PEM certificate", AuthorityFileName))
 	}
 	credentials := &Credentials{Directory: directory, certificate: certificate, authorities: authorities}
-	return credentials, credentials.setMinVersion(previousProtocolVersion)
+	return credentials, credentials.RefuseProtocolsBelow(OldestProtocolVersion)
 }
 
 // MakeTLSConfig returns a mutual TLS configuration for either end of a connection.

@@ -25,6 +25,9 @@ func TestRefusalClosesOnlyConnectionsOfPreviousRelease(t *testing.T) {
 	certificate, _, err := issueCertificate(&x509.Certificate{Subject: pkix.Name{CommonName: "rangefill protocol 4"}}, nil, nil)
 	require.NoError(t, err)
 	previousClient.versions.accepted, previousClient.versions.chain[1] = VersionInterval{4, 4}, certificate.Raw
+	certificate, _, err = issueCertificate(&x509.Certificate{Subject: pkix.Name{CommonName: "rangefill protocol 4 to 5"}}, nil, nil)
+	require.NoError(t, err)
+	currentClient.versions.accepted, currentClient.versions.chain[1] = VersionInterval{4, 5}, certificate.Raw
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -47,9 +50,10 @@ func TestRefusalClosesOnlyConnectionsOfPreviousRelease(t *testing.T) {
 	go func() { _ = NewFrameConn(polledEnd).Receive(func([]byte) error { return nil }, nil) }()
 	currentEnd, serverEnd, err := connectClient(currentClient)
 	require.NoError(t, err)
+	defer runtime.KeepAlive(serverEnd)
 
 	runtime.GC()
-	require.NoError(t, server.RefusePreviousProtocol())
+	require.NoError(t, server.RefuseProtocolsBelow(5))
 	_, err = previousEnd.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	_, err = serverEnd.Write([]byte{1})
@@ -57,6 +61,10 @@ func TestRefusalClosesOnlyConnectionsOfPreviousRelease(t *testing.T) {
 	_, err = currentEnd.Read(make([]byte, 1))
 	require.NoError(t, err)
 	_, serverEnd, err = connectClient(previousClient)
-	require.Equal(t, &VersionError{ClientVersions: VersionInterval{4, 4}, ServerVersions: VersionInterval{5, 5}}, err)
+	require.Equal(t, &VersionError{ClientVersions: VersionInterval{4, 4}, ServerVersions: VersionInterval{5, ProtocolVersion}}, err)
 	require.Nil(t, serverEnd)
+
+	require.NoError(t, server.RefuseProtocolsBelow(6))
+	_, err = currentEnd.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

@@ -24,9 +24,9 @@ import (
 
 const (
 	// ProtocolVersion is raised by every release whose messages or replicated commands an earlier one could misread.
-	ProtocolVersion = 5
-	// previousProtocolVersion is also accepted, until RefusePreviousProtocol.
-	previousProtocolVersion = 4
+	ProtocolVersion = 6
+	// OldestProtocolVersion is the lowest version that is accepted, until RefuseProtocolsBelow.
+	OldestProtocolVersion = 4
 	// implicitProtocolVersion is that of a peer without a version certificate.
 	implicitProtocolVersion = 2
 	// Versions 3 and 4 write and read only the first number of versionSubjectFormat.
@@ -61,15 +61,17 @@ type versionState struct {
 	// chain is the process's certificate chain, followed by the certificate that states accepted.
 	chain [][]byte
 	// previousConnections have a peer that lacks ProtocolVersion.
-	previousConnections []weak.Pointer[tls.Conn]
+	previousConnections []previousConnection
 }
 
-// RefusePreviousProtocol closes the connections with processes of the previous release, and refuses new ones.
-func (credentials *Credentials) RefusePreviousProtocol() error {
-	return credentials.setMinVersion(ProtocolVersion)
+type previousConnection struct {
+	pointer        weak.Pointer[tls.Conn]
+	maxPeerVersion int
 }
 
-func (credentials *Credentials) setMinVersion(minVersion int) error {
+// RefuseProtocolsBelow closes the connections with processes that lack minVersion, and refuses new ones.
+// minVersion must not be lower than in an earlier call.
+func (credentials *Credentials) RefuseProtocolsBelow(minVersion int) error {
 	subject := pkix.Name{CommonName: fmt.Sprintf(versionSubjectFormat, minVersion, ProtocolVersion)}
 	certificate, _, err := issueCertificate(&x509.Certificate{Subject: subject}, nil, nil)
 	if err != nil {
@@ -80,12 +82,12 @@ func (credentials *Credentials) setMinVersion(minVersion int) error {
 	defer state.mutex.Unlock()
 	state.accepted = VersionInterval{minVersion, ProtocolVersion}
 	state.chain = append(slices.Clip(credentials.certificate.Certificate), certificate.Raw)
-	for _, pointer := range state.previousConnections {
-		if connection := pointer.Value(); connection != nil {
+	for _, previous := range state.previousConnections {
+		if connection := previous.pointer.Value(); connection != nil && previous.maxPeerVersion < minVersion {
 			_ = connection.NetConn().Close() // Closing the TLS layer could block on a paused peer.
 		}
 	}
-	state.previousConnections = nil
+	state.previousConnections = slices.DeleteFunc(state.previousConnections, func(previous previousConnection) bool { return previous.maxPeerVersion < minVersion })
 	return nil
 }
 
@@ -113,7 +115,7 @@ type peerHandshake struct {
 	versions VersionInterval
 	address  string
 	isClient bool
-	// connection, unless nil, is closed by RefusePreviousProtocol if the peer would then be refused.
+	// connection, unless nil, is closed by RefuseProtocolsBelow if the peer would then be refused.
 	connection *tls.Conn
 }
 
@@ -129,8 +131,8 @@ func (state *versionState) checkPeer(peer peerHandshake) error {
 	defer state.mutex.Unlock()
 	if peer.versions.Min <= state.accepted.Max && state.accepted.Min <= peer.versions.Max {
 		if peer.versions.Max < ProtocolVersion && peer.connection != nil {
-			isCollected := func(pointer weak.Pointer[tls.Conn]) bool { return pointer.Value() == nil }
-			state.previousConnections = append(slices.DeleteFunc(state.previousConnections, isCollected), weak.Make(peer.connection))
+			isCollected := func(previous previousConnection) bool { return previous.pointer.Value() == nil }
+			state.previousConnections = append(slices.DeleteFunc(state.previousConnections, isCollected), previousConnection{weak.Make(peer.connection), peer.versions.Max})
 		}
 		return nil
 	}

@@ -16,7 +16,7 @@ import (
 
 var (
 	implicitVersions = rpc.VersionInterval{Min: 2, Max: 2}
-	initialVersions  = rpc.VersionInterval{Min: rpc.ProtocolVersion - 1, Max: rpc.ProtocolVersion}
+	initialVersions  = rpc.VersionInterval{Min: rpc.OldestProtocolVersion, Max: rpc.ProtocolVersion}
 )
 
 func serveEcho(t *testing.T, server *grpc.Server) (address string) {

@@ -130,13 +130,13 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load(), ScrubAgeMilliseconds: store.getScrubAgeMilliseconds()}
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	if !store.Meta.Gate.IsEnabled(clusterversion.ShardedKeys) {
 		for _, load := range statistics.RangeLoads {
 			load.AppendedKeyspaceId, load.AppendedBytesPerSecond = 0, 0
 		}
 	}
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	if !store.Meta.Gate.IsEnabled(clusterversion.WriteRates) {
 		statistics.PeakWriteBytesPerSecond = 0
 	}

@@ -108,7 +108,7 @@ func queryNumber(t *testing.T, connection *sql.Conn, query string) (number int) 
 func TestNewClusterStartsAtCurrentVersion(t *testing.T) {
 	t.Parallel()
 	cluster := startVersion(t, "", clustertest.BuildBinary(t))
-	require.Contains(t, cluster.requireSuccess(t, "cluster status --json"), `"cluster_version": 6`)
+	require.Contains(t, cluster.requireSuccess(t, "cluster status --json"), `"cluster_version": 7`)
 }
 
 func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
@@ -140,7 +140,7 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	require.NoError(t, previous.StartAll(t.Context()))
 	restartNodes(previous, "")
 	restartNodes(current, "meta-1 meta-2 meta-3 store-1 store-2 worker-1")
-	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=6: gateway-1, store-3;")
+	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: gateway-1, store-3;")
 	restartNodes(current, "store-3 gateway-1")
 	for index, err := range current.createGatedObjects(t) {
 		assert.ErrorContains(t, err, "finalize-upgrade", "statement_index=%d", index)
@@ -158,7 +158,7 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 		ranges, err := current.makeCommand(t, "range list --json").Output()
 		return err == nil && string(ranges) != initialRanges
 	}, progressTimeout, pollInterval)
-	require.Contains(t, current.requireSuccess(t, "cluster finalize-upgrade"), "version is 6")
+	require.Contains(t, current.requireSuccess(t, "cluster finalize-upgrade"), "version is 7")
 	require.NoError(t, errors.Join(current.createGatedObjects(t)...))
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		assert.Contains(collector, readFile(t, churnLog.Name()), "incompatible rangefill versions")
@@ -166,7 +166,7 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 
 	require.NoError(t, current.KillAll())
 	for _, member := range current.GetNodes(node.RoleMeta, node.RoleStore) {
-		require.ErrorContains(t, previous.RestartNode(t.Context(), member.Name), "format_version=6")
+		require.ErrorContains(t, previous.RestartNode(t.Context(), member.Name), "format_version=7")
 	}
 	require.NoError(t, current.StartAll(t.Context()))
 	previous.requireFailure(t, "job list --connect-timeout 2s", "incompatible rangefill versions")

@@ -136,7 +136,7 @@ func TestRollingUpgradeKeepsTheGuaranteesDuringABuild(t *testing.T) {
 	}
 	upgrade.replaceBinary(t, current, "zone-1", 4)
 	upgrade.replaceBinary(t, current, "zone-2", 8)
-	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=6: meta-3, store-3;")
+	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: meta-3, store-3;")
 	upgrade.replaceBinary(t, current, "zone-3", nodeCount)
 	current.requireSuccess(t, "cluster finalize-upgrade")
 	requireProgress()

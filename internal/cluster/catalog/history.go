@@ -44,7 +44,7 @@ func (catalog *Catalog) addHistory(ctx context.Context, pending *change, current
 	if current == nil || !needsHistory(current, next) || faults.IsDisabled(faults.CatalogHistory) {
 		return nil
 	}
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	if isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.RetainedSnapshots); !isEnabled {
 		return err
 	}

@@ -84,7 +84,7 @@ func (catalog *Catalog) RepeatIndexDrops(ctx context.Context, isDroppedByID map[
 
 // MarkUnknownFields keeps a new column from showing the values of one that was added after the copy was taken.
 func (catalog *Catalog) MarkUnknownFields(ctx context.Context) error {
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	if isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.TableChanges); !isEnabled {
 		return err
 	}

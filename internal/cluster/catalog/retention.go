@@ -40,7 +40,7 @@ func isIndexChange(current, next *pb.Table) bool {
 // Any other change ends that of the previous version, so that open transactions delay it by at most one TTL.
 func (catalog *Catalog) prepareRetention(ctx context.Context, pending *change, current Table, next *pb.Table) error {
 	if (pending.precedesSwitch || isIndexChange(current.Table, next)) && !faults.IsDisabled(faults.LeaseRetention) {
-		// Delete with clusterversion.Previous.
+		// Delete with clusterversion.Oldest.
 		if isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.LeaseRetention); !isEnabled {
 			return err
 		}

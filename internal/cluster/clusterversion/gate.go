@@ -18,10 +18,10 @@ import (
 type Version uint32
 
 const (
-	// Previous is the version of the previous release. An upgraded cluster keeps it until it is finalized.
-	Previous Version = 5
+	// Oldest is the oldest version that a running cluster can have. An upgraded cluster keeps its version until it is finalized.
+	Oldest Version = 5
 	// Current is the newest version that this binary understands. A new cluster starts with it.
-	Current Version = 6
+	Current Version = 7
 )
 
 // Feature is something that nodes of an earlier version would reject or misread.

@@ -10,7 +10,7 @@ import (
 	"rangefill/internal/platform/concurrency"
 )
 
-// The values are decimal versions. A missing key means Previous.
+// The values are decimal versions. A missing key means Oldest.
 const (
 	recordPrefix = "cluster-version/"
 	// targetKey holds the version that nodes must adopt.
@@ -27,7 +27,7 @@ func putVersion(key string, version Version) metakv.Operation {
 
 func decodeVersion(entry metakv.Entry) (Version, error) {
 	number, err := metakv.DecodeNumber(entry)
-	return max(Version(number), Previous), err
+	return max(Version(number), Oldest), err
 }
 
 // PutInitialVersion returns the operations that start a new cluster at Current.
@@ -46,7 +46,7 @@ func ReadVersion(ctx context.Context, store metakv.Store) (Version, error) {
 
 // RequestAdoption makes the nodes adopt Current. It cannot be undone.
 func RequestAdoption(ctx context.Context, runtime concurrency.Runtime, store metakv.Store) error {
-	return raiseVersion(ctx, runtime, store, targetKey)
+	return raiseVersion(ctx, runtime, store, targetKey, Current)
 }
 
 // ListAdoptions returns the names of the nodes that have adopted Current since RequestAdoption.
@@ -65,18 +65,18 @@ func ListAdoptions(ctx context.Context, store metakv.Store) (hasAdopted map[stri
 
 // ActivateVersion enables the features of Current. ListAdoptions must have named every registered node.
 func ActivateVersion(ctx context.Context, runtime concurrency.Runtime, store metakv.Store) error {
-	return raiseVersion(ctx, runtime, store, activeKey, metakv.DeletePrefix(adoptionPrefix))
+	return raiseVersion(ctx, runtime, store, activeKey, Current, metakv.DeletePrefix(adoptionPrefix))
 }
 
-// raiseVersion retries until key holds at least Current. Its condition keeps a delayed attempt from lowering the key.
-func raiseVersion(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, key string, operations ...metakv.Operation) error {
-	operations = append(operations, putVersion(key, Current))
+// raiseVersion retries until key holds at least version. Its condition keeps a delayed attempt from lowering the key.
+func raiseVersion(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, key string, version Version, operations ...metakv.Operation) error {
+	operations = append(operations, putVersion(key, version))
 	for backoff := (concurrency.Backoff{}); ; {
 		entry, err := store.Get(ctx, key)
 		if err != nil {
 			return err
 		}
-		if version, err := decodeVersion(entry); err != nil || version >= Current {
+		if storedVersion, err := decodeVersion(entry); err != nil || storedVersion >= version {
 			return err
 		}
 		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, entry.ModRevision)}, operations...)
@@ -95,8 +95,9 @@ type Follower struct {
 	Store    metakv.Store
 	Gate     *Gate
 	NodeName string
-	// AdoptVersion durably makes the node refuse binaries that lack Current. It is repeated until it succeeds.
-	AdoptVersion func() error
+	// AdoptVersion durably makes the node refuse binaries that lack version. It is called with ascending versions, also
+	// with those that an earlier process has adopted, and is repeated until it succeeds.
+	AdoptVersion func(ctx context.Context, version Version) error
 }
 
 // Run returns once the gate has reached Current, or when ctx ends.
@@ -107,32 +108,49 @@ func (follower Follower) Run(ctx context.Context) {
 	defer cancel()
 	mirror := metakv.NewMirror(follower.Runtime, follower.Store, recordPrefix, nil)
 	tasks.Go(func() { mirror.Run(ctx) })
-	waitForKey := func(key string) error {
-		return mirror.WaitUntil(ctx, func(entries map[string]metakv.Entry) bool { return isCurrent(entries[key]) })
-	}
-	if waitForKey(targetKey) != nil || follower.retryAdoption(ctx) != nil {
-		return
-	}
-	if !isCurrent(mirror.Get(activeKey)) && raiseVersion(ctx, follower.Runtime, follower.Store, adoptionPrefix+follower.NodeName) != nil {
-		return
-	}
-	if waitForKey(activeKey) == nil {
-		follower.Gate.AdvanceVersion(Current)
-	}
-}
-
-func isCurrent(entry metakv.Entry) bool {
-	version, err := decodeVersion(entry)
-	return err == nil && version >= Current
-}
-
-func (follower Follower) retryAdoption(ctx context.Context) error {
-	for backoff := (concurrency.Backoff{}); ; {
-		err := follower.AdoptVersion()
-		if err == nil {
-			return nil
+	for version := Oldest + 1; version <= Current; version++ {
+		if follower.followVersion(ctx, mirror, version) != nil {
+			return
 		}
-		slog.Error("cannot adopt the cluster version", "cluster_version", Current, "error", err)
+	}
+}
+
+// followVersion adopts version once it is requested, and returns when it is active or a later supported version is requested.
+func (follower Follower) followVersion(ctx context.Context, mirror *metakv.Mirror, version Version) error {
+	if err := mirror.WaitUntil(ctx, func(entries map[string]metakv.Entry) bool { return hasVersion(entries[targetKey], version) }); err != nil {
+		return err
+	}
+	if err := follower.retryAdoption(ctx, version); err != nil {
+		return err
+	}
+	if !hasVersion(mirror.Get(activeKey), version) {
+		if err := raiseVersion(ctx, follower.Runtime, follower.Store, adoptionPrefix+follower.NodeName, version); err != nil {
+			return err
+		}
+	}
+	isActive := false
+	err := mirror.WaitUntil(ctx, func(entries map[string]metakv.Entry) bool {
+		isActive = hasVersion(entries[activeKey], version)
+		return isActive || version < Current && hasVersion(entries[targetKey], version+1)
+	})
+	if isActive {
+		follower.Gate.AdvanceVersion(version)
+	}
+	return err
+}
+
+func hasVersion(entry metakv.Entry, minVersion Version) bool {
+	version, err := decodeVersion(entry)
+	return err == nil && version >= minVersion
+}
+
+func (follower Follower) retryAdoption(ctx context.Context, version Version) error {
+	for backoff := (concurrency.Backoff{}); ; {
+		err := follower.AdoptVersion(ctx, version)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		slog.Error("cannot adopt the cluster version", "cluster_version", version, "error", err)
 		if err := backoff.Wait(ctx, follower.Runtime); err != nil {
 			return err
 		}

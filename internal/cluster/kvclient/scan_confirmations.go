@@ -31,7 +31,7 @@ type rangeEpoch struct{ rangeID, epoch uint64 }
 // confirmLeaders sends one request per follower store. A failure only leaves ranges unconfirmed.
 func (client *Client) confirmLeaders(ctx context.Context, routes []route) *scanConfirmations {
 	confirmations := &scanConfirmations{}
-	// Delete the test of the gate with clusterversion.Previous.
+	// Delete the test of the gate with clusterversion.Oldest.
 	if len(routes) < minConfirmedRangeCount || !client.Gate.IsEnabled(clusterversion.ScanConfirmations) {
 		return confirmations
 	}

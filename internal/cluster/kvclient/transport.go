@@ -209,7 +209,7 @@ func (upload directUpload) CloseAndRecv() (*pb.BulkResponse, error) {
 }
 
 func (transport *networkTransport) startUpload(ctx context.Context, storeID uint64, sizeBytes int) (uploadStream, error) {
-	// Delete the test of the gate with clusterversion.Previous.
+	// Delete the test of the gate with clusterversion.Oldest.
 	if sizeBytes >= minDirectUploadBytes && transport.Gate.IsEnabled(clusterversion.UploadConnections) {
 		address, err := transport.GetStoreAddress(ctx, storeID)
 		if err != nil {

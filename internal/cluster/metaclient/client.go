@@ -84,7 +84,7 @@ func Connect(joinAddresses []string, credentials *rpc.Credentials) (*Client, err
 	ctx, cancel := context.WithCancel(context.Background())
 	client := New(ctx, concurrency.System, nil, nil)
 	client.Pool, client.transport, client.cancel = rpc.NewPool(credentials), networkTransport{client}, cancel
-	client.Gate = clusterversion.NewGate(clusterversion.Previous)
+	client.Gate = clusterversion.NewGate(clusterversion.Oldest)
 	client.members = rpc.NewFailover(client.Pool, joinAddresses)
 	client.Pool.SetPeerLister(client.listPeers)
 	client.KV = feedStore{Store: metakv.NewEtcd(client.members), client: client}

@@ -35,7 +35,7 @@ func (store feedStore) Watch(ctx context.Context, prefix string, afterRevision i
 		afterRevision, shouldContinue = changes[len(changes)-1].ModRevision, onChange(changes)
 		return shouldContinue
 	}
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	isFeedEnabled := func() bool { return store.client.Gate.IsEnabled(clusterversion.JobQueueFeed) }
 	for shouldContinue && err == nil {
 		if isFeedEnabled() {

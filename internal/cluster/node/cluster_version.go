@@ -9,12 +9,9 @@ import (
 )
 
 func (environment *Environment) followClusterVersion(ctx context.Context) {
-	// A first adoption waits until the node is ready: it cannot be undone, and a store whose --join leads to another
-	// cluster never becomes ready. Gateways and workers must bind their client to meta's history before its first call.
-	if role := environment.Config.Role; !environment.hasAdoptedBefore || role == RoleGateway || role == RoleWorker {
-		select {
-		case <-environment.ready:
-		case <-ctx.Done():
+	// Gateways and workers must bind their client to meta's history before its first call.
+	if role := environment.Config.Role; environment.restoredVersion == 0 || role == RoleGateway || role == RoleWorker {
+		if !environment.waitUntilReady(ctx) {
 			return
 		}
 	}
@@ -24,28 +21,40 @@ func (environment *Environment) followClusterVersion(ctx context.Context) {
 	}.Run(ctx)
 }
 
-// adoptVersion keeps binaries of the previous release out of the data directory and off the node's connections.
-func (environment *Environment) adoptVersion() error {
+// adoptVersion keeps binaries that lack version out of the data directory and off the node's connections.
+func (environment *Environment) adoptVersion(ctx context.Context, version clusterversion.Version) error {
+	if version <= environment.restoredVersion {
+		return nil
+	}
+	// An adoption cannot be undone, and a store whose --join leads to another cluster never becomes ready.
+	if !environment.waitUntilReady(ctx) {
+		return ctx.Err()
+	}
 	if environment.Config.DataDirectory != "" {
 		path := filepath.Join(environment.Config.DataDirectory, stampFileName)
 		existing, err := readStamp(path)
-		if err == nil && existing.AdoptedVersion < clusterversion.Current {
-			existing.FormatVersion, existing.AdoptedVersion = clusterversion.Current, clusterversion.Current
+		if err == nil && existing.AdoptedVersion < version {
+			existing.FormatVersion, existing.AdoptedVersion = max(existing.FormatVersion, version), version
 			err = writeStamp(path, existing)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return environment.Credentials.RefusePreviousProtocol()
+	return environment.Credentials.RefuseProtocolsBelow(getProtocolVersion(version))
 }
 
 // restoreAdoptedVersion applies an adoption by an earlier process, before this one has a connection.
 func (environment *Environment) restoreAdoptedVersion() error {
 	existing, err := readStamp(filepath.Join(environment.Config.DataDirectory, stampFileName))
-	if err != nil || existing.AdoptedVersion < clusterversion.Current {
+	if err != nil || existing.AdoptedVersion == 0 {
 		return err
 	}
-	environment.hasAdoptedBefore = true
-	return environment.Credentials.RefusePreviousProtocol()
+	environment.restoredVersion = existing.AdoptedVersion
+	return environment.Credentials.RefuseProtocolsBelow(getProtocolVersion(existing.AdoptedVersion))
+}
+
+// getProtocolVersion returns the rpc.ProtocolVersion of the release that introduced version.
+func getProtocolVersion(version clusterversion.Version) int {
+	return int(version) - 1
 }

@@ -143,14 +143,14 @@ func writeStamp(path string, value stamp) error {
 	return WriteFileAtomically(path, append(contents, '\n'))
 }
 
-// migrateDirectory converts an older directory to clusterversion.Previous before its role opens it. Every record and
+// migrateDirectory converts an older directory to clusterversion.Oldest before its role opens it. Every record and
 // file of versions 2 to 4 is valid in version 5, so the conversion is the atomic replacement of the stamp,
 // which keeps older binaries out from then on. A crash leaves a complete directory of either version.
 func migrateDirectory(stampPath string, existing stamp) error {
-	if existing.FormatVersion >= clusterversion.Previous {
+	if existing.FormatVersion >= clusterversion.Oldest {
 		return nil
 	}
-	slog.Info("converting the data directory", "directory", filepath.Dir(stampPath), "old_format_version", existing.FormatVersion, "format_version", clusterversion.Previous)
-	existing.FormatVersion = clusterversion.Previous
+	slog.Info("converting the data directory", "directory", filepath.Dir(stampPath), "old_format_version", existing.FormatVersion, "format_version", clusterversion.Oldest)
+	existing.FormatVersion = clusterversion.Oldest
 	return writeStamp(stampPath, existing)
 }

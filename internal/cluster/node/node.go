@@ -41,8 +41,8 @@ type Environment struct {
 	// PeerListener yields the gRPC connections to a gateway's HTTPAddress, after mutual TLS.
 	PeerListener *rpc.ChannelListener
 
-	// hasAdoptedBefore is true if an earlier process has adopted clusterversion.Current in the data directory.
-	hasAdoptedBefore bool
+	// restoredVersion is the cluster version that an earlier process has adopted in the data directory, or 0.
+	restoredVersion clusterversion.Version
 
 	isReady atomic.Bool
 	problem atomic.Value // string

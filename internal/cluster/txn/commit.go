@@ -166,7 +166,7 @@ func (commit *committer) makeMutation(buffered write, hasShareMarkers bool) *pb.
 	if hasShareMarkers && buffered.isRow && !buffered.isShared && buffered.exclusiveTimestamp != buffered.readTimestamp {
 		mutation.ExclusiveTimestamp = buffered.exclusiveTimestamp
 	}
-	// Another gateway may already write share markers. Delete with clusterversion.Previous.
+	// Another gateway may already write share markers. Delete with clusterversion.Oldest.
 	if !hasShareMarkers && buffered.isRow && buffered.exclusiveTimestamp != 0 {
 		buffered.readTimestamp = min(buffered.readTimestamp, buffered.exclusiveTimestamp)
 	}
@@ -178,7 +178,7 @@ func (commit *committer) makeMutation(buffered write, hasShareMarkers bool) *pb.
 		return mutation
 	}
 	mutation.ConflictTimestamp = buffered.readTimestamp
-	// Delete with clusterversion.Previous, under which an ingest fails the commit.
+	// Delete with clusterversion.Oldest, under which an ingest fails the commit.
 	mutation.IgnoresSegment = !buffered.isRow && commit.kv.Gate.IsEnabled(clusterversion.GuardBesideIngest)
 	return mutation
 }

@@ -87,7 +87,7 @@ func (transaction *Transaction) acquireLocks(ctx context.Context, request kvclie
 }
 
 // acquireExpiringLocks takes a few exclusive locks that are not renewed, since only their expiry ends a deadlock.
-// Delete with clusterversion.Previous.
+// Delete with clusterversion.Oldest.
 func (transaction *Transaction) acquireExpiringLocks(ctx context.Context, request kvclient.LockRequest) (result lockResult, err error) {
 	leaseDuration := 2 * time.Second
 	if transaction.identity.timestamp != 0 {

@@ -256,7 +256,7 @@ func (transaction *Transaction) unlockRows() {
 		transaction.client.kv.ReleaseRowLocks(&locks.owner)
 		return
 	}
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	var rowKeys [][]byte
 	for _, key := range slices.Sorted(maps.Keys(locks.rows)) {
 		rowKeys = append(rowKeys, []byte(key))

@@ -28,7 +28,7 @@ func (transaction *Transaction) ShareRows(ctx context.Context, rowKeys [][]byte)
 	return err
 }
 
-// hasShareMarkers is false while a shared row is committed as a locked one. Delete with clusterversion.Previous.
+// hasShareMarkers is false while a shared row is committed as a locked one. Delete with clusterversion.Oldest.
 func (client *Client) hasShareMarkers() bool {
 	return client.kv.Gate.IsEnabled(clusterversion.ShareMarkers)
 }

@@ -65,12 +65,12 @@ func testShareWithoutForcedCommit(t *testing.T, fixture *onePhaseFixture) {
 	})
 }
 
-// Delete with clusterversion.Previous.
+// Delete with clusterversion.Oldest.
 func testShareBesideLaggingGate(t *testing.T, fixture *fixture) {
 	ctx, childKey, parentKey := fixture.ctx, fixture.makeKey("b"), fixture.makeKey("d")
 	require.NoError(t, fixture.beginWriting(1, "d").Commit(ctx, nil))
 	kv := kvclient.Connect(fixture.meta)
-	kv.Gate = clusterversion.NewGate(clusterversion.Previous)
+	kv.Gate = clusterversion.NewGate(clusterversion.Oldest)
 	remover, err := startClient(t, fixture.meta, kv).BeginInteractive(ctx, acceptTimestamp)
 	require.NoError(t, err)
 	record := new(txn.ReadRecord)

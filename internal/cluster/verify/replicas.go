@@ -73,7 +73,7 @@ func CheckReplicas(ctx context.Context, meta *metaclient.Client, keyspaceIDs ...
 	check := &replicaCheck{kv: kvclient.Connect(meta), attemptCounts: map[string]int{}, report: &ReplicaReport{
 		MismatchedRanges: []RangeChecksums{}, IncompleteRanges: []RangeChecksums{},
 	}}
-	// Delete with clusterversion.Previous, whose stores never trim.
+	// Delete with clusterversion.Oldest, whose stores never trim.
 	var err error
 	if check.trimsTuples, err = catalog.New(concurrency.System, meta.KV, meta).IsFeatureEnabled(ctx, clusterversion.TableChanges); err != nil {
 		return nil, err

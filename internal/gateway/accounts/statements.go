@@ -118,7 +118,7 @@ func HasPassword(tree ast.Statement) bool {
 
 func (registry *Registry) makeDefaultAuthentication(password string) plan.Authentication {
 	if !registry.gate.IsEnabled(clusterversion.DualPasswordHashes) {
-		// Delete with clusterversion.Previous.
+		// Delete with clusterversion.Oldest.
 		return plan.AuthenticationMysqlNativePassword(password)
 	}
 	return plan.NewOtherAuthentication(formatDualHash(password), sha2Plugin, "")

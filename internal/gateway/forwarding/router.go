@@ -183,7 +183,7 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 	ctx, interrupt := context.WithCancel(ctx)
 	defer interrupt()
 	if !request.NeedsApproval {
-		// Delete with clusterversion.Previous, under which only the home knows the outcome.
+		// Delete with clusterversion.Oldest, under which only the home knows the outcome.
 		abandon = interrupt
 	}
 	progress := home.getProgress(rowKey)

@@ -53,7 +53,7 @@ func (call *Call) WaitForOutcome(transactions *txn.Client) *pb.ForwardResponse {
 	case err == nil && response.Outcome != pb.ForwardOutcome_FORWARD_OUTCOME_UNKNOWN:
 		return response
 	case !call.needsApproval:
-		// Delete with clusterversion.Previous.
+		// Delete with clusterversion.Oldest.
 		return &pb.ForwardResponse{Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_UNKNOWN}
 	case approved != nil:
 		if isCommitted, err := transactions.ResolveCommit(context.Background(), approved.Commit); err != nil {

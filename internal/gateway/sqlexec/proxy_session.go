@@ -44,7 +44,7 @@ type proxySessionPool struct {
 // ExecuteForwarded runs a statement that another gateway has forwarded.
 func (executor *Executor) ExecuteForwarded(ctx context.Context, request *pb.ForwardRequest, proposeResponse forwarding.Proposer) *pb.ForwardResponse {
 	if !request.NeedsApproval {
-		// Delete with clusterversion.Previous.
+		// Delete with clusterversion.Oldest.
 		proposeResponse = nil
 	}
 	response, err := executor.tryForwarded(ctx, request, proposeResponse)

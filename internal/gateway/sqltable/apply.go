@@ -252,7 +252,7 @@ func (editor *editor) admitDuplicate(ctx context.Context, key *accesspath.Key) e
 	table := editor.schema.Descriptor
 	if key.Descriptor.State == pb.IndexState_INDEX_STATE_WRITE_ONLY {
 		// An earlier owner drops an index of an old format without a PublicTimestamp, and the previous version has it as public.
-		// Delete with clusterversion.Previous.
+		// Delete with clusterversion.Oldest.
 		return editor.statement.transaction.cluster.Catalog.WaitForGateways(ctx, table.TableId, table.Version)
 	}
 	if err := concurrency.Sleep(ctx, concurrency.System, lockPollInterval); err != nil {

@@ -49,7 +49,7 @@ func (table *Table) getBlockScanStart(path *accesspath.Path) int64 {
 // canReadBlocks reports whether the transaction and the cluster allow a block scan of key.
 func (table *Table) canReadBlocks(key *accesspath.Key) bool {
 	statement := table.session.GetStatement()
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	if !statement.transaction.cluster.Gate.IsEnabled(clusterversion.QueryScans) {
 		return false
 	}

@@ -139,7 +139,7 @@ func runJob(ctx context.Context, meta *metaclient.Client, table *pb.Table, index
 	if err := requireWorker(ctx, client); err != nil {
 		return nil, err
 	}
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	if err := meta.RequireFeature(ctx, clusterversion.VerificationJobs); err != nil {
 		return nil, errors.Join(errNoWorker, err)
 	}

@@ -113,7 +113,7 @@ func (removal Removal) PublishPreviousState(ctx context.Context, driver *owner.D
 	if err := removal.BeforeVersion(ctx, driver, table.Table, next.Indexes, highestState); err != nil {
 		return err
 	}
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	mustAbandon, err := driver.Catalog.IsFeatureEnabled(ctx, clusterversion.AbandonedIndexes)
 	if err != nil {
 		return err

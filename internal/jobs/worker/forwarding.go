@@ -22,7 +22,7 @@ const (
 
 // ShouldForwardUploads applies the worker's ForwardingMode.
 func (task *Execution) ShouldForwardUploads(ctx context.Context) bool {
-	// Delete with clusterversion.Previous.
+	// Delete with clusterversion.Oldest.
 	if !task.KV.Gate.IsEnabled(clusterversion.ForwardedUploads) {
 		return false
 	}

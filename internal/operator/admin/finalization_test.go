@@ -44,7 +44,7 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 		}
 		connectClient := func() *Client {
 			meta := metaclient.New(t.Context(), concurrency.System, store, oneStoreMeta{})
-			meta.Gate = clusterversion.NewGate(clusterversion.Previous)
+			meta.Gate = clusterversion.NewGate(clusterversion.Oldest)
 			return &Client{Meta: meta}
 		}
 		finalizeUpgrade := func() error {
@@ -58,9 +58,9 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 		}
 		var isDiskWritable atomic.Bool
 		var attemptCount atomic.Int64
-		gate := clusterversion.NewGate(clusterversion.Previous)
+		gate := clusterversion.NewGate(clusterversion.Oldest)
 		for _, name := range []string{"gateway-1", "store-1"} {
-			go clusterversion.Follower{Runtime: concurrency.System, Store: store, Gate: gate, NodeName: name, AdoptVersion: func() error {
+			go clusterversion.Follower{Runtime: concurrency.System, Store: store, Gate: gate, NodeName: name, AdoptVersion: func(context.Context, clusterversion.Version) error {
 				if attemptCount.Add(1); name == "store-1" && !isDiskWritable.Load() {
 					return errors.New("disk full")
 				}
@@ -77,7 +77,7 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 		require.Zero(t, attemptCount.Load())
 
 		putKey("nodes/live/store-1", "")
-		require.ErrorContains(t, finalizeUpgrade(), "have not adopted cluster_version=6: store-1;")
+		require.ErrorContains(t, finalizeUpgrade(), "have not adopted cluster_version=7: store-1;")
 		require.False(t, gate.IsEnabled(feature))
 		require.ErrorAs(t, command.Meta.RequireFeature(t.Context(), feature), new(clusterversion.DisabledFeatureError))
 

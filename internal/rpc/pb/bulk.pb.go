@@ -443,7 +443,7 @@ func (x *ProbeLocksRequest) GetStoreId() uint64 {
 
 type ProbeLocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether each of probes has start_sequences. Delete with clusterversion.Previous.
+	// Whether each of probes has start_sequences. Delete with clusterversion.Oldest.
 	AreLockFree []bool `protobuf:"varint,1,rep,packed,name=are_lock_free,json=areLockFree,proto3" json:"are_lock_free,omitempty"`
 	// One per range.
 	Probes        []*LockProbe `protobuf:"bytes,2,rep,name=probes,proto3" json:"probes,omitempty"`

@@ -486,7 +486,7 @@ type KVRequest_ConfirmLeader struct {
 }
 
 type KVRequest_ReserveRows struct {
-	// A reservation of an earlier gateway, which has no effect. Delete with clusterversion.Previous.
+	// A reservation of an earlier gateway, which has no effect. Delete with clusterversion.Oldest.
 	ReserveRows *Empty `protobuf:"bytes,17,opt,name=reserve_rows,json=reserveRows,proto3,oneof"`
 }
 

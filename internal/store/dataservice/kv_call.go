@@ -65,7 +65,7 @@ func (session *kvStream) serveLockRequest(request *pb.KVRequest) bool {
 		locks.abortWait(body.AbortWait)
 		session.queueResponse(request, &pb.KVResponse{}, nil)
 	case *pb.KVRequest_ReserveRows:
-		// Delete with clusterversion.Previous.
+		// Delete with clusterversion.Oldest.
 		session.queueResponse(request, &pb.KVResponse{}, nil)
 	default:
 		return false

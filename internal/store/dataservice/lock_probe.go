@@ -35,7 +35,7 @@ func (server *bulkServer) ProbeLocks(ctx context.Context, request *pb.ProbeLocks
 				probe.StartSequences = startSequences[index]
 			}
 			response.Probes = append(response.Probes, probe)
-			// Delete with clusterversion.Previous.
+			// Delete with clusterversion.Oldest.
 			response.AreLockFree = append(response.AreLockFree, probe.StartSequences != nil)
 		}
 	}

@@ -109,7 +109,7 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	identity.StoreID, identity.clusterID = response.StoreId, response.ClusterId
 	identity.syncRecord = config.MapSyncRecord(response.ClusterId, response.StoreId)
 	identity.Proof = findProof(stored, response.DiskRecency, identity.WAL, identity.syncRecord)
-	// Delete with clusterversion.Previous. The gate may not have learned the cluster version yet.
+	// Delete with clusterversion.Oldest. The gate may not have learned the cluster version yet.
 	identity.isLossFieldEnabled = stored.HasNoSignOfLoss
 	if config.IsDiskConfirmed {
 		identity.Proof.applyConfirmation()

@@ -9,26 +9,32 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// previousRelease is the commit of the release that has clusterversion.Previous.
+// previousRelease is the commit of the release that has clusterversion.Oldest.
 const previousRelease = "3983302"
 
-// BuildPreviousRelease is BuildBinary for the previous release. It builds once per checkout, from
-// the repository's history, and skips the test if that lacks the release.
+// BuildPreviousRelease is BuildRelease for previousRelease.
 func BuildPreviousRelease(t testing.TB, tags ...string) string {
+	t.Helper()
+	return BuildRelease(t, previousRelease, tags...)
+}
+
+// BuildRelease is BuildBinary for a released commit. It builds once per checkout, from
+// the repository's history, and skips the test if that lacks the release.
+func BuildRelease(t testing.TB, commit string, tags ...string) string {
 	t.Helper()
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
 	moduleDirectory, err := findModuleDirectory()
 	require.NoError(t, err)
 	tagList := joinTags(tags)
-	path := filepath.Join(moduleDirectory, ".tools", "releases", previousRelease+","+tagList, "rangefill")
+	path := filepath.Join(moduleDirectory, ".tools", "releases", commit+","+tagList, "rangefill")
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
 	sourceDirectory := t.TempDir()
 	archivePath := filepath.Join(sourceDirectory, "source.tar")
-	if output, err := exec.Command("git", "-C", moduleDirectory, "archive", "--output", archivePath, previousRelease).CombinedOutput(); err != nil {
-		t.Skipf("cannot read commit %s from the repository's history: %v: %s", previousRelease, err, output)
+	if output, err := exec.Command("git", "-C", moduleDirectory, "archive", "--output", archivePath, commit).CombinedOutput(); err != nil {
+		t.Skipf("cannot read commit %s from the repository's history: %v: %s", commit, err, output)
 	}
 	output, err := exec.Command("tar", "-x", "-f", archivePath, "-C", sourceDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
