@@ -1,0 +1,28 @@
+"""After `range recover`, a transaction is left in part.
+
+With --control, the surviving store has missed no write.
+"""
+# requires: slow
+
+from harness import require_condition
+from reproduction import run_reproduction
+
+
+def reproduce_bug(cluster, is_control):
+    root = cluster.start_with_database("--stores", "5")
+    root.run_sql("CREATE TABLE users (id INT PRIMARY KEY, code INT, UNIQUE KEY by_code (code))", "CREATE TABLE profiles (id INT PRIMARY KEY)")
+    cluster.separate_ranges("d.users")
+    cluster.run_command("range", "check")
+    cluster.run_command("cluster", "stop-node", "worker-1")
+    if not is_control:
+        cluster.run_command("cluster", "stop-node", "store-3")
+    root.run_sql("BEGIN", "INSERT INTO users VALUES (1, 7)", "INSERT INTO profiles VALUES (1)", "COMMIT")
+    root.run_sql("SELECT * FROM users FORCE INDEX (PRIMARY)", "SELECT SLEEP(1)")
+    cluster.kill_nodes("store-1", "store-2")
+    cluster.try_restart_nodes("store-3")
+    require_condition(lambda: cluster.try_command("range", "recover", "--accept-loss-of", "store-1,store-2").returncode == 0, "exit status 0 for `range recover`")
+    row_counts = root.run_sql("SELECT (SELECT COUNT(*) FROM users), (SELECT COUNT(*) FROM profiles)")
+    yield "both rows of the transaction, or neither", row_counts, len(set(row_counts.rows[0])) > 1
+
+
+run_reproduction(reproduce_bug)
