@@ -50,7 +50,7 @@ def check_role(cluster, role, is_control):
         try:
             if not is_available():
                 raise RuntimeError(f"expected a write to succeed after the first restart of {node_name}")
-            for _ in range(1, (2 if is_control else ATTEMPT_COUNT) + 1):
+            for attempt in range(1, (2 if is_control else ATTEMPT_COUNT) + 1):  # noqa: B007
                 process = crash_and_restart(process, log_file, 3 if is_control else 0)
                 if not (has_recovered := is_available()):
                     break
