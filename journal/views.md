@@ -30,12 +30,7 @@ A backup lists the views just after it takes its snapshot, not at it, as it does
 ## Binding
 
 A reference is bound as a derived table that sees no name of its statement, under the definer's account and the stored collation.
-MySQL fixes a view's names when it is created, by printing the resolved tree. The printer of our parser does not return the written text of every node, so the query is kept as text, and two things replace the printing:
-
-- Each `*` is expanded in the text.
-- The descriptor lists the columns that each table had. Later ones are hidden, so they cannot capture a name in a subquery or join a `NATURAL JOIN`.
-
-The second does not survive a dump, whose `CREATE VIEW` resolves the names again.
+The first design kept the written text, with `*` expanded, and hid the columns that a table gained later. That missed dropped columns and did not survive a dump; [canonical-view-text.md](canonical-view-text.md) replaced it.
 
 The engine's own views were not used: it binds them with its analyzer, which plans nothing else here. It sees a view as a table without rows, and `introspection/views.go` corrects its listings.
 

@@ -71,6 +71,13 @@ func (client *metadataClient) Get(ctx context.Context, key string) (metakv.Entry
 	return callUntilAnswered(ctx, client.world, client.process, func() (metakv.Entry, error) { return client.world.getEntry(key), nil })
 }
 
+// ListPage implements metakv.Store.
+func (client *metadataClient) ListPage(ctx context.Context, prefix, afterKey string, limit int) ([]metakv.Entry, error) {
+	return callUntilAnswered(ctx, client.world, client.process, func() ([]metakv.Entry, error) {
+		return client.world.metadata.ListPage(context.Background(), prefix, afterKey, limit)
+	})
+}
+
 // List implements metakv.Store.
 func (client *metadataClient) List(ctx context.Context, prefix string) ([]metakv.Entry, int64, error) {
 	type listing struct {

@@ -64,6 +64,27 @@ func (catalog *Catalog) ListViews(ctx context.Context) (views []*pb.View, _ erro
 	return views, err
 }
 
+// viewPageLength bounds the memory of ScanViews, because a view can have 1 MiB.
+const viewPageLength = 8
+
+// ScanViews calls consume for each view of one database. Its pages may be of different revisions.
+func (catalog *Catalog) ScanViews(ctx context.Context, database string, consume func(*pb.View)) error {
+	for afterKey := ""; ; {
+		entries, err := catalog.store.ListPage(ctx, makeViewPrefix(database), afterKey, viewPageLength)
+		for _, entry := range entries {
+			view, err := decodeView(entry)
+			if err != nil {
+				return err
+			}
+			consume(view.View)
+			afterKey = entry.Key
+		}
+		if err != nil || len(entries) < viewPageLength {
+			return err
+		}
+	}
+}
+
 // ListBaseTables returns the table with a name, or else the tables that the view with that name reads. It fails with ErrTableNotFound.
 func (catalog *Catalog) ListBaseTables(ctx context.Context, database, name string) (tables []Table, _ error) {
 	sources, isListed := []*pb.ViewSource{{Database: database, Name: name}}, map[string]bool{}

@@ -146,6 +146,18 @@ func (store *etcdStore) listPages(ctx context.Context, prefix string) (entries [
 	}
 }
 
+func (store *etcdStore) ListPage(ctx context.Context, prefix, afterKey string, limit int) (entries []Entry, _ error) {
+	start, end := makeKeyRange(prefix, true)
+	if afterKey != "" {
+		start = []byte(afterKey + "\x00")
+	}
+	response, err := store.readRange(ctx, &etcdserverpb.RangeRequest{Key: start, RangeEnd: end, Limit: int64(limit)})
+	for _, pair := range response.GetKvs() {
+		entries = append(entries, convertEntry(pair))
+	}
+	return entries, err
+}
+
 func makeTransaction(conditions []Condition, operations []Operation) *etcdserverpb.TxnRequest {
 	request := &etcdserverpb.TxnRequest{}
 	for _, condition := range conditions {

@@ -109,6 +109,8 @@ type Store interface {
 	Get(ctx context.Context, key string) (Entry, error)
 	// List returns the keys with the prefix in key order, all at the returned revision.
 	List(ctx context.Context, prefix string) (entries []Entry, revision int64, err error)
+	// ListPage returns the first limit keys with the prefix that follow afterKey, which may be empty.
+	ListPage(ctx context.Context, prefix, afterKey string, limit int) ([]Entry, error)
 	// Commit applies the operations atomically if all conditions hold.
 	Commit(ctx context.Context, conditions []Condition, operations ...Operation) (CommitResult, error)
 	// Watch calls onChange with the changes under prefix after afterRevision, in order and never

@@ -14,9 +14,11 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/accounts"
+	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -49,9 +51,13 @@ func (planner *Planner) PlanViewDefinition(ctx *sql.Context, tree ast.Statement)
 		}
 		return nil, false, err
 	}
-	view := stored.Descriptor
-	result := sqltable.NewVirtualTable("", "", viewDefinitionColumns, func(*sql.Context) ([]sql.Row, error) {
-		return []sql.Row{{view.Name, formatCreateView(view), viewCharacterSet, view.Collation}}, nil
+	view, err := stored.ReadDescriptor(ctx)
+	if err != nil {
+		return nil, true, err
+	}
+	result := sqltable.NewVirtualTable("", "", viewDefinitionColumns, func(ctx *sql.Context) ([]sql.Row, error) {
+		text, err := query.FormatViewQuery(ctx, view)
+		return []sql.Row{{view.Name, formatCreateView(view, text), viewCharacterSet, view.Collation}}, err
 	})
 	return plan.NewResolvedTable(result, nil, nil), true, checkShowView(ctx, view)
 }
@@ -61,7 +67,7 @@ func checkShowView(ctx *sql.Context, view *pb.View) error {
 	return accounts.GetAccount(ctx).RequirePrivileges(subject, sql.PrivilegeType_Select, sql.PrivilegeType_ShowView)
 }
 
-func formatCreateView(view *pb.View) string {
+func formatCreateView(view *pb.View, text string) string {
 	quote, columnList := sqlparse.QuoteIdentifier, ""
 	if len(view.ColumnNames) > 0 {
 		var quotedNames []string
@@ -71,7 +77,7 @@ func formatCreateView(view *pb.View) string {
 		columnList = " (" + strings.Join(quotedNames, ",") + ")"
 	}
 	return fmt.Sprintf("CREATE ALGORITHM=%s DEFINER=%s@%s SQL SECURITY %s VIEW %s%s AS %s",
-		view.Algorithm, quote(view.DefinerUser), quote(view.DefinerHost), view.Security, quote(view.Name), columnList, view.Query)
+		view.Algorithm, quote(view.DefinerUser), quote(view.DefinerHost), view.Security, quote(view.Name), columnList, text)
 }
 
 // correctViewRows corrects the rows of views in a listing of tables. getName returns the database and the name in a row.
@@ -136,6 +142,7 @@ func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name str
 // readViews returns the rows of information_schema.views.
 func readViews(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error) {
 	var rows []sql.Row
+	var memory sqlmemory.Reservation
 	account := accounts.GetAccount(ctx)
 	for _, database := range engineCatalog.AllDatabases(ctx) {
 		names, err := database.GetTableNames(ctx)
@@ -143,14 +150,32 @@ func readViews(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error)
 			return nil, err
 		}
 		for _, name := range names {
-			view, text := sqltable.FindListedView(ctx, database.Name(), name), ""
-			if view == nil {
+			listed := sqltable.FindListedView(ctx, database.Name(), name)
+			if listed == nil {
 				continue
-			} else if checkShowView(ctx, view) == nil || view.DefinerUser == account.User.User && view.DefinerHost == account.Host {
-				text = view.Query
+			}
+			view, err := listed.ReadDescriptor(ctx)
+			if sql.ErrTableNotFound.Is(err) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			text := ""
+			if checkShowView(ctx, view) == nil || view.DefinerUser == account.User.User && view.DefinerHost == account.Host {
+				text = formatListedQuery(ctx, view)
+			}
+			if err := memory.AddBytes(ctx, int64(len(text))); err != nil {
+				return nil, err
 			}
 			rows = append(rows, sql.Row{"def", view.Database, name, text, "NONE", "NO", view.DefinerUser + "@" + view.DefinerHost, view.Security, viewCharacterSet, view.Collation})
 		}
 	}
 	return sql.RowsToRowIter(rows...), nil
+}
+
+// formatListedQuery returns the stored text of a view that has no canonical one, so that it fails no listing.
+func formatListedQuery(ctx *sql.Context, view *pb.View) string {
+	// The syntax trees are garbage at the return, so the statement is not charged for them.
+	text, _ := query.FormatViewQuery(sqlmemory.WithAccount(ctx, &sqlmemory.Account{Budget: &sqlmemory.Budget{}}), view)
+	return cmp.Or(text, view.Query)
 }

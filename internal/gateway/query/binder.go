@@ -36,6 +36,7 @@ type binder struct {
 	// quantifierCount counts the comparisons with IN, ANY or ALL of a subquery.
 	quantifierCount int
 	views           viewStack
+	viewUsage       viewUsage
 	// tableSlots has the slots of each table in a FROM clause, also of a derived one.
 	tableSlots []sql.ColSet
 	// unroundedColumns maps a quotient of a derived table that MySQL merges to the hidden column with all its digits.
@@ -137,6 +138,9 @@ func (binder *binder) resolveNode(names *scope, node ast.Expr) sql.Expression {
 			binder.volatileCount++
 			argument := sqltable.InsertIDArgument{Expression: binder.bindExpression(names, getArguments(node.Exprs)[0])}
 			return requireValue(scalar.NewCall(binder.ctx, name, argument))
+		} else if name == "current_user" && len(node.Exprs) == 0 && len(binder.views) > 0 {
+			// This is the account whose privileges the view has.
+			return scalar.NewSystemText(binder.ctx, binder.GetAccountName())
 		} else if name == "last_insert_id" {
 			binder.insertIDReadCount++
 		} else if _, isWindowFunction := windowArgumentCounts[name]; isWindowFunction {

@@ -11,6 +11,7 @@ import (
 
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // commonTable is a common table expression. Each reference binds its query again.
@@ -50,15 +51,15 @@ func (definition *commonTable) findDefinition(name ast.TableName) *commonTable {
 	return definition
 }
 
-func (definition *commonTable) isNamedIn(query ast.SelectStatement) (isNamed bool) {
-	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
-		if table, isTable := node.(*ast.AliasedTableExpr); isTable {
-			name, _ := table.Expr.(ast.TableName)
-			isNamed = isNamed || definition.hasName(name)
+func (definition *commonTable) isNamedIn(query ast.SelectStatement) bool {
+	return sqlparse.ContainsNode(query, func(node ast.SQLNode) bool {
+		table, isTable := node.(*ast.AliasedTableExpr)
+		if !isTable {
+			return false
 		}
-		return !isNamed, nil
-	}, query)
-	return isNamed
+		name, _ := table.Expr.(ast.TableName)
+		return definition.hasName(name)
+	})
 }
 
 func (binder *binder) bindCommonTable(definition *commonTable, name string) *source {

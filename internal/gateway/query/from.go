@@ -196,7 +196,7 @@ func (binder *binder) bindNamedTable(syntax *ast.AliasedTableExpr, name string) 
 	if table.OpenRows != nil {
 		created.rows = &engineScan{name: name, openRows: table.OpenRows, firstSlot: created.columns[0].slot}
 	}
-	binder.views.fixColumns(created)
+	binder.views.hideLaterColumns(created)
 	binder.tables = append(binder.tables, created)
 	return created
 }

@@ -102,6 +102,9 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 		}
 		return subplan{planner.planTableFilter(access), access}
 	}
+	if scan, isEngineScan := member.rows.(*engineScan); isEngineScan {
+		scan.filter = newListingFilter(member, local)
+	}
 	result, isCacheable := subplan{operator: member.rows}, consumer.isRepeated && member.dependencies.Empty() && !member.requiresReevaluation || member.requiresCache
 	if member.derived != nil {
 		inner := request{needed: consumer.needed.Intersection(member.slots)}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
@@ -253,9 +254,13 @@ type engineScan struct {
 	name      string
 	openRows  func(*sql.Context) (sql.RowIter, error)
 	firstSlot slot
+	filter    listingFilter
 }
 
 func (scan *engineScan) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
+	filter := scan.filter
+	filter.ctx, filter.row = ctx, make(sql.Row, max(filter.databaseSlot, filter.nameSlot)+1)
+	ctx = sqltable.WithListingFilter(ctx, filter)
 	rows, err := scan.openRows(ctx)
 	if err != nil {
 		return err

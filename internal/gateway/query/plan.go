@@ -37,6 +37,8 @@ type Environment interface {
 	BindParameter(name string) (sql.Expression, error)
 	// BindInView calls bind with the account and the collation of view, and checks the accesses that it returns.
 	BindInView(view *pb.View, bind func() ([]Access, error)) error
+	// GetAccountName returns CURRENT_USER(), which BindInView changes.
+	GetAccountName() string
 }
 
 // Table is a resolved table.
@@ -99,7 +101,7 @@ type Access struct {
 	sql.PrivilegeCheckSubject
 	Privileges []sql.PrivilegeType
 	// IsStored is false for a view and for a system table.
-	IsStored bool
+	IsStored, IsView bool
 }
 
 // ListAccesses returns every reference to a table that the Environment has resolved.
@@ -107,7 +109,7 @@ func (plan *Plan) ListAccesses() []Access { return listAccesses(plan.planner.tab
 
 func listAccesses(tables []*source) (accesses []Access) {
 	for _, table := range tables {
-		accesses = append(accesses, Access{sql.PrivilegeCheckSubject{Database: table.database, Table: table.tableName}, table.privileges, table.table != nil})
+		accesses = append(accesses, Access{sql.PrivilegeCheckSubject{Database: table.database, Table: table.tableName}, table.privileges, table.table != nil, table.derived != nil})
 	}
 	return accesses
 }

@@ -26,9 +26,7 @@ func makeIntegerLiteral(number int) ast.Expr { return ast.NewIntVal(fmt.Append(n
 // bindRollup binds the GROUP BY of syntax if that has WITH ROLLUP, and returns the remaining clauses.
 func (binder *binder) bindRollup(names scope, syntax *ast.Select) *ast.Select {
 	keyCount := len(syntax.GroupBy) - 1
-	if keyCount < 1 {
-		return syntax
-	} else if marker, isCall := syntax.GroupBy[keyCount].(*ast.FuncExpr); !isCall || !marker.Name.EqualString(sqlparse.RollupFunction) {
+	if !sqlparse.HasRollup(syntax.GroupBy) {
 		return syntax
 	}
 	block, levels := names.block, &ast.ValuesStatement{}

@@ -215,7 +215,6 @@ func (binder *binder) bindItems(names *scope, syntax *ast.Select) (outputs []*co
 		switch element := element.(type) {
 		case *ast.StarExpr:
 			columns := names.expandStar(element.TableName)
-			binder.views.recordExpansion(element, columns)
 			if binder.chargeNodes(len(columns)); len(block.items)+len(columns) > math.MaxUint16 {
 				checkError(sqlerror.TooManyColumns.New("Too many columns: a select list may have %d", math.MaxUint16))
 			}

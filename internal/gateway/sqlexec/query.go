@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -42,14 +43,27 @@ func (names environment) BindTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 	if bound, err = names.findTable(ctx, syntax); bound.Stored != nil || bound.View != nil || err != nil {
 		return bound, err
 	}
-	node, flags, err := names.bindWithEngine(ctx, &ast.StarExpr{}, syntax)
-	if err == nil {
-		node, err = analyzer.Analyze(ctx, node, nil, flags)
+	planScan := func(ctx *sql.Context) (sql.Node, error) {
+		node, flags, err := names.bindWithEngine(ctx, &ast.StarExpr{}, syntax)
+		if err != nil {
+			return nil, err
+		}
+		return analyzer.Analyze(ctx, node, nil, flags)
 	}
+	node, err := planScan(sqltable.WithListingFilter(ctx, sqltable.ConstantFilter(false)))
 	if err != nil {
 		return bound, err
 	}
-	bound.Columns, bound.OpenRows = node.Schema(ctx), func(ctx *sql.Context) (sql.RowIter, error) { return analyzer.ExecBuilder.Build(ctx, node, nil) }
+	// The engine reads the columns of all tables when it binds this one, so it does that under the filter of the scan.
+	listsColumns := strings.EqualFold(bound.Database, sql.InformationSchemaDatabaseName) && strings.EqualFold(bound.Name, information_schema.ColumnsTableName)
+	bound.Columns, bound.OpenRows = node.Schema(ctx), func(ctx *sql.Context) (_ sql.RowIter, err error) {
+		if listsColumns {
+			if node, err = planScan(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return analyzer.ExecBuilder.Build(ctx, node, nil)
+	}
 	return bound, nil
 }
 
@@ -74,7 +88,9 @@ func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 	if bound.Stored, _ = table.(*sqltable.Table); bound.Stored != nil {
 		bound.Columns = table.Schema(ctx)
 	} else if view, isView := table.(*sqltable.StoredView); isView {
-		bound.View = view.Descriptor
+		if err == nil {
+			bound.View, err = view.ReadDescriptor(ctx)
+		}
 	}
 	return bound, err
 }
@@ -233,9 +249,10 @@ func selectIntoVariables(ctx *sql.Context, bound *query.Plan, variables ast.Vari
 func (session *Session) explainQuery(ctx *sql.Context, explain *ast.Explain, bindings Bindings, writer ResultWriter) error {
 	bound, err := session.bindQuery(ctx, explain.Statement, bindings)
 	if err == nil {
-		// A plan shows the tables inside its views.
+		// A plan shows the expressions and the tables inside its views.
 		indirect := slices.DeleteFunc(bound.ListAccesses(), func(access query.Access) bool { return len(access.Privileges) > 0 })
-		if session.checkAccesses(indirect, sql.PrivilegeType_Select) != nil {
+		views := slices.DeleteFunc(bound.ListAccesses(), func(access query.Access) bool { return !access.IsView })
+		if session.checkAccesses(indirect, sql.PrivilegeType_Select) != nil || session.checkAccesses(views, sql.PrivilegeType_ShowView) != nil {
 			return sqlerror.ViewNotExplainable.New("EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
 		}
 	}
@@ -289,24 +306,16 @@ func (session *Session) evaluateSubqueries(ctx *sql.Context, tree ast.Statement,
 	return evaluated, nil
 }
 
-func containsNode(tree ast.SQLNode, matches func(ast.SQLNode) bool) (isFound bool) {
-	_ = ast.Walk(func(node ast.SQLNode) (bool, error) {
-		isFound = isFound || matches(node)
-		return !isFound, nil
-	}, tree)
-	return isFound
-}
-
 func hasSubquery(tree ast.SQLNode) bool {
-	return containsNode(tree, func(node ast.SQLNode) bool {
+	return sqlparse.ContainsNode(tree, func(node ast.SQLNode) bool {
 		_, isSubquery := node.(*ast.Subquery)
 		return isSubquery
 	})
 }
 
 func hasVariable(tree ast.SQLNode) bool {
-	return containsNode(tree, func(node ast.SQLNode) bool {
+	return sqlparse.ContainsNode(tree, func(node ast.SQLNode) bool {
 		name, isName := node.(*ast.ColName)
-		return isName && name != nil && strings.HasPrefix(name.Name.String(), "@")
+		return isName && strings.HasPrefix(name.Name.String(), "@")
 	})
 }

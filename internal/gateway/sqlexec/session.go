@@ -45,8 +45,7 @@ type Session struct {
 	process  *process
 	settings settings
 	// account is the session's account as of the start of the running statement.
-	account          *accounts.Account
-	isDescribingView bool
+	account *accounts.Account
 
 	// transaction is nil unless a multi-statement transaction is open.
 	transaction *sqltable.Transaction

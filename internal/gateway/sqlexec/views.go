@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // hiddenViewErrors are reported as error 1356, because they name objects that the account may not see.
@@ -49,6 +50,11 @@ func (names environment) BindInView(view *pb.View, bind func() ([]query.Access, 
 	return err
 }
 
+// GetAccountName implements query.Environment.
+func (names environment) GetAccountName() string {
+	return names.session.account.User.User + "@" + names.session.account.Host
+}
+
 func (session *Session) bindNewView(ctx *sql.Context, view *pb.View) error {
 	session.beginMetadataStatement(false)
 	accesses, err := query.DefineView(ctx, environment{session: session}, view)
@@ -69,12 +75,10 @@ func (session *Session) bindWithoutPrivileges(ctx *sql.Context, database, name s
 
 // DescribeView implements sqltable.Session.
 func (session *Session) DescribeView(ctx *sql.Context, view *pb.View) (columns sql.Schema, _ error) {
-	if session.isDescribingView {
-		// Binding information_schema.columns describes every view, also one that reads it.
-		return nil, nil
-	}
-	session.isDescribingView = true
-	defer func() { session.isDescribingView = false }()
+	// The plan is discarded, so that one large view leaves the statement's memory to the others.
+	account := session.GetMemoryAccount()
+	defer func(usedBytes int64) { account.ReleaseBytes(account.GetUsedBytes() - usedBytes) }(account.GetUsedBytes())
+	ctx = ctx.WithContext(sqlmemory.WithAccount(ctx.Context, account))
 	bound, err := session.bindWithoutPrivileges(ctx, view.Database, view.Name)
 	if err != nil {
 		return nil, err

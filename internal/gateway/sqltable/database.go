@@ -86,8 +86,10 @@ func (database *database) SetCollation(*sql.Context, sql.CollationID) error {
 }
 
 func (database *database) GetTableNames(ctx *sql.Context) ([]string, error) {
-	statement := getStatement(ctx)
-	if statement.listedTables == nil {
+	statement, filter := getStatement(ctx), getListingFilter(ctx)
+	if !filter.SelectsDatabase(database.Name()) {
+		return nil, nil
+	} else if statement.listedTables == nil {
 		tables, err := database.cluster.Catalog.ListTables(ctx, "")
 		if err != nil {
 			return nil, statement.recordError(err)
@@ -98,11 +100,10 @@ func (database *database) GetTableNames(ctx *sql.Context) ([]string, error) {
 			statement.listedTables[[2]string{databaseName, table.Name}] = table
 			statement.listedNames[databaseName] = append(statement.listedNames[databaseName], table.Name)
 		}
-		if err := statement.listViews(ctx); err != nil {
-			return nil, err
-		}
 	}
-	return slices.Clone(statement.listedNames[strings.ToLower(database.Name())]), nil
+	viewNames, err := database.listViewNames(ctx)
+	names := slices.Concat(statement.listedNames[strings.ToLower(database.Name())], viewNames)
+	return slices.DeleteFunc(names, func(name string) bool { return !filter.SelectsTable(database.Name(), name) }), err
 }
 
 func (database *database) GetTableNamesAsOf(ctx *sql.Context, _ any) ([]string, error) {
@@ -152,6 +153,9 @@ func (statement *Statement) resolveTable(ctx *sql.Context, database, name string
 
 func (database *database) getTable(ctx *sql.Context, name string, options sqlparse.TableOptions) (sql.Table, bool, error) {
 	statement := getStatement(ctx)
+	if !options.IsPast && FindListedView(ctx, database.Name(), name) != nil {
+		return database.getView(ctx, name, options)
+	}
 	schema, unreadable, err := statement.resolveTable(ctx, database.Name(), name, options)
 	switch {
 	case errors.Is(err, catalog.ErrTableNotFound):

@@ -49,9 +49,9 @@ type Statement struct {
 	// listedTables is nil until information_schema begins to resolve all tables. From then on a table
 	// is leased only when its rows are used. It holds the listed versions by lowercase database and name.
 	listedTables map[[2]string]catalog.Table
-	listedViews  map[[2]string]*pb.View
-	// listedNames holds the names of both by the lowercase name of the database.
+	// listedNames holds their names by the lowercase name of the database.
 	listedNames map[string][]string
+	viewCache   viewCache
 
 	// enforcer is nil until the statement changes a table with a foreign key or a child table.
 	enforcer   *enforcer

@@ -43,7 +43,7 @@ CREATE OR REPLACE VIEW plain AS SELECT * FROM t
 b> EXECUTE counting => 3
 ALTER SQL SECURITY INVOKER VIEW plain AS SELECT t.* FROM t WHERE id = 1
 b> EXECUTE counting => 1
-SHOW CREATE VIEW plain ~> ^plain,CREATE ALGORITHM=UNDEFINED DEFINER=`root`@`%` SQL SECURITY INVOKER VIEW `plain` AS SELECT `t`.`id`, `t`.`n`, `t`.`name` FROM t WHERE id = 1,utf8mb4,
+SHOW CREATE VIEW plain ~> ^plain,CREATE ALGORITHM=UNDEFINED DEFINER=`root`@`%` SQL SECURITY INVOKER VIEW `plain` AS select `t`.`id`, `t`.`n`, `t`.`name` from `t` where `t`.`id` = 1,utf8mb4,
 SHOW CREATE TABLE totals ~> VIEW `totals` \(`n`,`total`\) AS
 SHOW FULL TABLES => nested,VIEW | plain,VIEW | t,BASE TABLE | totals,VIEW | u,BASE TABLE
 SHOW FULL TABLES WHERE Table_type = 'BASE TABLE' => t,BASE TABLE | u,BASE TABLE
@@ -82,6 +82,13 @@ UPDATE plain SET n = 0 => error 1235
 INSERT INTO plain VALUES (4, 4, '') => error 1235
 DELETE FROM plain => error 1235
 SELECT * FROM plain FOR UPDATE => error 1235
+-- A dump first creates each view with constants, whose types the views that read it must tolerate.
+CREATE VIEW restored AS SELECT 1 AS at, NULL AS document
+CREATE VIEW reader AS SELECT *, document->>'$.a' AS a FROM restored WHERE at < CURDATE() UNION ALL SELECT NOW(), NULL, 'b'
+CREATE VIEW outer_reader AS SELECT a FROM reader
+CREATE VIEW invalid AS SELECT missing FROM restored => error 1054
+CREATE OR REPLACE VIEW restored AS SELECT TIMESTAMP '2020-01-01 00:00:00' AS at, JSON_OBJECT('a', 'c') AS document
+SELECT * FROM outer_reader ORDER BY a => b | c
 -- Locking a view locks its tables.
 LOCK TABLES totals READ
 SELECT COUNT(*) FROM totals => 2
@@ -100,6 +107,16 @@ view_reader> SELECT * FROM views.nested => error 1142
 view_reader> SHOW CREATE VIEW views.totals => error 1142
 view_reader> EXPLAIN SELECT * FROM views.totals => error 1345
 view_reader> SELECT table_name, view_definition FROM information_schema.views WHERE table_schema = 'views' ORDER BY 1 => plain, | totals,
+CREATE VIEW salted AS SELECT MD5('salt') AS hash
+GRANT SELECT ON views.salted TO view_reader
+view_reader> EXPLAIN SELECT * FROM views.salted => error 1345
+GRANT SHOW VIEW ON views.salted TO view_reader
+view_reader> EXPLAIN SELECT * FROM views.salted
+CREATE SQL SECURITY INVOKER VIEW invoker AS SELECT CURRENT_USER() AS account
+CREATE VIEW above_invoker AS SELECT account FROM invoker
+GRANT SELECT ON views.invoker TO view_reader
+GRANT SELECT ON views.above_invoker TO view_reader
+view_reader> SELECT * FROM views.invoker, views.above_invoker => view_reader@%,root@%
 view_reader> CREATE VIEW views.own AS SELECT 1 => error 1142
 view_reader> DROP VIEW views.totals => error 1142
 GRANT CREATE VIEW ON views.* TO view_author

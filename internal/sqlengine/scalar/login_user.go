@@ -2,7 +2,9 @@ package scalar
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // ConnectedSession is a session that may have a client.
@@ -24,4 +26,9 @@ func (user loginUser) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return ctx.Client().User + "@" + session.GetClientHost(), nil
 	}
 	return user.User.Eval(ctx, row)
+}
+
+// NewSystemText returns a constant with the type of CURRENT_USER().
+func NewSystemText(ctx *sql.Context, text string) sql.Expression {
+	return NewConversion(ctx, expression.NewLiteral(text, types.LongText), derivation{sql.Collation_utf8mb3_general_ci, systemCoercibility}.makeType())
 }

@@ -3,6 +3,7 @@
 package sqlerror
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -227,4 +228,10 @@ func NewNotSupported(format string, arguments ...any) error {
 // NewInvalidView returns the error for a view whose query cannot be bound.
 func NewInvalidView(name string) error {
 	return InvalidView.New("View '%s' references invalid table(s) or column(s) or function(s) or definer/invoker of view lack rights to use them", name)
+}
+
+// Matches reports whether err is a result of New with this code.
+func (code Code) Matches(err error) bool {
+	cause, isSQLError := errors.AsType[*mysql.SQLError](err)
+	return isSQLError && cause.Num == int(code)
 }

@@ -53,10 +53,9 @@ func DecodeTableOptions(asOf any) (TableOptions, error) {
 // annotateTree attaches TableOptions to table references and rejects unsupported clauses.
 func (statement *Statement) annotateTree(tree ast.Statement) error {
 	var lockingClauses map[*ast.AliasedTableExpr]LockingClause
-	var visit ast.Visit
 	tableCount := 0
 	statement.IsCacheable = tree == statement.Tree
-	visit = func(node ast.SQLNode) (bool, error) {
+	visit := func(node ast.SQLNode) (bool, error) {
 		statement.IsCacheable = statement.IsCacheable && isCacheable(node)
 		switch node := node.(type) {
 		case ast.Comments:
@@ -89,10 +88,6 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			if node.Lock != nil && node.Lock.Type != "" {
 				return false, sqlerror.NewNotSupported("a locking clause on UNION, INTERSECT or EXCEPT")
 			}
-			// The parser's walker omits these children.
-			if err := ast.Walk(visit, node.With, node.OrderBy); err != nil {
-				return false, err
-			}
 			return true, checkInto(node.Into)
 		case *ast.Insert:
 			return true, checkWrite(node.Returning, node.Partitions)
@@ -112,7 +107,7 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 		}
 		return true, nil
 	}
-	return ast.Walk(visit, tree)
+	return Walk(visit, tree)
 }
 
 func collectTables(tables map[*ast.AliasedTableExpr]bool, expressions ...ast.TableExpr) {
@@ -156,10 +151,7 @@ func convertShowIndex(show *ast.Show) (ast.Statement, error) {
 	if show.Database != "" {
 		name.DbQualifier = ast.NewTableIdent(show.Database)
 	}
-	table := &ast.AliasedTableExpr{Expr: name, Auth: ast.AuthInformation{
-		AuthType: ast.AuthType_SELECT, TargetType: ast.AuthTargetType_SingleTableIdentifier,
-		TargetNames: []string{name.DbQualifier.String(), name.Name.String()},
-	}}
+	table := NewTableReference(name.DbQualifier.String(), name.Name.String())
 	query := &ast.Select{
 		SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, From: ast.TableExprs{table},
 		Where: ast.NewWhere(ast.WhereStr, show.ShowIndexFilterOpt),

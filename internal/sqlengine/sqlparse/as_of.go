@@ -22,7 +22,7 @@ func annotatePastTable(table *ast.AliasedTableExpr, options TableOptions) error 
 	options.IsPast = true
 	err := options.attachTo(table)
 	table.AsOf.Start = expression
-	return cmp.Or(err, ast.Walk(func(node ast.SQLNode) (bool, error) {
+	return cmp.Or(err, Walk(func(node ast.SQLNode) (bool, error) {
 		if _, isSubquery := node.(*ast.Subquery); isSubquery {
 			return false, sqlerror.NewNotSupported("a subquery after AS OF")
 		}

@@ -1,7 +1,6 @@
 package sqlparse
 
 import (
-	"reflect"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -53,29 +52,14 @@ func markQuotedColumns(tree ast.Statement, source *source) error {
 	return nil
 }
 
-// ListColumnNames returns the columns and the variables in a tree. The parser's walker omits some clauses.
-func ListColumnNames(tree ast.SQLNode) []*ast.ColName {
-	return appendColumnNames(nil, reflect.ValueOf(tree))
-}
-
-func appendColumnNames(names []*ast.ColName, node reflect.Value) []*ast.ColName {
-	if !node.IsValid() || !node.CanInterface() || node.Type() == reflect.TypeFor[[]byte]() {
-		return names
-	}
-	switch node.Kind() {
-	case reflect.Interface, reflect.Pointer:
-		if name, _ := node.Interface().(*ast.ColName); name != nil {
-			return append(names, name)
+// ListColumnNames returns the columns and the variables in a tree.
+func ListColumnNames(tree ast.SQLNode) (names []*ast.ColName) {
+	_ = Walk(func(node ast.SQLNode) (bool, error) {
+		name, isName := node.(*ast.ColName)
+		if isName {
+			names = append(names, name)
 		}
-		return appendColumnNames(names, node.Elem())
-	case reflect.Slice:
-		for index := range node.Len() {
-			names = appendColumnNames(names, node.Index(index))
-		}
-	case reflect.Struct:
-		for index := range node.NumField() {
-			names = appendColumnNames(names, node.Field(index))
-		}
-	}
+		return !isName, nil
+	}, tree)
 	return names
 }

@@ -46,7 +46,7 @@ func ScanTokens(text string, options ast.ParserOptions) iter.Seq2[int, []byte] {
 	}
 }
 
-// CountParameters returns the number of ? markers. The parser's walker omits some clauses.
+// CountParameters returns the number of ? markers.
 func (statement *Statement) CountParameters() (count int, err error) {
 	for token, name := range ScanTokens(statement.Text, statement.ParserOptions) {
 		if token != ast.VALUE_ARG {
@@ -71,14 +71,39 @@ func checkComplexity(ctx context.Context, text string, options ast.ParserOptions
 	if len(text) > maxTokenizerDepth && estimateTokenizerDepth(text) > maxTokenizerDepth {
 		return sqlerror.StatementTooDeep.New("The statement has more than %d adjacent strings, consecutive NOT or executable comments", maxTokenizerDepth)
 	}
+	outermost, tokenCount, isValid := measureNesting(text, options)
+	if !isValid {
+		// This covers the tokens of scanFirstStatement.
+		return cmp.Or(sqlmemory.ChargeContext(ctx, int64(len(text))*tokenBytes/8), errInvalidToken)
+	}
+	if outermost.getDepth() > maxTreeDepth {
+		return sqlerror.StatementTooDeep.New("The statement nests or chains more than %d operators, tables or queries; use IN lists or several statements", maxTreeDepth)
+	}
+	if outermost.commonTableDepth > maxCommonTableDepth {
+		return sqlerror.StatementTooDeep.New("The common tables of the statement together nest or chain more than %d operators, tables or queries", maxCommonTableDepth)
+	}
+	return sqlmemory.ChargeContext(ctx, tokenCount*tokenBytes)
+}
+
+// MeasureDepth bounds the recursion that a query under the default parser options needs.
+func MeasureDepth(text string) int {
+	if len(text) > maxTokenizerDepth && estimateTokenizerDepth(text) > maxTokenizerDepth {
+		return len(text)
+	}
+	outermost, _, _ := measureNesting(text, ast.ParserOptions{})
+	return outermost.getDepth() + outermost.commonTableDepth
+}
+
+// measureNesting stops at an invalid token, or once the depth exceeds maxTreeDepth.
+func measureNesting(text string, options ast.ParserOptions) (outermost nestingLevel, tokenCount int64, isValid bool) {
 	// A token is added once the next one is known, because a keyword before or after a dot is an identifier.
-	levels, previousToken, pendingToken, tokenCount := nestingLevels{{}}, 0, ast.ID, int64(0)
+	levels, previousToken, pendingToken := nestingLevels{{}}, 0, ast.ID
 	for token := range ScanTokens(text, options) {
 		if tokenCount++; token == ast.COMMENT {
 			continue
 		} else if token == ast.LEX_ERROR {
-			// This covers the tokens of scanFirstStatement.
-			return cmp.Or(sqlmemory.ChargeContext(ctx, int64(len(text))*tokenBytes/8), errInvalidToken)
+			// No tree is deeper than its text is long.
+			return nestingLevel{chainLength: len(text)}, tokenCount, false
 		}
 		if (previousToken == '.' || token == '.') && pendingToken > math.MaxUint8 {
 			pendingToken = ast.ID
@@ -91,13 +116,7 @@ func checkComplexity(ctx context.Context, text string, options ast.ParserOptions
 	for len(levels) > 1 {
 		levels = levels.closeLevel()
 	}
-	if levels[0].getDepth() > maxTreeDepth {
-		return sqlerror.StatementTooDeep.New("The statement nests or chains more than %d operators, tables or queries; use IN lists or several statements", maxTreeDepth)
-	}
-	if levels[0].commonTableDepth > maxCommonTableDepth {
-		return sqlerror.StatementTooDeep.New("The common tables of the statement together nest or chain more than %d operators, tables or queries", maxCommonTableDepth)
-	}
-	return sqlmemory.ChargeContext(ctx, tokenCount*tokenBytes)
+	return levels[0], tokenCount, true
 }
 
 // nestingLevel bounds the depth of the syntax tree inside one pair of parentheses or one CASE.

@@ -3,7 +3,6 @@ package sqlparse
 // The parser lacks ALTER VIEW, lowercases the name of a view and does not keep the text of its query.
 
 import (
-	"slices"
 	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -129,37 +128,9 @@ func (source *source) formatWithoutComments() string {
 	return joined.String()
 }
 
-// ExpandStars returns text, of which tree is the syntax tree, with each * of a select list replaced by its entry in expansions, if it has one.
-func ExpandStars(text string, tree ast.Statement, expansions map[*ast.StarExpr][]string) (string, error) {
-	// Unlike ast.Walk, printing visits all nodes, in the order of the text.
-	var stars []*ast.StarExpr
-	var arguments ast.SelectExprs
-	ast.NewTrackedBuffer(func(buffer *ast.TrackedBuffer, node ast.SQLNode) {
-		if call, isCall := node.(*ast.FuncExpr); isCall {
-			arguments = call.Exprs
-		} else if star, isStar := node.(*ast.StarExpr); isStar && !slices.Contains(arguments, ast.SelectExpr(star)) {
-			stars = append(stars, star)
-		}
-		node.Format(buffer)
-	}).WriteNode(tree)
-	source, _ := scanFirstStatement(text, ast.ParserOptions{})
-	var indexes []int
-	for index := range source.tokens {
-		if source.getToken(index) == "*" && source.matchesAt(index+1, ",|FROM") {
-			indexes = append(indexes, index)
-		}
-	}
-	if source.edits = nil; len(indexes) != len(stars) {
-		return "", sqlerror.NewNotSupported("* in this view; list the columns")
-	}
-	for position, index := range indexes {
-		first := index
-		for source.getToken(first-1) == "." {
-			first -= 2
-		}
-		if columns := expansions[stars[position]]; columns != nil {
-			source.replaceTokens(first, index+1-first, strings.Join(columns, ", "))
-		}
-	}
-	return source.applyEdits(), nil
+// NewTableReference returns the syntax of a table in FROM.
+func NewTableReference(database, name string) *ast.AliasedTableExpr {
+	return &ast.AliasedTableExpr{Expr: ast.TableName{DbQualifier: ast.NewTableIdent(database), Name: ast.NewTableIdent(name)}, Auth: ast.AuthInformation{
+		AuthType: ast.AuthType_SELECT, TargetType: ast.AuthTargetType_SingleTableIdentifier, TargetNames: []string{database, name},
+	}}
 }

@@ -101,6 +101,13 @@ func (memory *Memory) List(ctx context.Context, prefix string) ([]metakv.Entry, 
 	return memory.findEntries(prefix, true), memory.revision, ctx.Err()
 }
 
+// ListPage implements metakv.Store.
+func (memory *Memory) ListPage(ctx context.Context, prefix, afterKey string, limit int) ([]metakv.Entry, error) {
+	entries, _, err := memory.List(ctx, prefix)
+	entries = slices.DeleteFunc(entries, func(entry metakv.Entry) bool { return entry.Key <= afterKey })
+	return entries[:min(limit, len(entries))], err
+}
+
 // Commit implements metakv.Store.
 func (memory *Memory) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
 	if err := metakv.ValidateTransaction(conditions, operations); err != nil {
