@@ -87,7 +87,7 @@ which takes the same risk and also discards a good copy. `cluster confirm-disk` 
 The first version lacked the last rule, and builds stalled in the scenario `power_loss_beside_dead_store`. In `confirmation_after_disk_loss`, the operator confirms damaged disks; it fails without either safeguard.
 The simulation has no etcd, so only `TestConfirmedDisksServeAfterPowerFailureOfSite` covers meta.
 
-**Remaining risk.** Damage to the last synced frame together with a power loss passes for a torn write. A write is then lost if only that disk and the absent one had it.
+**Remaining risk.** Damage to [both copies](bugs/damaged-last-frame-loses-write.md) of the last synced frame together with a power loss passes for a torn write. A write is then lost if only that disk and the absent one had it.
 A disk that once showed a loss, or that restarted without a proof under 3983302, gets no complete history, so ranges that it creates late still wait.
 
 ## A second device

@@ -162,6 +162,11 @@ func (guard *diskSpaceGuard) ReuseForWrite(oldName, newName string, category vfs
 	return guard.openGuardedFile(category, func() (vfs.File, error) { return guard.FS.ReuseForWrite(oldName, newName, category) })
 }
 
+// OpenReadWrite implements vfs.FS.
+func (guard *diskSpaceGuard) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return guard.openGuardedFile(category, func() (vfs.File, error) { return guard.FS.OpenReadWrite(name, category, options...) })
+}
+
 // Link implements vfs.FS.
 func (guard *diskSpaceGuard) Link(oldName, newName string) error {
 	return guard.retryUntilSpace(func() error { return guard.FS.Link(oldName, newName) })
@@ -213,6 +218,15 @@ func (file *guardedFile) Write(data []byte) (writtenCount int, err error) {
 		return err
 	})
 	file.writtenBytes, file.reservedBytes = file.writtenBytes+int64(writtenCount), file.reservedBytes-int64(writtenCount)
+	return writtenCount, err
+}
+
+// WriteAt implements vfs.File.
+func (file *guardedFile) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
+	err = file.guard.retryUntilSpace(func() (err error) {
+		writtenCount, err = file.File.WriteAt(data, offset)
+		return err
+	})
 	return writtenCount, err
 }
 

@@ -117,6 +117,8 @@ type Faults struct {
 	SyncRecordDirectory string
 	// ConfirmsDisks makes the operator confirm disks, at the latest after the faults. HasDeadStore then allows power losses.
 	ConfirmsDisks bool
+	// DamagesOneFrameCopy makes each loss of a disk a power loss with a flipped bit in one copy of the last frame of the write-ahead log.
+	DamagesOneFrameCopy bool
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.

@@ -29,6 +29,9 @@ func (world *world) restoreDiskCopy(target *storeMachine) {
 func (world *world) damageDisk(target *storeMachine) {
 	kind := "flipped bit in the log"
 	switch choice := world.random.IntN(20); {
+	case world.config.DamagesOneFrameCopy:
+		target.crashProcess(true)
+		world.damageLog(target, false)
 	case choice < 1:
 		kind, target.disk = "empty disk", newDisk()
 		world.statistics.EmptyDiskCount++
@@ -46,16 +49,39 @@ func (world *world) damageDisk(target *storeMachine) {
 		}
 	default:
 		target.wasDamaged = true
-		if directory := target.disk.findInode(walDirectory); directory != nil {
-			for _, name := range slices.Sorted(maps.Keys(directory.children)) {
-				// The last frames matter most, since no other file holds their entries yet.
-				file := directory.children[name]
-				end := min(file.lastWriteEnd, len(file.data))
-				world.flipBit(file.data[max(end-4096<<world.random.IntN(6), 0):end])
-			}
-		}
+		world.damageLog(target, true)
 	}
 	world.logger.Debug("fault", "kind", kind, "target", target.name)
+}
+
+// damageLog flips a bit in each file of the write-ahead log, and the same bit of the frame's other copy if damagesBothCopies.
+func (world *world) damageLog(target *storeMachine, damagesBothCopies bool) {
+	const blockBytes = 4096
+	directory := target.disk.findInode(walDirectory)
+	if directory == nil {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(directory.children)) {
+		// The last frames matter most, since no other file holds their entries yet.
+		file := directory.children[name]
+		end, windowBytes, intact := min(file.lastWriteEnd, len(file.data)), 2*blockBytes, slices.Clone(file.data)
+		if damagesBothCopies {
+			windowBytes <<= world.random.IntN(6)
+		}
+		world.flipBit(file.data[max(end-windowBytes, 0):end])
+		for offset := 0; damagesBothCopies && offset+blockBytes <= len(intact); offset += blockBytes {
+			damagedBlock, intactBlock := file.data[offset:][:blockBytes], intact[offset:][:blockBytes]
+			if bytes.Equal(damagedBlock, intactBlock) {
+				continue
+			}
+			for block := range slices.Chunk(file.data, blockBytes) {
+				if bytes.Equal(block, intactBlock) {
+					copy(block, damagedBlock)
+				}
+			}
+			break
+		}
+	}
 }
 
 // flipBit avoids the zeros that pad most of a log.

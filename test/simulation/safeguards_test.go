@@ -97,6 +97,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.RewriteRowCount:          "rewrites_with_duplicates",
 		faults.SuspectedOwnerRollback:   "suspected_gateways",
 		faults.FrozenReplicaRetention:   "merges_with_late_replicas",
+		faults.FrameCopy:                "damaged_last_frame",
 		faults.SyncRecordFlush:          "second_device",
 		faults.OldDiskCheck:             "disk_loss",
 		faults.LogDamageCheck:           "disk_loss",

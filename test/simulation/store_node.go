@@ -124,7 +124,7 @@ func copySyncRecords(records map[uint64]*identity.SyncRecord) map[uint64]*identi
 }
 
 // drawConfirmation models an operator who knows of restores but not of damage. It leaves out damage
-// together with a power loss, which can pass for a torn write.
+// to both copies of a frame together with a power loss, which can pass for a torn write.
 func (machine *storeMachine) drawConfirmation() bool {
 	world := machine.world
 	return world.config.ConfirmsDisks && !machine.wasRestored && (!machine.wasDamaged || !machine.hasLostPower) && !world.drawFault(0.4)

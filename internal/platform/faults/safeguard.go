@@ -58,6 +58,8 @@ const (
 	// Without these, an operator's confirmation overrides the damage that this start, or an earlier one, has found.
 	SignOfLoss        Safeguard = "sign_of_loss"
 	EarlierSignOfLoss Safeguard = "earlier_sign_of_loss"
+	// Without FrameCopy, a restart ignores the second copy of a frame of the write-ahead log.
+	FrameCopy Safeguard = "frame_copy"
 	// Without EarlyApprovalCheck, a commit relies on the approval of another start timestamp.
 	EarlyApprovalCheck Safeguard = "early_approval_check"
 	// These four belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.

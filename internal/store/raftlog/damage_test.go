@@ -9,8 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"rangefill/internal/store/files"
 )
 
 func (disk *testDisk) appendFrames(t *testing.T, frameCount int) {
@@ -51,10 +49,12 @@ func editFile(t *testing.T, fileSystem vfs.FS, path string, edit func([]byte) []
 }
 
 func TestDamageIsReported(t *testing.T) {
-	frameBytes := files.AlignUp(1)
+	const frameBytes = testFrameBytes
+	// flipBit damages both copies.
 	flipBit := func(offset int) func([]byte) []byte {
 		return func(contents []byte) []byte {
 			contents[offset] ^= 1
+			contents[offset+frameBytes/2] ^= 1
 			return contents
 		}
 	}
@@ -65,9 +65,9 @@ func TestDamageIsReported(t *testing.T) {
 		expectedDamage    string
 		expectedLastIndex uint64
 	}{
-		"entry before a valid frame":           {flipBit(frameBytes + frameHeaderLength), false, "invalid frame at offset=4096", 2},
-		"sequence number before a valid frame": {flipBit(7), false, "invalid frame at offset=0", 1},
-		"length before a valid frame":          {flipBit(frameBytes + 8), false, "invalid frame at offset=4096", 2},
+		"entry before a valid frame":           {flipBit(frameBytes + frameHeaderLength), false, "frame_count=1 (expected 2)", 2},
+		"sequence number before a valid frame": {flipBit(7), false, "frame_count=0 (expected 1)", 1},
+		"length before a valid frame":          {flipBit(frameBytes + 8), false, "frame_count=1 (expected 2)", 2},
 		"last frame":                           {flipBit(2*frameBytes + frameHeaderLength), true, "frame_count=2 (expected at least 3)", 3},
 		"truncated file":                       {truncateFile, true, "frame_count=1 (expected at least 3)", 2},
 		"missing file":                         {func([]byte) []byte { return nil }, true, "is missing", 1},
@@ -103,8 +103,8 @@ func TestDamageAtEndOfRetiredFileIsReported(t *testing.T) {
 	hasRetiredFile, err := disk.wal.BeginSync().WriteAndWait()
 	require.True(t, hasRetiredFile && err == nil, "err=%v", err)
 	damaged := disk.copyFiles()
-	editFile(t, damaged, disk.wal.makePath(disk.wal.files[0].sequence), func(contents []byte) []byte { return contents[:len(contents)-files.AlignUp(1)] })
-	require.ErrorContains(t, openTemporaryDisk(t, damaged).wal.GetDamage(), "the preceding file ends at frame_count=2 (expected 3)")
+	editFile(t, damaged, disk.wal.makePath(disk.wal.files[0].sequence), func(contents []byte) []byte { return contents[:len(contents)-testFrameBytes] })
+	require.ErrorContains(t, openTemporaryDisk(t, damaged).wal.GetDamage(), "frame_count=2 (expected 3)")
 }
 
 // A file-by-file copy pairs the database of one moment with the WAL of another.

@@ -1,6 +1,6 @@
 package raftlog
 
-// A file of the write-ahead log is a series of frames, one per sync. Integers are big-endian.
+// A file of the write-ahead log is a series of frames. Each sync writes one frame twice. Integers are big-endian.
 //
 //	 0          8        16         20                 20+length    a multiple of 4096
 //	+----------+--------+----------+------------------+------------+
@@ -14,13 +14,15 @@ package raftlog
 //	| range id | replica id | term | index | data length | data |
 //	+----------+------------+------+-------+-------------+------+
 //
-// The first frame of a file ends with a link: an entry of range 0 whose index is the number of frames
-// that the store has synced before. Files of format version 2 have none.
+// A frame ends with a link: an entry of range 0 whose index is the number of frames that the store has
+// synced before. Releases up to format version 6 wrote each frame once, and a link at most in the first frame of a file.
 //
 // A file is overwritten in place under a new name, so its last frame is followed by at most one torn
-// frame, and then by the frames of its earlier uses, which have other sequence numbers.
+// frame, and then by the frames of its earlier uses, which have other sequence numbers. Damage to a last
+// frame cannot be distinguished from a torn write, which is the reason for the second copy.
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,6 +31,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/store/files"
 )
 
@@ -70,6 +73,21 @@ func writeFrameHeader(frame []byte, sequence uint64) {
 	binary.BigEndian.PutUint32(frame[16:], computeChecksum(sequence, body))
 }
 
+// reserveFrameCopy extends frame by its padding and its copy, whose bytes are undefined until writeFrameCopies.
+func reserveFrameCopy(frame []byte) []byte {
+	paddedLength := files.AlignUp(len(frame))
+	return slices.Grow(frame, paddedLength)[:paddedLength+len(frame)]
+}
+
+// writeFrameCopies completes a result of reserveFrameCopy.
+func writeFrameCopies(copies []byte, sequence uint64) {
+	paddedLength := files.AlignUp(len(copies)) / 2
+	frame := copies[:len(copies)-paddedLength]
+	writeFrameHeader(frame, sequence)
+	clear(copies[len(frame):paddedLength])
+	copy(copies[paddedLength:], frame)
+}
+
 // parseFrame returns the entries of the frame at the start of data, or nil if it is invalid.
 func parseFrame(data []byte, sequence uint64) (body []byte) {
 	if len(data) < frameHeaderLength || binary.BigEndian.Uint64(data) != sequence {
@@ -82,8 +100,8 @@ func parseFrame(data []byte, sequence uint64) (body []byte) {
 	return body[:length]
 }
 
-// parseFile returns the bodies of all valid frames. A frame is written only after its predecessor is
-// synced, so invalid bytes before a valid frame are damage, and not a torn write.
+// parseFile returns the bodies of all frames that have a valid copy. A frame is written only after its predecessor is
+// synced, so invalid bytes before a valid frame are damage, unless they may be a copy. Its link then shows a lost frame.
 func parseFile(data []byte, sequence uint64) (bodies [][]byte, damage error) {
 	for offset, expectedOffset := 0, 0; offset < len(data); {
 		body := parseFrame(data[offset:], sequence)
@@ -91,25 +109,28 @@ func parseFile(data []byte, sequence uint64) (bodies [][]byte, damage error) {
 			offset = files.AlignUp(offset + 1)
 			continue
 		}
-		if offset != expectedOffset && damage == nil {
+		if _, hasLink := findPrecedingFrameCount(body); offset != expectedOffset && !hasLink && damage == nil {
 			damage = fmt.Errorf("invalid frame at offset=%d before a valid frame at offset=%d", expectedOffset, offset)
 		}
-		bodies = append(bodies, body)
+		isCopy := len(bodies) > 0 && bytes.Equal(bodies[len(bodies)-1], body)
+		if !isCopy && (offset == expectedOffset || !faults.IsDisabled(faults.FrameCopy)) {
+			bodies = append(bodies, body)
+		}
 		offset += files.AlignUp(frameHeaderLength + len(body))
 		expectedOffset = offset
 	}
 	return bodies, damage
 }
 
-// findPrecedingFrameCount returns the count in a frame's link, or 0.
-func findPrecedingFrameCount(body []byte) (frameCount uint64) {
+// findPrecedingFrameCount returns the count in a frame's link.
+func findPrecedingFrameCount(body []byte) (frameCount uint64, hasLink bool) {
 	// Replay reports a frame that cannot be decoded.
 	_ = decodeEntries(body, func(entry WALEntry) {
 		if entry.RangeID == linkRangeID {
-			frameCount = entry.Entry.GetIndex()
+			frameCount, hasLink = entry.Entry.GetIndex(), true
 		}
 	})
-	return frameCount
+	return frameCount, hasLink
 }
 
 func decodeEntries(body []byte, visit func(WALEntry)) error {

@@ -14,12 +14,13 @@ import (
 
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/files"
 )
 
 const (
 	testRangeID        = 1
 	testFileFrameCount = 3
+	// testFrameBytes is the space of both copies of a small frame.
+	testFrameBytes = 2 * 4096
 )
 
 // testDisk is one life of a store with one log.
@@ -44,7 +45,7 @@ func openDisk(t require.TestingT, fileSystem *vfs.MemFS) *testDisk {
 		require.NoError(t, errors.Join(record.UnmarshalVT(value), closer.Close()))
 	}
 	disk := &testDisk{fileSystem: fileSystem, db: db, log: New(db, testRangeID, record)}
-	disk.wal, err = OpenWAL(WALConfig{FS: fileSystem, Directory: "wal", DB: db, Random: concurrency.System, MaxFileBytes: testFileFrameCount * files.AlignUp(1)})
+	disk.wal, err = OpenWAL(WALConfig{FS: fileSystem, Directory: "wal", DB: db, Random: concurrency.System, MaxFileBytes: testFileFrameCount * testFrameBytes})
 	require.NoError(t, err)
 	disk.initialCounts = disk.wal.GetSyncCounts()
 	require.NoError(t, disk.wal.Replay(disk.log.Replay))
@@ -152,7 +153,7 @@ func TestReplayIgnoresAFrameInsideStaleEntryData(t *testing.T) {
 	writeFrameHeader(frame, disk.wal.lastSequence+1)
 	const entryHeaderBytes = 6
 	carrier := makeEntries(2, 1, 1)
-	carrier[0].Data = append(make([]byte, files.AlignUp(1)-frameHeaderLength-entryHeaderBytes), frame...)
+	carrier[0].Data = append(make([]byte, testFrameBytes-frameHeaderLength-entryHeaderBytes), frame...)
 	disk.appendDurably(t, makeEntries(1, 1, 1))
 	disk.appendDurably(t, carrier)
 

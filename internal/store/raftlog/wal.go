@@ -56,7 +56,7 @@ type WALConfig struct {
 // imitate a predictable header.
 //
 // Every sync of the database records how many frames the files hold. That exposes a missing, truncated
-// or outdated file, and damage to a last frame, all of which would otherwise resemble a torn write.
+// or outdated file, which would otherwise resemble a torn write. The sync marker does the same for the database's log.
 type WAL struct {
 	config WALConfig
 	damage error
@@ -65,6 +65,7 @@ type WAL struct {
 
 	// recordMutex orders the writes of the record. It is acquired before mutex.
 	recordMutex sync.Mutex
+	marker      syncMarker
 
 	mutex        sync.Mutex
 	record       *pb.WALRecord
@@ -129,6 +130,17 @@ func OpenWAL(config WALConfig) (*WAL, error) {
 	if wal.damage == nil && wal.syncCounts.FrameCount < record.FrameCount {
 		wal.damage = fmt.Errorf("%s ends at frame_count=%d (expected at least %d)", config.Directory, wal.syncCounts.FrameCount, record.FrameCount)
 	}
+	markedCount, err := readSyncMarker(config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if wal.damage == nil && record.DatabaseSyncCount < markedCount {
+		wal.damage = fmt.Errorf("the log of the database ends at database_sync_count=%d (expected at least %d)", record.DatabaseSyncCount, markedCount)
+	}
+	if wal.damage != nil {
+		// The syncs of the database before Start must not erase the evidence.
+		record.FrameCount = max(record.FrameCount, wal.syncCounts.FrameCount+1)
+	}
 	return wal, nil
 }
 
@@ -162,22 +174,22 @@ func (wal *WAL) readFile(sequence uint64) error {
 		return err
 	}
 	bodies, damage := parseFile(data, sequence)
-	if len(bodies) > 0 {
-		if precedingCount := findPrecedingFrameCount(bodies[0]); precedingCount > wal.syncCounts.FrameCount {
-			damage = fmt.Errorf("the preceding file ends at frame_count=%d (expected %d)", wal.syncCounts.FrameCount, precedingCount)
+	for _, body := range bodies {
+		if precedingCount, _ := findPrecedingFrameCount(body); precedingCount > wal.syncCounts.FrameCount && damage == nil {
+			damage = fmt.Errorf("the frames before a valid one end at frame_count=%d (expected %d)", wal.syncCounts.FrameCount, precedingCount)
 		}
+		wal.syncCounts.FrameCount++
 	}
 	if damage != nil && wal.damage == nil {
 		wal.damage = fmt.Errorf("%s: %w", wal.makePath(sequence), damage)
 	}
 	wal.survivingFrames = append(wal.survivingFrames, bodies...)
-	wal.syncCounts.FrameCount += uint64(len(bodies))
 	return nil
 }
 
 // GetDamage describes the synced frames that OpenWAL found to be lost, or returns nil. Start erases
-// the evidence. Damage to the frames after the last sync of the database, with no valid frame behind
-// it, shows only in GetSyncCounts.
+// the evidence. The loss of both copies of the frames after the last sync of the database, with no valid frame behind
+// them, shows only in GetSyncCounts.
 func (wal *WAL) GetDamage() error {
 	if faults.IsDisabled(faults.LogDamageCheck) {
 		return nil
@@ -224,6 +236,7 @@ func (wal *WAL) Start() error {
 	record.FrameCount = max(record.FrameCount, wal.syncCounts.FrameCount)
 	record.DiscardedFrameCount, wal.syncCounts.FrameCount = record.FrameCount, record.FrameCount
 	record.FirstFileSequence, wal.survivingFrames = wal.allocateSequence(), nil
+	wal.marker.path = wal.config.FS.PathJoin(wal.config.Directory, syncMarkerName)
 	if err := wal.SyncDatabase(); err != nil {
 		return err
 	}
@@ -293,6 +306,9 @@ func (wal *WAL) SyncDatabase() error {
 	if err == nil {
 		err = wal.config.SyncDB(wal.config.DB)
 	}
+	if err == nil {
+		err = wal.marker.writeCount(wal.config.FS, syncCount)
+	}
 	if err != nil {
 		return err
 	}
@@ -315,7 +331,7 @@ func (wal *WAL) writeRecord() (databaseSyncCount uint64, err error) {
 	defer wal.recordMutex.Unlock()
 	wal.mutex.Lock()
 	wal.record.DatabaseSyncCount++
-	wal.record.FrameCount = wal.syncCounts.FrameCount
+	wal.record.FrameCount = max(wal.record.FrameCount, wal.syncCounts.FrameCount)
 	value, err := wal.record.MarshalVT()
 	wal.mutex.Unlock()
 	if err != nil {
@@ -346,7 +362,7 @@ func (wal *WAL) RecycleFile() error {
 	return err
 }
 
-// Close releases the files of a started WAL without a sync.
+// Close releases the files of a started WAL without a sync. SyncDatabase stays usable.
 func (wal *WAL) Close() {
 	for _, file := range []*walFile{wal.files[len(wal.files)-1], wal.spare} {
 		if file != nil {

@@ -17,7 +17,8 @@ type DurableWriter interface {
 
 // PendingSync holds the entries that one sync makes durable.
 type PendingSync struct {
-	wal   *WAL
+	wal *WAL
+	// frame is empty, or a result of reserveFrameCopy.
 	frame []byte
 	// retired is nil unless the sync changes to the spare file.
 	active, retired *walFile
@@ -33,8 +34,8 @@ func (wal *WAL) BeginSync() *PendingSync {
 		pending.retired, pending.active = pending.active, wal.spare
 		wal.files, wal.spare = append(wal.files, wal.spare), nil
 	}
-	if wal.isFrameInFlight = len(pending.frame) > 0; wal.isFrameInFlight && pending.active.frameCount == 0 {
-		pending.frame = appendToFrame(pending.frame, linkRangeID, 0, []*raftpb.Entry{{Index: new(wal.syncCounts.FrameCount)}})
+	if wal.isFrameInFlight = len(pending.frame) > 0; wal.isFrameInFlight {
+		pending.frame = reserveFrameCopy(appendToFrame(pending.frame, linkRangeID, 0, []*raftpb.Entry{{Index: new(wal.syncCounts.FrameCount)}}))
 	}
 	if cap(pending.frame) <= maxRetainedBufferBytes {
 		wal.unusedFrame = pending.frame
@@ -50,7 +51,7 @@ func (pending *PendingSync) StartWrite(writer DurableWriter, finish func(isDurab
 	if length == 0 || pending.wal.config.AfterSync != nil || pending.retired != nil || endOffset > active.overwritableBytes || pending.needsZeroFill() || !faults.AdmitAsynchronousWrite() {
 		return false
 	}
-	writeFrameHeader(pending.frame, active.sequence)
+	writeFrameCopies(pending.frame, active.sequence)
 	descriptor := active.Fd()
 	return writer.StartDurableWrite(descriptor, pending.frame, active.writtenBytes, length, func(isDurable bool) {
 		if isDurable {
@@ -84,7 +85,7 @@ func (pending *PendingSync) writeFrame() error {
 		}
 		active.isOffsetStale = false
 	}
-	writeFrameHeader(pending.frame, active.sequence)
+	writeFrameCopies(pending.frame, active.sequence)
 	if err := files.WritePadded(active, pending.frame); err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/platform/poller"
-	"rangefill/internal/store/files"
 )
 
 // failingWriter writes, but reports a failure.
@@ -20,7 +19,7 @@ func (writer failingWriter) StartDurableWrite(descriptor uintptr, data []byte, o
 
 func TestAsynchronousAndBlockingSyncsAlternateWithoutLoss(t *testing.T) {
 	t.Run("short file", func(t *testing.T) { checkAlternatingSyncs(t, 40) })
-	t.Run("zero-filled file", func(t *testing.T) { checkAlternatingSyncs(t, uint64(zeroFillStartBytes/files.AlignUp(1)+20)) })
+	t.Run("zero-filled file", func(t *testing.T) { checkAlternatingSyncs(t, zeroFillStartBytes/testFrameBytes+20) })
 }
 
 func checkAlternatingSyncs(t *testing.T, frameCount uint64) {
