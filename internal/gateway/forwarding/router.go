@@ -4,6 +4,7 @@
 // Invariants:
 //   - A request is sent at most once. The home commits it only with the approval of its sender, which can
 //     therefore find the outcome without the home (journal/commit-approval.md).
+//   - A statement runs only on a gateway of its sender's release, since releases differ in their defaults and answers.
 //   - The choice of a home is a hint. Gateways that disagree only conflict, as they would without it.
 package forwarding
 
@@ -51,7 +52,7 @@ type Router struct {
 	environment  *node.Environment
 	transactions *txn.Client
 	pool         *rpc.Pool
-	// peers are the other live gateways.
+	// peers are the other live gateways of this release.
 	peers atomic.Pointer[[]*peer]
 }
 
@@ -112,7 +113,7 @@ func (router *Router) updatePeers(records []node.Record) {
 	}
 	var peers []*peer
 	for _, record := range records {
-		if record.Role != node.RoleGateway || !record.IsAlive || record.HTTPAddress == router.environment.HTTPAddress {
+		if record.Role != node.RoleGateway || !record.IsAlive || record.MaxClusterVersion != clusterversion.Current || record.HTTPAddress == router.environment.HTTPAddress {
 			continue
 		}
 		if known := knownPeers[record.HTTPAddress]; known != nil {
@@ -175,6 +176,7 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 	if request == nil {
 		return nil
 	}
+	request.MaxClusterVersion = uint32(clusterversion.Current)
 	if request.NeedsApproval = router.environment.Meta.Gate.IsEnabled(clusterversion.CommitApproval); request.NeedsApproval {
 		request.SenderHash = xxh3.HashString(router.environment.HTTPAddress)
 	}

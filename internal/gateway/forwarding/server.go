@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -38,12 +39,22 @@ func (server healthServer) Check(ctx context.Context, request *grpc_health_v1.He
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
 }
 
+// refuseOtherReleases makes a sender of another release run its statement itself.
+func refuseOtherReleases(backend Backend) Backend {
+	return func(ctx context.Context, request *pb.ForwardRequest, proposeResponse Proposer) *pb.ForwardResponse {
+		if request.MaxClusterVersion != uint32(clusterversion.Current) {
+			return &pb.ForwardResponse{Outcome: pb.ForwardOutcome_FORWARD_OUTCOME_FAILED}
+		}
+		return backend(ctx, request, proposeResponse)
+	}
+}
+
 // StartServer serves the connections of listener, which have passed mutual TLS. stop refuses new
 // statements, and waits up to drainTimeout for the running ones.
 func (router *Router) StartServer(listener net.Listener, backend Backend) (stop func(drainTimeout time.Duration)) {
 	server := grpc.NewServer(rpc.GetServerOptions()...)
 	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), router.transactions.HasCommittedWithin})
-	home := sharedHome{&Home{Runtime: concurrency.System, Backend: backend, IsUnresponsive: router.isUnresponsive}, make(chan func())}
+	home := sharedHome{&Home{Runtime: concurrency.System, Backend: refuseOtherReleases(backend), IsUnresponsive: router.isUnresponsive}, make(chan func())}
 	for range workerCount {
 		go home.runWorker()
 	}

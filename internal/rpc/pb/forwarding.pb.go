@@ -536,6 +536,8 @@ type ForwardRequest struct {
 	SenderHash uint64 `protobuf:"fixed64,8,opt,name=sender_hash,json=senderHash,proto3" json:"sender_hash,omitempty"`
 	// The only field of an approval: the start timestamp of the commit.
 	ApprovedTimestamp uint64 `protobuf:"fixed64,9,opt,name=approved_timestamp,json=approvedTimestamp,proto3" json:"approved_timestamp,omitempty"`
+	// The sender's clusterversion.Current, or 0 before version 7.
+	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -629,6 +631,13 @@ func (x *ForwardRequest) GetSenderHash() uint64 {
 func (x *ForwardRequest) GetApprovedTimestamp() uint64 {
 	if x != nil {
 		return x.ApprovedTimestamp
+	}
+	return 0
+}
+
+func (x *ForwardRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -884,7 +893,7 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x0ffound_row_count\x18\x02 \x01(\x12R\rfoundRowCount\x12\x1b\n" +
 	"\tinsert_id\x18\x03 \x01(\x12R\binsertId\x12\x1f\n" +
 	"\vinsert_uuid\x18\x04 \x01(\tR\n" +
-	"insertUuid\"\x86\x03\n" +
+	"insertUuid\"\xb6\x03\n" +
 	"\x0eForwardRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1f\n" +
 	"\vis_prepared\x18\x02 \x01(\bR\n" +
@@ -898,7 +907,9 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1f\n" +
 	"\vsender_hash\x18\b \x01(\x06R\n" +
 	"senderHash\x12-\n" +
-	"\x12approved_timestamp\x18\t \x01(\x06R\x11approvedTimestamp\"T\n" +
+	"\x12approved_timestamp\x18\t \x01(\x06R\x11approvedTimestamp\x12.\n" +
+	"\x13max_cluster_version\x18\n" +
+	" \x01(\rR\x11maxClusterVersion\"T\n" +
 	"\bCommitID\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12'\n" +

@@ -208,6 +208,7 @@ func (m *ForwardRequest) CloneVT() *ForwardRequest {
 	r.NeedsApproval = m.NeedsApproval
 	r.SenderHash = m.SenderHash
 	r.ApprovedTimestamp = m.ApprovedTimestamp
+	r.MaxClusterVersion = m.MaxClusterVersion
 	if rhs := m.Text; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -623,6 +624,9 @@ func (this *ForwardRequest) EqualVT(that *ForwardRequest) bool {
 		return false
 	}
 	if this.ApprovedTimestamp != that.ApprovedTimestamp {
+		return false
+	}
+	if this.MaxClusterVersion != that.MaxClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1157,6 +1161,11 @@ func (m *ForwardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ApprovedTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ApprovedTimestamp))
@@ -1644,6 +1653,9 @@ func (m *ForwardRequest) SizeVT() (n int) {
 	}
 	if m.ApprovedTimestamp != 0 {
 		n += 9
+	}
+	if m.MaxClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2869,6 +2881,25 @@ func (m *ForwardRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ApprovedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
