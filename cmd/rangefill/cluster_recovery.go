@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway/accounts"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/meta"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/rpc/pb"
@@ -54,18 +55,16 @@ state in the copy, so every user but root is locked until ALTER USER ... ACCOUNT
 if the current directories are gone and 'rangefill cluster status' names this command.`,
 		Example: "  rangefill cluster accept-old-meta --dir /tmp/shop",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
-		differences, err := client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{IsCheckOnly: true})
-		if err == nil {
-			command.PrintErrln("Giving up the schema changes, account changes and settings since the copy was taken.")
-			printCatalogDifferences(command.ErrOrStderr(), differences)
-			err = client.MarkAllIndexesUnverified(command.Context())
+		differences, err := client.CompareOldMeta(command.Context())
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			// The acceptance lets the workers resume.
-			err = client.Jobs.AbandonRestoredJobs(command.Context())
-		}
-		if err == nil {
-			err = client.ReplaceRequiredIndexes(command.Context(), differences.RequiredIndexes)
+		command.PrintErrln("Giving up the new tables, renames, account changes and settings since the copy was taken.")
+		printCatalogDifferences(command.ErrOrStderr(), differences)
+		abandonedJobs, err := client.PrepareOldMeta(command.Context(), differences)
+		for _, job := range abandonedJobs {
+			command.PrintErrf("Cancelled job %d (%s of %s) without deleting its data or files; check whether it had succeeded.\n",
+				job.Id, queue.FormatJobKind(job.Kind), escapeText(job.TableName))
 		}
 		var lockedUsers []string
 		if err == nil && !trustsOldAccounts {
@@ -73,7 +72,7 @@ if the current directories are gone and 'rangefill cluster status' names this co
 			lockedUsers, err = accounts.LockRestoredUsers(command.Context(), client.Meta.KV)
 		}
 		if err == nil {
-			_, err = client.Meta.AcceptOldMeta(command.Context(), &pb.AcceptOldMetaRequest{})
+			err = client.AcceptOldMeta(command.Context())
 		}
 		if err != nil {
 			return err
@@ -84,7 +83,7 @@ if the current directories are gone and 'rangefill cluster status' names this co
 			fmt.Fprintf(command.OutOrStdout(), "These users are locked: %s.\nRepeat every later DROP USER, DROP ROLE, REVOKE and password change, then run ALTER USER ... ACCOUNT UNLOCK for each.\n",
 				escapeText(strings.Join(lockedUsers, ", ")))
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), "The old data is accepted, and its unfinished builds are cancelled.", verificationAdvice)
+		_, err = fmt.Fprintln(command.OutOrStdout(), "The old data is accepted, and its unfinished jobs are cancelled.", verificationAdvice)
 		return err
 	})
 	command.Flags().BoolVar(&trustsOldAccounts, "trust-old-accounts", false, "lock no user, although access that was revoked since the copy is valid again")
@@ -93,10 +92,20 @@ if the current directories are gone and 'rangefill cluster status' names this co
 
 func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResponse) {
 	if keyspaceIDs := differences.UnlistedKeyspaceIds; len(keyspaceIDs) > 0 {
-		fmt.Fprintf(output, "The copy lacks the tables and indexes with these keyspace ids, whose data the stores keep: %v.\n", keyspaceIDs)
+		fmt.Fprintf(output, "No table or index will have these keyspace ids, whose data the stores keep: %v.\n", keyspaceIDs)
+	}
+	if names := differences.RedefinedTables; len(names) > 0 {
+		fmt.Fprintf(output, "These tables get the later definitions that the stores keep: %s.\n", escapeText(strings.Join(names, ", ")))
+	}
+	if names := differences.DroppedForeignKeys; len(names) > 0 {
+		fmt.Fprintf(output, "Dropping the foreign keys whose parent tables the copy lacks: %s.\n", escapeText(strings.Join(names, ", ")))
+	}
+	if names := differences.OrphanedTables; len(names) > 0 {
+		fmt.Fprintf(output, "The stores have no definition for the current rows of these tables, which stay as orphaned data. Drop and restore them: %s.\n",
+			escapeText(strings.Join(names, ", ")))
 	}
 	if names := differences.DroppedIndexes; len(names) > 0 {
-		fmt.Fprintf(output, "Dropping the indexes that were dropped since: %s.\n", escapeText(strings.Join(names, ", ")))
+		fmt.Fprintf(output, "Dropping the indexes that were replaced or dropped since: %s.\n", escapeText(strings.Join(names, ", ")))
 	}
 	if names := differences.RequiredIndexes; len(names) > 0 {
 		fmt.Fprintf(output, "Replacing these dropped indexes of AUTO_INCREMENT columns, which block writes until their jobs have finished: %s.\n", escapeText(strings.Join(names, ", ")))

@@ -41,7 +41,7 @@ func TestAcceptedOldMetaKeepsReplacedAndUnknownKeyspaces(t *testing.T) {
 	cluster.run("range", "check")
 }
 
-// The copy shows the import as unfinished, so the recovery rolls it back.
+// The copy shows the import as unfinished, so the recovery cancels it.
 func TestAcceptedOldMetaKeepsImportThatHasPublishedSince(t *testing.T) {
 	cluster := startRecoveryCluster(t)
 	cluster.run("sql", "-e", "CREATE TABLE d.imported (value INT); SET GLOBAL index_build_max_rows_per_second = 1")
@@ -81,10 +81,10 @@ func TestAcceptedOldMetaKeepsRewriteThatHasSwitchedSince(t *testing.T) {
 	require.Error(t, command.Wait())
 	restoreOld := cluster.copyDirectories(node.RoleMeta)
 	cluster.run("cluster", "start")
-	cluster.run("sql", "-e", "SET GLOBAL index_build_max_rows_per_second = 0; ALTER TABLE d.changed ADD forgotten INT; INSERT INTO d.changed VALUES (8, 1)")
+	cluster.run("sql", "-e", "SET GLOBAL index_build_max_rows_per_second = 0; ALTER TABLE d.changed ADD added INT, MODIFY value BIGINT; INSERT INTO d.changed VALUES (50000000000, 1)")
 	restoreOld()
 	cluster.startUntilRefused("rangefill cluster accept-old-meta")
 	cluster.run("cluster", "accept-old-meta")
 	cluster.run("sql", "-e", "SET GLOBAL index_build_max_rows_per_second = 0; ALTER TABLE d.changed ADD later INT")
-	require.Contains(t, cluster.run("sql", "-e", "SELECT CONCAT(SUM(value), '/', COUNT(later)) FROM d.changed"), "7008/0")
+	require.Contains(t, cluster.run("sql", "-e", "SELECT CONCAT(SUM(value), '/', COUNT(added), '/', COUNT(later)) FROM d.changed"), "50000007000/1/0")
 }

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -26,20 +28,25 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 	if err != nil {
 		return nil, err
 	}
+	if request.MaxClusterVersion != uint32(clusterversion.Current) {
+		return nil, status.Errorf(codes.FailedPrecondition, "the command has max_cluster_version=%d (expected %d); run it with the binary of the meta nodes",
+			request.MaxClusterVersion, clusterversion.Current)
+	}
 	leader.registry.WaitForRefusedStores(ctx)
 	positions := leader.registry.ListUnknownPositions()
 	if len(positions) == 0 {
 		return nil, status.Error(codes.FailedPrecondition, "no running store has seen a later state of the meta nodes")
 	}
-	isDroppedByID, replacedTables := leader.registry.ListRefusedKeyspaces(), leader.registry.FindLatestReplacedTables().GetTables()
-	response, err := leader.catalog.CompareWithStores(ctx, isDroppedByID, replacedTables)
+	evidence := catalog.StoreEvidence{IsDroppedByID: leader.registry.ListRefusedKeyspaces(), ReplacedTables: leader.registry.FindLatestReplacedTables()}
+	response, err := leader.catalog.CompareWithStores(ctx, evidence)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if request.IsCheckOnly {
+	if response.MaxClusterVersion = request.MaxClusterVersion; request.IsCheckOnly {
 		return response, nil
 	}
 	latest := &pb.MetaPosition{}
+	leader.oracle.SkipPast(evidence.ReplacedTables.GetTimestamp())
 	for _, position := range positions {
 		leader.oracle.SkipPast(position.Timestamp)
 		latest.LastKeyspaceId, latest.LastRangeId = max(latest.LastKeyspaceId, position.LastKeyspaceId), max(latest.LastRangeId, position.LastRangeId)
@@ -53,18 +60,7 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 		_, err = leader.meta.GetTimestamp(ctx)
 	}
 	if err == nil {
-		err = leader.catalog.RepairNames(ctx)
-	}
-	for _, replaced := range replacedTables {
-		if err == nil {
-			err = leader.catalog.RepeatReplacement(ctx, replaced)
-		}
-	}
-	if err == nil {
-		err = leader.catalog.RepeatIndexDrops(ctx, isDroppedByID)
-	}
-	if err == nil {
-		err = leader.catalog.MarkUnknownFields(ctx)
+		err = leader.catalog.ReconcileWithStores(ctx, evidence)
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -76,10 +72,36 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 // replacedTables is the list that the stores keep for AcceptOldMeta. It is zero until the catalog is loaded.
 type replacedTables struct {
 	list *pb.ReplacedTables
+	// changeTimestamps holds, by table id, the timestamp of this leader's first list with the current definition.
+	changeTimestamps map[uint64]uint64
 	// catalogRevision is the etcd revision that list describes.
 	catalogRevision int64
 	// Every heartbeat response with a position at or after positionRevision has list. It is 0 until that is known.
 	positionRevision int64
+}
+
+func (replaced *replacedTables) setList(list *pb.ReplacedTables) {
+	previousByID, changeTimestamps := replaced.list.MapByID(), map[uint64]uint64{}
+	for _, table := range list.Tables {
+		if changeTimestamps[table.TableId] = list.Timestamp; previousByID[table.TableId].GetDefinitionHash() == table.DefinitionHash {
+			changeTimestamps[table.TableId] = replaced.changeTimestamps[table.TableId]
+		}
+	}
+	replaced.list, replaced.changeTimestamps = list, changeTimestamps
+}
+
+// makeUpdate returns the list without the definitions that the one with knownTimestamp has, or nil if it is that list.
+func (replaced *replacedTables) makeUpdate(knownTimestamp uint64) *pb.ReplacedTables {
+	if replaced.list == nil || replaced.list.Timestamp == knownTimestamp {
+		return nil
+	}
+	update := &pb.ReplacedTables{Timestamp: replaced.list.Timestamp, Tables: slices.Clone(replaced.list.Tables)}
+	for position, table := range update.Tables {
+		if replaced.changeTimestamps[table.TableId] <= knownTimestamp {
+			update.Tables[position] = table.CopyWithDefinition(nil)
+		}
+	}
+	return update
 }
 
 // followReplacedTables maintains leader.replacedTables until ctx ends.
@@ -91,8 +113,8 @@ func (leader *leader) followReplacedTables(ctx context.Context) {
 			if err != nil {
 				return // ctx has ended.
 			}
-			next.list = &pb.ReplacedTables{Timestamp: timestamp, Tables: tables}
-			leader.replacedTables.Store(&replacedTables{list: next.list})
+			next.setList(&pb.ReplacedTables{Timestamp: timestamp, Tables: tables})
+			leader.replacedTables.Store(&replacedTables{list: next.list, changeTimestamps: next.changeTimestamps})
 			next.positionRevision = leader.registry.GetRevision() + 1
 		}
 		next.catalogRevision = revision

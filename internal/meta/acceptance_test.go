@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/meta"
 	"rangefill/internal/platform/concurrency"
@@ -31,7 +32,7 @@ func TestAcceptanceRestoresLostTableName(t *testing.T) {
 			MetaPosition: &pb.MetaPosition{LeadershipId: 1, WriteCount: 1},
 		})
 		require.NoError(t, err)
-		_, err = cluster.client.AcceptOldMeta(cluster.ctx, &pb.AcceptOldMetaRequest{})
+		_, err = cluster.client.AcceptOldMeta(cluster.ctx, &pb.AcceptOldMetaRequest{MaxClusterVersion: uint32(clusterversion.Current)})
 		return err == nil
 	})
 	_, err = tables.GetTable(cluster.ctx, "shop", "orders")

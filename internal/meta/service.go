@@ -115,9 +115,7 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if !service.server.baseline.IsHistoryAdmitted() {
 		return response, nil
 	}
-	if replaced := leader.replacedTables.Load().list; replaced.GetTimestamp() != request.ReplacedTablesTimestamp {
-		response.ReplacedTables = replaced
-	}
+	response.ReplacedTables = leader.replacedTables.Load().makeUpdate(request.ReplacedTablesTimestamp)
 	return response, nil
 }
 

@@ -1,16 +1,22 @@
 package catalog
 
+// The stores keep a pb.ReplacedTables, from which reconcile.go updates an old copy of etcd.
+
 import (
 	"cmp"
 	"context"
-	"errors"
 	"hash/fnv"
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
+
+// maxDefinitionBytes bounds the definitions of one list, which is part of each store's registration.
+const maxDefinitionBytes = 32 << 20
 
 // hashDefinition omits the name, which RENAME INDEX changes.
 func hashDefinition(index *pb.Index) uint64 {
@@ -20,40 +26,90 @@ func hashDefinition(index *pb.Index) uint64 {
 	return hash.Sum64()
 }
 
-func (table Table) isReplaced() bool { return uint64(table.KeyspaceId) != table.TableId }
+// isReplaced reports whether the stores list the table. A foreign key follows the columns of its parent without a switch.
+func (table Table) isReplaced() bool {
+	return uint64(table.KeyspaceId) != table.TableId || table.SwitchTimestamp != 0 || len(table.ForeignKeys) > 0
+}
 
 func (table Table) makePersistRequest() *pb.PersistPositionRequest {
 	return &pb.PersistPositionRequest{Revision: table.Revision, IsReplacement: table.isReplaced()}
 }
 
-// describeReplacement returns nil unless entry is a table whose keyspaces have been replaced.
-func describeReplacement(entry metakv.Entry) *pb.ReplacedTable {
-	table, err := decodeTable(entry)
-	if err != nil || !table.isReplaced() {
-		return nil
+// copyStoredDefinition omits what an old copy keeps of its own, and what only a running job or session needs.
+func copyStoredDefinition(table *pb.Table) *pb.Table {
+	definition := copyVersionState(table, &pb.Table{})
+	clearPendingOperations(definition)
+	removeUnfinishedIndexes(definition)
+	// The history of the catalog is not kept, so no older snapshot has a definition.
+	definition.ReadableTimestamp = max(cmp.Or(table.ReadableTimestamp, table.ActivationTimestamp), table.SwitchTimestamp)
+	return definition
+}
+
+func describeReplacement(table *pb.Table, tableIDsByNameKey map[string]uint64) *pb.ReplacedTable {
+	replaced := &pb.ReplacedTable{
+		TableId: table.TableId, KeyspaceId: table.KeyspaceId, PrimaryKeyEncoding: table.PrimaryKeyEncoding, SwitchTimestamp: table.SwitchTimestamp,
+		Definition: copyStoredDefinition(table),
 	}
-	replaced := &pb.ReplacedTable{TableId: table.TableId, KeyspaceId: table.KeyspaceId, PrimaryKeyEncoding: table.PrimaryKeyEncoding, SwitchTimestamp: table.SwitchTimestamp}
-	for _, index := range table.Indexes {
-		if index.State == pb.IndexState_INDEX_STATE_PUBLIC {
-			replaced.Indexes = append(replaced.Indexes, &pb.ReplacedIndex{DefinitionHash: hashDefinition(index), KeyspaceId: index.KeyspaceId, Encoding: index.Encoding})
-		}
+	encoded, _ := replaced.Definition.MarshalVT() // A Table always encodes.
+	replaced.DefinitionHash = xxh3.Hash(encoded) | 1
+	for _, index := range replaced.Definition.Indexes {
+		replaced.Indexes = append(replaced.Indexes, &pb.ReplacedIndex{DefinitionHash: hashDefinition(index), KeyspaceId: index.KeyspaceId, Encoding: index.Encoding})
+	}
+	for _, key := range table.ForeignKeys {
+		replaced.ParentTableIds = append(replaced.ParentTableIds, tableIDsByNameKey[makeNameKey(key.Parent.Database, key.Parent.Name)])
 	}
 	return replaced
 }
 
-// WatchReplacedTables calls onChange, at first and after each change of a table, with the tables whose
-// keyspaces a bulk load or TRUNCATE has replaced, ordered by id. It returns when ctx ends.
-func (catalog *Catalog) WatchReplacedTables(ctx context.Context, onChange func(tables []*pb.ReplacedTable, revision int64)) {
-	tablesByKey := map[string]*pb.ReplacedTable{}
-	var mirror *metakv.Mirror
-	mirror = metakv.NewMirror(catalog.runtime, catalog.store, tablePrefix, func(changes []metakv.Entry) {
-		for _, entry := range changes {
-			if tablesByKey[entry.Key] = describeReplacement(entry); tablesByKey[entry.Key] == nil {
-				delete(tablesByKey, entry.Key)
+// replacementTracker derives the list from the changes of the tables' keys.
+type replacementTracker struct {
+	tablesByKey       map[string]*pb.ReplacedTable
+	nameKeysByKey     map[string]string
+	tableIDsByNameKey map[string]uint64
+}
+
+func (tracker replacementTracker) applyChanges(changes []metakv.Entry) {
+	latestByKey := map[string]metakv.Entry{}
+	for _, entry := range changes {
+		latestByKey[entry.Key] = entry
+		delete(tracker.tableIDsByNameKey, tracker.nameKeysByKey[entry.Key])
+		delete(tracker.nameKeysByKey, entry.Key)
+		delete(tracker.tablesByKey, entry.Key)
+	}
+	listedByKey := map[string]*pb.Table{}
+	for _, key := range slices.Sorted(maps.Keys(latestByKey)) {
+		if table, err := decodeTable(latestByKey[key]); err == nil && latestByKey[key].Exists() {
+			nameKey := makeNameKey(table.Database, table.Name)
+			if tracker.nameKeysByKey[key], tracker.tableIDsByNameKey[nameKey] = nameKey, table.TableId; table.isReplaced() {
+				listedByKey[key] = table.Table
 			}
 		}
-		tables := slices.SortedFunc(maps.Values(tablesByKey), func(left, right *pb.ReplacedTable) int { return cmp.Compare(left.TableId, right.TableId) })
-		onChange(tables, mirror.GetRevision())
+	}
+	for key, table := range listedByKey {
+		tracker.tablesByKey[key] = describeReplacement(table, tracker.tableIDsByNameKey)
+	}
+}
+
+func (tracker replacementTracker) listTables() []*pb.ReplacedTable {
+	tables := slices.SortedFunc(maps.Values(tracker.tablesByKey), func(left, right *pb.ReplacedTable) int { return cmp.Compare(left.TableId, right.TableId) })
+	definitionBytes := 0
+	for position, table := range tables {
+		if definitionBytes += table.Definition.SizeVT(); definitionBytes > maxDefinitionBytes {
+			tables[position] = table.CopyWithDefinition(nil)
+			tables[position].DefinitionHash = 0
+		}
+	}
+	return tables
+}
+
+// WatchReplacedTables calls onChange, at first and after each change of a table, with the tables of
+// pb.ReplacedTables, ordered by id. It returns when ctx ends.
+func (catalog *Catalog) WatchReplacedTables(ctx context.Context, onChange func(tables []*pb.ReplacedTable, revision int64)) {
+	tracker := replacementTracker{map[string]*pb.ReplacedTable{}, map[string]string{}, map[string]uint64{}}
+	var mirror *metakv.Mirror
+	mirror = metakv.NewMirror(catalog.runtime, catalog.store, tablePrefix, func(changes []metakv.Entry) {
+		tracker.applyChanges(changes)
+		onChange(tracker.listTables(), mirror.GetRevision())
 	})
 	mirror.Run(ctx)
 }
@@ -70,23 +126,29 @@ func hasNewerRows(current *pb.Table, replaced *pb.ReplacedTable) bool {
 	return replaced.TableId == current.TableId && replaced.KeyspaceId > current.KeyspaceId
 }
 
-// needsReplacement is false after a switch whose target current lacks, because its columns may not be those of the new rows.
+// needsReplacement serves an entry without a definition. It is false after a switch whose target current lacks, because its
+// columns may not be those of the new rows.
 func needsReplacement(current *pb.Table, replaced *pb.ReplacedTable) bool {
 	return hasNewerRows(current, replaced) && (replaced.SwitchTimestamp == current.SwitchTimestamp || replaced.KeyspaceId == current.Change.GetTarget().GetKeyspaceId())
 }
 
+// applyReplacement requires needsReplacement.
 func applyReplacement(current *pb.Table, replaced *pb.ReplacedTable) *pb.Table {
 	next := current.CloneVT()
+	isMatch := func(index *pb.Index, other *pb.ReplacedIndex) bool {
+		return other.DefinitionHash == hashDefinition(index)
+	}
 	if next.ResetFields(); replaced.KeyspaceId == current.Change.GetTarget().GetKeyspaceId() {
-		// The rewrite has finished since, so its rollback would drop the only copy of the rows.
+		// The rewrite has finished since. A later switch may have moved the columns, whose positions the hash covers.
 		next = Switch{Change: current.Change}.makeVersion(current)
+		isMatch = func(index *pb.Index, other *pb.ReplacedIndex) bool { return other.KeyspaceId == index.KeyspaceId }
 	}
 	next.KeyspaceId, next.PrimaryKeyEncoding = replaced.KeyspaceId, replaced.PrimaryKeyEncoding
 	next.Change, next.SequenceId, next.SwitchTimestamp = nil, 0, replaced.SwitchTimestamp
 	unmatched := slices.Clone(replaced.Indexes)
 	isDroppedByID := map[uint32]bool{}
 	next.Indexes = slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool {
-		position := slices.IndexFunc(unmatched, func(other *pb.ReplacedIndex) bool { return other.DefinitionHash == hashDefinition(index) })
+		position := slices.IndexFunc(unmatched, func(other *pb.ReplacedIndex) bool { return isMatch(index, other) })
 		if position < 0 {
 			isDroppedByID[index.KeyspaceId] = true
 			return index.State != pb.IndexState_INDEX_STATE_PUBLIC
@@ -97,37 +159,6 @@ func applyReplacement(current *pb.Table, replaced *pb.ReplacedTable) *pb.Table {
 	})
 	removeDroppedIndexes(next, isDroppedByID)
 	return next
-}
-
-// RepeatReplacement gives a table of an old copy of etcd the keyspaces that it got after the copy was
-// taken, and removes the indexes that replaced lacks. It has no effect unless the table has older keyspaces.
-func (catalog *Catalog) RepeatReplacement(ctx context.Context, replaced *pb.ReplacedTable) error {
-	for {
-		current, err := catalog.GetTableByID(ctx, replaced.TableId)
-		if errors.Is(err, ErrTableNotFound) {
-			return nil
-		}
-		if err != nil || !needsReplacement(current.Table, replaced) {
-			return err
-		}
-		next := applyReplacement(current.Table, replaced)
-		// The copy does not know whether these keyspaces were unverified.
-		markIndexesUnverified(next, next.Version+1)
-		var pending change
-		for _, keyspaceID := range listKeyspaceIDs(next) {
-			pending.operations = append(pending.operations, metakv.AdoptKeyspace(keyspaceID)...)
-		}
-		// The stores have normally deleted the previous keyspaces, so the garbage collector could not sweep them.
-		for _, keyspaceID := range listKeyspaceIDs(current.Table) {
-			if !slices.Contains(listKeyspaceIDs(next), keyspaceID) {
-				pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
-			}
-		}
-		// pending has all changes of keyspaces, so next also stands for the previous version.
-		if _, err = catalog.publishOnline(ctx, Table{Table: next, Revision: current.Revision}, next, pending); !errors.Is(err, ErrConflict) {
-			return err
-		}
-	}
 }
 
 // ListReferencedKeyspaces returns the keyspaces of all tables and of their indexes.

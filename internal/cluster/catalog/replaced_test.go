@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -29,4 +30,45 @@ func TestOldCopyAdoptsOnlyRowsWhoseColumnsItKnows(t *testing.T) {
 	next := applyReplacement(current, replaced)
 	require.Nil(t, next.Change)
 	require.True(t, next.Columns[0].EqualVT(current.Change.Target.Columns[0]))
+}
+
+func TestRewriteWithoutDefinitionMatchesIndexesByKeyspace(t *testing.T) {
+	target := &pb.Table{TableId: 1, KeyspaceId: 3, Indexes: []*pb.Index{{Name: "by_code", KeyspaceId: 4, Parts: []*pb.KeyPart{{ColumnIndex: 1}}}}}
+	movedIndex := &pb.ReplacedIndex{KeyspaceId: 4, DefinitionHash: hashDefinition(&pb.Index{Parts: []*pb.KeyPart{{ColumnIndex: 2}}})}
+	replaced := &pb.ReplacedTable{TableId: 1, KeyspaceId: 3, SwitchTimestamp: 9, Indexes: []*pb.ReplacedIndex{movedIndex}}
+	next := applyReplacement(&pb.Table{TableId: 1, KeyspaceId: 1, Change: &pb.TableChange{Target: target}}, replaced)
+	require.Equal(t, []uint32{3, 4}, listKeyspaceIDs(next))
+}
+
+func TestRowsWithoutDefinitionAreAnnouncedAsOrphaned(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		const laterKeyspaceID = 100
+		differences, err := fixture.CompareWithStores(fixture.ctx, StoreEvidence{
+			IsDroppedByID:  map[uint32]bool{fixture.orders.KeyspaceId: true, laterKeyspaceID: false},
+			ReplacedTables: &pb.ReplacedTables{Tables: []*pb.ReplacedTable{{TableId: fixture.orders.TableId, KeyspaceId: laterKeyspaceID, SwitchTimestamp: 9}}},
+		})
+		require.NoError(t, err)
+		require.Equal(t, []string{"shop.orders"}, differences.OrphanedTables)
+		require.Equal(t, []uint32{laterKeyspaceID}, differences.UnlistedKeyspaceIds)
+	})
+}
+
+func TestTablesOfUnfinishedRestoreDoNotBlockAcceptance(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		const keyspaceID = 100
+		_, err := fixture.store.Commit(fixture.ctx, nil, metakv.AdoptKeyspace(keyspaceID)...)
+		require.NoError(t, err)
+		batch := fixture.NewTableBatch()
+		require.NoError(t, batch.AddTable(fixture.ctx, CopyForRestore(&pb.Table{Database: "shop", Name: "held"}, keyspaceID, nil)))
+		batch.HoldOffline()
+		conditions, operations, err := batch.MakeTransaction(fixture.ctx)
+		require.NoError(t, err)
+		_, err = fixture.store.Commit(fixture.ctx, conditions, operations...)
+		require.NoError(t, err)
+
+		require.NoError(t, fixture.ReleaseHeldTables(fixture.ctx))
+		held, err := fixture.GetTable(fixture.ctx, "shop", "held")
+		require.NoError(t, err)
+		require.False(t, held.IsOffline)
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/rpc/pb"
 )
@@ -31,70 +30,6 @@ func removeDroppedIndexes(table *pb.Table, isDroppedByID map[uint32]bool) {
 			table.Indexes = slices.Insert(table.Indexes, position, index)
 		}
 	}
-}
-
-// CompareWithStores names the differences of the catalog, after RepeatReplacement of replacedTables, from the stores.
-// isDroppedByID has an entry for each keyspace that a store holds or has dropped.
-func (catalog *Catalog) CompareWithStores(ctx context.Context, isDroppedByID map[uint32]bool, replacedTables []*pb.ReplacedTable) (*pb.AcceptOldMetaResponse, error) {
-	tables, err := catalog.ListTables(ctx, "")
-	differences, unlisted := &pb.AcceptOldMetaResponse{}, maps.Clone(isDroppedByID)
-	for _, table := range tables {
-		next := table.CloneVT()
-		for _, replaced := range replacedTables {
-			if needsReplacement(table.Table, replaced) {
-				next = applyReplacement(table.Table, replaced)
-			}
-		}
-		for _, keyspaceID := range slices.Concat(listKeyspaceIDs(table.Table), listKeyspaceIDs(next)) {
-			delete(unlisted, keyspaceID)
-		}
-		if isDroppedByID[next.KeyspaceId] || slices.ContainsFunc(replacedTables, func(replaced *pb.ReplacedTable) bool { return hasNewerRows(next, replaced) }) {
-			differences.DroppedTables = append(differences.DroppedTables, table.GetQualifiedName())
-			continue
-		}
-		removeDroppedIndexes(next, isDroppedByID)
-		for _, index := range table.Indexes {
-			name := table.GetQualifiedName() + "." + index.Name
-			if kept := (Table{Table: next}).FindIndex(index.Name); kept == nil {
-				differences.DroppedIndexes = append(differences.DroppedIndexes, name)
-			} else if isIndexDropped(kept, isDroppedByID) || next.KeyspaceId != table.KeyspaceId && kept.KeyspaceId == index.KeyspaceId {
-				differences.RequiredIndexes = append(differences.RequiredIndexes, name)
-			}
-		}
-	}
-	maps.DeleteFunc(unlisted, func(_ uint32, isDropped bool) bool { return isDropped })
-	differences.UnlistedKeyspaceIds = slices.Sorted(maps.Keys(unlisted))
-	return differences, err
-}
-
-// RepeatIndexDrops removes the public indexes whose keyspaces a store has dropped, since a write would wait for their ranges.
-func (catalog *Catalog) RepeatIndexDrops(ctx context.Context, isDroppedByID map[uint32]bool) error {
-	tables, err := catalog.ListTables(ctx, "")
-	for _, table := range tables {
-		if !slices.ContainsFunc(table.Indexes, func(index *pb.Index) bool { return isIndexDropped(index, isDroppedByID) }) {
-			continue
-		}
-		err := catalog.updateMarks(ctx, table.TableId, func(next *pb.Table) { removeDroppedIndexes(next, isDroppedByID) })
-		if err != nil && !errors.Is(err, ErrTableNotFound) {
-			return err
-		}
-	}
-	return err
-}
-
-// MarkUnknownFields keeps a new column from showing the values of one that was added after the copy was taken.
-func (catalog *Catalog) MarkUnknownFields(ctx context.Context) error {
-	// Delete with clusterversion.Oldest.
-	if isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.TableChanges); !isEnabled {
-		return err
-	}
-	tables, err := catalog.ListTables(ctx, "")
-	for _, table := range tables {
-		if err := catalog.updateMarks(ctx, table.TableId, func(next *pb.Table) { next.MayHaveUnknownFields = true }); err != nil && !errors.Is(err, ErrTableNotFound) {
-			return err
-		}
-	}
-	return err
 }
 
 // RepairNames makes the keys of the tables' names match the definitions, after a loss of records of either kind.

@@ -8,29 +8,50 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// AbandonRestoredJobs prepares an old copy of the queue for use. Its builds may have continued or ended
-// since, under fencing tokens that the copy issues again, and the stores may hold runs of later job ids.
-func (client *Client) AbandonRestoredJobs(ctx context.Context) error {
+// AbandonRestoredJobs prepares an old copy of the queue for use, and returns the jobs that it has ended. Each may have succeeded
+// since, so none runs its rollback. The stores may hold runs of later job ids.
+func (client *Client) AbandonRestoredJobs(ctx context.Context) (abandoned []*pb.Job, _ error) {
 	const skippedJobIDCount = 1_000_000
-	if err := client.cancelJobs(ctx, func(*pb.Job) bool { return true }); err != nil {
-		return err
+	state, err := client.readState(ctx, statusPrefix)
+	if err != nil {
+		return nil, err
 	}
-	_, err := metakv.AllocateIDs(ctx, client.runtime, client.store, lastJobIDKey, skippedJobIDCount)
-	return err
+	for _, job := range state.ListJobs() {
+		if err := client.UpdateJob(ctx, job.Record.Id, client.abandonJob); err != nil {
+			return abandoned, err
+		}
+		abandoned = append(abandoned, job.Record)
+	}
+	_, err = metakv.AllocateIDs(ctx, client.runtime, client.store, lastJobIDKey, skippedJobIDCount)
+	return abandoned, err
+}
+
+func (client *Client) abandonJob(job *pb.Job) error {
+	if job.IsFinished() {
+		return nil
+	}
+	now := client.runtime.Now()
+	job.State, job.FinishedUnixMilliseconds = pb.JobState_JOB_STATE_ROLLED_BACK, now.UnixMilli()
+	job.Failure = pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_CANCELLED, "job %d was cancelled by accept-old-meta, and may have succeeded before", job.Id)
+	job.WaitReason, job.IsPausedByFullDisk, job.SubtaskCount = "", false, 0
+	if job.Plan != nil {
+		job.Plan.Table = nil
+	}
+	if job.Kind == pb.JobKind_JOB_KIND_IMPORT || job.Kind == pb.JobKind_JOB_KIND_TABLE_CHANGE {
+		job.Details = nil // These hold a table definition.
+	}
+	AddJobEvent(job, now, "rollback", "%s", job.Failure.Message)
+	return nil
 }
 
 // CancelKind cancels the unfinished jobs of a kind.
 func (client *Client) CancelKind(ctx context.Context, kind pb.JobKind) error {
-	return client.cancelJobs(ctx, func(job *pb.Job) bool { return job.Kind == kind })
-}
-
-func (client *Client) cancelJobs(ctx context.Context, isSelected func(job *pb.Job) bool) error {
 	state, err := client.readState(ctx, statusPrefix)
 	if err != nil {
 		return err
 	}
 	for _, job := range state.ListJobs() {
-		if !isSelected(job.Record) {
+		if job.Record.Kind != kind {
 			continue
 		}
 		if err := client.Cancel(ctx, job.Record.Id); err != nil && !errors.Is(err, ErrInvalidState) {

@@ -6,6 +6,7 @@ package registry
 // A restored copy always continues under a new leadership id, so it cannot catch up by running on.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,8 +177,10 @@ func (registry *Registry) FindLatestReplacedTables() (latest *pb.ReplacedTables)
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
 	for _, refused := range registry.refusals {
-		if registry.isCurrent(refused) && refused.replacedTables.GetTimestamp() > latest.GetTimestamp() {
-			latest = refused.replacedTables
+		// A store of an earlier release lacks definitions.
+		list := refused.replacedTables
+		if registry.isCurrent(refused) && cmp.Or(cmp.Compare(list.GetTimestamp(), latest.GetTimestamp()), cmp.Compare(list.SizeVT(), latest.SizeVT())) > 0 {
+			latest = list
 		}
 	}
 	return latest

@@ -922,9 +922,11 @@ func (x *PersistPositionResponse) GetRevision() int64 {
 type AcceptOldMetaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only return the response, or fail if no store is refused.
-	IsCheckOnly   bool `protobuf:"varint,1,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCheckOnly bool `protobuf:"varint,1,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
+	// The command and the meta leader share the work, so both must have the same clusterversion.Current.
+	MaxClusterVersion uint32 `protobuf:"varint,2,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AcceptOldMetaRequest) Reset() {
@@ -964,18 +966,33 @@ func (x *AcceptOldMetaRequest) GetIsCheckOnly() bool {
 	return false
 }
 
+func (x *AcceptOldMetaRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 // AcceptOldMetaResponse compares the copy with the disks of the stores that refuse it.
 type AcceptOldMetaResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The stores hold these keyspaces, and no table or index of the copy has them.
+	// The stores hold these keyspaces, which belong to no table or index after the acceptance.
 	UnlistedKeyspaceIds []uint32 `protobuf:"varint,1,rep,packed,name=unlisted_keyspace_ids,json=unlistedKeyspaceIds,proto3" json:"unlisted_keyspace_ids,omitempty"`
 	// The qualified names of the copy's tables and indexes that were dropped since.
 	DroppedTables  []string `protobuf:"bytes,2,rep,name=dropped_tables,json=droppedTables,proto3" json:"dropped_tables,omitempty"`
 	DroppedIndexes []string `protobuf:"bytes,3,rep,name=dropped_indexes,json=droppedIndexes,proto3" json:"dropped_indexes,omitempty"`
 	// These were dropped too, but an AUTO_INCREMENT column has no other index in the copy.
 	RequiredIndexes []string `protobuf:"bytes,4,rep,name=required_indexes,json=requiredIndexes,proto3" json:"required_indexes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The tables that get the later definition which the stores keep.
+	RedefinedTables []string `protobuf:"bytes,5,rep,name=redefined_tables,json=redefinedTables,proto3" json:"redefined_tables,omitempty"`
+	// The tables whose rows have moved to an unlisted keyspace with an unknown definition.
+	OrphanedTables []string `protobuf:"bytes,6,rep,name=orphaned_tables,json=orphanedTables,proto3" json:"orphaned_tables,omitempty"`
+	// The foreign keys of redefined tables whose parents the copy lacks.
+	DroppedForeignKeys []string `protobuf:"bytes,7,rep,name=dropped_foreign_keys,json=droppedForeignKeys,proto3" json:"dropped_foreign_keys,omitempty"`
+	// As in the request.
+	MaxClusterVersion uint32 `protobuf:"varint,8,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AcceptOldMetaResponse) Reset() {
@@ -1036,8 +1053,36 @@ func (x *AcceptOldMetaResponse) GetRequiredIndexes() []string {
 	return nil
 }
 
-// ReplacedTables lists the tables whose keyspaces a bulk load or TRUNCATE has replaced. Every store keeps
-// a copy, without which an old copy of meta could not find the rows of those tables.
+func (x *AcceptOldMetaResponse) GetRedefinedTables() []string {
+	if x != nil {
+		return x.RedefinedTables
+	}
+	return nil
+}
+
+func (x *AcceptOldMetaResponse) GetOrphanedTables() []string {
+	if x != nil {
+		return x.OrphanedTables
+	}
+	return nil
+}
+
+func (x *AcceptOldMetaResponse) GetDroppedForeignKeys() []string {
+	if x != nil {
+		return x.DroppedForeignKeys
+	}
+	return nil
+}
+
+func (x *AcceptOldMetaResponse) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+// ReplacedTables lists the tables whose keyspaces or columns may have changed, and those with foreign keys. Every store
+// keeps a copy, without which an old copy of meta could not find or decode the rows of those tables.
 type ReplacedTables struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Taken by the meta leader after the list's last change.
@@ -1099,8 +1144,14 @@ type ReplacedTable struct {
 	// Only public indexes.
 	Indexes         []*ReplacedIndex `protobuf:"bytes,4,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	SwitchTimestamp uint64           `protobuf:"varint,5,opt,name=switch_timestamp,json=switchTimestamp,proto3" json:"switch_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Covers definition, and is 0 if the list has none: it is too long, or from a release before format 7.
+	DefinitionHash uint64 `protobuf:"fixed64,6,opt,name=definition_hash,json=definitionHash,proto3" json:"definition_hash,omitempty"`
+	// A heartbeat response omits a definition that the store has.
+	Definition *Table `protobuf:"bytes,7,opt,name=definition,proto3" json:"definition,omitempty"`
+	// One for each foreign key of definition. 0 = a missing parent.
+	ParentTableIds []uint64 `protobuf:"varint,8,rep,packed,name=parent_table_ids,json=parentTableIds,proto3" json:"parent_table_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplacedTable) Reset() {
@@ -1166,6 +1217,27 @@ func (x *ReplacedTable) GetSwitchTimestamp() uint64 {
 		return x.SwitchTimestamp
 	}
 	return 0
+}
+
+func (x *ReplacedTable) GetDefinitionHash() uint64 {
+	if x != nil {
+		return x.DefinitionHash
+	}
+	return 0
+}
+
+func (x *ReplacedTable) GetDefinition() *Table {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *ReplacedTable) GetParentTableIds() []uint64 {
+	if x != nil {
+		return x.ParentTableIds
+	}
+	return nil
 }
 
 type ReplacedIndex struct {
@@ -3343,24 +3415,34 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eis_replacement\x18\x02 \x01(\bR\risReplacement\x12+\n" +
 	"\x11requires_majority\x18\x03 \x01(\bR\x10requiresMajority\"5\n" +
 	"\x17PersistPositionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\":\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"j\n" +
 	"\x14AcceptOldMetaRequest\x12\"\n" +
-	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\"\xc6\x01\n" +
+	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\x12.\n" +
+	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\xfc\x02\n" +
 	"\x15AcceptOldMetaResponse\x122\n" +
 	"\x15unlisted_keyspace_ids\x18\x01 \x03(\rR\x13unlistedKeyspaceIds\x12%\n" +
 	"\x0edropped_tables\x18\x02 \x03(\tR\rdroppedTables\x12'\n" +
 	"\x0fdropped_indexes\x18\x03 \x03(\tR\x0edroppedIndexes\x12)\n" +
-	"\x10required_indexes\x18\x04 \x03(\tR\x0frequiredIndexes\"`\n" +
+	"\x10required_indexes\x18\x04 \x03(\tR\x0frequiredIndexes\x12)\n" +
+	"\x10redefined_tables\x18\x05 \x03(\tR\x0fredefinedTables\x12'\n" +
+	"\x0forphaned_tables\x18\x06 \x03(\tR\x0eorphanedTables\x120\n" +
+	"\x14dropped_foreign_keys\x18\a \x03(\tR\x12droppedForeignKeys\x12.\n" +
+	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion\"`\n" +
 	"\x0eReplacedTables\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
-	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xf4\x01\n" +
+	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xf9\x02\n" +
 	"\rReplacedTable\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
 	"keyspaceId\x12H\n" +
 	"\x14primary_key_encoding\x18\x03 \x01(\x0e2\x16.rangefill.KeyEncodingR\x12primaryKeyEncoding\x122\n" +
 	"\aindexes\x18\x04 \x03(\v2\x18.rangefill.ReplacedIndexR\aindexes\x12)\n" +
-	"\x10switch_timestamp\x18\x05 \x01(\x04R\x0fswitchTimestamp\"\x8d\x01\n" +
+	"\x10switch_timestamp\x18\x05 \x01(\x04R\x0fswitchTimestamp\x12'\n" +
+	"\x0fdefinition_hash\x18\x06 \x01(\x06R\x0edefinitionHash\x120\n" +
+	"\n" +
+	"definition\x18\a \x01(\v2\x10.rangefill.TableR\n" +
+	"definition\x12(\n" +
+	"\x10parent_table_ids\x18\b \x03(\x04R\x0eparentTableIds\"\x8d\x01\n" +
 	"\rReplacedIndex\x12'\n" +
 	"\x0fdefinition_hash\x18\x01 \x01(\x06R\x0edefinitionHash\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -3639,12 +3721,13 @@ var file_meta_proto_goTypes = []any{
 	nil,                                     // 45: rangefill.RegisterStoreResponse.StartSequencesEntry
 	(*MetaPosition)(nil),                    // 46: rangefill.MetaPosition
 	(KeyEncoding)(0),                        // 47: rangefill.KeyEncoding
-	(*FenceVersion)(nil),                    // 48: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 49: rangefill.RangeRoute
-	(*Span)(nil),                            // 50: rangefill.Span
-	(*KeyspaceSafePoint)(nil),               // 51: rangefill.KeyspaceSafePoint
-	(*StoreAddress)(nil),                    // 52: rangefill.StoreAddress
-	(*Empty)(nil),                           // 53: rangefill.Empty
+	(*Table)(nil),                           // 48: rangefill.Table
+	(*FenceVersion)(nil),                    // 49: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 50: rangefill.RangeRoute
+	(*Span)(nil),                            // 51: rangefill.Span
+	(*KeyspaceSafePoint)(nil),               // 52: rangefill.KeyspaceSafePoint
+	(*StoreAddress)(nil),                    // 53: rangefill.StoreAddress
+	(*Empty)(nil),                           // 54: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
@@ -3654,77 +3737,78 @@ var file_meta_proto_depIdxs = []int32{
 	16, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
 	47, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
 	17, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	47, // 7: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	46, // 8: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	0,  // 9: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	48, // 10: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	45, // 11: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	49, // 12: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	24, // 13: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	23, // 14: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	50, // 15: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	22, // 16: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	21, // 17: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	46, // 18: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	46, // 19: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	51, // 20: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
-	52, // 21: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	46, // 22: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	15, // 23: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	52, // 24: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	22, // 25: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	28, // 26: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	27, // 27: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	29, // 28: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	50, // 29: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	32, // 30: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	21, // 31: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	21, // 32: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	39, // 33: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
-	52, // 34: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	9,  // 35: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	25, // 36: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	53, // 37: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	31, // 38: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	32, // 39: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	35, // 40: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	40, // 41: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	46, // 42: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	11, // 43: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	3,  // 44: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	4,  // 45: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	36, // 46: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
-	43, // 47: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	42, // 48: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	13, // 49: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	18, // 50: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	42, // 51: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	53, // 52: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
-	1,  // 53: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
-	20, // 54: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	26, // 55: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	30, // 56: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	34, // 57: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	33, // 58: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	53, // 59: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	41, // 60: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	46, // 61: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	12, // 62: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	53, // 63: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	4,  // 64: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	37, // 65: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
-	44, // 66: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	53, // 67: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	14, // 68: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	19, // 69: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	53, // 70: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	2,  // 71: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
-	2,  // 72: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
-	54, // [54:73] is the sub-list for method output_type
-	35, // [35:54] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	48, // 7: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
+	47, // 8: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	46, // 9: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	0,  // 10: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
+	49, // 11: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	45, // 12: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	50, // 13: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	24, // 14: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	23, // 15: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
+	51, // 16: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	22, // 17: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	21, // 18: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	46, // 19: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	46, // 20: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	52, // 21: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
+	53, // 22: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	46, // 23: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	15, // 24: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	53, // 25: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	22, // 26: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	28, // 27: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	27, // 28: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	29, // 29: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	51, // 30: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	32, // 31: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	21, // 32: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	21, // 33: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	39, // 34: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
+	53, // 35: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	9,  // 36: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	25, // 37: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	54, // 38: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	31, // 39: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	32, // 40: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	35, // 41: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	40, // 42: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	46, // 43: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	11, // 44: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	3,  // 45: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	4,  // 46: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	36, // 47: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
+	43, // 48: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	42, // 49: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	13, // 50: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	18, // 51: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	42, // 52: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	54, // 53: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	1,  // 54: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
+	20, // 55: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	26, // 56: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	30, // 57: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	34, // 58: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	33, // 59: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	54, // 60: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	41, // 61: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	46, // 62: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	12, // 63: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	54, // 64: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	4,  // 65: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	37, // 66: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
+	44, // 67: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	54, // 68: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
+	14, // 69: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	19, // 70: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	54, // 71: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	2,  // 72: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
+	2,  // 73: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
+	55, // [55:74] is the sub-list for method output_type
+	36, // [36:55] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

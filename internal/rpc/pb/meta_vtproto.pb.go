@@ -303,6 +303,7 @@ func (m *AcceptOldMetaRequest) CloneVT() *AcceptOldMetaRequest {
 	}
 	r := new(AcceptOldMetaRequest)
 	r.IsCheckOnly = m.IsCheckOnly
+	r.MaxClusterVersion = m.MaxClusterVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -319,6 +320,7 @@ func (m *AcceptOldMetaResponse) CloneVT() *AcceptOldMetaResponse {
 		return (*AcceptOldMetaResponse)(nil)
 	}
 	r := new(AcceptOldMetaResponse)
+	r.MaxClusterVersion = m.MaxClusterVersion
 	if rhs := m.UnlistedKeyspaceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -338,6 +340,21 @@ func (m *AcceptOldMetaResponse) CloneVT() *AcceptOldMetaResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RequiredIndexes = tmpContainer
+	}
+	if rhs := m.RedefinedTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RedefinedTables = tmpContainer
+	}
+	if rhs := m.OrphanedTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OrphanedTables = tmpContainer
+	}
+	if rhs := m.DroppedForeignKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DroppedForeignKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -383,12 +400,19 @@ func (m *ReplacedTable) CloneVT() *ReplacedTable {
 	r.KeyspaceId = m.KeyspaceId
 	r.PrimaryKeyEncoding = m.PrimaryKeyEncoding
 	r.SwitchTimestamp = m.SwitchTimestamp
+	r.DefinitionHash = m.DefinitionHash
+	r.Definition = m.Definition.CloneVT()
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*ReplacedIndex, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Indexes = tmpContainer
+	}
+	if rhs := m.ParentTableIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ParentTableIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1540,6 +1564,9 @@ func (this *AcceptOldMetaRequest) EqualVT(that *AcceptOldMetaRequest) bool {
 	if this.IsCheckOnly != that.IsCheckOnly {
 		return false
 	}
+	if this.MaxClusterVersion != that.MaxClusterVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1591,6 +1618,36 @@ func (this *AcceptOldMetaResponse) EqualVT(that *AcceptOldMetaResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if len(this.RedefinedTables) != len(that.RedefinedTables) {
+		return false
+	}
+	for i, vx := range this.RedefinedTables {
+		vy := that.RedefinedTables[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.OrphanedTables) != len(that.OrphanedTables) {
+		return false
+	}
+	for i, vx := range this.OrphanedTables {
+		vy := that.OrphanedTables[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DroppedForeignKeys) != len(that.DroppedForeignKeys) {
+		return false
+	}
+	for i, vx := range this.DroppedForeignKeys {
+		vy := that.DroppedForeignKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.MaxClusterVersion != that.MaxClusterVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1672,6 +1729,21 @@ func (this *ReplacedTable) EqualVT(that *ReplacedTable) bool {
 	}
 	if this.SwitchTimestamp != that.SwitchTimestamp {
 		return false
+	}
+	if this.DefinitionHash != that.DefinitionHash {
+		return false
+	}
+	if !this.Definition.EqualVT(that.Definition) {
+		return false
+	}
+	if len(this.ParentTableIds) != len(that.ParentTableIds) {
+		return false
+	}
+	for i, vx := range this.ParentTableIds {
+		vy := that.ParentTableIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3615,6 +3687,11 @@ func (m *AcceptOldMetaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsCheckOnly {
 		i--
 		if m.IsCheckOnly {
@@ -3657,6 +3734,38 @@ func (m *AcceptOldMetaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.DroppedForeignKeys) > 0 {
+		for iNdEx := len(m.DroppedForeignKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DroppedForeignKeys[iNdEx])
+			copy(dAtA[i:], m.DroppedForeignKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DroppedForeignKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if len(m.OrphanedTables) > 0 {
+		for iNdEx := len(m.OrphanedTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OrphanedTables[iNdEx])
+			copy(dAtA[i:], m.OrphanedTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OrphanedTables[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.RedefinedTables) > 0 {
+		for iNdEx := len(m.RedefinedTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RedefinedTables[iNdEx])
+			copy(dAtA[i:], m.RedefinedTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RedefinedTables[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.RequiredIndexes) > 0 {
 		for iNdEx := len(m.RequiredIndexes) - 1; iNdEx >= 0; iNdEx-- {
@@ -3787,6 +3896,42 @@ func (m *ReplacedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ParentTableIds) > 0 {
+		var pksize2 int
+		for _, num := range m.ParentTableIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ParentTableIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.Definition != nil {
+		size, err := m.Definition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.DefinitionHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DefinitionHash))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.SwitchTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchTimestamp))
@@ -6202,6 +6347,9 @@ func (m *AcceptOldMetaRequest) SizeVT() (n int) {
 	if m.IsCheckOnly {
 		n += 2
 	}
+	if m.MaxClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6236,6 +6384,27 @@ func (m *AcceptOldMetaResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.RedefinedTables) > 0 {
+		for _, s := range m.RedefinedTables {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OrphanedTables) > 0 {
+		for _, s := range m.OrphanedTables {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DroppedForeignKeys) > 0 {
+		for _, s := range m.DroppedForeignKeys {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.MaxClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6283,6 +6452,20 @@ func (m *ReplacedTable) SizeVT() (n int) {
 	}
 	if m.SwitchTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchTimestamp))
+	}
+	if m.DefinitionHash != 0 {
+		n += 9
+	}
+	if m.Definition != nil {
+		l = m.Definition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ParentTableIds) > 0 {
+		l = 0
+		for _, e := range m.ParentTableIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9142,6 +9325,25 @@ func (m *AcceptOldMetaRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCheckOnly = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9365,6 +9567,121 @@ func (m *AcceptOldMetaResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequiredIndexes = append(m.RequiredIndexes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedefinedTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RedefinedTables = append(m.RedefinedTables, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrphanedTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OrphanedTables = append(m.OrphanedTables, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedForeignKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DroppedForeignKeys = append(m.DroppedForeignKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9629,6 +9946,128 @@ func (m *ReplacedTable) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefinitionHash", wireType)
+			}
+			m.DefinitionHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DefinitionHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Definition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Definition == nil {
+				m.Definition = &Table{}
+			}
+			if err := m.Definition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ParentTableIds = append(m.ParentTableIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ParentTableIds) == 0 {
+					m.ParentTableIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ParentTableIds = append(m.ParentTableIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentTableIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

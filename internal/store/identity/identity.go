@@ -81,17 +81,14 @@ type Identity struct {
 	writeStartUptime atomic.Pointer[time.Duration]
 }
 
-// makeReplacedTablesKey returns the key of the store's pb.ReplacedTables.
-func makeReplacedTablesKey() []byte { return append(raftlog.MakeIdentityKey(), 1) }
-
 // Open reads the write-ahead log, registers the disk and evaluates the proofs. It may return
 // ErrRetired or ErrSuperseded.
 func Open(ctx context.Context, config Config) (_ *Identity, err error) {
-	identity, stored, replacedTables := &Identity{config: config, takeovers: &pb.Takeovers{}}, &pb.StoreIdentity{}, &pb.ReplacedTables{}
+	identity, stored := &Identity{config: config, takeovers: &pb.Takeovers{}}, &pb.StoreIdentity{}
 	db := config.WAL.DB
+	replacedTables, listError := readReplacedTables(db)
 	identity.keyspaceIDs, identity.droppedKeyspaceIDs, err = readKeyspaceIDs(db)
-	if err := errors.Join(err, raftlog.ReadMessage(db, raftlog.MakeIdentityKey(), stored), raftlog.ReadMessage(db, makeReplacedTablesKey(), replacedTables),
-		raftlog.ReadMessage(db, makeTakeoversKey(), identity.takeovers)); err != nil {
+	if err := errors.Join(err, listError, raftlog.ReadMessage(db, raftlog.MakeIdentityKey(), stored), raftlog.ReadMessage(db, makeTakeoversKey(), identity.takeovers)); err != nil {
 		return nil, fmt.Errorf("read the store identity: %w", err)
 	}
 	identity.replacedTables.Store(replacedTables)
@@ -231,8 +228,8 @@ func (identity *Identity) writeSequence(syncDatabase func() error, isCleanStop b
 		return err
 	}
 	replacedTables := identity.replacedTables.Load()
-	if replacedTables != identity.durableReplacedTables.Load() {
-		if err := writeMessage(identity.config.WAL.DB, makeReplacedTablesKey(), replacedTables); err != nil {
+	if previous := identity.durableReplacedTables.Load(); replacedTables != previous {
+		if err := writeReplacedTables(identity.config.WAL.DB, previous, replacedTables); err != nil {
 			return err
 		}
 	}
@@ -256,14 +253,14 @@ func (identity *Identity) MakeHeartbeat() *pb.HeartbeatRequest {
 	sequence := identity.durableSequence.Load()
 	return &pb.HeartbeatRequest{
 		StoreId: identity.StoreID, DiskSequence: sequence, MetaPosition: identity.metaPosition.Load(), DurableMetaPosition: identity.durableMetaPosition.Load(),
-		ShouldPersistSequence: identity.Fences.isReleasedBy(sequence), ReplacedTablesTimestamp: identity.replacedTables.Load().Timestamp,
+		ShouldPersistSequence: identity.Fences.isReleasedBy(sequence), ReplacedTablesTimestamp: getCompleteTimestamp(identity.replacedTables.Load()),
 	}
 }
 
 // ApplyHeartbeat takes the response with which meta has accepted request.
 func (identity *Identity) ApplyHeartbeat(request *pb.HeartbeatRequest, response *pb.HeartbeatResponse) {
 	if response.ReplacedTables != nil {
-		identity.replacedTables.Store(response.ReplacedTables)
+		identity.replacedTables.Store(addKnownDefinitions(response.ReplacedTables, identity.replacedTables.Load()))
 	}
 	// writeSequence reads in the opposite order, so that no position is durable without its list.
 	identity.metaPosition.Store(response.MetaPosition)

@@ -1,0 +1,19 @@
+# `accept-old-meta` deleted rows and indexes, and showed a forgotten column
+
+Found by an independent model tester.
+
+| Script | Symptom | Cause |
+|---|---|---|
+| `old_meta_deletes_published_rows` | The rows of a restore and an import that had succeeded were deleted, although the command announced that they stay. | It cancelled the copy's jobs, whose rollbacks deleted their keyspaces. |
+| `old_meta_loses_imported_table` | A table that was imported and then got a comment counted as dropped. | The stores knew its keyspace, but not whether the copy's columns fit it. |
+| `old_meta_drops_unique_index` | A unique index was dropped. | Indexes were matched by a hash of column positions, which `ADD COLUMN ... FIRST` had changed. |
+| `new_column_shows_forgotten_column` | A new column held the values of an undone one. | The copy preceded `finalize-upgrade`, so its tables were not marked. |
+
+Reading found four more: a table whose `CREATE TABLE` the copy showed as unfinished was deleted; the command hung on a restore that had published only some of its tables;
+such a restore would have published the backup's accounts again; and `AS OF` a time before a repeated `TRUNCATE` read the new keyspace.
+
+**Fix.** The stores keep the later definitions, and no job of the copy runs another step ([design, argument and cost](../old-meta-reconciliation.md)).
+
+**Limit.** A list that 23a1ea9f wrote has no definitions. An imported and altered table is then announced as orphaned, and a widening is still undone.
+
+**Tests.** The scripts, `TestCopyOfMetaAtEveryJobStepLosesNoData`, `TestAcceptedOldMetaKeepsRewriteThatHasSwitchedSince`, and those of `catalog/replaced_test.go`.
