@@ -63,7 +63,7 @@ func (cluster *Cluster) CheckReplicas(ctx context.Context, tableName string) (Re
 	var fields [][]byte
 	err = scanner.scanKeyspace(ctx, table.KeyspaceId, table.CountFields(), func(row storedRow) (err error) {
 		scanner.report.RowCount++
-		fields, err = codec.SplitTuple(fields, row.tuple)
+		fields, err = codec.SplitTuple(fields, row.key, row.tuple)
 		for position := 0; position < len(encoders) && err == nil; position++ {
 			// The build uses the vectorized encoder; this is the row-at-a-time one.
 			var entry []byte

@@ -269,7 +269,7 @@ func (round *backupRound) checkTableAt(ctx context.Context, name string, timesta
 		var actual counterRows
 		var expectedEntries, actualEntries [][]byte
 		err = visitPairs(ctx, view.Scan(keys.MakeKeyspaceSpan(table.KeyspaceId), txn.ScanOptions{}), func(key, tuple []byte) error {
-			fields := mustSucceed(codec.SplitTuple(nil, tuple))
+			fields := mustSucceed(codec.SplitTuple(nil, key, tuple))
 			actual[rowcodec.DecodeInteger(fields[0])] = rowcodec.DecodeInteger(fields[1])
 			for _, index := range table.Indexes {
 				expectedEntries = append(expectedEntries, mustSucceed(mustSucceed(codec.NewIndexEncoder(index)).AppendEntry(nil, key, fields)))

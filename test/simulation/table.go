@@ -101,7 +101,7 @@ func (world *world) decodeRow(rowID int, tuple []byte) row {
 	if tuple == nil {
 		return nil
 	}
-	fields := row(mustSucceed(world.codec.SplitTuple(nil, tuple)))
+	fields := row(mustSucceed(world.codec.SplitTuple(nil, nil, tuple)))
 	if fields[idColumn] = encodeInteger(rowID); !bytes.Equal(fields[payloadColumn], world.makePayload(fields.getInteger(payloadSeedColumn))) {
 		world.reportViolation("G6: row %d of transaction %d has a wrong payload", rowID, fields.getInteger(writerColumn))
 	}

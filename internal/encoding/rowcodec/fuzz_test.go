@@ -27,7 +27,7 @@ func FuzzDecodeKey(f *testing.F) {
 		if encoder.DecodeEntry(make([][]byte, len(table.Columns)), data) == nil {
 			require.NoError(t, rowKeyErr)
 		}
-		if fields, err := table.SplitTuple(nil, data); err == nil {
+		if fields, err := table.SplitTuple(nil, nil, data); err == nil {
 			for index, field := range fields {
 				table.Columns[index].FormatField(field)
 			}

@@ -91,8 +91,8 @@ func (selected VirtualColumns) setFields(fields [][]byte) error {
 }
 
 // SplitColumns is SplitTuple with only the selected virtual columns, and fails if one of their expressions does.
-func (table *Table) SplitColumns(fields [][]byte, tuple []byte, selected VirtualColumns) ([][]byte, error) {
-	fields, err := table.splitStoredColumns(fields, tuple)
+func (table *Table) SplitColumns(fields [][]byte, rowKey, tuple []byte, selected VirtualColumns) ([][]byte, error) {
+	fields, err := table.splitStoredColumns(fields, rowKey, tuple)
 	if err != nil {
 		return nil, err
 	}

@@ -69,6 +69,9 @@ func (projection *Projection) DecodeColumns(stored *block.Rows) (*block.Rows, er
 			}
 		}
 	}
+	if err := projection.restoreKeyFields(&stored.Keys); err != nil {
+		return nil, err
+	}
 	if err := projection.computeVirtualColumns(&stored.Keys); err != nil {
 		return nil, err
 	}
@@ -85,6 +88,11 @@ func (projection *Projection) resetBuffer(columnIndex int) *block.Vector {
 	buffer.Reset()
 	projection.vectors[columnIndex] = buffer
 	return buffer
+}
+
+// NeedsKeys reports whether DecodeColumns reads the row keys.
+func (projection *Projection) NeedsKeys() bool {
+	return projection.HasVirtualColumn() || projection.hasKeyOnlyColumn()
 }
 
 // HasVirtualColumn reports whether DecodeColumns evaluates an expression.

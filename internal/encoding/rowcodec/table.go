@@ -40,11 +40,13 @@ type Table struct {
 	generated []computedColumn
 	// hasPlainTuples is set if field i of a tuple is the value of column i.
 	hasPlainTuples bool
+	// keyOnlyColumn is the result of findKeyOnlyColumn.
+	keyOnlyColumn int
 }
 
 // NewTable returns the codec of a table version.
 func NewTable(descriptor *pb.Table) (*Table, error) {
-	table := &Table{Descriptor: descriptor}
+	table := &Table{Descriptor: descriptor, keyOnlyColumn: findKeyOnlyColumn(descriptor)}
 	for _, columnDescriptor := range descriptor.Columns {
 		column, err := NewColumn(columnDescriptor)
 		if err != nil {

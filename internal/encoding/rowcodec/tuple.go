@@ -61,8 +61,9 @@ func (table *Table) checkTupleSize(sizeBytes int) error {
 
 // SplitTuple is the inverse of MakeTuple. It overwrites fields, and the result aliases tuple. A virtual column whose
 // expression fails is NULL, so that its row can be changed. No index has an entry for such a value.
-func (table *Table) SplitTuple(fields [][]byte, tuple []byte) ([][]byte, error) {
-	fields, err := table.splitStoredColumns(fields, tuple)
+// If rowKey is nil, it fails for a tuple that lacks the primary key.
+func (table *Table) SplitTuple(fields [][]byte, rowKey, tuple []byte) ([][]byte, error) {
+	fields, err := table.splitStoredColumns(fields, rowKey, tuple)
 	for _, computed := range table.generated {
 		if err == nil && computed.column.Descriptor.IsVirtual {
 			_ = computed.setField(fields)
@@ -72,7 +73,7 @@ func (table *Table) SplitTuple(fields [][]byte, tuple []byte) ([][]byte, error) 
 }
 
 // splitStoredColumns is SplitTuple without the virtual columns.
-func (table *Table) splitStoredColumns(fields [][]byte, tuple []byte) (_ [][]byte, err error) {
+func (table *Table) splitStoredColumns(fields [][]byte, rowKey, tuple []byte) (_ [][]byte, err error) {
 	if table.hasPlainTuples {
 		if fields, err = keys.SplitTuple(fields[:0], tuple); err != nil || len(fields) == len(table.Columns) {
 			return fields, err
@@ -86,6 +87,9 @@ func (table *Table) splitStoredColumns(fields [][]byte, tuple []byte) (_ [][]byt
 	fields = slices.Grow(fields[:0], len(table.Columns))
 	for columnIndex, column := range table.Columns {
 		fields = append(fields, column.swapMissingValue(keys.GetField(stored, table.Descriptor.GetFieldIndex(columnIndex))))
+	}
+	if err == nil && table.keyOnlyColumn >= 0 {
+		fields[table.keyOnlyColumn], err = table.restoreKeyField(rowKey, fields[table.keyOnlyColumn])
 	}
 	return fields, err
 }

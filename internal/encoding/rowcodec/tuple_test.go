@@ -40,7 +40,7 @@ func TestTuplesOfEveryAgeHaveTheirValues(t *testing.T) {
 		}
 		written, _ := table.MakeTuple(test.expected)
 		for _, tuple := range [][]byte{tuple, written} {
-			if actual, err := table.SplitTuple(nil, tuple); err != nil || !reflect.DeepEqual(actual, test.expected) {
+			if actual, err := table.SplitTuple(nil, nil, tuple); err != nil || !reflect.DeepEqual(actual, test.expected) {
 				t.Errorf("%s: tuple=%x has fields=%x err=%v, expected %x", name, tuple, actual, err, test.expected)
 			}
 		}

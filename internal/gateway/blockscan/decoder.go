@@ -41,7 +41,7 @@ func (decoder *decoder) visitBatches(chunk *pb.ScanChunk, visit func(batch *bloc
 	overlay, mergedCount := &decoder.overlay, 0
 	// Rows without fields have no order.
 	hasFields := len(decoder.source.ColumnIndexes) > 0
-	needsKeys := hasFields && decoder.source.Index != nil || decoder.projection.HasVirtualColumn()
+	needsKeys := hasFields && decoder.source.Index != nil || decoder.projection.NeedsKeys()
 	overlay.Reset()
 	for index, encoded := range chunk.Blocks {
 		rows, isLast := &decoder.current, index == len(chunk.Blocks)-1

@@ -122,7 +122,7 @@ func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
 			if tuple == nil {
 				continue
 			}
-			existing, err := editor.schema.Codec.SplitTuple(nil, tuple)
+			existing, err := editor.schema.Codec.SplitTuple(nil, rowKeys[position], tuple)
 			if err == nil {
 				err = editor.checkDuplicate(ctx, existing)
 			}

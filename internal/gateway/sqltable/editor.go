@@ -259,7 +259,7 @@ func (editor *editor) readRow(ctx context.Context, rowKey []byte) ([][]byte, err
 	if err != nil || !isFound {
 		return nil, err
 	}
-	return editor.schema.Codec.SplitTuple(nil, tuple)
+	return editor.schema.Codec.SplitTuple(nil, rowKey, tuple)
 }
 
 func isPublic(key *accesspath.Key) bool {

@@ -190,7 +190,7 @@ func (finder *childFinder) readStoredRows(ctx context.Context, search *childSear
 			if tuple == nil {
 				continue
 			}
-			fields, err := lookup.Table.SplitTuple(nil, tuple)
+			fields, err := lookup.Table.SplitTuple(nil, rowKeys[position], tuple)
 			if err != nil {
 				return err
 			}

@@ -119,7 +119,7 @@ func (checker *parentChecker) confirmParent(check parentCheck, tuple []byte) (er
 	var fields [][]byte
 	lookup := check.key.Parent
 	if tuple != nil {
-		fields, err = lookup.Table.SplitTuple(nil, tuple)
+		fields, err = lookup.Table.SplitTuple(nil, check.rowKey, tuple)
 	}
 	if err != nil || lookup.EncodeRow(fields) != check.prefix {
 		return cmp.Or(err, rowcodec.MakeOrphanError(check.key.child.Descriptor, check.key.Descriptor))

@@ -138,7 +138,7 @@ func (statement *Statement) checkReadRow(ctx context.Context, schema *Schema, st
 
 func (statement *Statement) checkUniqueValues(ctx context.Context, schema *Schema, stored StoredRow) error {
 	transaction := statement.transaction
-	fields, err := schema.Codec.SplitTuple(nil, stored.tuple)
+	fields, err := schema.Codec.SplitTuple(nil, stored.key, stored.tuple)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (editor *editor) prefetchDuplicates(ctx *sql.Context, rows []sql.Row) error
 		var fields [][]byte
 		if tuple != nil {
 			var err error
-			if fields, err = codec.SplitTuple(nil, tuple); err != nil {
+			if fields, err = codec.SplitTuple(nil, rowKeys[position], tuple); err != nil {
 				return err
 			}
 		}

@@ -212,7 +212,7 @@ func (reader *Reader) readFields(ctx context.Context) (rowKey, tuple []byte, err
 	}
 	readRowCount.Inc()
 	if len(reader.options.ColumnIndexes) > 0 {
-		reader.fields, err = reader.table.schema.Codec.SplitColumns(reader.fields, tuple, reader.virtualColumns)
+		reader.fields, err = reader.table.schema.Codec.SplitColumns(reader.fields, rowKey, tuple, reader.virtualColumns)
 	}
 	return rowKey, tuple, err
 }

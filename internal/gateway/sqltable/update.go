@@ -31,7 +31,7 @@ func (table *Table) DeleteRow(ctx *sql.Context, stored *StoredRow) (isDeleted bo
 	var fields [][]byte
 	switch change := editor.byRowKey[string(stored.key)]; {
 	case change == nil:
-		fields, err = table.schema.Codec.SplitTuple(nil, stored.tuple)
+		fields, err = table.schema.Codec.SplitTuple(nil, stored.key, stored.tuple)
 	case change.isCascaded:
 		fields = change.after
 	default:
@@ -46,7 +46,7 @@ func (table *Table) DeleteRow(ctx *sql.Context, stored *StoredRow) (isDeleted bo
 // UpdateRow stores the assigned columns of values, which is indexed by column.
 func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Row, assignedColumns []int, check RowCheck) (isChanged bool, err error) {
 	statement, schema := table.session.GetStatement(), table.schema
-	before, err := schema.Codec.SplitTuple(make([][]byte, 0, len(values)), stored.tuple)
+	before, err := schema.Codec.SplitTuple(make([][]byte, 0, len(values)), stored.key, stored.tuple)
 	if err != nil {
 		return false, err
 	}

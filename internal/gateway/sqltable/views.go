@@ -93,7 +93,7 @@ func (statement *Statement) makeScanOptions(ctx context.Context, schema *Schema,
 	options.Index = &txn.Index{
 		TableKeyspaceID: schema.Descriptor.KeyspaceId, AppendRowKey: key.Encoder.AppendRowKey,
 		MakeEntry: func(rowKey, tuple []byte) ([]byte, error) {
-			fields, err := schema.Codec.SplitTuple(nil, tuple)
+			fields, err := schema.Codec.SplitTuple(nil, rowKey, tuple)
 			if err != nil {
 				return nil, err
 			}
@@ -155,7 +155,7 @@ func (transaction *Transaction) makeTupleTest(schema *Schema, columnIndexes []in
 		return nil
 	}
 	return func(tuple []byte) bool {
-		fields, err := schema.Codec.SplitTuple(nil, tuple)
+		fields, err := schema.Codec.SplitTuple(nil, nil, tuple)
 		values := make(sql.Row, len(schema.columnIndexes))
 		for position := 0; position < len(columnIndexes) && err == nil; position++ {
 			index := columnIndexes[position]

@@ -153,7 +153,7 @@ func (checker *rowKeyChecker) describeDuplicate(record []byte) (err error) {
 		var rows block.Rows
 		records.Append(record)
 		if err = codec.MakeRecordLayout(0).DecodeRows(&rows, &records); err == nil {
-			fields, err = codec.SplitTuple(fields, rows.AppendTuple(nil, 0))
+			fields, err = codec.SplitTuple(fields, rows.Keys.At(0), rows.AppendTuple(nil, 0))
 		}
 	}
 	for _, index := range checker.target.conversion.NewIndexes {

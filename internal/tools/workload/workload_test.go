@@ -30,7 +30,7 @@ func TestGeneratedKeysAscendAndMatchTheCodec(t *testing.T) {
 		require.NoError(t, loader.generateRows(t.Context(), rows, 0, listRowNumbers(1000)))
 		var padding []byte
 		for row := range rows.Len() {
-			fields, err := loader.codec.SplitTuple(nil, rows.AppendTuple(nil, row))
+			fields, err := loader.codec.SplitTuple(nil, nil, rows.AppendTuple(nil, row))
 			require.NoError(t, err)
 			key, err := loader.codec.AppendRowKey(nil, fields)
 			require.NoError(t, err)
