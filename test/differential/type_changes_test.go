@@ -28,7 +28,7 @@ var typePairStep = flag.Int("type-pair-step", 23, "every n-th pair of column typ
 
 const (
 	integerValues = "0|1|2|-1|99|127|200|1901|70000|123456|20240229|-3000000000|9007199254740993|18446744073709551615"
-	numberValues  = "0|1|2.5|-1.5|0.1|99.99|200|1234.567|20240229|1e10|1e-7|123456789.125|1e30"
+	numberValues  = "0|1|2.5|-1.5|-0.25|-0.5|0.1|99.99|200|1234.567|20240229|1e10|1e-7|123456789.125|1e30"
 	textValues    = `''|'a'|'B'|'a '|'a,b'|'1'|'2'|' 7'|'1.5'|'-1'|'1e2'|'12x'|'300'|'ä'|'日本'|'abcdef'|'ab    '|'2024-02-29'|'2024-02-29 23:59:59.7'|'10:20:30'|'{"k": 1}'|'null'`
 	timeValues    = "'2024-02-29'|'2024-02-29 23:59:59.7'|'1999-12-31 10:20:30.123456'|'1900-01-01'"
 )
@@ -37,7 +37,8 @@ const (
 var valuesByType = map[string]string{
 	"tinyint": integerValues, "int": integerValues, "bigint": integerValues, "tinyint unsigned": integerValues, "bigint unsigned": integerValues,
 	"year": "0|1901|2024", "bit(9)": "0|1|65|300", "float": numberValues, "double": numberValues, "decimal(4,2)": numberValues, "decimal(6,2)": numberValues, "decimal(30,3)": numberValues,
-	"char(4)": textValues, "varchar(3)": textValues, "varchar(30)": textValues, "text": textValues, "varchar(30) collate latin1_swedish_ci": textValues,
+	"float(8,2)": numberValues, "double(8,2)": numberValues, "double(9,1)": numberValues, "double unsigned": numberValues, "set('2','1','99')": "'1'|'2,99'",
+	"char(4) collate latin1_swedish_ci": textValues, "char(4)": textValues, "varchar(3)": textValues, "varchar(30)": textValues, "text": textValues, "varchar(30) collate latin1_swedish_ci": textValues,
 	"varchar(30) collate utf8mb4_bin": textValues, "binary(4)": textValues, "varbinary(3)": textValues, "blob": textValues + "|x'ff'",
 	"date": timeValues, "datetime": timeValues, "datetime(6)": timeValues, "timestamp(3)": timeValues, "time(6)": "'10:20:30'|'-100:00:00.5'|'00:00:01'",
 	"enum('a','b')": "'a'|'b'", "enum('b','1','a')": "'b'|'1'|'a'", "set('a','b')": "''|'a'|'a,b'", "set('b','a','c')": "'b'|'a,b'|'c'", "json": `'1'|'1.5'|'"a"'|'null'|'true'|'{"k": [1]}'|'"2024-02-29"'`,

@@ -181,17 +181,21 @@ func (catalog *Catalog) readChildTables(ctx context.Context, pending *change, pa
 
 type orphanPolicyKey struct{}
 
-// WithOrphanPolicy lets the drops and truncations under the result remove the parent rows of the tables for which allowsOrphans is true.
-func WithOrphanPolicy(ctx context.Context, allowsOrphans func(child *pb.Table) bool) context.Context {
-	return context.WithValue(ctx, orphanPolicyKey{}, allowsOrphans)
+// WithOrphanPolicy lets the drops and truncations under the result remove the parent rows of other tables if isAllowed is set.
+func WithOrphanPolicy(ctx context.Context, isAllowed bool) context.Context {
+	return context.WithValue(ctx, orphanPolicyKey{}, isAllowed)
 }
 
-// checkUnreferenced fails with code if a foreign key forbids the removal of all rows of parent by the statement verb.
-func (catalog *Catalog) checkUnreferenced(ctx context.Context, pending *change, parent *pb.Table, code sqlerror.Code, verb string) error {
-	allowsOrphans, hasPolicy := ctx.Value(orphanPolicyKey{}).(func(*pb.Table) bool)
+func allowsOrphans(ctx context.Context) bool { return ctx.Value(orphanPolicyKey{}) == true }
+
+// checkUnreferenced fails with code if a foreign key of a table outside dropped forbids the removal of all rows of parent by the statement verb.
+func (catalog *Catalog) checkUnreferenced(ctx context.Context, pending *change, parent *pb.Table, dropped []Table, code sqlerror.Code, verb string) error {
+	if allowsOrphans(ctx) {
+		return nil
+	}
 	children, err := catalog.readChildTables(ctx, pending, parent)
 	for _, child := range children {
-		if !hasPolicy || !allowsOrphans(child.Table) {
+		if !slices.ContainsFunc(dropped, func(table Table) bool { return table.TableId == child.TableId }) {
 			return code.New("Cannot %s table '%s' referenced by a foreign key constraint '%s' on table '%s'.",
 				verb, parent.Name, SelectForeignKeys(child.ListAllForeignKeys(), parent.GetTableName())[0].Name, child.Name)
 		}
@@ -199,10 +203,10 @@ func (catalog *Catalog) checkUnreferenced(ctx context.Context, pending *change, 
 	return err
 }
 
-// CheckDroppable returns the error with which a foreign key would fail the drop of one of tables.
+// CheckDroppable returns the error with which a foreign key would fail DropTables.
 func (catalog *Catalog) CheckDroppable(ctx context.Context, tables []Table) (err error) {
 	for position := 0; position < len(tables) && err == nil; position++ {
-		err = catalog.checkUnreferenced(ctx, &change{}, tables[position].Table, sqlerror.ParentNotDropped, "drop")
+		err = catalog.checkUnreferenced(ctx, &change{}, tables[position].Table, tables, sqlerror.ParentNotDropped, "drop")
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func (catalog *Catalog) PrepareForeignKeys(ctx context.Context, current, next *p
 	return catalog.linkVersions(ctx, &change{}, []versionChange{{current, next.CloneVT()}})
 }
 
-// linker prepares the versions of one etcd transaction. If there are several, all are new or paused.
+// linker prepares the versions of one etcd transaction. If there are several, all are new, paused or dropped.
 type linker struct {
 	catalog  *Catalog
 	pending  *change
@@ -288,14 +288,11 @@ func FollowParentChange(child, parent *pb.Table, tableChange *pb.TableChange) (*
 	return child, nil
 }
 
-// followRenames makes the foreign keys of next, which had formerName, follow their parents. As in MySQL, generated names follow the table.
-func followRenames(next *pb.Table, formerName string, formerVersions []Table, nextVersions []*pb.Table) {
+// followRenames makes the foreign keys of next follow their parents.
+func followRenames(next *pb.Table, formerVersions []Table, nextVersions []*pb.Table) {
 	for _, key := range next.ForeignKeys {
 		if position := slices.IndexFunc(formerVersions, func(former Table) bool { return IsSameTable(former.GetTableName(), key.Parent) }); position >= 0 {
 			key.Parent = nextVersions[position].GetTableName()
-		}
-		if suffix, isGenerated := strings.CutPrefix(key.Name, formerName+pb.ForeignKeyNameInfix); isGenerated {
-			key.Name = pb.MakeForeignKeyName(next.Name, suffix)
 		}
 	}
 }

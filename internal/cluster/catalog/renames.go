@@ -29,8 +29,8 @@ func (catalog *Catalog) RenameTables(ctx context.Context, renames []Rename, paus
 	if err != nil {
 		return err
 	}
-	for position, next := range nextVersions {
-		followRenames(next, renames[position].Table.Name, pausedVersions, nextVersions)
+	for _, next := range nextVersions {
+		followRenames(next, pausedVersions, nextVersions)
 	}
 	_, err = catalog.commitSwitch(ctx, pausedVersions, nextVersions, pending, pause)
 	return err
@@ -49,7 +49,10 @@ func (catalog *Catalog) prepareNames(ctx context.Context, renames []Rename) (pen
 			}
 		}
 		next := rename.Table.CloneVT()
-		next.Database, next.Name, nextVersions = rename.Database, rename.Name, append(nextVersions, next)
+		if err := setTableName(next, rename.Database, rename.Name); err != nil {
+			return change{}, nil, err
+		}
+		nextVersions = append(nextVersions, next)
 		naming := change{operations: []metakv.Operation{metakv.Put(newKey, metakv.EncodeNumber(next.TableId))}}
 		if holder := slices.IndexFunc(renames, func(other Rename) bool { return makeNameKey(other.Table.Database, other.Table.Name) == newKey }); holder >= 0 {
 			next.Database = renames[holder].Table.Database

@@ -99,6 +99,10 @@ func (catalog *Catalog) commitSwitch(ctx context.Context, pausedVersions []Table
 // SwitchTable replaces the result of PrepareSwitch with the target of a change.
 // It fails with ErrConflict if the table has another version, or if a transaction has outlasted the pause.
 func (catalog *Catalog) SwitchTable(ctx context.Context, prepared Table, tableSwitch Switch, pause *Pause) (Table, error) {
+	// addVersions decides, but only after a pause.
+	if conflict := FindLockConflict(ctx, prepared.Table); conflict != nil {
+		return Table{}, fmt.Errorf("%w: %w", ErrConflict, conflict)
+	}
 	pending := change{conditions: slices.Clone(tableSwitch.Conditions), operations: slices.Clone(tableSwitch.Operations), tableChange: tableSwitch.Change}
 	pausedVersions, err := catalog.pauseTables(ctx, &pending, append([]Table{prepared}, tableSwitch.Children...), pause)
 	if err != nil {
@@ -149,9 +153,8 @@ func (tableSwitch Switch) makeVersion(current *pb.Table) *pb.Table {
 
 // copyVersionState returns definition without a change, and with the fields of source that may change during one.
 func copyVersionState(definition, source *pb.Table) *pb.Table {
-	copied := copyLockState(definition, source)
-	copied.Change, copied.Database, copied.Name, copied.RetentionSeconds = nil, source.Database, source.Name, source.RetentionSeconds
-	copied.UnverifiedIndexes, copied.IsVerificationTracked = slices.Clone(source.UnverifiedIndexes), source.IsVerificationTracked
+	copied := copyFields(definition, source, versionFields|policyFields|verificationFields)
+	copied.Change, copied.Database, copied.Name = nil, source.Database, source.Name
 	for _, index := range copied.Indexes {
 		index.VerifiedTimestamp = 0
 		if position := slices.IndexFunc(source.Indexes, index.HasSameKeyspace); position >= 0 {

@@ -332,18 +332,37 @@ func (catalog *Catalog) checkLocksBeforeChange(ctx context.Context, current Tabl
 	return err
 }
 
-// copyLockState returns a copy of definition with the fields of source that a change of its locks or its child tables alters.
-func copyLockState(definition, source *pb.Table) *pb.Table {
-	copied := definition.CloneVT()
-	copied.Locks, copied.Version, copied.IsPaused, copied.ChildTables = source.Locks, source.Version, source.IsPaused, source.ChildTables
-	copied.ActivationTimestamp, copied.ReadableTimestamp = source.ActivationTimestamp, source.ReadableTimestamp
-	return copied
+// FindLockConflict returns nil unless table has a lock that belongs neither to the client of ctx, nor to the session that submitted its change.
+func FindLockConflict(ctx context.Context, table *pb.Table) *LockConflictError {
+	held := getLockClient(ctx).Held
+	for _, lock := range table.Locks {
+		// The target is a copy of the version that the statement read, whose only lock can be the statement's own.
+		isSubmitter := table.Change != nil && findLock(table.Change.Target, lock.HolderId) != nil
+		if !isSubmitter && (held == nil || held.lockIDByTableID[table.TableId] != lock.HolderId) {
+			return &LockConflictError{table, true}
+		}
+	}
+	return nil
 }
 
-// HasDefinition reports whether the table differs from an earlier version only in its locks and in the verifications
+// checkLocks fails with ErrConflict if a version takes a table that another session has locked offline, or changes its name or its definition.
+func checkLocks(ctx context.Context, versions []versionChange) error {
+	for _, version := range versions {
+		current, next := version.current, version.next
+		if len(current.GetLocks()) == 0 || (current.IsOffline || !next.IsOffline) && hasEqualFields(current, next, identityFields|definitionFields) {
+			continue
+		}
+		if conflict := FindLockConflict(ctx, current); conflict != nil {
+			return fmt.Errorf("%w: %w", ErrConflict, conflict)
+		}
+	}
+	return nil
+}
+
+// HasDefinition reports whether the table differs from an earlier version only in its locks, its policies and the verifications
 // that follow an upgrade.
 func (table Table) HasDefinition(earlier *pb.Table) bool {
-	return proto.Equal(copyUpgradeVerifications(copyLockState(earlier, table.Table), table.Table), table.Table)
+	return proto.Equal(copyUpgradeVerifications(copyFields(earlier, table.Table, versionFields|policyFields), table.Table), table.Table)
 }
 
 // publishOfflineAfterUnlock is publishOffline, and accepts a newer version with the same definition.

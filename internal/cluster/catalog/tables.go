@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -232,9 +233,16 @@ func (catalog *Catalog) addVersion(ctx context.Context, pending *change, current
 	return err
 }
 
-// addVersions takes the activation timestamp, and adds the publication of versions to pending.
+// addVersions takes the activation timestamp, and adds the publication of versions to pending. Every version passes
+// through it, so it checks the table locks, the references and the names of the constraints.
 func (catalog *Catalog) addVersions(ctx context.Context, pending *change, versions []versionChange) (err error) {
-	if err = catalog.linkVersions(ctx, pending, versions); err == nil && pending.activationTimestamp == 0 {
+	if !pending.isRepair {
+		err = cmp.Or(checkLocks(ctx, versions), catalog.claimForeignKeyNames(ctx, pending, versions))
+	}
+	if err == nil {
+		err = catalog.linkVersions(ctx, pending, versions)
+	}
+	if err == nil && pending.activationTimestamp == 0 {
 		pending.activationTimestamp, err = catalog.cluster.GetTimestamp(ctx)
 	}
 	for position := 0; position < len(versions) && err == nil; position++ {

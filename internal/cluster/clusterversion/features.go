@@ -71,6 +71,12 @@ var ForwardedUploads = Feature{Name: "an upload that a store forwards", MinVersi
 // TableChanges covers switches, pb.JobKind_JOB_KIND_TABLE_CHANGE, and the fields of pb.Table and pb.Column that they set.
 var TableChanges = Feature{Name: "a change of columns, constraints or table options", MinVersion: 6}
 
+// DroppedDefaults is pb.Column.LacksDefault.
+var DroppedDefaults = Feature{Name: "a nullable column without a default", MinVersion: 7}
+
+// RowIDOffsets is pb.ColumnOrigin.RowIdOffset.
+var RowIDOffsets = Feature{Name: "AUTO_INCREMENT = n together with a new AUTO_INCREMENT column", MinVersion: 7}
+
 // GeneratedColumns is pb.Column.GenerationExpression.
 var GeneratedColumns = Feature{Name: "a generated column", MinVersion: 6}
 

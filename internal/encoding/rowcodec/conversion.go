@@ -34,6 +34,8 @@ type columnConversion struct {
 	mayFail bool
 	// changesSignedness is set if one type is a signed integer and the other an unsigned one.
 	changesSignedness bool
+	// rejectsChanges is set if MySQL may keep a value that assignment changes.
+	rejectsChanges bool
 	// assignment converts the source column. It is nil if that is not needed.
 	assignment    *compiledExpression
 	nullErrorCode sqlerror.Code
@@ -61,6 +63,7 @@ func NewConversion(descriptor *pb.Table) (conversion *Conversion, err error) {
 		}
 	}
 	conversion.setNullErrorCodes()
+	conversion.markInPlaceColumns()
 	for _, computed := range conversion.Target.generated {
 		conversion.addGeneratedColumn(computed)
 	}
@@ -92,7 +95,7 @@ func (conversion *Conversion) addColumn(columnIndex int, origin *pb.ColumnOrigin
 		return nil
 	}
 	keepsFields, admitsAll := compareTypes(column.source, column.target)
-	column.keepsFields, column.keepsValues = keepsFields, column.source.hasSameType(column.target)
+	column.keepsFields, column.keepsValues = keepsFields && origin.RowIdOffset == 0, column.source.hasSameType(column.target) && origin.RowIdOffset == 0
 	column.mayFail = !admitsAll || source.IsNullable && !target.IsNullable || target.IsAutoIncrement && !source.IsAutoIncrement
 	if admitsAll {
 		return nil
@@ -115,12 +118,23 @@ func (conversion *Conversion) setNullErrorCodes() {
 	}
 }
 
+// markInPlaceColumns sets rejectsChanges, unless MySQL certainly copies the table.
+func (conversion *Conversion) markInPlaceColumns() {
+	isCopy := conversion.Source.Descriptor.Change.IsCopy || slices.ContainsFunc(conversion.columns, func(column columnConversion) bool {
+		return column.assignment != nil && !column.keepsFields && !isChangedInPlace(column.source, column.target)
+	})
+	for columnIndex, column := range conversion.columns {
+		conversion.columns[columnIndex].rejectsChanges = !isCopy && column.assignment != nil && isChangedInPlace(column.source, column.target)
+	}
+}
+
 func (conversion *Conversion) addGeneratedColumn(computed computedColumn) {
 	column := &conversion.columns[computed.columnIndex]
 	column.keepsValues = column.source != nil && column.source.Descriptor.GenerationExpression == computed.text &&
 		column.source.hasSameType(column.target) && conversion.keepsInputs(computed.compiledExpression)
 	// As in MySQL, the values of a new virtual column are not validated. The planner relies on NOT NULL, however.
-	column.keepsFields, column.mayFail = column.keepsValues, !column.target.Descriptor.IsNullable && (!column.keepsValues || column.source.Descriptor.IsNullable)
+	column.keepsFields = column.keepsValues
+	column.mayFail = column.source != nil && !column.keepsValues || !column.target.Descriptor.IsNullable && (column.source == nil || column.source.Descriptor.IsNullable)
 	conversion.computedColumns = append(conversion.computedColumns, computed)
 }
 
@@ -172,9 +186,10 @@ func (conversion *Conversion) MayRejectRows() bool {
 
 // FindRewrittenColumn returns a column of Target whose values the tuples of Source do not hold, or nil.
 func (conversion *Conversion) FindRewrittenColumn() *pb.Column {
-	for _, column := range conversion.columns {
+	for columnIndex, column := range conversion.columns {
 		target := column.target.Descriptor
-		if !target.IsVirtual && !column.keepsFields && (column.source != nil || column.origin.IsComputedDefault || target.IsGenerated()) {
+		isInPlace := column.keepsFields && conversion.Source.Descriptor.GetFieldIndex(int(column.origin.ColumnIndex)) == conversion.Target.Descriptor.GetFieldIndex(columnIndex)
+		if !target.IsVirtual && !isInPlace && (column.source != nil || column.origin.IsComputedDefault || target.IsGenerated()) {
 			return target
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -14,6 +16,7 @@ import (
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -42,11 +45,14 @@ func chooseConversionText(source, target *Column) (string, error) {
 	switch {
 	case (isNumber || isTime) && targetKind == pb.ColumnKind_COLUMN_KIND_DATETIME, isTime && types.IsYear(target.Type),
 		isFraction && (targetKind == pb.ColumnKind_COLUMN_KIND_TIME || target.listMembers() != nil),
-		types.IsBit(source.Type) && (target.width == 0 || targetKind == pb.ColumnKind_COLUMN_KIND_ENUM), types.IsBit(target.Type) && (source.width == 0 || isTime):
+		types.IsBit(source.Type) && (target.width == 0 || target.listMembers() != nil), types.IsBit(target.Type) && (source.width == 0 || isTime):
 		return "", sqlerror.NewNotSupported("changing column %s from %s to %s; add a column and fill it with UPDATE", source.Descriptor.Name, source.Descriptor.SqlType, target.Descriptor.SqlType)
-	case isNumber && (targetKind == pb.ColumnKind_COLUMN_KIND_JSON || targetKind == pb.ColumnKind_COLUMN_KIND_ENUM),
+	case isNumber && (targetKind == pb.ColumnKind_COLUMN_KIND_JSON || target.listMembers() != nil), scalar.GetModifiers(source.Type).DigitCount > 0 && target.width == 0,
 		sourceKind == pb.ColumnKind_COLUMN_KIND_JSON && (target.isInteger() || targetKind == pb.ColumnKind_COLUMN_KIND_FLOAT):
 		return "CONCAT(v)", nil
+	case isFraction && target.isInteger() && targetKind == pb.ColumnKind_COLUMN_KIND_UNSIGNED:
+		// INSERT rejects a negative value that rounds to 0.
+		return "IF(v < 0 AND ROUND(v) = 0, 0, v)", nil
 	}
 	return "v", nil
 }
@@ -65,6 +71,12 @@ func (column *columnConversion) convertSignedness(buffer *[8]byte, field []byte)
 
 // convertField returns the field of the target column for that of the source column. The result may alias buffer or field.
 func (column *columnConversion) convertField(buffer *[8]byte, field []byte) ([]byte, error) {
+	if offset := column.origin.RowIdOffset; offset > 0 {
+		rowID, carry := bits.Add64(binary.BigEndian.Uint64(field), offset, 0)
+		if field = AppendUnsigned(nil, rowID); carry > 0 {
+			return nil, column.makeRowIDError()
+		}
+	}
 	converted, target := field, column.target.Descriptor
 	switch {
 	case column.origin.LacksValue:
@@ -79,7 +91,12 @@ func (column *columnConversion) convertField(buffer *[8]byte, field []byte) ([]b
 		if (err == nil || column.isCutInPlace()) && column.keepsFields && !bytes.Equal(converted, field) {
 			err = sqlerror.DataTruncated.New("Data truncated for column '%s'", target.Name)
 		}
-		if err != nil {
+		if err == nil && column.rejectsChanges && column.isChangedValue(field, converted) {
+			err = sqlerror.NewNotSupported("rounding or padding the values of column %s without ALGORITHM=COPY", target.Name)
+		}
+		if err != nil && column.source.Descriptor.IsHidden {
+			return nil, column.makeRowIDError()
+		} else if err != nil {
 			return nil, extendError(err, fmt.Sprintf("the value is '%.64s'", column.source.FormatField(field)))
 		}
 	}
@@ -90,6 +107,20 @@ func (column *columnConversion) convertField(buffer *[8]byte, field []byte) ([]b
 		return nil, column.nullErrorCode.New("Invalid use of NULL value in column '%s'", target.Name)
 	}
 	return converted, nil
+}
+
+// isChangedValue takes fields of types for which isChangedInPlace holds.
+func (column *columnConversion) isChangedValue(field, converted []byte) bool {
+	if column.source.width == 0 {
+		return utf8.RuneCount(field) < len(converted)
+	}
+	return !bytes.Equal(field, converted)
+}
+
+// makeRowIDError is the error for a hidden row id that the new AUTO_INCREMENT column does not admit.
+func (column *columnConversion) makeRowIDError() error {
+	target := column.target.Descriptor
+	return sqlerror.NewNotSupported("numbering the rows of this table in the %s column %s, because their numbers have gaps and exceed its range, use a wider type", target.SqlType, target.Name)
 }
 
 // isCutInPlace reports whether MySQL shortens the column without converting it, and so reports a long value as error 1265.

@@ -211,11 +211,13 @@ func NewCompletedTarget(table *pb.Table) (*Table, error) {
 	return NewTable(target)
 }
 
-// FindSuccessor returns the column of Target that a column of Source becomes, or nil, and whether every row keeps its field.
+// FindSuccessor returns the column of Target that a column of Source becomes, or nil, and whether its values
+// keep their fields and compare as before.
 func (conversion *Conversion) FindSuccessor(sourceName string) (_ *pb.Column, keepsFields bool) {
 	for _, column := range conversion.columns {
 		if column.source != nil && strings.EqualFold(column.source.Descriptor.Name, sourceName) {
-			return column.target.Descriptor, column.keepsFields
+			source, target := column.source.Descriptor, column.target.Descriptor
+			return target, column.keepsFields && (target.Kind != pb.ColumnKind_COLUMN_KIND_TEXT || target.Collation == source.Collation)
 		}
 	}
 	return nil, false

@@ -61,7 +61,8 @@ func compareTypes(source, target *Column) (keepsFields, admitsAll bool) {
 		keepsFields = targetType != sqltypes.Binary && (targetType != sqltypes.Char || sourceType == sqltypes.Char)
 		return keepsFields, keepsFields && admitsAllStrings(source.Type.(sql.StringType), target.Type.(sql.StringType))
 	case kind == pb.ColumnKind_COLUMN_KIND_FLOAT:
-		keepsFields = targetType == sqltypes.Float64
+		// A DOUBLE(M,D) rounds the exact value of a FLOAT.
+		keepsFields = targetType == sqltypes.Float64 && scalar.GetModifiers(target.Type).DigitCount == 0
 	case sourceType != targetType:
 	case kind == pb.ColumnKind_COLUMN_KIND_DATETIME || kind == pb.ColumnKind_COLUMN_KIND_TIME:
 		keepsFields = source.countFractionDigits() <= target.countFractionDigits()
@@ -70,6 +71,18 @@ func compareTypes(source, target *Column) (keepsFields, admitsAll bool) {
 		keepsFields = slices.Equal(members, targetMembers[:min(len(members), len(targetMembers))])
 	}
 	return keepsFields, keepsFields
+}
+
+// isChangedInPlace reports whether MySQL keeps the stored bytes unless it copies the table, even if target would not store them.
+func isChangedInPlace(source, target *Column) bool {
+	switch sourceType, targetType := source.Type.Type(), target.Type.Type(); {
+	case sqltypes.IsFloat(sourceType):
+		return sourceType == targetType && scalar.GetModifiers(source.Type).IsUnsigned == scalar.GetModifiers(target.Type).IsUnsigned
+	case sourceType == sqltypes.Char && targetType == sqltypes.Binary:
+		text := source.Type.(sql.StringType)
+		return text.CharacterSet().MaxLength() == 1 && text.MaxCharacterLength() == target.Type.(sql.StringType).MaxCharacterLength()
+	}
+	return false
 }
 
 func admitsAllStrings(source, target sql.StringType) bool {

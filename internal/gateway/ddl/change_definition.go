@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -87,8 +86,15 @@ func (change *Change) changeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 	})
 }
 
-// prepareSwitch waits for the transactions that have written the table, without delaying any other.
+// prepareSwitch waits for the table locks of other sessions, and for the transactions that have written the table, without delaying any other.
 func (change *Change) prepareSwitch(ctx *sql.Context, table catalog.Table) (catalog.Table, error) {
+	if conflict := catalog.FindLockConflict(ctx, table.Table); conflict != nil {
+		err := change.WaitForUnlock(ctx, conflict, time.Now().Add(change.LockTimeout))
+		if ctx.Err() != nil {
+			return table, ErrNotStarted
+		}
+		return table, cmp.Or(err, errUnchanged)
+	}
 	prepared, err := change.Catalog.PrepareSwitch(ctx, table)
 	if err == nil {
 		err = change.Catalog.WaitForOlderLeases(ctx, prepared.TableId, prepared.Version)
@@ -105,13 +111,7 @@ func (change *Change) runChangeJob(ctx *sql.Context, table catalog.Table, tableC
 	if err != nil {
 		return err
 	}
-	err = change.awaitOwnJob(ctx, jobID)
-	// Only an account that may read the table learns the value and its row.
-	if failure, isFailure := errors.AsType[*pb.JobFailure](err); isFailure && failure.Kind == pb.FailureKind_FAILURE_KIND_INVALID_ROW &&
-		change.checkPrivilege(ctx, makeTableRequirement(table.Database, table.Name, ast.AuthType_SELECT)) != nil {
-		failure.Message, _, _ = strings.Cut(failure.Message, "; ")
-	}
-	return err
+	return change.redactFailure(ctx, table.Table, change.awaitOwnJob(ctx, jobID))
 }
 
 // resolveChange returns the change whose target has the table's keyspaces. It fails unless CREATE TABLE would accept that target.
@@ -126,10 +126,16 @@ func (change *Change) resolveChange(ctx *sql.Context, table catalog.Table, state
 	if err := editor.checkRepeatedNames(); err != nil {
 		return nil, err
 	}
+	if editor.recordsDroppedDefaults, err = change.Catalog.IsFeatureEnabled(ctx, clusterversion.DroppedDefaults); err != nil {
+		return nil, err
+	}
 	if editor.declared, err = resolveDeclarations(ctx, change.PlanStatement, statement.Alteration.Definitions, cmp.Or(table.Collation, sql.Collation_Default.Name())); err != nil {
 		return nil, err
 	}
 	tableChange, err := editor.applyClauses()
+	if err == nil && slices.ContainsFunc(tableChange.Origins, func(origin *pb.ColumnOrigin) bool { return origin.RowIdOffset > 0 }) {
+		err = change.RequireFeature(ctx, clusterversion.RowIDOffsets)
+	}
 	if err == nil {
 		err = change.resolveParents(ctx, editor.target, checksForeignKeys(ctx))
 	}

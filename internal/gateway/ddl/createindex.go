@@ -73,8 +73,7 @@ func isFailure(err error, kinds ...pb.FailureKind) bool {
 // the job has not carried out.
 func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job, clauses []*ast.DDL) ([]*ast.DDL, error) {
 	if job.Kind == pb.JobKind_JOB_KIND_TABLE_CHANGE {
-		_, err := change.Jobs.WaitForFinalRecord(ctx, job.Id)
-		return clauses, err
+		return clauses, change.waitForEarlierJob(ctx, job)
 	}
 	isDrop := job.Kind == pb.JobKind_JOB_KIND_INDEX_DROP
 	if !isDrop && job.Kind != pb.JobKind_JOB_KIND_INDEX_BUILD {
@@ -189,12 +188,15 @@ func (change *Change) cancelBuild(ctx context.Context, jobID uint64) error {
 	return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_CANCELLED, "job %d was cancelled, and its rollback continues", jobID)
 }
 
-// hideFurtherDuplicates leaves one duplicate value in the error of a build, as MySQL does, unless the account may read the table.
-func (change *Change) hideFurtherDuplicates(ctx *sql.Context, table *pb.Table, err error) error {
+// redactFailure removes the values and the row keys that MySQL would not show from the error of a job, unless the account may read the table.
+func (change *Change) redactFailure(ctx *sql.Context, table *pb.Table, err error) error {
 	failure, isFailure := errors.AsType[*pb.JobFailure](err)
 	if !isFailure || change.checkPrivilege(ctx, makeTableRequirement(table.Database, table.Name, ast.AuthType_SELECT)) == nil {
 		return err
 	}
-	message, _, _ := strings.Cut(failure.Message, "; also duplicated: ")
-	return pb.NewJobFailure(failure.Kind, "%s", message)
+	redacted := failure.CloneVT()
+	if redacted.Message, _, _ = strings.Cut(failure.Message, "; also duplicated: "); failure.Kind == pb.FailureKind_FAILURE_KIND_INVALID_ROW {
+		redacted.Message, _, _ = strings.Cut(failure.Message, "; ")
+	}
+	return redacted
 }

@@ -53,7 +53,7 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 	var definition *pb.Table
 	var firstValue uint64
 	if create.OptLike != nil {
-		definition, err = change.copyDefinition(ctx, create.OptLike)
+		definition, err = change.copyDefinition(ctx, create.OptLike, create.Table.Name.String())
 	} else {
 		definition, firstValue, err = makeDefinition(ctx, change.PlanStatement, statement, database)
 	}
@@ -86,7 +86,7 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 	return sqlerror.DowngradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
 }
 
-func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb.Table, error) {
+func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike, tableName string) (*pb.Table, error) {
 	if len(like.LikeTables) != 1 {
 		return nil, sqlerror.NewNotSupported("LIKE with several tables")
 	}
@@ -95,6 +95,16 @@ func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike) (*pb.T
 		return nil, err
 	}
 	copied := source.CloneVT()
+	// As in MySQL, the constraints get generated names, in the order of their previous ones.
+	slices.SortStableFunc(copied.Checks, func(left, right *pb.Check) int {
+		return strings.Compare(strings.ToUpper(left.Name), strings.ToUpper(right.Name))
+	})
+	for position, check := range copied.Checks {
+		check.Name = pb.MakeConstraintName(tableName, pb.CheckNameInfix, strconv.Itoa(position+1))
+	}
+	if err := normalizeKeyParts(copied); err != nil {
+		return nil, err
+	}
 	return &pb.Table{
 		Columns: copied.Columns, PrimaryKey: copied.PrimaryKey, Checks: copied.Checks, Collation: copied.Collation, Comment: copied.Comment,
 		ShardCount: copied.ShardCount,

@@ -31,7 +31,7 @@ func (change *Change) changeDatabase(ctx *sql.Context, tree *ast.DBDDL) error {
 		return sqlerror.DowngradeError(ctx, tree.IfNotExists && errors.Is(err, catalog.ErrDatabaseExists), sqlerror.DatabaseExists, err)
 	case ast.DropStr:
 		dropped, err := change.waitForDatabaseUnlock(ctx, tree.DBName)
-		dropContext := allowOrphans(ctx, func(child *pb.Table) bool { return catalog.IsSameName(child.Database, tree.DBName) })
+		dropContext := allowOrphans(ctx)
 		if err == nil {
 			err = tables.CheckDroppable(dropContext, dropped)
 		}

@@ -54,7 +54,7 @@ func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Sta
 		if statement.Alteration.Definitions != nil {
 			return change.changeDefinition(ctx, statement)
 		}
-		return change.alterIndexes(ctx, tree, statement.VisibilityChanges)
+		return change.alterIndexes(ctx, statement)
 	case *ast.DBDDL:
 		return change.changeDatabase(ctx, tree)
 	case *ast.DDL:
@@ -74,7 +74,7 @@ func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Sta
 		case ast.TruncateStr:
 			table, err := change.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
 			if err == nil {
-				_, err = change.Catalog.TruncateTable(allowOrphans(ctx, nil), table)
+				_, err = change.Catalog.TruncateTable(allowOrphans(ctx), table)
 			}
 			return err
 		}

@@ -27,6 +27,8 @@ type definitionEditor struct {
 	source, target *pb.Table
 	// successors has, for each column of source, that of target or nil.
 	successors []*pb.Column
+	// recordsDroppedDefaults is set if the cluster version has clusterversion.DroppedDefaults.
+	recordsDroppedDefaults bool
 }
 
 func (editor *definitionEditor) listTreeClauses() []*ast.DDL {
@@ -48,7 +50,7 @@ func (editor *definitionEditor) applyClauses() (*pb.TableChange, error) {
 	editor.assignFields()
 	editor.changeCounter()
 	origins, err := editor.listOrigins()
-	return &pb.TableChange{Target: editor.target, Origins: origins}, err
+	return &pb.TableChange{Target: editor.target, Origins: origins, IsCopy: editor.statement.Alteration.Algorithm == "COPY"}, err
 }
 
 func (editor *definitionEditor) changeConstraints() error {

@@ -1,44 +1,32 @@
 package ddl
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/txn"
-	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // dropTables drops nothing unless it may drop every table.
 func (change *Change) dropTables(ctx *sql.Context, drop *ast.DDL) error {
 	tables, err := change.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return change.resolveDroppedTables(ctx, drop) })
-	ctx = allowOrphans(ctx, func(child *pb.Table) bool {
-		return slices.ContainsFunc(tables, func(dropped catalog.Table) bool { return dropped.TableId == child.TableId })
-	})
-	if err == nil {
+	if ctx = allowOrphans(ctx); err == nil {
 		err = change.Catalog.CheckDroppable(ctx, tables)
 	}
 	if err != nil {
 		return err
 	}
-	for index, table := range tables {
-		err := change.Catalog.DropTable(ctx, table.Database, table.Name)
-		if errors.Is(err, catalog.ErrTableNotFound) {
-			// An error would deny that the other tables were dropped.
-			err = sqlerror.DowngradeError(ctx, drop.IfExists || len(tables) > 1, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", table.Name))
-		}
-		if err != nil && index > 0 {
-			return fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
-		} else if err != nil {
-			return err
-		}
+	renamed, err := change.Catalog.DropTables(ctx, tables)
+	for _, table := range renamed {
+		// An error would deny that the other tables were dropped.
+		isIgnored := drop.IfExists || len(renamed) < len(tables)
+		err = cmp.Or(err, sqlerror.DowngradeError(ctx, isIgnored, sqlerror.UnknownTable, sqlerror.UnknownTable.New("Unknown table '%s'", table.Name)))
 	}
-	return nil
+	return err
 }
 
 // resolveDroppedTables replaces the notes of its previous call.

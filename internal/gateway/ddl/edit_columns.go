@@ -133,6 +133,7 @@ func (editor *definitionEditor) changeDefaults() error {
 		if column.DefaultExpression = ""; clause.DefaultSpec.Value != nil && column.IsGenerated() {
 			return sqlerror.WrongUsage.New("Incorrect usage of DEFAULT and generated column %s", name)
 		}
+		column.LacksDefault = editor.recordsDroppedDefaults && clause.DefaultSpec.Value == nil && column.IsNullable && !column.IsGenerated()
 		expressions.columns, expressions.declaredTypes = append(expressions.columns, column), append(expressions.declaredTypes, ast.ColumnType{Default: clause.DefaultSpec.Value})
 	}
 	return nil
@@ -166,6 +167,7 @@ func (editor *definitionEditor) listOrigins() (origins []*pb.ColumnOrigin, err e
 			if origin.ColumnIndex = int32(slices.IndexFunc(editor.source.Columns, (*pb.Column).GetIsHidden)); origin.ColumnIndex < 0 || editor.successors[origin.ColumnIndex] != nil {
 				return nil, sqlerror.NewNotSupported("ADD COLUMN %s with AUTO_INCREMENT, unless the statement gives the table its first primary key", column.Name)
 			}
+			origin.RowIdOffset = max(editor.declared.autoIncrement, 1) - 1
 		default:
 			if err := editor.chooseMissingValue(column, origin); err != nil {
 				return nil, err

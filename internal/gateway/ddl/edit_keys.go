@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
@@ -57,39 +58,65 @@ func (editor *definitionEditor) changeExistingIndexes() (err error) {
 }
 
 // moveKeyParts makes the remaining keys refer to the columns of the target. A key ends with its last column.
-func (editor *definitionEditor) moveKeyParts() error {
+func (editor *definitionEditor) moveKeyParts() (err error) {
 	target := editor.target
-	target.PrimaryKey = editor.moveParts(target.PrimaryKey)
-	for _, index := range target.Indexes {
-		index.Parts = editor.moveParts(index.Parts)
+	target.PrimaryKey, err = editor.moveParts(target.PrimaryKey)
+	for position := 0; position < len(target.Indexes) && err == nil; position++ {
+		target.Indexes[position].Parts, err = editor.moveParts(target.Indexes[position].Parts)
 	}
 	target.Indexes = slices.DeleteFunc(target.Indexes, func(index *pb.Index) bool { return len(index.Parts) == 0 })
-	return nil
+	return err
 }
 
-func (editor *definitionEditor) moveParts(parts []*pb.KeyPart) (moved []*pb.KeyPart) {
+func (editor *definitionEditor) moveParts(parts []*pb.KeyPart) (moved []*pb.KeyPart, err error) {
 	for _, part := range parts {
 		if part.Expression == "" {
-			columnIndex := slices.Index(editor.target.Columns, editor.successors[part.ColumnIndex])
+			sourceIndex := int(part.ColumnIndex)
+			columnIndex := editor.findKeyColumn(sourceIndex)
 			if columnIndex < 0 {
 				continue
 			}
-			if part.ColumnIndex = uint32(columnIndex); part.PrefixLength > 0 && !admitsPrefix(editor.target.Columns[columnIndex], part.PrefixLength) {
-				part.PrefixLength = 0
+			part.ColumnIndex = uint32(columnIndex)
+			if part.PrefixLength, err = editor.choosePrefixLength(sourceIndex, editor.target.Columns[columnIndex], part.PrefixLength); err != nil {
+				return nil, err
 			}
 		}
 		moved = append(moved, part)
 	}
-	return moved
+	return moved, nil
 }
 
-func admitsPrefix(column *pb.Column, prefixLength uint32) bool {
-	codec, err := rowcodec.NewColumn(column)
-	if err != nil {
-		return false
+// findKeyColumn returns the column of the target that replaces one of the source in its keys, or -1.
+// As in MySQL, that is the first which is its successor, or a new column with its name.
+func (editor *definitionEditor) findKeyColumn(sourceIndex int) int {
+	source := editor.source.Columns[sourceIndex]
+	return slices.IndexFunc(editor.target.Columns, func(column *pb.Column) bool {
+		return column == editor.successors[sourceIndex] || !source.IsHidden && strings.EqualFold(column.Name, source.Name) && !slices.Contains(editor.successors, column)
+	})
+}
+
+// choosePrefixLength returns the prefix length of a key part that moves from a column of the source to column.
+func (editor *definitionEditor) choosePrefixLength(sourceIndex int, column *pb.Column, prefixLength uint32) (uint32, error) {
+	source, sourceErr := rowcodec.NewColumn(editor.source.Columns[sourceIndex])
+	target, targetErr := rowcodec.NewColumn(column)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return 0, err
 	}
-	stringType, isString := codec.Type.(sql.StringType)
-	return isString && int64(prefixLength) <= stringType.MaxCharacterLength()
+	targetType, isString := target.Type.(sql.StringType)
+	if !isString {
+		return 0, nil
+	}
+	// A descriptor of format 6 may have a prefix of the whole length.
+	prefixLength = normalizePrefixLength(source.Type, prefixLength)
+	sourceType, wasString := source.Type.(sql.StringType)
+	switch isNew := column != editor.successors[sourceIndex]; {
+	case isNew && prefixLength == 0 && (!wasString || sourceType.MaxCharacterLength() < targetType.MaxCharacterLength()):
+		// MySQL would index only a prefix with the length of the previous column.
+		return 0, sqlerror.NewNotSupported("replacing the key column %s with a longer string; drop and add its keys in the same statement", column.Name)
+	case types.IsTextBlob(targetType) && int64(prefixLength) > targetType.MaxCharacterLength():
+		return 0, sqlerror.KeyTooLong.New("Specified key was too long; column %s has prefix_length=%d, expected at most %d", column.Name, prefixLength, targetType.MaxCharacterLength())
+	}
+	return normalizePrefixLength(targetType, prefixLength), nil
 }
 
 // addNewKeys also restores the hidden row id of a table that still has no primary key.

@@ -28,12 +28,9 @@ func checksForeignKeys(ctx *sql.Context) bool {
 	return ctx.Session.(sqltable.Session).ChecksForeignKeys()
 }
 
-// allowOrphans returns the context for a drop or a truncation. isDropped, unless nil, tells the tables that the statement drops.
-func allowOrphans(ctx *sql.Context, isDropped func(child *pb.Table) bool) *sql.Context {
-	isChecked := checksForeignKeys(ctx)
-	return ctx.WithContext(catalog.WithOrphanPolicy(ctx.Context, func(child *pb.Table) bool {
-		return !isChecked || isDropped != nil && isDropped(child)
-	}))
+// allowOrphans returns the context for a drop or a truncation.
+func allowOrphans(ctx *sql.Context) *sql.Context {
+	return ctx.WithContext(catalog.WithOrphanPolicy(ctx.Context, !checksForeignKeys(ctx)))
 }
 
 func findForeignKey(table *pb.Table, name string) int {
@@ -62,7 +59,7 @@ func addForeignKeys(ctx *sql.Context, table *pb.Table, constraints []*ast.Constr
 		}
 		if key.Name == "" {
 			lastNumber++
-			key.Name = pb.MakeForeignKeyName(table.Name, strconv.Itoa(lastNumber))
+			key.Name = pb.MakeConstraintName(table.Name, pb.ForeignKeyNameInfix, strconv.Itoa(lastNumber))
 		}
 		if len(details.Source) != len(details.ReferencedColumns) {
 			return sqlerror.WrongForeignKey.New("Incorrect foreign key definition for '%s': Key reference and table reference don't match", key.Name)
@@ -94,7 +91,7 @@ func addForeignKeys(ctx *sql.Context, table *pb.Table, constraints []*ast.Constr
 			}
 			required.Parts = append(required.Parts, &pb.KeyPart{ColumnIndex: uint32(table.FindColumn(name))})
 		}
-		if !beginsWithColumns(table.PrimaryKey, required) && !slices.ContainsFunc(table.Indexes, func(index *pb.Index) bool { return beginsWithColumns(index.Parts, required) }) {
+		if !required.IsPrefixOf(table.PrimaryKey) && !slices.ContainsFunc(table.Indexes, func(index *pb.Index) bool { return required.IsPrefixOf(index.Parts) }) {
 			return rowcodec.MakeMissingIndexError(table, key)
 		}
 	}
@@ -139,17 +136,16 @@ func (change *Change) resolveParents(ctx *sql.Context, table *pb.Table, validate
 	if err := change.RequireFeature(ctx, clusterversion.ForeignKeys); err != nil {
 		return err
 	}
-	siblings, err := change.Catalog.ListTables(ctx, table.Database)
-	for position := 0; position < len(added) && err == nil; position++ {
-		key := added[position]
-		if slices.ContainsFunc(siblings, func(sibling catalog.Table) bool {
-			return !catalog.IsSameName(sibling.Name, table.Name) && findForeignKey(sibling.Table, key.Name) >= 0
-		}) {
-			return makeDuplicateForeignKeyError(key)
-		}
-		key.NeedsValidation, err = validatesRows, change.resolveParent(ctx, table, key)
+	if err := change.Catalog.CheckForeignKeyNames(ctx, table, added); err != nil {
+		return err
 	}
-	return err
+	for _, key := range added {
+		if err := change.resolveParent(ctx, table, key); err != nil {
+			return err
+		}
+		key.NeedsValidation = validatesRows
+	}
+	return nil
 }
 
 func (change *Change) resolveParent(ctx *sql.Context, child *pb.Table, key *pb.ForeignKey) error {

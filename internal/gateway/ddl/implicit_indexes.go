@@ -11,23 +11,16 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// beginsWithColumns reports whether parts begin with the whole columns of an implicit index.
-func beginsWithColumns(parts []*pb.KeyPart, implicit *pb.Index) bool {
-	return slices.EqualFunc(parts[:min(len(parts), len(implicit.Parts))], implicit.Parts, func(part, expected *pb.KeyPart) bool {
-		return part.Expression == "" && part.PrefixLength == 0 && part.ColumnIndex == expected.ColumnIndex
-	})
-}
-
 // addImplicitIndex names the index after its first column if name is empty.
 func addImplicitIndex(ctx *sql.Context, table *pb.Table, name string, columnNames ast.Columns) error {
 	spec, required := &ast.IndexSpec{ToName: ast.NewColIdent(name)}, &pb.Index{}
 	for _, columnName := range columnNames {
 		spec.Fields = append(spec.Fields, &ast.IndexField{Column: columnName})
 	}
-	if err := defineIndex(ctx, required, table, spec); err != nil || beginsWithColumns(table.PrimaryKey, required) {
+	if err := defineIndex(ctx, required, table, spec); err != nil || required.IsPrefixOf(table.PrimaryKey) {
 		return err
 	}
-	position := slices.IndexFunc(table.Indexes, func(index *pb.Index) bool { return beginsWithColumns(index.Parts, required) })
+	position := slices.IndexFunc(table.Indexes, func(index *pb.Index) bool { return required.IsPrefixOf(index.Parts) })
 	if position >= 0 {
 		if existing := table.Indexes[position]; !existing.IsImplicit || len(existing.Parts) > len(required.Parts) {
 			return nil
@@ -52,7 +45,7 @@ func addImplicitIndex(ctx *sql.Context, table *pb.Table, name string, columnName
 // isSuperseded reports whether index is implicit, and the new key of spec replaces it.
 func isSuperseded(ctx *sql.Context, table *pb.Table, index *pb.Index, spec *ast.IndexSpec) bool {
 	added := &pb.Index{}
-	return index.IsImplicit && index.State == pb.IndexState_INDEX_STATE_PUBLIC && defineIndex(ctx, added, table, spec) == nil && beginsWithColumns(added.Parts, index)
+	return index.IsImplicit && index.State == pb.IndexState_INDEX_STATE_PUBLIC && defineIndex(ctx, added, table, spec) == nil && index.IsPrefixOf(added.Parts)
 }
 
 // appendSupersededIndexes adds the implicit indexes that clauses replace to replaced.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
@@ -137,8 +138,32 @@ func makeKeyPart(ctx *sql.Context, table *pb.Table, field *ast.IndexField) (*pb.
 	case length*stringType.CharacterSet().MaxLength() > maxPrefixBytes:
 		return nil, sqlerror.KeyTooLong.New("Specified key was too long; max prefix length is %d bytes", maxPrefixBytes)
 	}
-	part.PrefixLength = uint32(length)
+	part.PrefixLength = normalizePrefixLength(column.Type, uint32(length))
 	return part, nil
+}
+
+// normalizePrefixLength returns 0 for a prefix that covers every value of columnType, so that the key also covers a wider type.
+func normalizePrefixLength(columnType sql.Type, prefixLength uint32) uint32 {
+	if stringType, isString := columnType.(sql.StringType); isString && !types.IsTextBlob(columnType) && int64(prefixLength) >= stringType.MaxCharacterLength() {
+		return 0
+	}
+	return prefixLength
+}
+
+// normalizeKeyParts applies normalizePrefixLength to the keys of a stored definition.
+func normalizeKeyParts(table *pb.Table) error {
+	parts := slices.Clone(table.PrimaryKey)
+	for _, index := range table.Indexes {
+		parts = append(parts, index.Parts...)
+	}
+	for _, part := range parts {
+		column, err := rowcodec.NewColumn(table.Columns[part.ColumnIndex])
+		if err != nil {
+			return err
+		}
+		part.PrefixLength = normalizePrefixLength(column.Type, part.PrefixLength)
+	}
+	return nil
 }
 
 // ParseIndex returns the index that CREATE INDEX would build for a list of key parts, such as

@@ -68,13 +68,12 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 			return err
 		}
 	}
-	checkNumber := findLastNumber(definition.Checks, definition.Name+checkNameInfix)
+	checkNumber := findLastNumber(definition.Checks, definition.Name+pb.CheckNameInfix)
 	for _, constraint := range extracted.checks {
 		details, name := constraint.Details.(*ast.CheckConstraintDefinition), constraint.Name
 		if name == "" {
 			checkNumber++
-			suffix := fmt.Sprint(checkNameInfix, checkNumber)
-			name = fmt.Sprintf("%.*s%s", sqlparse.MaxIdentifierLength-len(suffix), definition.Name, suffix)
+			name = pb.MakeConstraintName(definition.Name, pb.CheckNameInfix, strconv.Itoa(checkNumber))
 		}
 		text, err := scalar.FormatCheck(ctx, details.Expr, columns)
 		if err = cmp.Or(err, checkQualifiers(definition, details.Expr), sqlparse.CheckIdentifier(name)); err != nil {
@@ -84,8 +83,6 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 	}
 	return checkColumnOrder(definition)
 }
-
-const checkNameInfix = "_chk_"
 
 // findLastNumber returns the greatest number that follows prefix in the name of a constraint, or 0.
 func findLastNumber[Constraint interface{ GetName() string }](constraints []Constraint, prefix string) (lastNumber int) {
@@ -202,7 +199,8 @@ func omitExpressionTexts(table *pb.Table) *pb.Table {
 	table.ResetFields()
 	reduced := &pb.Table{Name: table.Name, Columns: table.Columns, PrimaryKey: table.PrimaryKey, Collation: table.Collation, Comment: table.Comment, ShardCount: table.ShardCount}
 	for _, column := range table.Columns {
-		column.DefaultExpression = fmt.Sprint(column.DefaultExpression != "")
+		// MySQL's SHOW CREATE TABLE does not restore LacksDefault either.
+		column.DefaultExpression, column.LacksDefault = fmt.Sprint(column.DefaultExpression != ""), false
 	}
 	for _, check := range table.Checks {
 		reduced.Checks = append(reduced.Checks, &pb.Check{IsEnforced: check.IsEnforced})

@@ -29,7 +29,6 @@ import (
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
-	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -65,7 +64,7 @@ func (harness *harness) resetData(t *testing.T, scripts ...[]setup.SetupScript) 
 	databases, err := harness.executor.cluster.Catalog.ListDatabases(t.Context())
 	require.NoError(t, err)
 	for _, database := range databases {
-		require.NoError(t, harness.executor.cluster.Catalog.DropDatabase(catalog.WithOrphanPolicy(t.Context(), func(*pb.Table) bool { return true }), database.Name))
+		require.NoError(t, harness.executor.cluster.Catalog.DropDatabase(catalog.WithOrphanPolicy(t.Context(), true), database.Name))
 	}
 	ctx := harness.NewSession()
 	for _, group := range scripts {

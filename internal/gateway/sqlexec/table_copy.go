@@ -3,10 +3,10 @@ package sqlexec
 // CREATE TABLE ... SELECT fills a table under a temporary name and then renames it, so its name never shows a part of the rows.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -19,21 +19,26 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-const temporaryNamePrefix = "_rangefill_copy_"
+const (
+	temporaryNamePrefix = "_rangefill_copy_"
+	maxCopyAttemptCount = 5
+)
+
+var errSourceChanged = sqlerror.DefinitionChanged.New("Table definition has changed, please retry transaction: a source of the copy was altered or replaced")
 
 // tableCopier runs the statements of one copy.
 type tableCopier struct {
 	*sqlparse.TableCopy
-	session       *Session
-	parserOptions ast.ParserOptions
-	bindings      Bindings
+	session   *Session
+	statement *sqlparse.Statement
+	bindings  Bindings
 }
 
 func copyTable(ctx *sql.Context, session *Session, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
 	if err := session.commitBeforeChange(ctx); err != nil {
 		return err
 	}
-	create, copier := statement.Tree.(*ast.DDL), tableCopier{statement.TableCopy, session, statement.ParserOptions, bindings}
+	create, copier := statement.Tree.(*ast.DDL), tableCopier{statement.TableCopy, session, statement, bindings}
 	database, err := session.newResolver().CheckTablePrivilege(ctx, create.Table, ast.AuthType_CREATE)
 	if err == nil {
 		// These cover the temporary name.
@@ -59,61 +64,106 @@ func copyTable(ctx *sql.Context, session *Session, statement *sqlparse.Statement
 	return writer.WriteOK(types.NewOkResult(int(rowCount)))
 }
 
-func (copier tableCopier) createTable(ctx *sql.Context, database, name string) (rowCount int64, _ error) {
-	qualifier := sqlparse.QuoteIdentifier(database) + "."
-	temporaryName := fmt.Sprintf("%s%s%016x", qualifier, temporaryNamePrefix, rand.Uint64())
-	columns, err := copier.formatColumns(ctx)
-	if err == nil {
-		err = copier.runText(ctx, fmt.Sprintf("CREATE TABLE %s (%s) %s", temporaryName, strings.Join(columns, ", "), copier.OptionsText))
-	}
-	if err != nil {
-		return 0, err
-	}
-	if err = copier.runText(ctx, "INSERT INTO "+temporaryName+" "+copier.QueryText); err == nil {
-		rowCount = copier.session.GetLastQueryInfo().RowCount.Load()
-		err = copier.runText(ctx, "RENAME TABLE "+temporaryName+" TO "+qualifier+sqlparse.QuoteIdentifier(name))
-	}
-	if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
-		// The connection's context outlasts KILL QUERY. A failure leaves only the temporary table.
-		_ = copier.runText(ctx.WithContext(copier.session.process.parent), "DROP TABLE "+temporaryName)
+// createTable repeats the copy if a source gets another definition before its rows are read.
+func (copier tableCopier) createTable(ctx *sql.Context, database, name string) (rowCount int64, err error) {
+	for range maxCopyAttemptCount {
+		if rowCount, err = copier.attemptCopy(ctx, database, name); !errors.Is(err, errSourceChanged) {
+			break
+		}
 	}
 	return rowCount, err
 }
 
+func (copier tableCopier) attemptCopy(ctx *sql.Context, database, name string) (rowCount int64, _ error) {
+	copier.session.beginMetadataStatement(false)
+	source, err := copier.bindText(ctx, copier.QueryText)
+	if err != nil {
+		return 0, err
+	}
+	columns, err := formatColumns(ctx, source)
+	if err != nil {
+		return 0, err
+	}
+	qualifier, temporaryName := sqlparse.QuoteIdentifier(database)+".", fmt.Sprintf("%s%016x", temporaryNamePrefix, rand.Uint64())
+	endClaim, err := copier.session.executor.cluster.Catalog.ClaimTemporaryName(ctx, database, temporaryName)
+	if err != nil {
+		return 0, err
+	}
+	defer endClaim()
+	if err := copier.runText(ctx, fmt.Sprintf("CREATE TABLE %s%s (%s) %s", qualifier, temporaryName, strings.Join(columns, ", "), copier.OptionsText)); err != nil {
+		return 0, err
+	}
+	if rowCount, err = copier.insertRows(ctx, qualifier, temporaryName, source.ListStoredSchemas()); err == nil {
+		err = copier.runText(ctx, "RENAME TABLE "+qualifier+temporaryName+" TO "+qualifier+sqlparse.QuoteIdentifier(name))
+	}
+	if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+		// The connection's context outlasts KILL QUERY. After a failure, the end of the claim drops the table.
+		_ = copier.runText(ctx.WithContext(copier.session.process.parent), "DROP TABLE "+qualifier+temporaryName)
+	}
+	return rowCount, err
+}
+
+// insertRows fails with errSourceChanged, before it reads a row, unless the query has the definitions of sourceSchemas again.
+func (copier tableCopier) insertRows(ctx *sql.Context, qualifier, temporaryName string, sourceSchemas []*sqltable.Schema) (rowCount int64, _ error) {
+	session := copier.session
+	// The home gateway would not compare the definitions, and never runs a CREATE TABLE.
+	session.forwarding.statement = copier.statement
+	err := session.runInTransaction(ctx, sqltable.StatementKind{IsWrite: true, IsInsert: true}, discardingWriter{}, func() (types.OkResult, error) {
+		bound, err := copier.bindText(ctx, "INSERT INTO "+qualifier+temporaryName+" "+copier.QueryText)
+		if err != nil {
+			return types.OkResult{}, err
+		}
+		schemas := slices.DeleteFunc(bound.ListStoredSchemas(), func(schema *sqltable.Schema) bool { return schema.Descriptor.Name == temporaryName })
+		if !slices.EqualFunc(schemas, sourceSchemas, hasSameDefinition) {
+			return types.OkResult{}, errSourceChanged
+		}
+		defer session.meter.addAttempt(ctx, session, bound)
+		result, err := bound.ChangeRows(ctx)
+		rowCount = int64(result.RowsAffected)
+		return result, err
+	})
+	return rowCount, err
+}
+
+func hasSameDefinition(left, right *sqltable.Schema) bool {
+	return left.Descriptor.TableId == right.Descriptor.TableId && left.Descriptor.SwitchTimestamp == right.Descriptor.SwitchTimestamp
+}
+
+func (copier tableCopier) bindText(ctx *sql.Context, text string) (*query.Plan, error) {
+	statement, _, err := sqlparse.Parse(ctx, text, copier.statement.ParserOptions)
+	if err != nil {
+		return nil, err
+	}
+	return copier.session.bindQuery(ctx, statement.Tree, copier.bindings)
+}
+
 func (copier tableCopier) runText(ctx *sql.Context, text string) error {
-	statement, _, err := sqlparse.Parse(ctx, text, copier.parserOptions)
+	statement, _, err := sqlparse.Parse(ctx, text, copier.statement.ParserOptions)
 	if err != nil {
 		return err
 	}
 	return copier.session.dispatchStatement(ctx, statement, copier.bindings, discardingWriter{})
 }
 
-// formatColumns returns the definitions of the query's columns.
-func (copier tableCopier) formatColumns(ctx *sql.Context) (definitions []string, _ error) {
-	statement, _, err := sqlparse.Parse(ctx, copier.QueryText, copier.parserOptions)
-	if err != nil {
-		return nil, err
-	}
-	bound, err := copier.session.bindQuery(ctx, statement.Tree, copier.bindings)
-	if err != nil {
-		return nil, err
-	}
+// formatColumns returns the definitions of the columns of a query.
+func formatColumns(ctx *sql.Context, bound *query.Plan) (definitions []string, _ error) {
 	for _, column := range bound.GetColumns() {
-		var table sql.Table
-		tableName, columnName := query.GetOrigin(column)
-		if tableName != "" {
-			table, _, err = copier.session.executor.engine.Analyzer.Catalog.Table(ctx, column.DatabaseSource, tableName)
+		var candidates []string
+		_, columnName := query.GetOrigin(column)
+		for _, schema := range bound.ListOriginSchemas(column) {
+			definition, err := schema.FormatCopiedColumn(ctx, columnName, column)
+			if err != nil {
+				return nil, err
+			}
+			candidates = append(candidates, definition)
 		}
-		stored, isStored := table.(*sqltable.Table)
-		if !isStored {
+		if candidates = slices.Compact(candidates); len(candidates) == 0 {
 			// MySQL derives its type from a maximum length, which expressions do not have here.
-			return nil, cmp.Or(err, sqlerror.NewNotSupported("CREATE TABLE ... SELECT of %s, which is not a table's column; use CREATE TABLE and INSERT ... SELECT", column.Name))
+			return nil, sqlerror.NewNotSupported("CREATE TABLE ... SELECT of %s, which is not a table's column; use CREATE TABLE and INSERT ... SELECT", column.Name)
+		} else if len(candidates) > 1 {
+			return nil, sqlerror.NewNotSupported("CREATE TABLE ... SELECT with two definitions of %s.%s; give its table an alias", column.Source, columnName)
 		}
-		definition, err := stored.GetSchema().FormatCopiedColumn(ctx, columnName, column)
-		if err != nil {
-			return nil, err
-		}
-		definitions = append(definitions, definition)
+		definitions = append(definitions, candidates[0])
 	}
 	return definitions, nil
 }

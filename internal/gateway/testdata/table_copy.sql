@@ -23,3 +23,19 @@ CREATE TABLE failed SELECT id + 1 FROM t => error 1235
 CREATE TABLE failed (PRIMARY KEY (id)) SELECT id FROM t => error 1235
 CREATE TABLE parenthesized AS (SELECT id FROM t WHERE id = 1)
 SELECT * FROM parenthesized => 1
+-- A column of a union may be wider than that of its first table.
+CREATE TABLE coarse (price DECIMAL(5,0))
+CREATE TABLE failed AS (SELECT price FROM coarse UNION SELECT price FROM t) => error 1235
+CREATE TABLE failed SELECT * FROM (SELECT price FROM t) coarse => error 1235
+CREATE TABLE aliased SELECT price FROM t coarse WHERE id = 1 AND NOT EXISTS (SELECT 1 FROM coarse)
+SELECT * FROM aliased => 1.50
+-- The copy has the definition under which it reads the rows.
+CREATE TABLE ledger (debit INT, credit INT)
+INSERT INTO ledger VALUES (1, 2)
+LOCK TABLES ledger WRITE
+b> CREATE TABLE archive SELECT * FROM ledger &
+ALTER TABLE ledger MODIFY debit INT AFTER credit
+UNLOCK TABLES
+b> WAIT
+SELECT debit, credit FROM archive => 1,2
+SHOW TABLES !~> _rangefill_copy

@@ -18,6 +18,9 @@ func publishReplacement(ctx context.Context, driver *owner.Driver, table catalog
 	if failure != nil {
 		return failure
 	}
+	if len(replaced) == 0 {
+		return schemachange.PublishJob(ctx, driver, table, final)
+	}
 	drop := queue.MakeDropJob(replaced...)
 	drop.Step = pb.JobStep_JOB_STEP_DROP
 	schemachange.SetIndexStates(drop, pb.IndexState_INDEX_STATE_WRITE_ONLY)

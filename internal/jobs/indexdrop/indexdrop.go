@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/schemachange"
@@ -51,7 +52,7 @@ func (Kind) RollBackJob(_ context.Context, driver *owner.Driver) error { return 
 // RunSubtask implements worker.Kind. A drop has no subtasks.
 func (Kind) RunSubtask(_ context.Context, task *worker.Execution) error { return task.RejectSubtask() }
 
-// startRemoval finds the indexes that the statement named, and takes them one state back.
+// startRemoval finds the indexes that the statement named, and takes them one state back. A failure to do so ends the job.
 func startRemoval(ctx context.Context, driver *owner.Driver) error {
 	table, err := schemachange.WaitForSingleVersion(ctx, driver)
 	if errors.Is(err, catalog.ErrTableNotFound) {
@@ -65,17 +66,22 @@ func startRemoval(ctx context.Context, driver *owner.Driver) error {
 			return err
 		}
 	}
-	if failure != nil {
-		final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_ROLLED_BACK)
-		if err != nil {
+	if failure == nil {
+		next := driver.Job.CloneVT()
+		next.Step, next.WaitReason, next.Indexes = pb.JobStep_JOB_STEP_DROP, "", indexes
+		err := removal.PublishPreviousState(ctx, driver, table, next)
+		if errors.Is(err, metakv.ErrInvalidTransaction) {
+			failure = pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE, "the drop exceeds a limit of meta on table %s; nothing was dropped (%v)", driver.Job.TableName, err)
+		} else if failure, _ = errors.AsType[*pb.JobFailure](err); failure == nil {
 			return err
 		}
-		final.Failure = failure
-		return driver.WriteJob(ctx, final, nil)
 	}
-	next := driver.Job.CloneVT()
-	next.Step, next.WaitReason, next.Indexes = pb.JobStep_JOB_STEP_DROP, "", indexes
-	return removal.PublishPreviousState(ctx, driver, table, next)
+	final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_ROLLED_BACK)
+	if err != nil {
+		return err
+	}
+	final.Failure = failure
+	return driver.WriteJob(ctx, final, nil)
 }
 
 // waitForEarlierBuilds returns once the earlier builds on table have finished, with owner.ErrConflict if table is outdated.

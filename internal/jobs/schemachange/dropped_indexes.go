@@ -1,6 +1,7 @@
 package schemachange
 
 import (
+	"slices"
 	"strings"
 
 	"rangefill/internal/cluster/catalog"
@@ -10,8 +11,17 @@ import (
 // FindDroppedIndexes repeats the checks of a statement that drops submitted and adds added, since the table may have
 // changed while its job waited. It returns copies of the current indexes for a job's record.
 func FindDroppedIndexes(table catalog.Table, tableName string, submitted, added []*pb.Index) (dropped []*pb.Index, _ *pb.JobFailure) {
-	if len(submitted) == 0 {
-		return nil, nil
+	// A superseded index is dropped under any name, unless another job drops it.
+	isSuperseded := func(index *pb.Index) bool {
+		return index.IsImplicit && slices.ContainsFunc(added, func(other *pb.Index) bool { return index.IsPrefixOf(other.Parts) })
+	}
+	for _, index := range table.Indexes {
+		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && isSuperseded(index) && slices.ContainsFunc(submitted, index.HasSameKey) {
+			dropped = append(dropped, index.CloneVT())
+		}
+	}
+	if submitted = slices.DeleteFunc(slices.Clone(submitted), isSuperseded); len(submitted) == 0 {
+		return dropped, nil
 	}
 	if !strings.EqualFold(table.GetQualifiedName(), tableName) {
 		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "a concurrent statement renamed table %s to %s; nothing was dropped", tableName, table.GetQualifiedName())

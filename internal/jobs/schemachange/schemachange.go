@@ -132,5 +132,7 @@ func (removal Removal) PublishPreviousState(ctx context.Context, driver *owner.D
 		SetIndexStates(next, pb.IndexState_INDEX_STATE_WRITE_ONLY)
 	}
 	next.WaitReason = ""
-	return PublishJob(ctx, driver, table, next)
+	// Another job may have removed some of the indexes.
+	remaining := slices.DeleteFunc(slices.Clone(next.Indexes), func(index *pb.Index) bool { return !slices.ContainsFunc(table.Indexes, index.HasSameKeyspace) })
+	return driver.PublishTable(ctx, table, ApplyIndexStates(table, remaining).Table, next, nil)
 }

@@ -157,6 +157,9 @@ func attemptSwitch(ctx context.Context, driver *owner.Driver, pause *catalog.Pau
 	if err != nil {
 		return err
 	}
+	if conflict := catalog.FindLockConflict(ctx, table.Table); conflict != nil {
+		return cmp.Or(driver.RunWithWaitReason(ctx, conflict.Error(), func() error { return driver.Catalog.WaitForUnlock(ctx, conflict) }), catalog.ErrConflict)
+	}
 	if _, err := driver.Catalog.PrepareSwitch(ctx, table); err != nil {
 		return err
 	}
@@ -180,7 +183,7 @@ func attemptSwitch(ctx context.Context, driver *owner.Driver, pause *catalog.Pau
 	}
 	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "switched to the new definition")
 	tableSwitch := catalog.Switch{Change: table.Change, MinIndexTimestamp: final.ReadableTimestamp}
-	if table.IsRewriting() || conversion.MayRejectRows() {
+	if table.IsRewriting() || conversion.MayRejectRows() || len(table.Change.ListUnvalidatedForeignKeys()) > 0 {
 		tableSwitch.MinRowTimestamp = final.ReadableTimestamp
 	}
 	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {

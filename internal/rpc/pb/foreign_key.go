@@ -7,13 +7,16 @@ import (
 	"unicode/utf8"
 )
 
-// ForeignKeyNameInfix separates the table's name from the number in a generated name.
-const ForeignKeyNameInfix = "_ibfk_"
+// These separate the table's name from the number in the generated name of a constraint.
+const (
+	ForeignKeyNameInfix = "_ibfk_"
+	CheckNameInfix      = "_chk_"
+)
 
-// MakeForeignKeyName returns a generated name. It shortens tableName to keep the limit of an identifier.
-func MakeForeignKeyName(tableName, suffix string) string {
+// MakeConstraintName returns a generated name. It shortens tableName to keep the limit of an identifier.
+func MakeConstraintName(tableName, infix, suffix string) string {
 	const maxNameLength = 64
-	return fmt.Sprintf("%.*s%s%s", maxNameLength-len(ForeignKeyNameInfix)-utf8.RuneCountInString(suffix), tableName, ForeignKeyNameInfix, suffix)
+	return fmt.Sprintf("%.*s%s%s", maxNameLength-len(infix)-utf8.RuneCountInString(suffix), tableName, infix, suffix)
 }
 
 // ChangesChildren reports whether the action is CASCADE or SET NULL. All others reject the change of the parent row.

@@ -17,6 +17,13 @@ func (index *Index) HasSameKey(other *Index) bool {
 	return index.IsUnique == other.IsUnique && index.ShardCount == other.ShardCount && slices.EqualFunc(index.Parts, other.Parts, (*KeyPart).EqualVT)
 }
 
+// IsPrefixOf reports whether parts begin with the whole columns of index, which is an implicit one.
+func (index *Index) IsPrefixOf(parts []*KeyPart) bool {
+	return slices.EqualFunc(parts[:min(len(parts), len(index.Parts))], index.Parts, func(part, expected *KeyPart) bool {
+		return part.Expression == "" && part.PrefixLength == 0 && part.ColumnIndex == expected.ColumnIndex
+	})
+}
+
 // HasSameKeyspace reports whether two descriptors are those of one index.
 func (index *Index) HasSameKeyspace(other *Index) bool { return index.KeyspaceId == other.KeyspaceId }
 

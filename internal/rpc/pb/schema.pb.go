@@ -284,7 +284,9 @@ type Column struct {
 	// Empty unless the column is generated.
 	GenerationExpression string `protobuf:"bytes,13,opt,name=generation_expression,json=generationExpression,proto3" json:"generation_expression,omitempty"`
 	// A virtual column is computed by each read. Its field in a tuple is NULL.
-	IsVirtual     bool `protobuf:"varint,14,opt,name=is_virtual,json=isVirtual,proto3" json:"is_virtual,omitempty"`
+	IsVirtual bool `protobuf:"varint,14,opt,name=is_virtual,json=isVirtual,proto3" json:"is_virtual,omitempty"`
+	// Set by DROP DEFAULT on a nullable column, whose default is otherwise NULL.
+	LacksDefault  bool `protobuf:"varint,15,opt,name=lacks_default,json=lacksDefault,proto3" json:"lacks_default,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,13 @@ func (x *Column) GetGenerationExpression() string {
 func (x *Column) GetIsVirtual() bool {
 	if x != nil {
 		return x.IsVirtual
+	}
+	return false
+}
+
+func (x *Column) GetLacksDefault() bool {
+	if x != nil {
+		return x.LacksDefault
 	}
 	return false
 }
@@ -1292,7 +1301,9 @@ type TableChange struct {
 	State IndexState `protobuf:"varint,3,opt,name=state,proto3,enum=rangefill.IndexState" json:"state,omitempty"`
 	JobId uint64     `protobuf:"varint,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// The catalog.HashDefinition of the table to which the change applies.
-	SourceHash    uint64 `protobuf:"fixed64,5,opt,name=source_hash,json=sourceHash,proto3" json:"source_hash,omitempty"`
+	SourceHash uint64 `protobuf:"fixed64,5,opt,name=source_hash,json=sourceHash,proto3" json:"source_hash,omitempty"`
+	// The statement has ALGORITHM=COPY, with which MySQL converts every value. Format 6 always assumes so.
+	IsCopy        bool `protobuf:"varint,6,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1362,6 +1373,13 @@ func (x *TableChange) GetSourceHash() uint64 {
 	return 0
 }
 
+func (x *TableChange) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 // ColumnOrigin gives a column of a TableChange its values.
 type ColumnOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1370,7 +1388,9 @@ type ColumnOrigin struct {
 	// A new column has its default_expression if this is set, and otherwise its missing_value.
 	IsComputedDefault bool `protobuf:"varint,2,opt,name=is_computed_default,json=isComputedDefault,proto3" json:"is_computed_default,omitempty"`
 	// The sql_mode forbids the implicit default of a new column, so the table must have no row.
-	LacksValue    bool `protobuf:"varint,3,opt,name=lacks_value,json=lacksValue,proto3" json:"lacks_value,omitempty"`
+	LacksValue bool `protobuf:"varint,3,opt,name=lacks_value,json=lacksValue,proto3" json:"lacks_value,omitempty"`
+	// Added to the hidden row id that becomes a new AUTO_INCREMENT column.
+	RowIdOffset   uint64 `protobuf:"varint,4,opt,name=row_id_offset,json=rowIdOffset,proto3" json:"row_id_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1424,6 +1444,13 @@ func (x *ColumnOrigin) GetLacksValue() bool {
 		return x.LacksValue
 	}
 	return false
+}
+
+func (x *ColumnOrigin) GetRowIdOffset() uint64 {
+	if x != nil {
+		return x.RowIdOffset
+	}
+	return 0
 }
 
 type Database struct {
@@ -1675,7 +1702,7 @@ var File_schema_proto protoreflect.FileDescriptor
 
 const file_schema_proto_rawDesc = "" +
 	"\n" +
-	"\fschema.proto\x12\trangefill\"\x96\x04\n" +
+	"\fschema.proto\x12\trangefill\"\xbb\x04\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.rangefill.ColumnKindR\x04kind\x12\x19\n" +
@@ -1694,7 +1721,8 @@ const file_schema_proto_rawDesc = "" +
 	"\rmissing_value\x18\f \x01(\fH\x00R\fmissingValue\x88\x01\x01\x123\n" +
 	"\x15generation_expression\x18\r \x01(\tR\x14generationExpression\x12\x1d\n" +
 	"\n" +
-	"is_virtual\x18\x0e \x01(\bR\tisVirtualB\x10\n" +
+	"is_virtual\x18\x0e \x01(\bR\tisVirtual\x12#\n" +
+	"\rlacks_default\x18\x0f \x01(\bR\flacksDefaultB\x10\n" +
 	"\x0e_missing_value\"\x96\x01\n" +
 	"\aKeyPart\x12!\n" +
 	"\fcolumn_index\x18\x01 \x01(\rR\vcolumnIndex\x12#\n" +
@@ -1789,19 +1817,21 @@ const file_schema_proto_rawDesc = "" +
 	"\x17may_have_unknown_fields\x188 \x01(\bR\x14mayHaveUnknownFields\x12+\n" +
 	"\x11retention_seconds\x18< \x01(\rR\x10retentionSeconds\x128\n" +
 	"\fforeign_keys\x18P \x03(\v2\x15.rangefill.ForeignKeyR\vforeignKeys\x127\n" +
-	"\fchild_tables\x18Q \x03(\v2\x14.rangefill.TableNameR\vchildTablesJ\x04\b\r\x10\x0e\"\xcf\x01\n" +
+	"\fchild_tables\x18Q \x03(\v2\x14.rangefill.TableNameR\vchildTablesJ\x04\b\r\x10\x0e\"\xe8\x01\n" +
 	"\vTableChange\x12(\n" +
 	"\x06target\x18\x01 \x01(\v2\x10.rangefill.TableR\x06target\x121\n" +
 	"\aorigins\x18\x02 \x03(\v2\x17.rangefill.ColumnOriginR\aorigins\x12+\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x15.rangefill.IndexStateR\x05state\x12\x15\n" +
 	"\x06job_id\x18\x04 \x01(\x04R\x05jobId\x12\x1f\n" +
 	"\vsource_hash\x18\x05 \x01(\x06R\n" +
-	"sourceHash\"\x82\x01\n" +
+	"sourceHash\x12\x17\n" +
+	"\ais_copy\x18\x06 \x01(\bR\x06isCopy\"\xa6\x01\n" +
 	"\fColumnOrigin\x12!\n" +
 	"\fcolumn_index\x18\x01 \x01(\x11R\vcolumnIndex\x12.\n" +
 	"\x13is_computed_default\x18\x02 \x01(\bR\x11isComputedDefault\x12\x1f\n" +
 	"\vlacks_value\x18\x03 \x01(\bR\n" +
-	"lacksValue\"<\n" +
+	"lacksValue\x12\"\n" +
+	"\rrow_id_offset\x18\x04 \x01(\x04R\vrowIdOffset\"<\n" +
 	"\bDatabase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tcollation\x18\x02 \x01(\tR\tcollation\"\xdf\x02\n" +

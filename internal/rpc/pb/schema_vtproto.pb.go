@@ -38,6 +38,7 @@ func (m *Column) CloneVT() *Column {
 	r.FieldIndex = m.FieldIndex
 	r.GenerationExpression = m.GenerationExpression
 	r.IsVirtual = m.IsVirtual
+	r.LacksDefault = m.LacksDefault
 	if rhs := m.MissingValue; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -324,6 +325,7 @@ func (m *TableChange) CloneVT() *TableChange {
 	r.State = m.State
 	r.JobId = m.JobId
 	r.SourceHash = m.SourceHash
+	r.IsCopy = m.IsCopy
 	if rhs := m.Origins; rhs != nil {
 		tmpContainer := make([]*ColumnOrigin, len(rhs))
 		for k, v := range rhs {
@@ -350,6 +352,7 @@ func (m *ColumnOrigin) CloneVT() *ColumnOrigin {
 	r.ColumnIndex = m.ColumnIndex
 	r.IsComputedDefault = m.IsComputedDefault
 	r.LacksValue = m.LacksValue
+	r.RowIdOffset = m.RowIdOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -485,6 +488,9 @@ func (this *Column) EqualVT(that *Column) bool {
 		return false
 	}
 	if this.IsVirtual != that.IsVirtual {
+		return false
+	}
+	if this.LacksDefault != that.LacksDefault {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1005,6 +1011,9 @@ func (this *TableChange) EqualVT(that *TableChange) bool {
 	if this.SourceHash != that.SourceHash {
 		return false
 	}
+	if this.IsCopy != that.IsCopy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1028,6 +1037,9 @@ func (this *ColumnOrigin) EqualVT(that *ColumnOrigin) bool {
 		return false
 	}
 	if this.LacksValue != that.LacksValue {
+		return false
+	}
+	if this.RowIdOffset != that.RowIdOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1191,6 +1203,16 @@ func (m *Column) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksDefault {
+		i--
+		if m.LacksDefault {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsVirtual {
 		i--
@@ -2165,6 +2187,16 @@ func (m *TableChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SourceHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceHash))
@@ -2235,6 +2267,11 @@ func (m *ColumnOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RowIdOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowIdOffset))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LacksValue {
 		i--
@@ -2536,6 +2573,9 @@ func (m *Column) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsVirtual {
+		n += 2
+	}
+	if m.LacksDefault {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2899,6 +2939,9 @@ func (m *TableChange) SizeVT() (n int) {
 	if m.SourceHash != 0 {
 		n += 9
 	}
+	if m.IsCopy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2917,6 +2960,9 @@ func (m *ColumnOrigin) SizeVT() (n int) {
 	}
 	if m.LacksValue {
 		n += 2
+	}
+	if m.RowIdOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowIdOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3426,6 +3472,26 @@ func (m *Column) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVirtual = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksDefault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksDefault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5699,6 +5765,26 @@ func (m *TableChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5811,6 +5897,25 @@ func (m *ColumnOrigin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksValue = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowIdOffset", wireType)
+			}
+			m.RowIdOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RowIdOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

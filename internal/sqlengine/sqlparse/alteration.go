@@ -11,8 +11,10 @@ import (
 
 // Alteration holds the clauses of an ALTER TABLE that Statement.Tree lacks. The parser drops or rejects many of them.
 type Alteration struct {
-	Columns     []ColumnClause
-	Constraints []ConstraintClause
+	// IsAlterTable is unset for CREATE INDEX and DROP INDEX, which have the same tree.
+	IsAlterTable bool
+	Columns      []ColumnClause
+	Constraints  []ConstraintClause
 	// DroppedForeignKeys are the names in DROP FOREIGN KEY.
 	DroppedForeignKeys []string
 	// Definitions is a CREATE TABLE with the statement's column definitions in their order, then a placeholder column,
@@ -51,7 +53,7 @@ type alterationParser struct {
 
 // extractAlteration replaces each clause of the result with acceptedOption, and returns their number.
 func extractAlteration(ctx context.Context, source *source, statement *Statement) (clauseCount int, err error) {
-	first, parser := source.findFirstClause(), &alterationParser{source: source}
+	first, parser := source.findFirstClause(), &alterationParser{source: source, Alteration: Alteration{IsAlterTable: true}}
 	if last := len(source.tokens) - 2; source.matchesAt(last, "REMOVE", "PARTITIONING") && last >= first {
 		source.replaceTokens(last, 2, " ")
 		source.tokens, parser.RemovesPartitioning = source.tokens[:last], true

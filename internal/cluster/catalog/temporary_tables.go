@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// temporaryNamePrefix maps DATABASE/TABLE to the pb.TableName of a table that is dropped once its claimantPrefix key is absent.
+	temporaryNamePrefix = "temporary-table-names/"
+	claimantPrefix      = "temporary-table-claimants/"
+)
+
+// ClaimTemporaryName makes the gateways drop the table that has a name after endClaim, or after the death of this process.
+// The name must be random, so that no other table ever has it.
+func (catalog *Catalog) ClaimTemporaryName(ctx context.Context, database, name string) (endClaim func(), _ error) {
+	session, err := metakv.NewSession(context.WithoutCancel(ctx), catalog.runtime, catalog.store, sessionTTL)
+	if err != nil {
+		return nil, err
+	}
+	endClaim = func() {
+		closeContext, cancel := catalog.runtime.WithTimeout(context.WithoutCancel(ctx), commitTimeout)
+		defer cancel()
+		// If this fails, the lease expires.
+		_ = session.Close(closeContext)
+	}
+	suffix := escapeName(database) + "/" + escapeName(name)
+	value, _ := (&pb.TableName{Database: database, Name: name}).MarshalVT() // A TableName always encodes.
+	if _, _, err := catalog.commitOperations(ctx, nil, metakv.Put(temporaryNamePrefix+suffix, value), metakv.PutWithLease(claimantPrefix+suffix, nil, session.GetLease())); err != nil {
+		endClaim()
+		return nil, err
+	}
+	return endClaim, nil
+}
+
+// dropTemporaryTables drops the tables whose claims have ended. A drop is conditional on the name, so it spares a table that its claimant has renamed.
+func (catalog *Catalog) dropTemporaryTables(ctx context.Context) error {
+	entries, _, err := catalog.store.List(ctx, temporaryNamePrefix)
+	for _, entry := range entries {
+		err = errors.Join(err, catalog.dropTemporaryTable(ctx, entry))
+	}
+	return err
+}
+
+func (catalog *Catalog) dropTemporaryTable(ctx context.Context, entry metakv.Entry) error {
+	// A table lock must not delay the other recoveries.
+	ctx, cancel := catalog.runtime.WithTimeout(ctx, sessionTTL)
+	defer cancel()
+	if claimant, err := catalog.store.Get(ctx, claimantPrefix+strings.TrimPrefix(entry.Key, temporaryNamePrefix)); err != nil || claimant.Exists() {
+		return err
+	}
+	name := new(pb.TableName)
+	if err := name.UnmarshalVT(entry.Value); err != nil {
+		return fmt.Errorf("decode %s: %w", entry.Key, err)
+	}
+	if err := catalog.DropTable(ctx, name.Database, name.Name); err != nil && !errors.Is(err, ErrTableNotFound) {
+		return err
+	}
+	_, _, err := catalog.commitOperations(ctx, nil, metakv.Delete(entry.Key))
+	return err
+}

@@ -1,0 +1,14 @@
+# Constraint names were duplicated, or ignored a rename
+
+Found by an independent model tester: `rename_duplicates_constraint_name` and `check_names_ignore_table_name`.
+
+**Symptom.** A rename gave two foreign keys of a database one name, so its dump did not restore. A generated `CHECK` name kept the old table's name after `RENAME TABLE` and `LIKE`.
+
+**Cause.** Only the gateway checked names, and only for an added foreign key.
+
+**Fix.** `addVersions` checks each newly taken name against the database's tables, conditional on one key that every such publication rewrites. Stored claims for each name would have needed a migration.
+`setTableName` renames generated names, also in the target of a running change. Equal `CHECK` names in two tables stay allowed, because existing schemas and their dumps have them.
+
+**Cost.** Concurrent statements that add foreign keys to one database repeat their last step.
+
+**Tests.** The scripts, `testdata/changed_keys.sql` and `TestForeignKeyNameIsClaimedOnce`.

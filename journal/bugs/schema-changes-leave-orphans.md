@@ -1,0 +1,15 @@
+# `ALTER TABLE` and `DROP TABLE` left orphans
+
+Found by an independent model tester: `alter_leaves_orphan_rows` and `drop_of_parent_and_child_leaves_orphans`.
+
+**Symptom.** A table that references itself got another collation, under which a child had no parent. An older snapshot saw a new constraint beside an orphan. `DROP TABLE parent, child` dropped the parent while a rename saved the child.
+
+**Cause.** Equal fields were taken for equal comparisons. A validation of foreign keys did not raise `ReadableTimestamp`. The drop exempted a child that it had not yet dropped.
+
+**Fix.** The columns of a foreign key keep their collation (error 1832), and a switch that adds one excludes older snapshots.
+Children are dropped before their parents, and a cycle in one transaction, so no exemption outlives a transaction. `DROP DATABASE` had the same gap and uses the same code.
+All drops start before any waits for its writers. Dropping by id was no option: it would delete the table that an acknowledged rename has saved.
+
+**Cost.** A transaction that is more than 5 s older than the validation gets error 1213 on the child table, as after other validations.
+
+**Tests.** The scripts, `testdata/changed_keys.sql`, `TestDropSparesParentOfRenamedChild` and `TestOperationPairs`.
