@@ -26,6 +26,7 @@ func (process *storeProcess) checkAppliedEntries() {
 	process.services.Manager.VisitStates(func(state *pb.RangeState, _ bool) {
 		rangeID, applied := state.Range.RangeId, &pb.AppliedRecord{}
 		requireNoError(raftlog.ReadMessage(process.db, raftlog.MakeRecordKey(rangeID, raftlog.AppliedRecordKind), applied))
+		process.checkSavedState(state)
 		known := world.appliedEntries[rangeID]
 		position, isKnown := slices.BinarySearchFunc(known, applied.Index, func(other *pb.AppliedRecord, index uint64) int { return cmp.Compare(other.Index, index) })
 		for _, other := range known[max(position-1, 0):min(position+1, len(known))] {
@@ -38,6 +39,19 @@ func (process *storeProcess) checkAppliedEntries() {
 			world.appliedEntries[rangeID] = slices.Insert(known, position, applied)
 		}
 	})
+}
+
+// checkSavedState reports a bound on reads that the replica would lose in a restart.
+func (process *storeProcess) checkSavedState(state *pb.RangeState) {
+	if state.MinReadTimestamp == 0 {
+		return
+	}
+	saved := &pb.ReplicaRecord{}
+	requireNoError(raftlog.ReadMessage(process.db, raftlog.MakeRecordKey(state.Range.RangeId, raftlog.ReplicaRecordKind), saved))
+	if saved.GetState().GetRange() != nil && saved.State.MinReadTimestamp < state.MinReadTimestamp {
+		process.world.reportViolation("G1: %s has saved min_read_timestamp=%d of range_id=%d (expected >= %d)",
+			process.name, saved.State.MinReadTimestamp, state.Range.RangeId, state.MinReadTimestamp)
+	}
 }
 
 // checkRanges returns nil once the directory covers the keyspace, each range accepts a write, and each

@@ -106,6 +106,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SecondaryRollback:        "expired_parallel_commits",
 		faults.StagedPrimaryRollback:    "forced_commits",
 		faults.UncachedForcedOutcome:    "forced_commits",
+		faults.DurableRangeState:        "forced_commits",
 		faults.ForcedListWait:           "forced_commits",
 		faults.ForcedEntryRedo:          "forced_commits",
 		faults.ForcedCommitSweep:        "forced_commits",

@@ -19,7 +19,7 @@ import (
 type Class byte
 
 const (
-	// ClassTransactional changes only Pebble data and statistics. The empty entry of a new leader has it too.
+	// ClassTransactional changes only Pebble data, statistics and MinReadTimestamp. The empty entry of a new leader has it too.
 	ClassTransactional Class = iota
 	// ClassMaintenance may change the whole pb.RangeState apart from the descriptor.
 	ClassMaintenance

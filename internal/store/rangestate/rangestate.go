@@ -29,6 +29,13 @@ func Copy(state *pb.RangeState) *pb.RangeState {
 	}
 }
 
+// DiffersOnlyInStatistics reports whether next is a Copy of state in which at most DeltaStatistics was replaced.
+func DiffersOnlyInStatistics(state, next *pb.RangeState) bool {
+	hasSameSegments := len(state.Segments) == len(next.Segments) && (len(state.Segments) == 0 || &state.Segments[0] == &next.Segments[0])
+	return hasSameSegments && state.Range == next.Range && state.IsSealed == next.IsSealed &&
+		state.SafePoint == next.SafePoint && state.MinReadTimestamp == next.MinReadTimestamp
+}
+
 // CheckEpoch returns ERROR_CODE_STALE_EPOCH, without routes, unless epoch is the range's.
 func CheckEpoch(state *pb.RangeState, epoch uint64) *pb.Error {
 	if epoch == state.Range.Epoch || faults.IsDisabled(faults.EpochCheck) {

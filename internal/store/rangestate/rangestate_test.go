@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -109,4 +110,24 @@ func TestMergeKeepsSealAndSafePointOfEitherRange(t *testing.T) {
 func TestSafePointRisesOnlyAfterTheSeal(t *testing.T) {
 	require.Zero(t, AdvanceSafePoint(makeState(), 40).SafePoint)
 	require.EqualValues(t, 40, AdvanceSafePoint(AdvanceSafePoint(Seal(makeState()), 40), 30).SafePoint)
+}
+
+func TestEveryFieldIsCopiedAndCompared(t *testing.T) {
+	fields := new(pb.RangeState).ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		field, state := fields.Get(index), new(pb.RangeState)
+		switch message := state.ProtoReflect(); {
+		case field.IsList():
+			message.Mutable(field).List().AppendMutable()
+		case field.Kind() == protoreflect.MessageKind:
+			message.Mutable(field)
+		case field.Kind() == protoreflect.BoolKind:
+			message.Set(field, protoreflect.ValueOfBool(true))
+		default:
+			message.Set(field, protoreflect.ValueOfUint64(1))
+		}
+		require.True(t, state.EqualVT(Copy(state)), field.Name())
+		require.True(t, DiffersOnlyInStatistics(state, Copy(state)), field.Name())
+		require.Equal(t, field.Name() == "delta_statistics", DiffersOnlyInStatistics(new(pb.RangeState), state), field.Name())
+	}
 }

@@ -50,7 +50,7 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft
 		defer func() { _ = endRun() }()
 	}
 	results := make([]multiraft.Result, len(proposals))
-	writeState := applied.WriteProgress
+	initialState, writeState := applied.State, applied.WriteProgress
 	for position, entry := range task.Entries {
 		command, err := task.GetCommand(position)
 		if err != nil {
@@ -74,6 +74,9 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft
 			results = results[:min(len(results), position+1)]
 			break
 		}
+	}
+	if !rangestate.DiffersOnlyInStatistics(initialState, applied.State) && !faults.IsDisabled(faults.DurableRangeState) {
+		writeState = applied.WriteAll
 	}
 	if err := errors.Join(endRun(), writeState(batch)); err != nil {
 		return nil, err
