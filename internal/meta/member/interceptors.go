@@ -78,6 +78,7 @@ func (member *Member) checkStream(service any, stream grpc.ServerStream, info *g
 		return handle(service, stream)
 	}
 	checked := &checkedStream{ServerStream: stream, checksums: member.checksums, damageSignal: damageSignal}
-	go checked.cancelOnDamagedRead(member.running.Load().server.KV())
-	return handle(service, checked)
+	store := member.running.Load().server.KV()
+	go checked.cancelOnDamagedRead(store)
+	return handle(service, replayLimitedStream{ServerStream: checked, getRevision: store.Rev})
 }

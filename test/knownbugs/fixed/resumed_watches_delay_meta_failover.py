@@ -4,7 +4,7 @@
 Named locks replace a cluster of 400 nodes, whose lease renewals write about 270,000 revisions in 10 minutes and
 which has about 900 watches (both projected from 80 to 90 nodes). --control writes no history.
 """
-# requires: root unshare ip nft
+# requires: slow root unshare ip nft
 
 import math
 import re
