@@ -107,9 +107,9 @@ bench-peers: build
 bench-plans: build
 	CGO_ENABLED=0 go run -tags $(TAGS) ./test/plans -binary bin/rangefill -rows $(or $(ROWS),10000000)
 
-# Only the server is needed, as the oracle of the differential tests.
+# The server is the oracle of the differential tests, and the clients restore dumps.
 $(TOOLS)/mysql/bin/mysqld:
-	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/mysql mysql-server=8.4
+	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/mysql mysql-server=8.4 mysql-client=8.4
 
 $(TOOLS)/rclone/bin/rclone:
 	micromamba create --yes --quiet --override-channels --channel conda-forge --prefix $(TOOLS)/rclone 'rclone>=1.69'
