@@ -9,6 +9,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,9 +25,9 @@ const (
 	// While statements wait, each one that ends moves the slot count by slotStep, so that half of them meet the target latency.
 	// Below a quarter of the target it adds a whole slot, which doubles the count per round trip.
 	slotStep = 0.25
-	// The target latency is targetRoundTripCount round trips to the meta leader, and at least minTargetLatency.
+	// The target latency is targetRoundTripCount recent round trips to the meta leader, and at least minTargetLatency.
 	minTargetLatency     = 250 * time.Millisecond
-	targetRoundTripCount = 30
+	targetRoundTripCount = 15
 	// A statement is overdue after slotLifetimeFactor times the target latency, or once it waits for an unavailable
 	// range. It runs on, and a credit frees its slot. Under overload nearly all statements would become overdue, so
 	// credits come from those that meet the target latency. The credits of a tick find out whether any does.
@@ -57,6 +58,7 @@ type admissionQueue struct {
 	running, overdue, waiting list.List
 	creditCount               int
 	timeouts                  clientTimeouts
+	allowance                 latencyAllowance
 	// saturationEndUptime is saturationDuration after the last rejection.
 	saturationEndUptime time.Duration
 }
@@ -72,6 +74,8 @@ type ticket struct {
 	arrivalUptime time.Duration
 	// result is nil if the statement was admitted at once, and otherwise receives one value.
 	result chan error
+	// hasYielded is true once the statement has waited for another client.
+	hasYielded atomic.Bool
 }
 
 func newAdmissionQueue() *admissionQueue {
@@ -125,7 +129,7 @@ func (entry *ticket) releaseSlot(now time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if latency := now - entry.startUptime; entry.owner == &queue.running {
-		if queue.adjustSlotCount(latency); latency <= queue.targetLatency {
+		if queue.adjustSlotCount(now, latency); latency <= queue.targetLatency {
 			queue.addCredits(creditsPerStatement)
 		}
 	}
@@ -149,6 +153,7 @@ func (entry *ticket) yieldSlot(now time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if entry.owner != &queue.waiting {
+		entry.hasYielded.Store(true)
 		entry.moveTo(nil, now)
 		queue.admitWaiters(now)
 	}
@@ -166,7 +171,8 @@ func (queue *admissionQueue) findFreeSlot() bool {
 	return queue.running.Len()+queue.overdue.Len() < int(queue.slotCount)
 }
 
-func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
+func (queue *admissionQueue) adjustSlotCount(now, latency time.Duration) {
+	queue.allowance.recordLatency(now, latency, queue.slotCount, queue.waiting.Len() > 0)
 	switch {
 	case queue.waiting.Len() == 0:
 	case latency > queue.targetLatency:
@@ -243,15 +249,18 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	queue.targetLatency = max(minTargetLatency, targetRoundTripCount*roundTrip)
+	allowedLatency := queue.allowance.allowedLatency
 	if queue.timeouts.expireEvidence(now); queue.timeouts.isConfirmed {
 		queue.targetLatency = min(queue.targetLatency, max(queue.getWaitLimit()/2, targetRoundTripCount*roundTrip, minWaitLimit))
+		allowedLatency = min(allowedLatency, queue.timeouts.meanAge/2)
 	}
+	queue.targetLatency = max(queue.targetLatency, allowedLatency)
 	for queue.running.Len() > 0 {
 		oldest := queue.running.Front().Value.(*ticket)
 		if now-oldest.startUptime < slotLifetimeFactor*queue.targetLatency {
 			break
 		}
-		queue.adjustSlotCount(now - oldest.startUptime)
+		queue.adjustSlotCount(now, now-oldest.startUptime)
 		oldest.moveTo(&queue.overdue, now)
 	}
 	queue.addCredits(creditsPerTick)
@@ -330,7 +339,8 @@ func (connection *connection) beginWait() (endWait func()) {
 
 // abandonStatement cancels the statement of a client that has disconnected.
 func (connection *connection) abandonStatement() {
-	if entry, now := connection.ticket.Load(), time.Duration(getUptime()); entry != nil && connection.ctx.Err() == nil {
+	// A client that gives up on a lock is no sign of overload.
+	if entry, now := connection.ticket.Load(), time.Duration(getUptime()); entry != nil && connection.ctx.Err() == nil && !entry.hasYielded.Load() {
 		entry.queue.recordAbandonment(now, now-entry.arrivalUptime)
 	}
 	connection.cancel()

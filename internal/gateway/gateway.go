@@ -84,7 +84,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	background.Go(func() { router.Run(executorContext) })
 
 	connections := newServer(executor, options, environment.Credentials.MakeTLSConfig().Certificates)
-	background.Go(func() { connections.watchConnections(executorContext) })
+	background.Go(func() { connections.watchConnections(executorContext, environment.Meta.GetRecentRoundTrip) })
 	background.Go(func() { adjustThreadCount(executorContext) })
 	background.Go(func() {
 		connections.latencies.Run(executorContext, concurrency.System, environment.Meta.ReportLatencies)

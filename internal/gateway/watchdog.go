@@ -49,7 +49,7 @@ type runningStatement struct {
 // watchConnections ends the work that would hold memory, or a snapshot and with it garbage
 // collection, without bound. It covers the memory that package sqlmemory does not account for, and
 // runs until ctx ends.
-func (server *server) watchConnections(ctx context.Context) {
+func (server *server) watchConnections(ctx context.Context, getRoundTrip func() time.Duration) {
 	liveHeap, reserveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, node.GetHeapReserveBytes()
 	getHeapUtilization := func() float64 {
 		metrics.Read(liveHeap)
@@ -57,7 +57,7 @@ func (server *server) watchConnections(ctx context.Context) {
 	}
 	for concurrency.SleepUntilTick(ctx, concurrency.System, watchInterval) == nil {
 		for _, queue := range []*admissionQueue{server.readQueue, server.writeQueue} {
-			queue.handleTick(time.Duration(getUptime()), server.executor.GetMinRoundTrip())
+			queue.handleTick(time.Duration(getUptime()), getRoundTrip())
 		}
 		if len(server.checkConnections()) == 0 || getHeapUtilization() <= 1 {
 			continue

@@ -47,6 +47,8 @@ type timestampBatcher struct {
 	retryDelay time.Duration
 	lastError  error
 	probe      followerProbe
+	sendTime   time.Time
+	roundTrips roundTripFilter
 }
 
 type timestampBatch struct {
@@ -115,7 +117,8 @@ func (batcher *timestampBatcher) sendAndUnlock() {
 		return
 	}
 	batcher.requestID++
-	batcher.address, batcher.dueTime = batcher.client.members.GetCurrentAddress(), time.Now().Add(batcher.timeout)
+	batcher.sendTime = time.Now()
+	batcher.address, batcher.dueTime = batcher.client.members.GetCurrentAddress(), batcher.sendTime.Add(batcher.timeout)
 	if !batcher.isTimerRunning {
 		batcher.isTimerRunning = true
 		batcher.timer.Reset(probeTimeout)
@@ -168,6 +171,7 @@ func (batcher *timestampBatcher) handleResponse(frame []byte) error {
 		return nil
 	}
 	batcher.current.firstTimestamp = response.FirstTimestamp
+	batcher.roundTrips.recordRoundTrip(batcher.sendTime, time.Since(batcher.sendTime))
 	batcher.recordGrant(&response)
 	batcher.advanceAndUnlock()
 	return nil

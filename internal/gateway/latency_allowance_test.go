@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// clusterModel gives each statement a latency that depends on the number of statements that run on all gateways.
+type clusterModel struct {
+	gatewayCount, connectionCount int
+	roundTrip                     time.Duration
+	getLatency                    func(runningCount int) time.Duration
+}
+
+// runClosedLoop returns the throughput of one gateway, and the median latency in a slot, of the second half of duration.
+func (model clusterModel) runClosedLoop(duration time.Duration) (statementsPerSecond float64, medianLatency time.Duration) {
+	const step = 10 * time.Millisecond
+	type statement struct {
+		entry              *ticket
+		latency, endUptime time.Duration
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	var queues []*admissionQueue
+	var statements []statement
+	for range model.gatewayCount {
+		queue := newAdmissionQueue()
+		queues = append(queues, queue)
+		for range model.connectionCount {
+			statements = append(statements, statement{entry: queue.addTicket(0)})
+		}
+	}
+	var latencies []time.Duration
+	for now := step; now < duration; now += step {
+		runningCount := 0
+		for _, queue := range queues {
+			if now%watchInterval == 0 {
+				queue.handleTick(now, model.roundTrip)
+			}
+			runningCount += model.connectionCount - queue.waiting.Len()
+		}
+		for index := range statements {
+			switch current := &statements[index]; {
+			case current.entry.owner == &current.entry.queue.waiting:
+			case current.endUptime == 0:
+				current.latency = time.Duration(float64(model.getLatency(runningCount)) * (0.7 + 0.6*random.Float64()))
+				current.endUptime = now + current.latency
+			case now >= current.endUptime:
+				if current.entry.releaseSlot(now); now >= duration/2 {
+					latencies = append(latencies, current.latency)
+				}
+				*current = statement{entry: current.entry.queue.addTicket(now)}
+			}
+		}
+	}
+	slices.Sort(latencies)
+	return float64(len(latencies)) / float64(model.gatewayCount) / (duration / 2).Seconds(), latencies[len(latencies)/2]
+}
+
+func TestLatencyThatSlotsDoNotCauseCostsNoThroughput(t *testing.T) {
+	const connectionCount = 500
+	for name, delay := range map[string]struct{ latency, roundTrip time.Duration }{
+		"slow disks":        {300 * time.Millisecond, time.Millisecond},
+		"slower disks":      {550 * time.Millisecond, time.Millisecond},
+		"slow network":      {300 * time.Millisecond, 80 * time.Millisecond},
+		"very slow network": {1500 * time.Millisecond, 300 * time.Millisecond},
+	} {
+		model := clusterModel{1, connectionCount, delay.roundTrip, func(int) time.Duration { return delay.latency }}
+		throughput, _ := model.runClosedLoop(time.Minute)
+		require.Greater(t, throughput, 0.9*connectionCount/delay.latency.Seconds(), name)
+	}
+}
+
+func TestOverloadByManyGatewaysKeepsLatencyBounded(t *testing.T) {
+	for _, gatewayCount := range []int{1, 4, 16, 32} {
+		const statementsPerSecond = 2000
+		model := clusterModel{gatewayCount, 1000, time.Millisecond, func(runningCount int) time.Duration {
+			return time.Duration(runningCount) * time.Second / statementsPerSecond
+		}}
+		_, medianLatency := model.runClosedLoop(2 * time.Minute)
+		t.Logf("gateway_count=%d median_latency=%s", gatewayCount, medianLatency)
+		require.Less(t, medianLatency, max(minTargetLatency, model.getLatency(gatewayCount*minSlotCount))*3/2, "gateway_count=%d", gatewayCount)
+	}
+}
