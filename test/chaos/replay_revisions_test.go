@@ -42,9 +42,7 @@ type tenantReference struct {
 type transactionState struct {
 	writes, savepointWrites ticketRows
 	minRevision             int
-	// lockedRows has the locked rows as the transaction has read them. ROLLBACK TO keeps them.
-	lockedRows ticketRows
-	lastSearch searchRecord
+	lastSearch              searchRecord
 }
 
 // searchRecord is a condition, other than a primary key, by which a transaction has changed or locked rows.
@@ -57,9 +55,9 @@ type searchRecord struct {
 type rowSearch struct {
 	// idQuery returns the ids of the matching rows.
 	idQuery replayStatement
-	// A lookup by primary key has a lower-case id, and any other search a condition.
-	id, condition string
-	hasLimit      bool
+	// condition is empty for a lookup by primary key.
+	condition string
+	hasLimit  bool
 }
 
 func parseRowSearch(statement replayStatement) rowSearch {
@@ -70,9 +68,7 @@ func parseRowSearch(statement replayStatement) rowSearch {
 	clauses, _, _ = strings.Cut(clauses, " FOR ")
 	arguments := statement.arguments[strings.Count(head, "?"):]
 	search := rowSearch{idQuery: makeStatement("SELECT LOWER(id) FROM tickets WHERE "+clauses, arguments...), hasLimit: strings.Contains(clauses, " LIMIT ")}
-	if clauses == "tenant = ? AND id = ?" {
-		search.id = strings.ToLower(fmt.Sprint(arguments[1]))
-	} else {
+	if clauses != "tenant = ? AND id = ?" {
 		search.condition = fmt.Sprint(clauses, arguments)
 	}
 	return search
@@ -111,57 +107,34 @@ func (reference *tenantReference) loadRows(revision int, writes ticketRows) tick
 	return rows
 }
 
-// statementView is what a statement may read: a revision, in which the row cachedID, if any, is as the transaction has locked it.
-type statementView struct {
-	revision int
-	cachedID string
-}
-
-// listViews returns the revisions that were the latest while statement ran, and the two older views of journal/latest-reads.md.
-func (reference *tenantReference) listViews(statement replayStatement, snapshotRevision int, state transactionState) (views []statementView) {
+// listViews returns the revisions that were the latest while statement ran, and the older view of journal/latest-reads.md.
+func (reference *tenantReference) listViews(statement replayStatement, snapshotRevision int, state transactionState) (views []int) {
 	isRepeatableRead, search := tenantIsolationLevels[reference.tenantNumber] == repeatableRead, parseRowSearch(statement)
 	if isRepeatableRead && statement.isPlainRead() {
-		return []statementView{{revision: snapshotRevision}}
+		return []int{snapshotRevision}
 	}
 	if isRepeatableRead && search.condition != "" && search.condition == state.lastSearch.condition {
-		views = append(views, statementView{revision: state.lastSearch.revision})
+		views = append(views, state.lastSearch.revision)
 	}
 	for revision := max(statement.minRevision, state.minRevision); revision <= min(statement.maxRevision, len(reference.rowsByRevision)-1); revision++ {
-		views = append(views, statementView{revision: revision})
-		if row, isLocked := state.lockedRows[search.id]; isLocked && row != reference.rowsByRevision[revision][search.id] {
-			views = append(views, statementView{revision, search.id})
-		}
+		views = append(views, revision)
 	}
 	return views
 }
 
 // runInView returns MySQL's response to statement, and the states that may follow it.
-func (reference *tenantReference) runInView(statement replayStatement, view statementView, previous transactionState) (response string, _ []transactionState) {
-	ownRows, next, search := ticketRows{}, previous, parseRowSearch(statement)
-	if view.cachedID != "" {
-		ownRows[view.cachedID] = previous.lockedRows[view.cachedID]
-	}
-	maps.Copy(ownRows, previous.writes)
-	before := reference.loadRows(view.revision, ownRows)
-	next.writes, next.lockedRows, next.minRevision = maps.Clone(previous.writes), maps.Clone(previous.lockedRows), max(view.revision, previous.minRevision)
-	recordLock := func(id string) {
-		if _, isWritten := previous.writes[id]; !isWritten && before[id] != (ticketRow{}) {
-			next.lockedRows[id] = before[id]
-		}
-	}
-	if search.idQuery.text != "" {
-		for id := range strings.FieldsSeq(reference.getResponse(search.idQuery)) {
-			if recordLock(id); search.condition != "" {
-				next.lastSearch = searchRecord{search.condition, view.revision}
-			}
-		}
+func (reference *tenantReference) runInView(statement replayStatement, revision int, previous transactionState) (response string, _ []transactionState) {
+	next, search := previous, parseRowSearch(statement)
+	before := reference.loadRows(revision, previous.writes)
+	next.writes, next.minRevision = maps.Clone(previous.writes), max(revision, previous.minRevision)
+	if search.condition != "" && strings.TrimSpace(reference.getResponse(search.idQuery)) != "" {
+		next.lastSearch = searchRecord{search.condition, revision}
 	}
 	response = reference.getResponse(statement)
 	after := reference.readRows()
 	for _, rows := range []ticketRows{before, after} {
 		for id := range rows {
 			if before[id] != after[id] {
-				recordLock(id)
 				next.writes[id] = after[id]
 			}
 		}
@@ -176,16 +149,16 @@ func (reference *tenantReference) runInView(statement replayStatement, view stat
 }
 
 // listNextStates returns the states in which statement has its recorded response, and MySQL's other responses.
-func (reference *tenantReference) listNextStates(statement replayStatement, snapshotRevision int, state transactionState) (next []transactionState, mismatches map[statementView]string) {
+func (reference *tenantReference) listNextStates(statement replayStatement, snapshotRevision int, state transactionState) (next []transactionState, mismatches map[int]string) {
 	switch {
 	case strings.HasPrefix(statement.text, "SAVEPOINT"):
 		state.savepointWrites = state.writes
 		return []transactionState{state}, nil
 	case strings.HasPrefix(statement.text, "ROLLBACK TO"):
-		state.writes = state.savepointWrites
+		state.writes, state.lastSearch = state.savepointWrites, searchRecord{}
 		return []transactionState{state}, nil
 	}
-	mismatches = map[statementView]string{}
+	mismatches = map[int]string{}
 	for _, view := range reference.listViews(statement, snapshotRevision, state) {
 		if response, states := reference.runInView(statement, view, state); response == statement.response {
 			next = append(next, states...)
@@ -200,9 +173,9 @@ func (reference *tenantReference) listNextStates(statement replayStatement, snap
 func (reference *tenantReference) replayAcrossRevisions(request replayRequest) error {
 	reference.getResponse(makeStatement("BEGIN"))
 	defer reference.getResponse(makeStatement("COMMIT"))
-	states := []transactionState{{writes: ticketRows{}, lockedRows: ticketRows{}, minRevision: request.revision}}
+	states := []transactionState{{writes: ticketRows{}, minRevision: request.revision}}
 	for index, statement := range request.statements {
-		previousStates, expectedByView := states, map[statementView]string{}
+		previousStates, expectedByView := states, map[int]string{}
 		states = nil
 		for _, state := range previousStates {
 			next, mismatches := reference.listNextStates(statement, request.revision, state)
@@ -223,7 +196,7 @@ func (reference *tenantReference) replayAcrossRevisions(request replayRequest) e
 
 func (state transactionState) isCoveredBy(other transactionState) bool {
 	return other.minRevision <= state.minRevision && state.lastSearch == other.lastSearch &&
-		maps.Equal(state.writes, other.writes) && maps.Equal(state.savepointWrites, other.savepointWrites) && maps.Equal(state.lockedRows, other.lockedRows)
+		maps.Equal(state.writes, other.writes) && maps.Equal(state.savepointWrites, other.savepointWrites)
 }
 
 func formatTranscript(statements []replayStatement) string {
@@ -261,7 +234,7 @@ func TestReplayRejectsStaleReads(t *testing.T) {
 	}{
 		"latest revision":             {false, []replayStatement{makeRead("code", "e1", 0, 0, "0"), makeRead("code", "e2", 1, 1, "1")}},
 		"repeated condition":          {false, []replayStatement{makeRead("code", "e1", 0, 1, "1"), makeRead("code", "e1", 2, 2, "1")}},
-		"locked row":                  {false, []replayStatement{makeRead("id", "a", 0, 1, "1"), makeRead("id", "A", 2, 2, "1")}},
+		"locked row":                  {true, []replayStatement{makeRead("id", "a", 0, 1, "1"), makeRead("id", "A", 2, 2, "1")}},
 		"value of another column":     {true, []replayStatement{makeRead("score", 0, 0, 0, "0\n0"), staleUpdate}},
 		"older than the first search": {true, []replayStatement{makeRead("code", "e1", 0, 1, "1"), makeRead("code", "e1", 2, 2, "0")}},
 		"older than the lock":         {true, []replayStatement{makeRead("id", "a", 0, 1, "1"), makeRead("id", "a", 2, 2, "0")}},

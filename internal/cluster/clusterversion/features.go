@@ -94,3 +94,6 @@ var ForeignKeys = Feature{Name: "a foreign key", MinVersion: 6}
 
 // NumberModifiers are the parts of pb.Column.SqlType that scalar.NumberModifiers describes.
 var NumberModifiers = Feature{Name: "UNSIGNED on a fractional type, or (M,D) on a floating-point one", MinVersion: 6}
+
+// PrefixMarkers covers pb.PrefixMarking and pb.PendingWrites.
+var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}

@@ -63,18 +63,37 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 }
 
 func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.BTreeG[write], checkTimestamp func(uint64) error) error {
-	transaction.latestReads.finishStatement(transaction.identity.timestamp, writes)
-	if err := transaction.checkCommonTimestamp(ctx, writes); err != nil {
+	if err := transaction.finishReads(ctx, writes); err != nil {
+		return err
+	}
+	commonTimestamp, err := transaction.findCommonTimestamp(ctx, writes)
+	if err != nil {
+		return err
+	}
+	if err := transaction.checkMovedRows(ctx); err != nil {
 		return err
 	}
 	commit, err := newCommitter(transaction, writes)
 	if err != nil {
 		return err
 	}
-	if len(commit.keys) == 0 {
+	if commit.planSerialOrder(commonTimestamp); len(commit.keys) == 0 {
 		return commit.commitShares(ctx, checkTimestamp)
 	}
 	return commit.runProtocol(ctx, checkTimestamp)
+}
+
+// finishReads ends the last statement. A speculative read that writes does not cover needs a timestamp to be compared with.
+func (transaction *Transaction) finishReads(ctx context.Context, writes *btree.BTreeG[write]) error {
+	reads := &transaction.latestReads
+	if reads.finishStatement(transaction.identity.timestamp, writes); len(reads.records) == 0 || transaction.speculation == nil {
+		return nil
+	}
+	err := transaction.confirmSnapshot(ctx)
+	for _, record := range reads.records {
+		record.timestamp = transaction.identity.timestamp
+	}
+	return err
 }
 
 // GetCommitTimestamp follows a successful Commit. It returns 0 without writes, or if a group has committed them.
@@ -124,6 +143,7 @@ type committer struct {
 	// minReadTimestamp is that of the primary key's final status.
 	minReadTimestamp uint64
 	gaps             []gap
+	order            serialOrder
 }
 
 func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*committer, error) {
@@ -236,13 +256,7 @@ func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(
 			}
 		}
 	}
-	ctx, cancel := commit.transaction.makeOperationContext(ctx)
-	defer cancel()
-	issued, err := commit.receiveCommitTimestamp(ctx, commit.kv.GetTimestamp, checkTimestamp)
-	if err != nil {
-		return 0, err
-	}
-	return issued.timestamp, commit.validateReads(ctx, issued.timestamp)
+	return commit.takeSerialTimestamp(ctx, checkTimestamp)
 }
 
 // receiveCommitTimestamp returns a timestamp that the transaction may also use as its identity.

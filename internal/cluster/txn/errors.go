@@ -30,6 +30,8 @@ type ConflictError struct {
 	Reason string
 	// needsRowLocks marks a conflict with another writer on an unknown key.
 	needsRowLocks bool
+	// needsReadLocks marks one on a key that the transaction has only read.
+	needsReadLocks bool
 }
 
 // findWriteConflict returns nil unless err is a conflict with another writer.

@@ -164,11 +164,15 @@ func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan
 // planRetryAfter returns err, the result of committing writes. After a conflict with another
 // writer, GetRetryPlan returns plan if that is groupable, and otherwise one that locks their keys.
 func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan, writes *btree.BTreeG[write]) error {
-	if findWriteConflict(err) == nil {
+	conflict := findWriteConflict(err)
+	if conflict == nil {
 		return err
 	}
 	if transaction.nextRetry = plan; !plan.IsGroupable {
 		transaction.nextRetry = RetryPlan{locks: chooseRetryLocks(transaction.retry.locks, writes, transaction.client.hasShareMarkers())}
+		if conflict.needsReadLocks {
+			transaction.nextRetry.locks.addReadTables(transaction.latestReads.listUnlockedRecords())
+		}
 	}
 	return err
 }

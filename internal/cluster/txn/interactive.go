@@ -32,6 +32,8 @@ type interactiveState struct {
 	hasStatementRead bool
 	// lockedTimestamp is the greatest lockResult.conflictTimestamp.
 	lockedTimestamp uint64
+	// minSerialTimestamp is the greatest argument of RequireMinTimestamp.
+	minSerialTimestamp uint64
 	// reusedTimestamp is set by ReuseTimestamp for the current statement.
 	reusedTimestamp uint64
 	snapshotRows    snapshotRows
@@ -67,6 +69,25 @@ func (transaction *Transaction) ReuseTimestamp(record *ReadRecord) (_ View, isRe
 	}
 	transaction.interactive.reusedTimestamp = record.timestamp
 	return View{transaction: transaction, fixedTimestamp: record.timestamp}, record.timestamp != 0
+}
+
+// RequireMinTimestamp makes the statement's writes and locking reads, and the transaction's position in the serial order, follow
+// minTimestamp, which the oracle has issued. It returns ErrStatementOutdated if the statement has already read at an earlier one.
+func (transaction *Transaction) RequireMinTimestamp(minTimestamp uint64) error {
+	state := transaction.interactive
+	if state == nil || faults.IsDisabled(faults.SwitchedWriteTimestamp) {
+		return nil
+	}
+	transaction.snapshotMutex.Lock()
+	defer transaction.snapshotMutex.Unlock()
+	if state.minSerialTimestamp = max(state.minSerialTimestamp, minTimestamp); transaction.identity.timestamp >= minTimestamp {
+		return nil
+	}
+	if state.isTimestampExpired = true; !state.hasStatementRead {
+		return nil
+	}
+	transaction.latestReads.discardStatement()
+	return ErrStatementOutdated
 }
 
 // DiscardSnapshot makes the next read of the snapshot of an interactive transaction take a new one.

@@ -1,7 +1,7 @@
 package txn
 
 // InnoDB locks every row and gap that a write or a locking read passes. A transaction here buffers a lock only for the rows
-// that it changes or returns. It records the rest, and its commit validates them (latest_validation.go).
+// that it changes or returns. It records the rest, and its commit validates them (latest_validation.go and serial_order.go).
 
 import (
 	"bytes"
@@ -23,15 +23,34 @@ const (
 	GapsIgnored GapRule = iota
 	// GapsOfOwnInserts selects the spans into which the transaction inserts a key.
 	GapsOfOwnInserts
-	// GapsOfEmptyResult also selects all spans if the reads have found nothing.
+	// GapsOfEmptyResult also selects all spans if the reads have found nothing. Delete with clusterversion.Previous.
 	GapsOfEmptyResult
+)
+
+// Validation says what a commit requires of a recorded read, besides its GapRule.
+type Validation int
+
+const (
+	// ValidateAtSerialTimestamp requires the same result at the transaction's position in the serial order.
+	ValidateAtSerialTimestamp Validation = iota
+	// ValidateAtCommit also keeps the transaction from being backdated. It suits one that records only some of its reads.
+	ValidateAtCommit
+	// ValidateIfEarlier is for a result that the transaction's locks keep until the commit. It is compared only with an earlier one.
+	ValidateIfEarlier
+	// ValidateGapsOnly is for a result that is no state of the table.
+	ValidateGapsOnly
 )
 
 // ReadRecord is what one statement has read of one table for one condition. Its methods accept a nil
 // receiver, which records nothing, and are not safe for concurrent use.
 type ReadRecord struct {
 	// Gaps may change until the statement ends.
-	Gaps GapRule
+	Gaps       GapRule
+	Validation Validation
+	// TableKeyspaceID is that of the rows whose writers can change the result.
+	TableKeyspaceID uint32
+	// IsOfReusedView is set if the reads use the result of ReuseTimestamp.
+	IsOfReusedView bool
 	// MinTimestamp is the oldest timestamp at which the reads can be repeated: an index is incomplete before it.
 	MinTimestamp uint64
 	// MayMatch, unless nil, is false only for a row that the statement would have ignored. It is safe for concurrent use.
@@ -56,6 +75,8 @@ type SpanRead struct {
 	isReverse, isKeysOnly, isExhausted bool
 	// firstShard is nil, or the first read of the same values in another shard.
 	firstShard *SpanRead
+	// uniqueRowKey is set by SetUniqueRow.
+	uniqueRowKey []byte
 }
 
 // latestReads are a transaction's records, in the order of their statements.
@@ -68,7 +89,7 @@ type latestReads struct {
 
 // AddReadRecord makes record part of the current statement. It is not called concurrently with another method.
 func (transaction *Transaction) AddReadRecord(record *ReadRecord) {
-	if transaction.interactive != nil {
+	if transaction.interactive != nil && record.IsOfReusedView {
 		record.timestamp = transaction.interactive.reusedTimestamp
 	}
 	transaction.latestReads.records = append(transaction.latestReads.records, record)
@@ -105,6 +126,13 @@ func (record *ReadRecord) CountRow() {
 func (read *SpanRead) JoinGap(previous *SpanRead) {
 	if read != nil && !faults.IsDisabled(faults.ShardedGap) {
 		read.firstShard = cmp.Or(previous.firstShard, previous)
+	}
+}
+
+// SetUniqueRow declares that the span has no other key for as long as the row with rowKey is unchanged.
+func (read *SpanRead) SetUniqueRow(rowKey []byte) {
+	if read != nil {
+		read.uniqueRowKey = rowKey
 	}
 }
 
@@ -169,9 +197,9 @@ func (reads *latestReads) finishStatement(timestamp uint64, writes *btree.BTreeG
 		record.timestamp, record.rowKeys = cmp.Or(record.timestamp, timestamp), slices.CompactFunc(rowKeys, bytes.Equal)
 		record.spans = slices.DeleteFunc(record.spans, func(read *SpanRead) bool {
 			read.span, read.isExhausted = read.getPassedSpan(), true
-			return read.span.IsEmpty()
+			return read.span.IsEmpty() || read.uniqueRowKey != nil && writes != nil && writes.Has(write{key: read.uniqueRowKey})
 		})
-		if len(record.spans) > 0 || len(record.rowKeys) > 0 {
+		if (len(record.spans) > 0 || len(record.rowKeys) > 0) && (record.Validation != ValidateGapsOnly || record.Gaps != GapsIgnored) {
 			kept, reads.sizeBytes = append(kept, record), reads.sizeBytes+record.sizeBytes+readOverheadBytes
 		}
 	}
@@ -182,3 +210,28 @@ func (reads *latestReads) finishStatement(timestamp uint64, writes *btree.BTreeG
 func (reads *latestReads) discardStatement() {
 	reads.records = slices.Delete(reads.records, reads.finishedCount, len(reads.records))
 }
+
+// DiscardReadRecords follows a rollback of all writes. The commit then validates no earlier read, except for the rows that stay locked.
+func (transaction *Transaction) DiscardReadRecords() { transaction.latestReads = latestReads{} }
+
+// HasReadRecords reports whether the commit may have reads to validate.
+func (transaction *Transaction) HasReadRecords() bool {
+	return len(transaction.latestReads.records) > 0
+}
+
+// listRecords returns the records with one of validations.
+func (reads *latestReads) listRecords(validations ...Validation) (records []*ReadRecord) {
+	for _, record := range reads.records {
+		if slices.Contains(validations, record.Validation) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// listUnlockedRecords returns the records whose results other transactions can change.
+func (reads *latestReads) listUnlockedRecords() []*ReadRecord {
+	return reads.listRecords(ValidateAtSerialTimestamp, ValidateAtCommit)
+}
+
+func (reads *latestReads) canBackdate() bool { return len(reads.listRecords(ValidateAtCommit)) == 0 }

@@ -29,50 +29,65 @@ var (
 	errPhantom     = &ConflictError{Reason: "another transaction has added a row where a write or a locking read of this one found none"}
 )
 
-// checkCommonTimestamp returns nil if all recorded reads and all buffered rows have their results at one timestamp:
-// that of the first record, or the identity. Otherwise a statement may depend on a commit that an earlier one has missed.
-func (transaction *Transaction) checkCommonTimestamp(ctx context.Context, writes *btree.BTreeG[write]) error {
-	records, lastTimestamp := transaction.latestReads.records, transaction.identity.timestamp
-	if len(records) == 0 || records[0].timestamp == lastTimestamp || faults.IsDisabled(faults.CommonTimestamp) {
-		return nil
+// findCommonTimestamp returns a timestamp at which all recorded reads and all buffered rows have their results: that of
+// the first record, or the identity. Without one, a statement may depend on a commit that an earlier one has missed.
+func (transaction *Transaction) findCommonTimestamp(ctx context.Context, writes *btree.BTreeG[write]) (uint64, error) {
+	reads, lastTimestamp := &transaction.latestReads, transaction.identity.timestamp
+	records := reads.listUnlockedRecords()
+	firstTimestamp := lastTimestamp
+	for _, record := range records {
+		firstTimestamp = min(firstTimestamp, record.timestamp)
 	}
-	firstTimestamp := records[0].timestamp
-	if slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
-		return transaction.compareRecords(ctx, records, lastTimestamp)
+	if firstTimestamp == lastTimestamp || faults.IsDisabled(faults.CommonTimestamp) {
+		return lastTimestamp, nil
 	}
+	checkLast := func() (uint64, error) { return lastTimestamp, transaction.compareRecords(ctx, records, lastTimestamp) }
+	if state := transaction.interactive; state != nil && state.minSerialTimestamp > firstTimestamp {
+		return checkLast()
+	}
+	if !reads.canBackdate() || slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
+		return checkLast()
+	}
+	allRecords := slices.Concat(records, slices.DeleteFunc(reads.listRecords(ValidateIfEarlier), func(record *ReadRecord) bool { return record.timestamp < firstTimestamp }))
 	var laterKeys, laterSharedKeys [][]byte
 	writes.Ascend(func(buffered write) bool {
 		if buffered.isShared && buffered.readTimestamp > firstTimestamp {
 			laterSharedKeys = append(laterSharedKeys, buffered.key)
 		} else if !buffered.isShared && buffered.isConflictChecked() && buffered.exclusiveTimestamp > firstTimestamp {
-			laterKeys = append(laterKeys, buffered.key)
+			if laterKeys = append(laterKeys, buffered.key); !buffered.isRow {
+				allRecords = append(allRecords, buffered.makeGuardRecord())
+			}
 		}
 		return true
 	})
-	checks := []func() error{
-		func() error { return transaction.compareRecords(ctx, records, lastTimestamp) },
-		func() error {
-			isUnchanged, err := transaction.hasNoCommitSince(ctx, firstTimestamp, laterKeys, transaction.client.hasShareMarkers())
-			if isUnchanged {
-				isUnchanged, err = transaction.hasNoCommitSince(ctx, firstTimestamp, laterSharedKeys, false)
-			}
-			if !isUnchanged {
-				return cmp.Or[error](err, errReadChanged)
-			}
-			if err = transaction.compareRecords(ctx, records, firstTimestamp); err == nil && !faults.IsDisabled(faults.CommonExclusiveTimestamp) {
-				// A share below the identity can still arrive.
-				setExclusiveTimestamp(writes, laterKeys, firstTimestamp)
-			}
-			return err
-		},
+	checkFirst := func() (uint64, error) {
+		isUnchanged, err := transaction.hasNoCommitSince(ctx, firstTimestamp, laterKeys, transaction.client.hasShareMarkers())
+		if isUnchanged {
+			isUnchanged, err = transaction.hasNoCommitSince(ctx, firstTimestamp, laterSharedKeys, false)
+		}
+		if !isUnchanged {
+			return 0, cmp.Or[error](err, errReadChanged)
+		}
+		if err = transaction.compareRecords(ctx, allRecords, firstTimestamp); err == nil && !faults.IsDisabled(faults.CommonExclusiveTimestamp) {
+			// A share below the identity can still arrive.
+			setExclusiveTimestamp(writes, laterKeys, firstTimestamp)
+		}
+		return firstTimestamp, err
 	}
-	if len(laterKeys)+len(laterSharedKeys)+countComparedRows(records, firstTimestamp) < countComparedRows(records, lastTimestamp) {
+	checks := []func() (uint64, error){checkLast, checkFirst}
+	if len(laterKeys)+len(laterSharedKeys)+countComparedRows(allRecords, firstTimestamp) < countComparedRows(records, lastTimestamp) {
 		slices.Reverse(checks)
 	}
-	if err := checks[0](); !errors.Is(err, errReadChanged) {
-		return err
+	if timestamp, err := checks[0](); !errors.Is(err, errReadChanged) {
+		return timestamp, err
 	}
 	return checks[1]()
+}
+
+// makeGuardRecord returns the search for the unique value of a guard. The removal of that value has left no commit on the guard.
+func (buffered write) makeGuardRecord() *ReadRecord {
+	span := &pb.Span{StartKey: buffered.key, EndKey: keys.MakeSpanEnd(buffered.key)}
+	return &ReadRecord{timestamp: buffered.readTimestamp, spans: []*SpanRead{{span: span, isKeysOnly: true}}}
 }
 
 func setExclusiveTimestamp(writes *btree.BTreeG[write], bufferedKeys [][]byte, timestamp uint64) {
@@ -95,12 +110,18 @@ func countComparedRows(records []*ReadRecord, timestamp uint64) (rowCount int) {
 
 // compareRecords returns errReadChanged unless every record has the same result at timestamp.
 func (transaction *Transaction) compareRecords(ctx context.Context, records []*ReadRecord, timestamp uint64) error {
-	group, ctx := concurrency.NewGroup(ctx, transaction.client.runtime, validationParallelism)
+	return readComparison{transaction: transaction, timestamp: timestamp, scanPage: transaction.client.kv.ScanPage}.compareRecords(ctx, records)
+}
+
+// compareRecords runs the comparison for each of records.
+func (comparison readComparison) compareRecords(ctx context.Context, records []*ReadRecord) error {
+	group, ctx := concurrency.NewGroup(ctx, comparison.transaction.client.runtime, validationParallelism)
 	for _, record := range records {
-		if record.timestamp == timestamp {
+		if record.timestamp == comparison.timestamp {
 			continue
 		}
-		comparison := readComparison{transaction: transaction, record: record, timestamp: timestamp, scanPage: transaction.client.kv.ScanPage}
+		comparison := comparison
+		comparison.record = record
 		for _, read := range record.spans {
 			group.Go(func() error { return comparison.compareSpan(ctx, read) })
 		}
@@ -178,9 +199,17 @@ func (commit *committer) validateGaps(ctx context.Context, commitTimestamp uint6
 		})
 	}
 	group, ctx := concurrency.NewGroup(kvclient.WithOutageHandler(ctx, transaction.handleOutage), transaction.client.runtime, validationParallelism)
-	for _, selected := range commit.gaps {
+	for index, selected := range commit.gaps {
 		comparison := readComparison{transaction: transaction, record: selected.record, timestamp: commitTimestamp, scanPage: scanPage, isPhantomsOnly: true}
 		group.Go(func() error { return comparison.compareSpan(ctx, selected.read) })
+		// An update can make a row match without a new entry in the index that has led to it.
+		if isFirstOfRecord := index == 0 || commit.gaps[index-1].record != selected.record; isFirstOfRecord && transaction.client.HasPrefixMarkers() {
+			rowComparison := comparison
+			rowComparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_IGNORE
+			for sortedKeys := range slices.Chunk(selected.record.rowKeys, comparedKeyCount) {
+				group.Go(func() error { return rowComparison.compareRows(ctx, sortedKeys) })
+			}
+		}
 	}
 	return convertError(group.Wait())
 }

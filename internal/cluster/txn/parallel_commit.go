@@ -59,8 +59,8 @@ func (commit *committer) canStage(keyCount int) bool {
 	if len(commit.shares) > 0 {
 		return false
 	}
-	// It could also add a duplicate if it had a guard.
-	if slices.ContainsFunc(commit.mutations[keyCount:], isLock) && !faults.IsDisabled(faults.CommitRecord) {
+	// The same holds for a row that it only locks, whose staged lock stops no reader. With a guard it could add a duplicate.
+	if slices.ContainsFunc(commit.mutations, isLock) && !faults.IsDisabled(faults.CommitRecord) {
 		return false
 	}
 	sizeBytes := 0

@@ -15,6 +15,8 @@ import (
 type passedRows struct {
 	byKey         map[string]write
 	hasStoredRead bool
+	// hasLatestRead is set if a write or a locking read has used one of the rows.
+	hasLatestRead bool
 }
 
 var errRowChanged = &ConflictError{Reason: "another transaction has changed a row that this one has written or locked"}
@@ -37,6 +39,7 @@ func (view View) recordPassedRow(rowKey []byte) {
 	if state.passedRows.byKey == nil {
 		state.passedRows.byKey = map[string]write{}
 	}
+	state.passedRows.hasLatestRead = state.passedRows.hasLatestRead || !view.isSnapshot
 	state.passedRows.byKey[string(rowKey)] = write{key: buffered.key, readTimestamp: buffered.readTimestamp}
 }
 
@@ -48,8 +51,8 @@ func (transaction *Transaction) recordStoredRead() {
 	}
 }
 
-// CheckPassedRows follows a statement's reads, and precedes its result or error. It returns a *ConflictError if the
-// statement has combined other rows with a buffered one that has a newer commit. The transaction could not commit then.
+// CheckPassedRows follows a statement's reads, and precedes its result or error. It returns a *ConflictError if a buffered row has a newer commit,
+// and a write or a locking read has used it, or a plain read has combined it with other rows. The transaction could not commit then.
 func (transaction *Transaction) CheckPassedRows(ctx context.Context) error {
 	state := transaction.interactive
 	if state == nil || faults.IsDisabled(faults.PassedRowCheck) {
@@ -59,8 +62,14 @@ func (transaction *Transaction) CheckPassedRows(ctx context.Context) error {
 	passed := state.passedRows
 	state.passedRows = passedRows{}
 	transaction.mutex.Unlock()
-	if len(passed.byKey) == 0 || len(passed.byKey) == 1 && !passed.hasStoredRead {
+	if len(passed.byKey) == 0 || len(passed.byKey) == 1 && !passed.hasStoredRead && !passed.hasLatestRead {
 		return nil
+	}
+	if passed.hasLatestRead {
+		// A statement that has read only buffered rows has no timestamp yet.
+		if _, err := transaction.GetTimestamp(ctx); err != nil {
+			return err
+		}
 	}
 	return transaction.checkUnchanged(ctx, slices.Collect(maps.Values(passed.byKey)), errRowChanged)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -18,7 +19,10 @@ type readComparison struct {
 	transaction *Transaction
 	record      *ReadRecord
 	timestamp   uint64
-	scanPage    func(context.Context, *pb.ScanRequest) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error)
+	// pendingWrites is PENDING_WRITES_IGNORE for a comparison that waits for no lock, and requires equal results for both of its outcomes.
+	pendingWrites pb.PendingWrites
+	// scanPage is used otherwise.
+	scanPage func(context.Context, *pb.ScanRequest) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error)
 	// isPhantomsOnly ignores the changes of rows that the record has matched.
 	isPhantomsOnly bool
 }
@@ -39,60 +43,118 @@ func (record *ReadRecord) hasEqualFields(leftTuple, rightTuple []byte) bool {
 	})
 }
 
-func (comparison readComparison) compareSpan(ctx context.Context, read *SpanRead) (err error) {
-	for span := read.span; !span.IsEmpty() && err == nil; {
-		span, err = comparison.comparePage(ctx, span, read.isKeysOnly)
+func (comparison readComparison) compareSpan(ctx context.Context, read *SpanRead) error {
+	for span := read.span; !span.IsEmpty(); {
+		remainingSpan, hasPendingWrite, err := comparison.comparePage(ctx, span, read.isKeysOnly)
+		if err == nil && comparison.needsPendingWrites(hasPendingWrite) {
+			page := &SpanRead{span: getReadSpan(span, remainingSpan), isKeysOnly: read.isKeysOnly}
+			err = comparison.includePendingWrites().compareSpan(ctx, page)
+		}
+		if span = remainingSpan; err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-func (comparison readComparison) comparePage(ctx context.Context, span *pb.Span, isKeysOnly bool) (remainingSpan *pb.Span, err error) {
+func getReadSpan(span, remainingSpan *pb.Span) *pb.Span {
+	if remainingSpan.IsEmpty() {
+		return span
+	}
+	return &pb.Span{StartKey: span.StartKey, EndKey: remainingSpan.StartKey}
+}
+
+// needsPendingWrites reports whether a comparison has ignored a lock, and so must be repeated for its other outcome.
+func (comparison readComparison) needsPendingWrites(hasPendingWrite bool) bool {
+	return hasPendingWrite && comparison.pendingWrites == pb.PendingWrites_PENDING_WRITES_IGNORE && !faults.IsDisabled(faults.PendingWriteCheck)
+}
+
+func (comparison readComparison) includePendingWrites() readComparison {
+	comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_INCLUDE
+	return comparison
+}
+
+// getPendingWrites returns the mode of a read at timestamp. The recorded read has already waited for the locks that it could see.
+func (comparison readComparison) getPendingWrites(timestamp uint64) pb.PendingWrites {
+	if timestamp == comparison.record.timestamp {
+		return min(comparison.pendingWrites, pb.PendingWrites_PENDING_WRITES_IGNORE)
+	}
+	return comparison.pendingWrites
+}
+
+func (comparison readComparison) readPage(ctx context.Context, timestamp uint64, span *pb.Span, isKeysOnly bool) (*pb.KVResponse, error) {
+	request := &pb.ScanRequest{
+		Timestamp: timestamp, Span: span, RowLimit: maxPageRowCount, IsKeysOnly: isKeysOnly,
+		LaterTransactions: []uint64{comparison.transaction.identity.timestamp}, PendingWrites: comparison.getPendingWrites(timestamp),
+	}
+	if request.PendingWrites != pb.PendingWrites_PENDING_WRITES_BLOCK {
+		return comparison.transaction.client.kv.ScanPagePastLocks(ctx, request)
+	}
+	pairs, remainingSpan, err := comparison.scanPage(ctx, request)
+	return &pb.KVResponse{Pairs: pairs, RemainingSpan: remainingSpan}, err
+}
+
+func (comparison readComparison) comparePage(ctx context.Context, span *pb.Span, isKeysOnly bool) (remainingSpan *pb.Span, hasPendingWrite bool, _ error) {
 	ctx, cancel := comparison.transaction.makeOperationContext(ctx)
 	defer cancel()
-	makeRequest := func(timestamp uint64) *pb.ScanRequest {
-		return &pb.ScanRequest{
-			Timestamp: timestamp, Span: span, RowLimit: maxPageRowCount, IsKeysOnly: isKeysOnly, LaterTransactions: []uint64{comparison.transaction.identity.timestamp},
-		}
-	}
-	page, remainingSpan, err := comparison.scanPage(ctx, makeRequest(comparison.timestamp))
+	page, err := comparison.readPage(ctx, comparison.timestamp, span, isKeysOnly)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if !remainingSpan.IsEmpty() {
-		span = &pb.Span{StartKey: span.StartKey, EndKey: remainingSpan.StartKey}
-	}
-	unpaired := comparison.collectMatches(page)
-	for !span.IsEmpty() && (len(unpaired) > 0 || !comparison.isPhantomsOnly) {
-		if page, span, err = comparison.scanPage(ctx, makeRequest(comparison.record.timestamp)); err != nil {
-			return nil, err
+	unpaired := comparison.collectMatches(page.Pairs)
+	for span = getReadSpan(span, page.RemainingSpan); !span.IsEmpty() && (len(unpaired) > 0 || !comparison.isPhantomsOnly); {
+		recorded, err := comparison.readPage(ctx, comparison.record.timestamp, span, isKeysOnly)
+		if err != nil {
+			return nil, false, err
 		}
-		if !comparison.removePairs(unpaired, page) {
-			return nil, errReadChanged
+		if span = recorded.RemainingSpan; !comparison.removePairs(unpaired, recorded.Pairs) {
+			return nil, false, errReadChanged
 		}
 	}
+	return page.RemainingSpan, page.HasPendingWrite, comparison.checkUnpaired(unpaired)
+}
+
+func (comparison readComparison) checkUnpaired(unpaired map[string][]byte) error {
 	switch {
 	case len(unpaired) == 0:
-		return remainingSpan, nil
+		return nil
 	case comparison.isPhantomsOnly:
-		return nil, errPhantom
+		return errPhantom
 	default:
-		return nil, errReadChanged
+		return errReadChanged
 	}
+}
+
+func (comparison readComparison) readRows(ctx context.Context, timestamp uint64, sortedKeys [][]byte) (pairs []*pb.KeyValue, hasPendingWrite bool, err error) {
+	transaction := comparison.transaction
+	ctx, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
+	if comparison.pendingWrites == pb.PendingWrites_PENDING_WRITES_BLOCK {
+		pairs, err = transaction.client.kv.Get(ctx, timestamp, sortedKeys)
+		return pairs, false, err
+	}
+	return transaction.client.kv.GetPastLocks(ctx, &pb.GetRequest{
+		Timestamp: timestamp, Keys: sortedKeys, LaterTransactions: []uint64{transaction.identity.timestamp}, PendingWrites: comparison.getPendingWrites(timestamp),
+	})
 }
 
 func (comparison readComparison) compareRows(ctx context.Context, sortedKeys [][]byte) error {
-	ctx, cancel := comparison.transaction.makeOperationContext(ctx)
-	defer cancel()
-	kv := comparison.transaction.client.kv
-	otherPairs, err := kv.Get(ctx, comparison.timestamp, sortedKeys)
+	otherPairs, hasPendingWrite, err := comparison.readRows(ctx, comparison.timestamp, sortedKeys)
 	if err != nil {
 		return err
 	}
-	recordedPairs, err := kv.Get(ctx, comparison.record.timestamp, sortedKeys)
-	if unpaired := comparison.collectMatches(otherPairs); err == nil && (!comparison.removePairs(unpaired, recordedPairs) || len(unpaired) > 0) {
+	recordedPairs, _, err := comparison.readRows(ctx, comparison.record.timestamp, sortedKeys)
+	if err != nil {
+		return err
+	}
+	unpaired := comparison.collectMatches(otherPairs)
+	if !comparison.removePairs(unpaired, recordedPairs) {
 		return errReadChanged
 	}
-	return err
+	if err := comparison.checkUnpaired(unpaired); err != nil || !comparison.needsPendingWrites(hasPendingWrite) {
+		return err
+	}
+	return comparison.includePendingWrites().compareRows(ctx, sortedKeys)
 }
 
 func (comparison readComparison) collectMatches(pairs []*pb.KeyValue) (valueByKey map[string][]byte) {

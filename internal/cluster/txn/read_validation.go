@@ -64,7 +64,7 @@ func (transaction *Transaction) GetReadSetBytes() int {
 	if transaction.reads == nil || transaction.reads.digests == nil {
 		sizeBytes := transaction.latestReads.sizeBytes + transaction.overlays.sizeBytes
 		if transaction.interactive != nil {
-			sizeBytes += len(transaction.interactive.snapshotRows.byKeyHash) * snapshotRowBytes
+			sizeBytes += transaction.interactive.snapshotRows.sizeBytes
 		}
 		if transaction.locks != nil {
 			sizeBytes += len(transaction.locks.rows) * readOverheadBytes
@@ -146,6 +146,13 @@ func (transaction *Transaction) advanceSnapshot(ctx context.Context, checkSnapsh
 
 // validateWithoutWrites is the commit of a transaction that has buffered nothing.
 func (transaction *Transaction) validateWithoutWrites(ctx context.Context) error {
+	if transaction.interactive != nil && transaction.HasReadRecords() {
+		// Like a plain read, a transaction without an effect needs only to have seen one snapshot.
+		writes := newWriteBuffer()
+		transaction.latestReads.finishStatement(transaction.identity.timestamp, writes)
+		_, err := transaction.findCommonTimestamp(ctx, writes)
+		return err
+	}
 	if transaction.reads == nil || !transaction.reads.isAlwaysValidated {
 		return transaction.confirmReads(ctx)
 	}
@@ -158,6 +165,8 @@ func (commit *committer) validateReads(ctx context.Context, commitTimestamp uint
 	if commit.transaction.reads == nil {
 		return commit.validateGaps(ctx, commitTimestamp)
 	}
+	ctx, cancel := commit.transaction.makeOperationContext(ctx)
+	defer cancel()
 	// The transaction holds locks, so it waits by the rule of a prewrite, which excludes deadlocks.
 	return commit.transaction.validateReads(ctx, commitTimestamp, func(ctx context.Context, locks []*pb.Lock) ([]uint64, error) {
 		return nil, commit.handleLocks(ctx, locks)

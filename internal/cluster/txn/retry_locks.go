@@ -59,6 +59,15 @@ func chooseRetryLocks(previous retryLocks, writes *btree.BTreeG[write], canShare
 	return next
 }
 
+// addReadTables makes the spans cover the tables of records, so that no other writer can change their results.
+func (locks *retryLocks) addReadTables(records []*ReadRecord) {
+	for _, record := range records {
+		table := keys.MakeKeyspaceSpan(record.TableKeyspaceID)
+		locks.spans = append(slices.DeleteFunc(locks.spans, func(span *pb.Span) bool { return table.ContainsKey(span.StartKey) }), table)
+	}
+	slices.SortFunc(locks.spans, func(left, right *pb.Span) int { return bytes.Compare(left.StartKey, right.StartKey) })
+}
+
 // widenSpan extends earlier to the bound of keyspace on each side on which written exceeds it, since the next attempt would exceed written too.
 func widenSpan(earlier, written, keyspace *pb.Span) *pb.Span {
 	widened := &pb.Span{StartKey: earlier.StartKey, EndKey: earlier.EndKey}

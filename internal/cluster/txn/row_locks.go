@@ -118,6 +118,35 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 	}
 }
 
+// ListUnlockedRows returns those of rowKeys whose row lock the transaction does not hold.
+func (transaction *Transaction) ListUnlockedRows(rowKeys [][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(rowKeys), func(key []byte) bool { return transaction.locks.holdsRow(key, pb.LockMode_LOCK_MODE_SHARED) })
+}
+
+// WaitForWriters is LockRows in shared mode for rows or guards that the statement has already read. It also waits in the
+// first attempt of a retryable transaction, whose retry then takes those locks before its snapshot.
+func (transaction *Transaction) WaitForWriters(ctx context.Context, rowKeys [][]byte, checkSnapshot func(timestamp uint64) error) error {
+	if !transaction.isRetryable {
+		return transaction.LockRows(ctx, rowKeys, LockOptions{IsShared: true}, checkSnapshot)
+	}
+	// The holder of a hot row's queue has its turn.
+	if len(rowKeys) == 0 || transaction.retry.IsGroupable && transaction.hasReadNoOtherKey(transaction.retry.RowKeys[0]) {
+		return nil
+	}
+	if err := transaction.confirmSnapshot(ctx); err != nil {
+		return err
+	}
+	rowKeys = sortDistinctKeys(rowKeys)
+	result, err := transaction.acquireLocks(ctx, kvclient.LockRequest{Keys: rowKeys, Mode: pb.LockMode_LOCK_MODE_SHARED})
+	if err != nil || result.conflictTimestamp <= transaction.identity.timestamp {
+		return err
+	}
+	locks := transaction.retry.locks
+	locks.sharedKeys, locks.lossCount = sortDistinctKeys(slices.Concat(locks.sharedKeys, rowKeys)), max(locks.lossCount, 1)
+	transaction.nextRetry = RetryPlan{locks: locks}
+	return ErrStatementOutdated
+}
+
 // lockSpeculativeRow locks and reads the only row of an autocommit write. Locks for several rows would cost
 // further round trips, so only a retry takes them (retry_locks.go).
 func (transaction *Transaction) lockSpeculativeRow(ctx context.Context, rowKeys [][]byte, options LockOptions) error {

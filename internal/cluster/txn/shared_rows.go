@@ -5,7 +5,6 @@ package txn
 
 import (
 	"context"
-	"fmt"
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
@@ -35,16 +34,8 @@ func (client *Client) hasShareMarkers() bool {
 
 // commitShares is the commit of a transaction that has only shared rows.
 func (commit *committer) commitShares(ctx context.Context, checkTimestamp func(uint64) error) error {
-	ctx, cancel := commit.transaction.makeOperationContext(ctx)
-	defer cancel()
-	issued, err := commit.transaction.client.issueIdentity(ctx)
-	if err != nil {
-		return fmt.Errorf("get a commit timestamp: %w", err)
-	}
-	if err := commit.validateTimestamp(ctx, issued.timestamp, checkTimestamp); err != nil {
-		return err
-	}
-	return commit.validateReads(ctx, issued.timestamp)
+	_, err := commit.takeSerialTimestamp(ctx, checkTimestamp)
+	return err
 }
 
 // recordShares must succeed before any request that can commit the transaction at commitTimestamp.

@@ -8,8 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -23,9 +21,21 @@ const (
 
 // snapshotRows has the timestamps at which the client has last seen rows. It is not safe for concurrent use.
 type snapshotRows struct {
-	// byKeyHash has 0 for a row that a locking read has returned since. It takes precedence over byKeyspaceID.
-	byKeyHash    map[xxh3.Uint128]uint64
+	// byKey has 0 for a row that a locking read has returned since. It takes precedence over byKeyspaceID.
+	byKey        map[string]uint64
 	byKeyspaceID map[uint32]uint64
+	// uniqueFields has the argument of SetUniqueFields by keyspace id.
+	uniqueFields map[uint32][]int
+	// unreadKeys has the arguments of recordUnreadWrite by keyspace id.
+	unreadKeys map[uint32][][]byte
+	sizeBytes  int
+}
+
+func (rows *snapshotRows) setTimestamp(rowKey []byte, timestamp uint64) {
+	if _, isPresent := rows.byKey[string(rowKey)]; !isPresent {
+		rows.sizeBytes += len(rowKey) + snapshotRowBytes
+	}
+	rows.byKey[string(rowKey)] = timestamp
 }
 
 // RecordSnapshotRow follows the read of a row, or of its absence, from the snapshot of an interactive transaction. It
@@ -36,11 +46,11 @@ func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRo
 		return false
 	}
 	rows := &state.snapshotRows
-	if rows.byKeyHash == nil {
-		rows.byKeyHash, rows.byKeyspaceID = map[xxh3.Uint128]uint64{}, map[uint32]uint64{}
+	if rows.byKey == nil {
+		rows.byKey, rows.byKeyspaceID = map[string]uint64{}, map[uint32]uint64{}
 	}
-	if len(rows.byKeyHash) < MaxSnapshotRowCount {
-		rows.byKeyHash[xxh3.Hash128(rowKey)] = state.snapshotTimestamp
+	if len(rows.byKey) < MaxSnapshotRowCount {
+		rows.setTimestamp(rowKey, state.snapshotTimestamp)
 		return true
 	}
 	transaction.RecordSnapshotScan(keys.GetKeyspaceID(rowKey))
@@ -60,7 +70,7 @@ func (transaction *Transaction) RecordSnapshotKeyspace(keyspaceID uint32) {
 		return
 	}
 	rows := &transaction.interactive.snapshotRows
-	for _, timestamp := range slices.AppendSeq(slices.Collect(maps.Values(rows.byKeyHash)), maps.Values(rows.byKeyspaceID)) {
+	for _, timestamp := range slices.AppendSeq(slices.Collect(maps.Values(rows.byKey)), maps.Values(rows.byKeyspaceID)) {
 		if timestamp != 0 {
 			rows.byKeyspaceID[keyspaceID] = min(timestamp, cmp.Or(rows.byKeyspaceID[keyspaceID], timestamp))
 		}
@@ -69,8 +79,8 @@ func (transaction *Transaction) RecordSnapshotKeyspace(keyspaceID uint32) {
 
 // RecordLockedRow follows a locking read that has returned the latest version of a row to the client.
 func (transaction *Transaction) RecordLockedRow(rowKey []byte) {
-	if state := transaction.interactive; state.findSnapshotRead(rowKey) != 0 {
-		state.snapshotRows.byKeyHash[xxh3.Hash128(rowKey)] = 0
+	if state := transaction.interactive; state != nil && state.snapshotRows.byKey != nil {
+		state.snapshotRows.setTimestamp(rowKey, 0)
 	}
 }
 
@@ -89,10 +99,10 @@ func (transaction *Transaction) getStatementTimestamp() uint64 {
 
 // findSnapshotRead returns 0 unless the client has last seen the row in a snapshot. state may be nil.
 func (state *interactiveState) findSnapshotRead(rowKey []byte) (timestamp uint64) {
-	if state == nil || state.snapshotRows.byKeyHash == nil {
+	if state == nil || state.snapshotRows.byKey == nil {
 		return 0
 	}
-	if timestamp, isPresent := state.snapshotRows.byKeyHash[xxh3.Hash128(rowKey)]; isPresent {
+	if timestamp, isPresent := state.snapshotRows.byKey[string(rowKey)]; isPresent {
 		return timestamp
 	}
 	return state.snapshotRows.byKeyspaceID[keys.GetKeyspaceID(rowKey)]
@@ -107,6 +117,9 @@ func (transaction *Transaction) getReadTimestamp(added, previous write) uint64 {
 	bounds := [4]uint64{previous.readTimestamp, added.readTimestamp}
 	if state != nil && added.isRow && added.readTimestamp == 0 {
 		bounds[2], bounds[3] = state.reusedTimestamp, state.findSnapshotRead(added.key)
+		if !added.isNewRow {
+			state.snapshotRows.recordUnreadWrite(added.key)
+		}
 	}
 	for _, bound := range bounds {
 		timestamp = min(timestamp, cmp.Or(bound, timestamp))

@@ -116,7 +116,7 @@ func (transaction *Transaction) hasStatementRead() bool {
 	return transaction.interactive != nil && transaction.interactive.hasStatementRead
 }
 
-// readStoredKeys does not read a locked row again as the first read of a statement: the commit fails if the row has changed.
+// readStoredKeys does not read a locked row again as the first read of a statement: CheckPassedRows fails if the row has changed.
 func (view View) readStoredKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
 	transaction := view.transaction
 	if len(sortedKeys) == 1 && view == transaction.View && !transaction.hasStatementRead() {

@@ -35,6 +35,7 @@ var errBudgetExceeded = errors.New("the path has exceeded its budget of rows")
 // tableAccess reads a stored table. It chooses its path whenever it runs, when parameters and outer
 // columns have values, so neither a cached plan nor a join is bound to the key that suited other values.
 type tableAccess struct {
+	planner   *planner
 	table     *sqltable.Table
 	member    *source
 	query     accesspath.Query
@@ -75,7 +76,7 @@ type tableAccess struct {
 
 func (planner *planner) newTableAccess(member *source, consumer request) *tableAccess {
 	planner.lastAccess = &tableAccess{
-		table: member.table, member: member, query: makePathQuery(member, consumer), conjuncts: consumer.conjuncts,
+		planner: planner, table: member.table, member: member, query: makePathQuery(member, consumer), conjuncts: consumer.conjuncts,
 		isRepeated: consumer.isRepeated, isMeasured: planner.isMeasured, isOnlyRead: planner.readsOneTable() && !consumer.isRepeated,
 		previous: planner.lastAccess,
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/accesspath"
 )
@@ -21,6 +22,8 @@ const (
 	maxFirstSourceCount = 8
 	// maxBeamWidth limits the partial orders of one length that are continued.
 	maxBeamWidth = 8
+	// unfilteredWriteFactor is what a write may cost more in order to start with a filtered source.
+	unfilteredWriteFactor = 2
 )
 
 // estimate is the cost of reading rows once, in the unit of package accesspath, and their number.
@@ -144,6 +147,9 @@ func (planner *planner) orderSources(group *joinGroup, rowLimit int64, owner *bl
 			if share := float64(rowLimit) / joined.rowCount; rowLimit > 0 && share < 1 && search.yieldsOrder(first, owner, rowLimit) {
 				joined = search.completeOrder(first, share, beamWidth)
 			}
+			if search.conflictsWithEveryInsert(first) {
+				joined.cost = unfilteredWriteFactor*joined.cost + minEstimatedCost
+			}
 			if joined.cost < best.cost {
 				best = joined
 			}
@@ -154,6 +160,15 @@ func (planner *planner) orderSources(group *joinGroup, rowLimit int64, owner *bl
 		}
 	}
 	return best.order
+}
+
+// conflictsWithEveryInsert reports whether a write that starts with first depends on all its rows. A later source
+// depends only on those with the keys that the join has probed, which the commit can validate.
+func (search joinSearch) conflictsWithEveryInsert(first *source) bool {
+	_, isQuery := search.syntax.(ast.SelectStatement)
+	return !isQuery && first.table != nil && !slices.ContainsFunc(search.group.conjuncts, func(conjunct *predicate) bool {
+		return !conjunct.slots.Empty() && conjunct.slots.SubsetOf(first.slots)
+	})
 }
 
 func (search joinSearch) yieldsOrder(first *source, owner *block, rowLimit int64) bool {

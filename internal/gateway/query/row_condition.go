@@ -100,9 +100,13 @@ func (access *tableAccess) copyConjuncts() func() copiedConjuncts {
 		}
 	}
 	conjunctCount := len(access.conjuncts)
+	mode, _ := access.planner.ctx.GetSessionVariable(access.planner.ctx, "sql_mode")
 	return sync.OnceValue(func() (copied copiedConjuncts) {
 		// An expression caches its constants by process id, and no statement has this one.
 		ctx, texts := sql.NewContext(context.Background(), sql.WithPid(math.MaxUint64)), []string{}
+		if err := ctx.SetSessionVariable(ctx, "sql_mode", mode); err != nil {
+			return copiedConjuncts{ctx: ctx}
+		}
 		for _, condition := range conditions {
 			withLiterals := scalar.ReplaceParameters(condition, func(parameter *scalar.Parameter) sql.Expression { return values[parameter].Literal })
 			if withLiterals != nil && scalar.IsDeterministic(ctx, withLiterals) {
@@ -111,7 +115,7 @@ func (access *tableAccess) copyConjuncts() func() copiedConjuncts {
 			}
 		}
 		if copied.ctx = ctx; len(texts) == conjunctCount {
-			copied.description = fmt.Sprintf("%q", texts)
+			copied.description = fmt.Sprintf("%q %v", texts, mode)
 		}
 		return copied
 	})

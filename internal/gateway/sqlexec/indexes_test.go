@@ -124,8 +124,8 @@ func (harness *harness) testUniqueHistories(t *testing.T) {
 					var outcome string
 					var write sync.WaitGroup
 					write.Go(func() { outcome = harness.run(second, append([]string{"BEGIN"}, makeWrite(2, secondValue)...)...) })
-					if secondValue == "7" && firstValue == "7" {
-						// The second write waits for the row lock of the value.
+					if secondValue == "7" && (initial == "7" || firstValue == "7") {
+						// The second write waits for the row lock of the value, or of the row that has it.
 						time.Sleep(50 * time.Millisecond)
 					} else {
 						write.Wait()
@@ -133,7 +133,7 @@ func (harness *harness) testUniqueHistories(t *testing.T) {
 					require.Empty(t, harness.run(first, "COMMIT"), history)
 					write.Wait()
 					switch outcome += harness.run(second, "COMMIT"); {
-					case secondValue == "7" && (initial == "7" || firstValue == "7"):
+					case secondValue == "7" && firstValue == "7":
 						require.Equal(t, "error 1062", outcome, history)
 					default:
 						require.Empty(t, outcome, history)

@@ -194,7 +194,7 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 		result, err = bound.ChangeRows(ctx)
 	case selection.GetInto() != nil:
 		result, err = selectIntoVariables(ctx, bound, selection.GetInto().Variables)
-		if err == nil && !bound.SetsFoundRows() {
+		if bound.RecordReturnedRows(int64(result.RowsAffected)); err == nil && !bound.SetsFoundRows() {
 			ctx.GetLastQueryInfo().FoundRows.Store(int64(result.RowsAffected) + bound.GetSkippedRowCount())
 		}
 	default:
@@ -208,6 +208,7 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 			return writer.WriteRow(ctx, row)
 		})
 		session.meter.RowsReturned = uint64(rowCount)
+		bound.RecordReturnedRows(rowCount)
 		if ctx.GetLastQueryInfo().RowCount.Store(-1); !bound.SetsFoundRows() {
 			ctx.GetLastQueryInfo().FoundRows.Store(rowCount + bound.GetSkippedRowCount())
 		}

@@ -387,10 +387,13 @@ func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Tra
 		// Some operators end early without an error when the statement is killed.
 		err = cmp.Or(ctx.Err(), session.namedLocks.CheckLease())
 	}
-	if err != nil {
-		return result, err
+	if err == nil {
+		err = session.statement.Apply(ctx)
 	}
-	return result, session.statement.Apply(ctx)
+	if hasErrorCode(err, sqlerror.DuplicateEntry, sqlerror.NoReferencedRow, sqlerror.RowIsReferenced) {
+		err = cmp.Or(session.statement.WaitForViolationWriters(ctx), err)
+	}
+	return result, err
 }
 
 // HasSnapshot reports whether an open transaction has accessed a table.

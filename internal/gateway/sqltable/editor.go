@@ -55,8 +55,6 @@ type editor struct {
 	spellings    spellingLog
 	// guardKeys are the unique values that an open transaction locks before it checks them.
 	guardKeys [][]byte
-	// duplicates is nil until recordDuplicate needs it.
-	duplicates *txn.ReadRecord
 	// writtenRows is empty unless the statement enforces foreign keys.
 	writtenRows writtenRows
 }

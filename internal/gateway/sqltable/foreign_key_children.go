@@ -176,11 +176,15 @@ func (finder *childFinder) readStoredRows(ctx context.Context, search *childSear
 		}
 		if !search.needsAllRows {
 			search.rows = []childRow{{rowKey: rowKey}}
+			statement.recordRestrictingChild(lookup, rowKey)
 			return false, nil
 		}
 		rowKeys = append(rowKeys, rowKey)
 		return true, finder.chargeBytes(search, rowOverheadBytes)
 	})
+	if len(search.rows) == 0 {
+		statement.recordChildSearch(lookup, search.prefix)
+	}
 	for err == nil && len(rowKeys) > 0 {
 		var tuples [][]byte
 		if tuples, err = readLeadingTuples(ctx, statement.transaction.started.View, rowKeys[:min(len(rowKeys), maxBatchSize)]); err != nil {

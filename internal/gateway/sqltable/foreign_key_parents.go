@@ -1,7 +1,6 @@
 package sqltable
 
 import (
-	"cmp"
 	"context"
 
 	"rangefill/internal/cluster/txn"
@@ -103,8 +102,11 @@ func (checker *parentChecker) lockParents(ctx context.Context) (rowKeys [][]byte
 		})
 	})
 	for _, check := range checker.postponed {
-		if err != nil || check.rowKey == nil {
-			return nil, cmp.Or(err, rowcodec.MakeOrphanError(check.key.child.Descriptor, check.key.Descriptor))
+		if err != nil {
+			return nil, err
+		}
+		if check.rowKey == nil {
+			return nil, checker.reportMissingParent(check)
 		}
 		rowKeys = append(rowKeys, check.rowKey)
 	}
@@ -121,11 +123,19 @@ func (checker *parentChecker) confirmParent(check parentCheck, tuple []byte) (er
 	if tuple != nil {
 		fields, err = lookup.Table.SplitTuple(nil, check.rowKey, tuple)
 	}
-	if err != nil || lookup.EncodeRow(fields) != check.prefix {
-		return cmp.Or(err, rowcodec.MakeOrphanError(check.key.child.Descriptor, check.key.Descriptor))
+	if err != nil {
+		return err
+	}
+	if lookup.EncodeRow(fields) != check.prefix {
+		return checker.reportMissingParent(check)
 	}
 	checker.statement.addLockedRow(check.rowKey, txn.LockOptions{IsShared: true})
 	return nil
+}
+
+func (checker *parentChecker) reportMissingParent(check parentCheck) error {
+	checker.statement.recordMissingParent(check.key.Parent, check.prefix)
+	return rowcodec.MakeOrphanError(check.key.child.Descriptor, check.key.Descriptor)
 }
 
 // runConcurrently calls run for each input, and returns the first error.

@@ -98,6 +98,9 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 			}
 			err = inserter.replaceDuplicate(ctx, nil, false)
 		case options.UpdateDuplicate != nil:
+			if err := inserter.recordPassedKeys(ctx, fields, isGenerated); err != nil {
+				return err
+			}
 			if err := inserter.checkUpsertTarget(ctx, fields); err != nil {
 				return err
 			}

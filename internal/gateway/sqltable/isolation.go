@@ -31,7 +31,7 @@ func (transaction *Transaction) BeginStatement(ctx context.Context) error {
 	case transaction.started == nil:
 	case transaction.Isolation != ReadCommitted:
 		transaction.started.BeginStatement()
-	case transaction.HasWrites():
+	case transaction.HasWrites() || transaction.started.HasReadRecords():
 		if err := transaction.recordUniqueValues(ctx); err != nil {
 			return err
 		}

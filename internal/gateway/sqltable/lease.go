@@ -76,6 +76,10 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 		return nil, err
 	}
 	if access.IsPinning && !access.IsRetryable {
+		// The row locks and share markers of older writers are in the keyspace that a rewrite has replaced.
+		if err := transaction.started.RequireMinTimestamp(table.schema.Descriptor.SwitchTimestamp); err != nil {
+			return nil, err
+		}
 		// access has only a lower bound, and the statement may have taken its timestamp before this lease.
 		return table.schema, table.reference.CheckTimestamp(transaction.started.GetStartTimestamp())
 	}

@@ -45,11 +45,12 @@ type Reader struct {
 	table     *Table
 	view      txn.View
 	// record is nil unless the commit validates the reads.
-	record     *txn.ReadRecord
-	path       *accesspath.Path
-	options    ReadOptions
-	isLocking  bool
-	prefetched *prefetchedReads
+	record      *txn.ReadRecord
+	path        *accesspath.Path
+	options     ReadOptions
+	isLocking   bool
+	lockOptions txn.LockOptions
+	prefetched  *prefetchedReads
 	// mayMatch, unless nil, is false for a row that a locking read need not lock.
 	mayMatch func(values sql.Row) bool
 	// recordsSnapshotRows is set while the transaction needs the keys of the rows that a plain read returns.
@@ -118,7 +119,7 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
 		virtualColumns: rowcodec.SelectVirtualColumns(table.schema.Codec, options.ColumnIndexes),
 	}
-	if table.isLocking {
+	if table.isLocking || statement.sharesReadRows(table) {
 		if err := reader.startLockingRead(ctx); err != nil {
 			return nil, err
 		}
@@ -143,9 +144,8 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 	}
 	if err == nil && reader.isLocking && (reader.mayMatch == nil || reader.mayMatch(values)) {
 		rowKey := slices.Clone(stored.key)
-		if reader.statement.addLockedRow(rowKey, reader.table.lockOptions); reader.replacesSnapshotRows() {
-			reader.statement.rereadRowKeys = append(reader.statement.rereadRowKeys, rowKey)
-		}
+		reader.statement.addLockedRow(rowKey, reader.lockOptions)
+		reader.recordLookedUpRow(rowKey)
 	}
 	return stored, err
 }
@@ -328,6 +328,7 @@ func (reader *Reader) scanNextKey(ctx context.Context) (key, value []byte, err e
 		default:
 			if reader.path.Key.Encoder != nil {
 				readEntryCount.Inc()
+				reader.recordUniqueEntry(reader.scans[0])
 			}
 			if scan := reader.scans[0]; scan.iterator != nil {
 				pageCount := selectValue(reader.path.NeedsMerge(), min(len(reader.scans), int(reader.path.Key.Keyspace.ShardCount)), 1)
@@ -380,7 +381,7 @@ func (reader *Reader) fetchBatch(ctx context.Context) (err error) {
 		return nil
 	}
 	if reader.path.IsRowKeyList && (reader.isLocking || reader.options.IsWriteTarget) && !reader.table.skipsLockedRows && lockedCount < len(rowKeys) {
-		err = reader.statement.lockRows(ctx, rowKeys[lockedCount:], reader.table.lockOptions)
+		err = reader.statement.lockRows(ctx, rowKeys[lockedCount:], reader.lockOptions)
 	}
 	if err == nil {
 		reader.tuples, err = readLeadingTuples(ctx, reader.view, rowKeys)

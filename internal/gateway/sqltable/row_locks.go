@@ -114,17 +114,19 @@ func (statement *Statement) bufferLocks(ctx *sql.Context, rows lockedRows) error
 	return nil
 }
 
+// sharesReadRows reports whether the statement reads table as FOR SHARE without that clause. InnoDB does so for SET at every isolation level.
+func (statement *Statement) sharesReadRows(table *Table) bool {
+	return statement.IsAssignment && !statement.transaction.isAutocommit && !table.IsPast()
+}
+
 // startLockingRead is called for a new reader with FOR UPDATE or FOR SHARE.
 func (reader *Reader) startLockingRead(ctx context.Context) error {
 	statement, table := reader.statement, reader.table
+	reader.lockOptions = selectValue(table.isLocking, table.lockOptions, txn.LockOptions{IsShared: true})
 	// The retry of an autocommit query has waited once, and its locks would be released at once.
 	reader.isLocking = statement.IsWrite || statement.transaction.retry == nil || table.lockOptions.IsNonblocking
 	if reader.options.Condition != nil && (table.skipsLockedRows || statement.transaction.Isolation == ReadCommitted) {
 		reader.mayMatch = reader.options.Condition.CopyFilter()
-	}
-	if table.skipsLockedRows {
-		// Its result is no state of the table, so the commit has nothing to validate.
-		reader.record = nil
 	}
 	if !table.lockOptions.IsNonblocking {
 		return nil
@@ -137,13 +139,17 @@ func (reader *Reader) tryLockRow(ctx context.Context, rowKey []byte, values sql.
 	if reader.mayMatch != nil && !reader.mayMatch(values) {
 		return false, nil
 	}
-	err := reader.statement.lockRows(ctx, [][]byte{rowKey}, reader.table.lockOptions)
+	err := reader.statement.lockRows(ctx, [][]byte{rowKey}, reader.lockOptions)
 	if errors.Is(err, txn.ErrRowLocked) {
 		return false, nil
 	}
 	if errors.Is(err, ErrStatementOutdated) {
 		// Another worker has probably claimed the row, and will write it again.
 		reader.statement.transaction.started.UnlockUnusedRows([][]byte{rowKey})
+	}
+	if err == nil && reader.record != nil {
+		// Otherwise a worker that also adds jobs would fail beside any producer.
+		reader.record.Gaps = txn.GapsIgnored
 	}
 	return err == nil, reader.statement.recordError(err)
 }

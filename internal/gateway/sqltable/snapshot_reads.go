@@ -2,10 +2,15 @@ package sqltable
 
 // A write may derive from what a plain read has shown its client, and then conflicts with every change since the snapshot.
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // snapshotReads is what the plain reads of an open transaction have used of one table.
 type snapshotReads struct {
+	// schema is that of the last read.
+	schema        *Schema
 	columnIndexes []int
 	// hasScan is set by any read other than by primary key. It may have shown the absence of any row.
 	hasScan bool
@@ -18,6 +23,10 @@ func (reader *Reader) startSnapshotRead() {
 		transaction.snapshotReads = map[uint64]snapshotReads{}
 	}
 	reads := transaction.snapshotReads[tableID]
+	if schema := reader.table.schema; reads.schema != schema {
+		reads.schema = schema
+		transaction.started.SetUniqueFields(schema.Descriptor.KeyspaceId, schema.listUniqueFields())
+	}
 	for _, index := range reader.options.ColumnIndexes {
 		if !slices.Contains(reads.columnIndexes, index) {
 			reads.columnIndexes = append(reads.columnIndexes, index)
@@ -31,13 +40,45 @@ func (reader *Reader) recordSnapshotRow(rowKey []byte) {
 	reader.recordsSnapshotRows = reader.recordsSnapshotRows && reader.statement.transaction.started.RecordSnapshotRow(rowKey)
 }
 
-// replacesSnapshotRows reports whether the reader shows the client the latest version of all that it has seen of a row.
-func (reader *Reader) replacesSnapshotRows() bool {
-	if !reader.isLocking || reader.statement.IsWrite || !reader.path.IsUniqueLookup && !reader.path.IsRowKeyList {
-		return false
+// lookedUpRows are the rows that a query has locked through one reference. They are dropped once it has used another path than a unique key.
+type lookedUpRows struct {
+	rowKeys [][]byte
+	hasScan bool
+}
+
+// recordLookedUpRow follows the read of a row by a locking reader.
+func (reader *Reader) recordLookedUpRow(rowKey []byte) {
+	statement := reader.statement
+	if statement.IsWrite || len(statement.transaction.snapshotReads) == 0 {
+		return
 	}
-	reads := reader.statement.transaction.snapshotReads[reader.table.schema.Descriptor.TableId]
-	return !slices.ContainsFunc(reads.columnIndexes, func(index int) bool { return !slices.Contains(reader.options.ColumnIndexes, index) })
+	rows := statement.lookedUpRows[reader.table]
+	if rows.hasScan = rows.hasScan || !reader.path.IsUniqueLookup && !reader.path.IsRowKeyList; rows.hasScan {
+		rows.rowKeys = nil
+	} else if len(rows.rowKeys) == 0 || !bytes.Equal(rows.rowKeys[len(rows.rowKeys)-1], rowKey) {
+		rows.rowKeys = append(rows.rowKeys, rowKey)
+	}
+	setEntry(&statement.lookedUpRows, reader.table, rows)
+}
+
+// GetLookedUpRowCount returns the number of rows that the statement has locked through this reference, if it has found all of them by unique keys.
+func (table *Table) GetLookedUpRowCount() int {
+	return len(table.session.GetStatement().lookedUpRows[table].rowKeys)
+}
+
+// RecordReturnedColumns declares that the client has received columnIndexes of each row of GetLookedUpRowCount. If
+// those include all that plain reads have used, a write of such a row no longer conflicts with the commits since the snapshot.
+func (table *Table) RecordReturnedColumns(columnIndexes []int) {
+	statement := table.session.GetStatement()
+	for _, part := range table.schema.primaryKey.Parts {
+		if part.IsWholeColumn() {
+			columnIndexes = append(columnIndexes, int(part.Descriptor.ColumnIndex))
+		}
+	}
+	reads := statement.transaction.snapshotReads[table.schema.Descriptor.TableId]
+	if !slices.ContainsFunc(reads.columnIndexes, func(index int) bool { return !slices.Contains(columnIndexes, index) }) {
+		statement.rereadRowKeys = append(statement.rereadRowKeys, statement.lookedUpRows[table].rowKeys...)
+	}
 }
 
 // recordOverwrittenRow precedes the change of an existing row by REPLACE or an upsert, whose client may believe that it is absent.

@@ -66,9 +66,11 @@ type Statement struct {
 	firstSchema     *Schema
 	firstRow        StoredRow
 	readRecords     []readRecord
-	// rereadRowKeys are the rows of the readers for which replacesSnapshotRows is true.
+	lookedUpRows    map[*Table]lookedUpRows
+	// rereadRowKeys are the rows that RecordReturnedColumns has accepted.
 	rereadRowKeys [][]byte
 	completeRead  completeRead
+	checks        constraintReads
 	// reusedView is set by ReuseEarlierRead.
 	reusedView txn.View
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
@@ -168,8 +170,15 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	if err := statement.lockMatchedRows(ctx); err != nil {
 		return err
 	}
-	statement.ignoreTargetGaps()
-	statement.keepCompleteRead()
+	statement.dropChangedViolations()
+	if err := statement.WaitForViolationWriters(ctx); err != nil {
+		return err
+	}
+	for _, editor := range statement.editors {
+		if len(editor.changes) > 0 {
+			statement.ignoreTargetGaps(editor.schema)
+		}
+	}
 	for _, rowKey := range statement.rereadRowKeys {
 		started.RecordLockedRow(rowKey)
 	}
@@ -177,6 +186,8 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	defer func() {
 		if statement.isApplied = err == nil; err != nil {
 			started.RollbackTo(before)
+		} else {
+			statement.keepCompleteRead()
 		}
 	}()
 	for _, editor := range statement.editors {

@@ -254,7 +254,9 @@ func (transaction *Transaction) RollbackToSavepoint(name string) error {
 		if transaction.hasUsedTable = target.hasUsedTable; !target.hasUsedTable {
 			// InnoDB was not part of the transaction at that savepoint, so MySQL ends its snapshot.
 			transaction.started.DiscardSnapshot()
+			transaction.started.DiscardReadRecords()
 		}
+		transaction.completeReads = nil
 		// The next rollback then need not lock the same rows again.
 		target.writes = transaction.started.CreateSavepoint()
 	}

@@ -67,6 +67,7 @@ func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Ro
 	}
 	// The row must still conflict with a concurrent writer.
 	statement.addLockedRow(stored.key, txn.LockOptions{})
+	statement.ignoreTargetGaps(schema)
 	return false, statement.requireLease(ctx, schema, true)
 }
 

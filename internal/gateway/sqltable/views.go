@@ -3,12 +3,14 @@ package sqltable
 // As in InnoDB, a write and a locking read see the latest commits, and any other query sees the snapshot.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 )
@@ -67,7 +69,7 @@ func (table *Table) ReuseEarlierRead(condition Condition) {
 
 // recordCompleteRead follows the reader's last row.
 func (reader *Reader) recordCompleteRead() {
-	if reader.record != nil && !reader.statement.transaction.isAutocommit && reader.options.IsOnlyRead && !reader.path.IsRowKeyList {
+	if reader.record != nil && !reader.table.skipsLockedRows && !reader.statement.transaction.isAutocommit && reader.options.IsOnlyRead && !reader.path.IsRowKeyList {
 		reader.statement.completeRead = completeRead{reader.table.schema, reader.record, reader.options.Condition.CopyDescription()}
 	}
 }
@@ -109,8 +111,8 @@ func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, o
 	if transaction.Isolation != RepeatableRead || table.IsPast() || statement.readsSnapshot(table.isLocking) {
 		return nil
 	}
-	// A single statement reads at one timestamp, so only its gaps matter, and a unique key protects its own.
-	if transaction.isAutocommit && (!statement.IsWrite || options.IsWriteTarget || path.IsUniqueLookup || path.IsRowKeyList) {
+	// An autocommit query has no effect. Neither has a write of one row, unless it locks that row.
+	if transaction.isAutocommit && (!statement.IsWrite || options.IsWriteTarget && options.IsOnlyRead && path.IsRowKeyList && len(path.Spans) == 1) {
 		return nil
 	}
 	minTimestamp := max(path.Key.Descriptor.PublicTimestamp, path.Key.Descriptor.VerifiedTimestamp)
@@ -120,8 +122,18 @@ func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, o
 			return existing.ReadRecord
 		}
 	}
-	record := &txn.ReadRecord{Gaps: selectValue(table.isLocking, txn.GapsOfEmptyResult, txn.GapsOfOwnInserts), FieldIndexes: rowcodec.ListFieldIndexes(table.schema.Codec, options.ColumnIndexes)}
-	record.MinTimestamp = minTimestamp
+	record := &txn.ReadRecord{
+		Gaps: txn.GapsOfOwnInserts, TableKeyspaceID: table.schema.Descriptor.KeyspaceId, IsOfReusedView: statement.reusedView != txn.View{},
+		MinTimestamp: minTimestamp, FieldIndexes: rowcodec.ListFieldIndexes(table.schema.Codec, options.ColumnIndexes),
+	}
+	switch {
+	case table.skipsLockedRows:
+		record.Validation = txn.ValidateGapsOnly
+	case transaction.isAutocommit && (options.IsWriteTarget || path.IsUniqueLookup || path.IsRowKeyList):
+		record.Gaps = txn.GapsIgnored
+	case table.isLocking && !transaction.cluster.Transactions.HasPrefixMarkers():
+		record.Gaps = txn.GapsOfEmptyResult
+	}
 	if options.Condition != nil && !path.IsRowKeyList {
 		record.MayMatch = transaction.makeTupleTest(table.schema, options.ColumnIndexes, options.Condition.CopyCondition())
 	}
@@ -129,21 +141,36 @@ func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, o
 	if options.IgnoresGaps && !table.isLocking && (!options.IsWriteTarget || !path.IsRestricted() && record.MayMatch == nil) {
 		record.Gaps = txn.GapsIgnored
 	}
-	statement.readRecords = append(statement.readRecords, readRecord{record, options.Condition, options.IsWriteTarget})
+	statement.readRecords = append(statement.readRecords, readRecord{record, options.Condition, selectValue(options.IsWriteTarget, table.schema, nil)})
 	transaction.started.AddReadRecord(record)
 	return record
 }
 
-type readRecord struct {
-	*txn.ReadRecord
-	condition     Condition
-	isWriteTarget bool
+// recordUniqueEntry spares the commit the validation of a unique value whose row the statement locks.
+func (reader *Reader) recordUniqueEntry(scan *spanScan) {
+	if scan.read == nil || !reader.path.IsUniqueLookup {
+		return
+	}
+	encoder := reader.path.Key.Encoder
+	prefix, hasNull := encoder.GetUniquePrefix(scan.key)
+	if !hasNull && bytes.HasPrefix(scan.span.StartKey, prefix) && bytes.Compare(scan.span.EndKey, keys.MakeSpanEnd(prefix)) <= 0 {
+		// The reader reports a malformed entry.
+		rowKey, _ := encoder.AppendRowKey(nil, scan.key)
+		scan.read.SetUniqueRow(rowKey)
+	}
 }
 
-// ignoreTargetGaps follows a write that has matched a row, on which it conflicts with any other write of that condition.
-func (statement *Statement) ignoreTargetGaps() {
+type readRecord struct {
+	*txn.ReadRecord
+	condition Condition
+	// target is nil unless the statement changes the rows that match.
+	target *Schema
+}
+
+// ignoreTargetGaps follows a write that has matched a row of target, on which it conflicts with any other write of that condition.
+func (statement *Statement) ignoreTargetGaps(target *Schema) {
 	for _, record := range statement.readRecords {
-		if record.isWriteTarget {
+		if record.target == target {
 			record.Gaps = txn.GapsIgnored
 		}
 	}
@@ -167,31 +194,19 @@ func (transaction *Transaction) makeTupleTest(schema *Schema, columnIndexes []in
 	}
 }
 
-// recordDuplicate makes the commit validate the unique values of the existing row on which the statement's outcome depends.
-func (editor *editor) recordDuplicate(rowKey []byte) {
-	switch transaction := editor.statement.transaction; {
-	case transaction.isAutocommit || transaction.Isolation == ReadCommitted:
-	case transaction.Isolation == Serializable:
-		transaction.started.RequireLatestReads()
-	default:
-		if editor.duplicates == nil {
-			editor.duplicates = &txn.ReadRecord{FieldIndexes: editor.schema.listUniqueFields()}
-			transaction.started.AddReadRecord(editor.duplicates)
-		}
-		editor.duplicates.AddRowKeys(rowKey)
-	}
-}
-
 // checkDuplicate precedes error 1062 for the row existing. It returns a conflict if MySQL's locks would have prevented that row.
 func (editor *editor) checkDuplicate(ctx context.Context, existing [][]byte) error {
 	transaction := editor.statement.transaction
-	if transaction.isAutocommit {
-		return nil
-	}
 	rowKey, err := editor.schema.Codec.AppendRowKey(nil, existing)
 	if err != nil {
 		return err
 	}
+	if editor.recordDuplicate(rowKey); transaction.isAutocommit {
+		return nil
+	}
+	// The unique checks of a statement run concurrently.
+	editor.statement.checks.mutex.Lock()
+	defer editor.statement.checks.mutex.Unlock()
 	var entries [][]byte
 	for _, key := range editor.schema.publicKeys[1:] {
 		if entry, err := key.Encoder.WithContext(ctx).AppendEntry(nil, rowKey, existing); err == nil {

@@ -68,6 +68,58 @@ func (LockMode) EnumDescriptor() ([]byte, []int) {
 	return file_transaction_proto_rawDescGZIP(), []int{0}
 }
 
+// PendingWrites says how a read treats a lock that is not of later_transactions, and whose commit the store does not know.
+type PendingWrites int32
+
+const (
+	// The response lists the lock instead of rows.
+	PendingWrites_PENDING_WRITES_BLOCK  PendingWrites = 0
+	PendingWrites_PENDING_WRITES_IGNORE PendingWrites = 1
+	// The lock counts as committed at the timestamp of the read.
+	PendingWrites_PENDING_WRITES_INCLUDE PendingWrites = 2
+)
+
+// Enum value maps for PendingWrites.
+var (
+	PendingWrites_name = map[int32]string{
+		0: "PENDING_WRITES_BLOCK",
+		1: "PENDING_WRITES_IGNORE",
+		2: "PENDING_WRITES_INCLUDE",
+	}
+	PendingWrites_value = map[string]int32{
+		"PENDING_WRITES_BLOCK":   0,
+		"PENDING_WRITES_IGNORE":  1,
+		"PENDING_WRITES_INCLUDE": 2,
+	}
+)
+
+func (x PendingWrites) Enum() *PendingWrites {
+	p := new(PendingWrites)
+	*p = x
+	return p
+}
+
+func (x PendingWrites) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PendingWrites) Descriptor() protoreflect.EnumDescriptor {
+	return file_transaction_proto_enumTypes[1].Descriptor()
+}
+
+func (PendingWrites) Type() protoreflect.EnumType {
+	return &file_transaction_proto_enumTypes[1]
+}
+
+func (x PendingWrites) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PendingWrites.Descriptor instead.
+func (PendingWrites) EnumDescriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{1}
+}
+
 type Operation int32
 
 const (
@@ -106,11 +158,11 @@ func (x Operation) String() string {
 }
 
 func (Operation) Descriptor() protoreflect.EnumDescriptor {
-	return file_transaction_proto_enumTypes[1].Descriptor()
+	return file_transaction_proto_enumTypes[2].Descriptor()
 }
 
 func (Operation) Type() protoreflect.EnumType {
-	return &file_transaction_proto_enumTypes[1]
+	return &file_transaction_proto_enumTypes[2]
 }
 
 func (x Operation) Number() protoreflect.EnumNumber {
@@ -119,7 +171,7 @@ func (x Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Operation.Descriptor instead.
 func (Operation) EnumDescriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{1}
+	return file_transaction_proto_rawDescGZIP(), []int{2}
 }
 
 type TransactionState int32
@@ -155,11 +207,11 @@ func (x TransactionState) String() string {
 }
 
 func (TransactionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_transaction_proto_enumTypes[2].Descriptor()
+	return file_transaction_proto_enumTypes[3].Descriptor()
 }
 
 func (TransactionState) Type() protoreflect.EnumType {
-	return &file_transaction_proto_enumTypes[2]
+	return &file_transaction_proto_enumTypes[3]
 }
 
 func (x TransactionState) Number() protoreflect.EnumNumber {
@@ -168,7 +220,7 @@ func (x TransactionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState.Descriptor instead.
 func (TransactionState) EnumDescriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{2}
+	return file_transaction_proto_rawDescGZIP(), []int{3}
 }
 
 // KVRequest is a frame of the protocol rangefill.KV. Many callers share one connection per store,
@@ -566,9 +618,11 @@ type KVResponse struct {
 	// One range takes much of the store's time, so its rows should be committed with the least work.
 	IsStoreBusy bool `protobuf:"varint,15,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
 	// A read: if set, the response is valid only if confirm_leader returns the same value.
-	Leadership    *Leadership `protobuf:"bytes,16,opt,name=leadership,proto3" json:"leadership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leadership *Leadership `protobuf:"bytes,16,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// get or scan with pending_writes: the read has passed a lock whose outcome is unknown.
+	HasPendingWrite bool `protobuf:"varint,32,opt,name=has_pending_write,json=hasPendingWrite,proto3" json:"has_pending_write,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KVResponse) Reset() {
@@ -711,6 +765,13 @@ func (x *KVResponse) GetLeadership() *Leadership {
 		return x.Leadership
 	}
 	return nil
+}
+
+func (x *KVResponse) GetHasPendingWrite() bool {
+	if x != nil {
+		return x.HasPendingWrite
+	}
+	return false
 }
 
 // Leadership is what a leader and a follower must agree on to confirm a read.
@@ -1131,7 +1192,8 @@ type GetRequest struct {
 	// The request is invalid if its values take more bytes. 0 = the store's own limit.
 	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// conflict_timestamp exceeds the share markers too. is_unconfirmed implies that, except in a request for shared locks.
-	IncludesShares bool `protobuf:"varint,7,opt,name=includes_shares,json=includesShares,proto3" json:"includes_shares,omitempty"`
+	IncludesShares bool          `protobuf:"varint,7,opt,name=includes_shares,json=includesShares,proto3" json:"includes_shares,omitempty"`
+	PendingWrites  PendingWrites `protobuf:"varint,8,opt,name=pending_writes,json=pendingWrites,proto3,enum=rangefill.PendingWrites" json:"pending_writes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1215,6 +1277,13 @@ func (x *GetRequest) GetIncludesShares() bool {
 	return false
 }
 
+func (x *GetRequest) GetPendingWrites() PendingWrites {
+	if x != nil {
+		return x.PendingWrites
+	}
+	return PendingWrites_PENDING_WRITES_BLOCK
+}
+
 type ScanRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1224,7 +1293,8 @@ type ScanRequest struct {
 	IsReverse  bool   `protobuf:"varint,4,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
 	IsKeysOnly bool   `protobuf:"varint,5,opt,name=is_keys_only,json=isKeysOnly,proto3" json:"is_keys_only,omitempty"`
 	// As in GetRequest.
-	LaterTransactions []uint64 `protobuf:"varint,9,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
+	LaterTransactions []uint64      `protobuf:"varint,9,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
+	PendingWrites     PendingWrites `protobuf:"varint,10,opt,name=pending_writes,json=pendingWrites,proto3,enum=rangefill.PendingWrites" json:"pending_writes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1301,6 +1371,13 @@ func (x *ScanRequest) GetLaterTransactions() []uint64 {
 	return nil
 }
 
+func (x *ScanRequest) GetPendingWrites() PendingWrites {
+	if x != nil {
+		return x.PendingWrites
+	}
+	return PendingWrites_PENDING_WRITES_BLOCK
+}
+
 type Mutation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation Operation              `protobuf:"varint,1,opt,name=operation,proto3,enum=rangefill.Operation" json:"operation,omitempty"`
@@ -1316,8 +1393,11 @@ type Mutation struct {
 	IgnoresSegment bool `protobuf:"varint,7,opt,name=ignores_segment,json=ignoresSegment,proto3" json:"ignores_segment,omitempty"`
 	// If not 0, a share marker conflicts from this timestamp on, and otherwise as a version does.
 	ExclusiveTimestamp uint64 `protobuf:"varint,8,opt,name=exclusive_timestamp,json=exclusiveTimestamp,proto3" json:"exclusive_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With prefix_marking: the transaction has read, or as a backdated one writes, keys with this prefix.
+	IsPrefixRead    bool `protobuf:"varint,9,opt,name=is_prefix_read,json=isPrefixRead,proto3" json:"is_prefix_read,omitempty"`
+	IsPrefixWritten bool `protobuf:"varint,10,opt,name=is_prefix_written,json=isPrefixWritten,proto3" json:"is_prefix_written,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -1404,6 +1484,20 @@ func (x *Mutation) GetExclusiveTimestamp() uint64 {
 		return x.ExclusiveTimestamp
 	}
 	return 0
+}
+
+func (x *Mutation) GetIsPrefixRead() bool {
+	if x != nil {
+		return x.IsPrefixRead
+	}
+	return false
+}
+
+func (x *Mutation) GetIsPrefixWritten() bool {
+	if x != nil {
+		return x.IsPrefixWritten
+	}
+	return false
 }
 
 type Lock struct {
@@ -1505,8 +1599,10 @@ type PrewriteRequest struct {
 	RedoneOutcome *TransactionStatus `protobuf:"bytes,9,opt,name=redone_outcome,json=redoneOutcome,proto3" json:"redone_outcome,omitempty"`
 	// If not 0, the mutations are checked but not locked, and their share markers advance to this timestamp. The request has no primary_key.
 	ShareTimestamp uint64 `protobuf:"varint,10,opt,name=share_timestamp,json=shareTimestamp,proto3" json:"share_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, nothing is checked or locked but the prefix markers of the mutations' keys. The request has no primary_key.
+	PrefixMarking *PrefixMarking `protobuf:"bytes,11,opt,name=prefix_marking,json=prefixMarking,proto3" json:"prefix_marking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1609,6 +1705,67 @@ func (x *PrewriteRequest) GetShareTimestamp() uint64 {
 	return 0
 }
 
+func (x *PrewriteRequest) GetPrefixMarking() *PrefixMarking {
+	if x != nil {
+		return x.PrefixMarking
+	}
+	return nil
+}
+
+// PrefixMarking advances the markers of all its key prefixes, or reports one as conflicting_key.
+type PrefixMarking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The transaction's position in the serial order: commit_timestamp, or an earlier one if it is backdated.
+	SerialTimestamp uint64 `protobuf:"varint,1,opt,name=serial_timestamp,json=serialTimestamp,proto3" json:"serial_timestamp,omitempty"`
+	CommitTimestamp uint64 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PrefixMarking) Reset() {
+	*x = PrefixMarking{}
+	mi := &file_transaction_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixMarking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixMarking) ProtoMessage() {}
+
+func (x *PrefixMarking) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixMarking.ProtoReflect.Descriptor instead.
+func (*PrefixMarking) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PrefixMarking) GetSerialTimestamp() uint64 {
+	if x != nil {
+		return x.SerialTimestamp
+	}
+	return 0
+}
+
+func (x *PrefixMarking) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
 // ResolveRequest commits keys, or rolls them back if commit_timestamp is 0. If primary_key is among
 // keys, transaction_status reports the transaction's outcome, and the other keys follow it.
 type ResolveRequest struct {
@@ -1625,7 +1782,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1794,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1807,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1705,7 +1862,7 @@ type CheckTransactionRequest struct {
 
 func (x *CheckTransactionRequest) Reset() {
 	*x = CheckTransactionRequest{}
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1874,7 @@ func (x *CheckTransactionRequest) String() string {
 func (*CheckTransactionRequest) ProtoMessage() {}
 
 func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1887,7 @@ func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{15}
+	return file_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckTransactionRequest) GetPrimaryKey() []byte {
@@ -1780,7 +1937,7 @@ type ExtendLockRequest struct {
 
 func (x *ExtendLockRequest) Reset() {
 	*x = ExtendLockRequest{}
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1949,7 @@ func (x *ExtendLockRequest) String() string {
 func (*ExtendLockRequest) ProtoMessage() {}
 
 func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1962,7 @@ func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLockRequest.ProtoReflect.Descriptor instead.
 func (*ExtendLockRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{16}
+	return file_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtendLockRequest) GetPrimaryKey() []byte {
@@ -1840,7 +1997,7 @@ type ScanLocksRequest struct {
 
 func (x *ScanLocksRequest) Reset() {
 	*x = ScanLocksRequest{}
-	mi := &file_transaction_proto_msgTypes[17]
+	mi := &file_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2009,7 @@ func (x *ScanLocksRequest) String() string {
 func (*ScanLocksRequest) ProtoMessage() {}
 
 func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[17]
+	mi := &file_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2022,7 @@ func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanLocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanLocksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{17}
+	return file_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanLocksRequest) GetSpan() *Span {
@@ -1905,7 +2062,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[18]
+	mi := &file_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2074,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[18]
+	mi := &file_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2087,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{18}
+	return file_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -2003,7 +2160,7 @@ type ForcedCommit struct {
 
 func (x *ForcedCommit) Reset() {
 	*x = ForcedCommit{}
-	mi := &file_transaction_proto_msgTypes[19]
+	mi := &file_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2172,7 @@ func (x *ForcedCommit) String() string {
 func (*ForcedCommit) ProtoMessage() {}
 
 func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[19]
+	mi := &file_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2185,7 @@ func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedCommit.ProtoReflect.Descriptor instead.
 func (*ForcedCommit) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{19}
+	return file_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForcedCommit) GetStartTimestamp() uint64 {
@@ -2095,7 +2252,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazy\x12\x1f\n" +
 	"\vis_deferred\x18\x14 \x01(\bR\n" +
 	"isDeferredB\t\n" +
-	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xcd\x05\n" +
+	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xf9\x05\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -2117,7 +2274,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\ris_store_busy\x18\x0f \x01(\bR\visStoreBusy\x125\n" +
 	"\n" +
 	"leadership\x18\x10 \x01(\v2\x15.rangefill.LeadershipR\n" +
-	"leadershipJ\x04\b\x11\x10\x12\"\x8c\x01\n" +
+	"leadership\x12*\n" +
+	"\x11has_pending_write\x18  \x01(\bR\x0fhasPendingWriteJ\x04\b\x11\x10\x12\"\x8c\x01\n" +
 	"\n" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
@@ -2146,7 +2304,7 @@ const file_transaction_proto_rawDesc = "" +
 	"isComplete\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x84\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc5\x02\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
@@ -2155,7 +2313,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12later_transactions\x18\x04 \x03(\x04R\x11laterTransactions\x12(\n" +
 	"\x10is_versions_only\x18\x05 \x01(\bR\x0eisVersionsOnly\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12'\n" +
-	"\x0fincludes_shares\x18\a \x01(\bR\x0eincludesShares\"\xdd\x01\n" +
+	"\x0fincludes_shares\x18\a \x01(\bR\x0eincludesShares\x12?\n" +
+	"\x0epending_writes\x18\b \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\"\x9e\x02\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +
@@ -2164,7 +2323,9 @@ const file_transaction_proto_rawDesc = "" +
 	"is_reverse\x18\x04 \x01(\bR\tisReverse\x12 \n" +
 	"\fis_keys_only\x18\x05 \x01(\bR\n" +
 	"isKeysOnly\x12-\n" +
-	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\"\xbb\x02\n" +
+	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\x12?\n" +
+	"\x0epending_writes\x18\n" +
+	" \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\"\x8d\x03\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2174,14 +2335,17 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"is_new_row\x18\x06 \x01(\bR\bisNewRow\x12'\n" +
 	"\x0fignores_segment\x18\a \x01(\bR\x0eignoresSegment\x12/\n" +
-	"\x13exclusive_timestamp\x18\b \x01(\x04R\x12exclusiveTimestamp\"\xbb\x01\n" +
+	"\x13exclusive_timestamp\x18\b \x01(\x04R\x12exclusiveTimestamp\x12$\n" +
+	"\x0eis_prefix_read\x18\t \x01(\bR\fisPrefixRead\x12*\n" +
+	"\x11is_prefix_written\x18\n" +
+	" \x01(\bR\x0fisPrefixWritten\"\xbb\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
 	"primaryKey\x12'\n" +
 	"\x0fstart_timestamp\x18\x03 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\x12,\n" +
-	"\x12is_owner_suspected\x18\x05 \x01(\bR\x10isOwnerSuspected\"\xc9\x03\n" +
+	"\x12is_owner_suspected\x18\x05 \x01(\bR\x10isOwnerSuspected\"\x8a\x04\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -2194,7 +2358,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\x14secondary_operations\x18\b \x01(\fR\x13secondaryOperations\x12C\n" +
 	"\x0eredone_outcome\x18\t \x01(\v2\x1c.rangefill.TransactionStatusR\rredoneOutcome\x12'\n" +
 	"\x0fshare_timestamp\x18\n" +
-	" \x01(\x04R\x0eshareTimestamp\"\xc7\x01\n" +
+	" \x01(\x04R\x0eshareTimestamp\x12?\n" +
+	"\x0eprefix_marking\x18\v \x01(\v2\x18.rangefill.PrefixMarkingR\rprefixMarking\"e\n" +
+	"\rPrefixMarking\x12)\n" +
+	"\x10serial_timestamp\x18\x01 \x01(\x04R\x0fserialTimestamp\x12)\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xc7\x01\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1f\n" +
@@ -2235,7 +2403,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10listed_timestamp\x18\x04 \x01(\x04R\x0flistedTimestamp*9\n" +
 	"\bLockMode\x12\x17\n" +
 	"\x13LOCK_MODE_EXCLUSIVE\x10\x00\x12\x14\n" +
-	"\x10LOCK_MODE_SHARED\x10\x01*]\n" +
+	"\x10LOCK_MODE_SHARED\x10\x01*`\n" +
+	"\rPendingWrites\x12\x18\n" +
+	"\x14PENDING_WRITES_BLOCK\x10\x00\x12\x19\n" +
+	"\x15PENDING_WRITES_IGNORE\x10\x01\x12\x1a\n" +
+	"\x16PENDING_WRITES_INCLUDE\x10\x02*]\n" +
 	"\tOperation\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x00\x12\x14\n" +
 	"\x10OPERATION_DELETE\x10\x01\x12\x12\n" +
@@ -2258,75 +2430,80 @@ func file_transaction_proto_rawDescGZIP() []byte {
 	return file_transaction_proto_rawDescData
 }
 
-var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_transaction_proto_goTypes = []any{
 	(LockMode)(0),                   // 0: rangefill.LockMode
-	(Operation)(0),                  // 1: rangefill.Operation
-	(TransactionState)(0),           // 2: rangefill.TransactionState
-	(*KVRequest)(nil),               // 3: rangefill.KVRequest
-	(*KVResponse)(nil),              // 4: rangefill.KVResponse
-	(*Leadership)(nil),              // 5: rangefill.Leadership
-	(*RowLockOptions)(nil),          // 6: rangefill.RowLockOptions
-	(*LockWaiter)(nil),              // 7: rangefill.LockWaiter
-	(*WaitEdge)(nil),                // 8: rangefill.WaitEdge
-	(*LockOwnerList)(nil),           // 9: rangefill.LockOwnerList
-	(*ReleaseRowsRequest)(nil),      // 10: rangefill.ReleaseRowsRequest
-	(*KeyValue)(nil),                // 11: rangefill.KeyValue
-	(*GetRequest)(nil),              // 12: rangefill.GetRequest
-	(*ScanRequest)(nil),             // 13: rangefill.ScanRequest
-	(*Mutation)(nil),                // 14: rangefill.Mutation
-	(*Lock)(nil),                    // 15: rangefill.Lock
-	(*PrewriteRequest)(nil),         // 16: rangefill.PrewriteRequest
-	(*ResolveRequest)(nil),          // 17: rangefill.ResolveRequest
-	(*CheckTransactionRequest)(nil), // 18: rangefill.CheckTransactionRequest
-	(*ExtendLockRequest)(nil),       // 19: rangefill.ExtendLockRequest
-	(*ScanLocksRequest)(nil),        // 20: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 21: rangefill.TransactionStatus
-	(*ForcedCommit)(nil),            // 22: rangefill.ForcedCommit
-	(*RangeHeader)(nil),             // 23: rangefill.RangeHeader
-	(*Empty)(nil),                   // 24: rangefill.Empty
-	(*Error)(nil),                   // 25: rangefill.Error
-	(*Span)(nil),                    // 26: rangefill.Span
+	(PendingWrites)(0),              // 1: rangefill.PendingWrites
+	(Operation)(0),                  // 2: rangefill.Operation
+	(TransactionState)(0),           // 3: rangefill.TransactionState
+	(*KVRequest)(nil),               // 4: rangefill.KVRequest
+	(*KVResponse)(nil),              // 5: rangefill.KVResponse
+	(*Leadership)(nil),              // 6: rangefill.Leadership
+	(*RowLockOptions)(nil),          // 7: rangefill.RowLockOptions
+	(*LockWaiter)(nil),              // 8: rangefill.LockWaiter
+	(*WaitEdge)(nil),                // 9: rangefill.WaitEdge
+	(*LockOwnerList)(nil),           // 10: rangefill.LockOwnerList
+	(*ReleaseRowsRequest)(nil),      // 11: rangefill.ReleaseRowsRequest
+	(*KeyValue)(nil),                // 12: rangefill.KeyValue
+	(*GetRequest)(nil),              // 13: rangefill.GetRequest
+	(*ScanRequest)(nil),             // 14: rangefill.ScanRequest
+	(*Mutation)(nil),                // 15: rangefill.Mutation
+	(*Lock)(nil),                    // 16: rangefill.Lock
+	(*PrewriteRequest)(nil),         // 17: rangefill.PrewriteRequest
+	(*PrefixMarking)(nil),           // 18: rangefill.PrefixMarking
+	(*ResolveRequest)(nil),          // 19: rangefill.ResolveRequest
+	(*CheckTransactionRequest)(nil), // 20: rangefill.CheckTransactionRequest
+	(*ExtendLockRequest)(nil),       // 21: rangefill.ExtendLockRequest
+	(*ScanLocksRequest)(nil),        // 22: rangefill.ScanLocksRequest
+	(*TransactionStatus)(nil),       // 23: rangefill.TransactionStatus
+	(*ForcedCommit)(nil),            // 24: rangefill.ForcedCommit
+	(*RangeHeader)(nil),             // 25: rangefill.RangeHeader
+	(*Empty)(nil),                   // 26: rangefill.Empty
+	(*Error)(nil),                   // 27: rangefill.Error
+	(*Span)(nil),                    // 28: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	23, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
-	12, // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
-	13, // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
-	16, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
-	17, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
-	18, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	20, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
-	19, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
-	10, // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
-	24, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
-	24, // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.Empty
-	9,  // 11: rangefill.KVRequest.renew_row_locks:type_name -> rangefill.LockOwnerList
-	9,  // 12: rangefill.KVRequest.list_waiters:type_name -> rangefill.LockOwnerList
-	6,  // 13: rangefill.KVRequest.row_lock:type_name -> rangefill.RowLockOptions
-	25, // 14: rangefill.KVResponse.error:type_name -> rangefill.Error
-	15, // 15: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	11, // 16: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	26, // 17: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	21, // 18: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	8,  // 19: rangefill.KVResponse.wait_edges:type_name -> rangefill.WaitEdge
-	5,  // 20: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
+	25, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	13, // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
+	14, // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
+	17, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
+	19, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
+	20, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	22, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
+	21, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
+	11, // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
+	26, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
+	26, // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.Empty
+	10, // 11: rangefill.KVRequest.renew_row_locks:type_name -> rangefill.LockOwnerList
+	10, // 12: rangefill.KVRequest.list_waiters:type_name -> rangefill.LockOwnerList
+	7,  // 13: rangefill.KVRequest.row_lock:type_name -> rangefill.RowLockOptions
+	27, // 14: rangefill.KVResponse.error:type_name -> rangefill.Error
+	16, // 15: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	12, // 16: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	28, // 17: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	23, // 18: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	9,  // 19: rangefill.KVResponse.wait_edges:type_name -> rangefill.WaitEdge
+	6,  // 20: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
 	0,  // 21: rangefill.RowLockOptions.mode:type_name -> rangefill.LockMode
-	26, // 22: rangefill.RowLockOptions.span:type_name -> rangefill.Span
-	7,  // 23: rangefill.RowLockOptions.waiter:type_name -> rangefill.LockWaiter
-	7,  // 24: rangefill.WaitEdge.waiter:type_name -> rangefill.LockWaiter
-	26, // 25: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	1,  // 26: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	14, // 27: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	21, // 28: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
-	26, // 29: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	2,  // 30: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	14, // 31: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	28, // 22: rangefill.RowLockOptions.span:type_name -> rangefill.Span
+	8,  // 23: rangefill.RowLockOptions.waiter:type_name -> rangefill.LockWaiter
+	8,  // 24: rangefill.WaitEdge.waiter:type_name -> rangefill.LockWaiter
+	1,  // 25: rangefill.GetRequest.pending_writes:type_name -> rangefill.PendingWrites
+	28, // 26: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	1,  // 27: rangefill.ScanRequest.pending_writes:type_name -> rangefill.PendingWrites
+	2,  // 28: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	15, // 29: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	23, // 30: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
+	18, // 31: rangefill.PrewriteRequest.prefix_marking:type_name -> rangefill.PrefixMarking
+	28, // 32: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	3,  // 33: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	15, // 34: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -2356,8 +2533,8 @@ func file_transaction_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   20,
+			NumEnums:      4,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,6 +194,7 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.ReadSequence = m.ReadSequence
 	r.IsStoreBusy = m.IsStoreBusy
 	r.Leadership = m.Leadership.CloneVT()
+	r.HasPendingWrite = m.HasPendingWrite
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -400,6 +401,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.IsVersionsOnly = m.IsVersionsOnly
 	r.MaxBytes = m.MaxBytes
 	r.IncludesShares = m.IncludesShares
+	r.PendingWrites = m.PendingWrites
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -435,6 +437,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.RowLimit = m.RowLimit
 	r.IsReverse = m.IsReverse
 	r.IsKeysOnly = m.IsKeysOnly
+	r.PendingWrites = m.PendingWrites
 	if rhs := m.LaterTransactions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -462,6 +465,8 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.IsNewRow = m.IsNewRow
 	r.IgnoresSegment = m.IgnoresSegment
 	r.ExclusiveTimestamp = m.ExclusiveTimestamp
+	r.IsPrefixRead = m.IsPrefixRead
+	r.IsPrefixWritten = m.IsPrefixWritten
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -523,6 +528,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.IsStaged = m.IsStaged
 	r.RedoneOutcome = m.RedoneOutcome.CloneVT()
 	r.ShareTimestamp = m.ShareTimestamp
+	r.PrefixMarking = m.PrefixMarking.CloneVT()
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -557,6 +563,24 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 }
 
 func (m *PrewriteRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PrefixMarking) CloneVT() *PrefixMarking {
+	if m == nil {
+		return (*PrefixMarking)(nil)
+	}
+	r := new(PrefixMarking)
+	r.SerialTimestamp = m.SerialTimestamp
+	r.CommitTimestamp = m.CommitTimestamp
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PrefixMarking) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1210,6 +1234,9 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 			}
 		}
 	}
+	if this.HasPendingWrite != that.HasPendingWrite {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1443,6 +1470,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 	if this.IncludesShares != that.IncludesShares {
 		return false
 	}
+	if this.PendingWrites != that.PendingWrites {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1483,6 +1513,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 			return false
 		}
 	}
+	if this.PendingWrites != that.PendingWrites {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1521,6 +1554,12 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.ExclusiveTimestamp != that.ExclusiveTimestamp {
+		return false
+	}
+	if this.IsPrefixRead != that.IsPrefixRead {
+		return false
+	}
+	if this.IsPrefixWritten != that.IsPrefixWritten {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1620,11 +1659,36 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 	if this.ShareTimestamp != that.ShareTimestamp {
 		return false
 	}
+	if !this.PrefixMarking.EqualVT(that.PrefixMarking) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PrewriteRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PrewriteRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PrefixMarking) EqualVT(that *PrefixMarking) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SerialTimestamp != that.SerialTimestamp {
+		return false
+	}
+	if this.CommitTimestamp != that.CommitTimestamp {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PrefixMarking) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PrefixMarking)
 	if !ok {
 		return false
 	}
@@ -2248,6 +2312,18 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPendingWrite {
+		i--
+		if m.HasPendingWrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.WaitEdges) > 0 {
 		for iNdEx := len(m.WaitEdges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.WaitEdges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2808,6 +2884,11 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingWrites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingWrites))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IncludesShares {
 		i--
 		if m.IncludesShares {
@@ -2910,6 +2991,11 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingWrites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingWrites))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.LaterTransactions) > 0 {
 		var pksize2 int
 		for _, num := range m.LaterTransactions {
@@ -3002,6 +3088,26 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPrefixWritten {
+		i--
+		if m.IsPrefixWritten {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.IsPrefixRead {
+		i--
+		if m.IsPrefixRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ExclusiveTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExclusiveTimestamp))
@@ -3162,6 +3268,16 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrefixMarking != nil {
+		size, err := m.PrefixMarking.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.ShareTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareTimestamp))
 		i--
@@ -3234,6 +3350,49 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.StartTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimestamp))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PrefixMarking) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PrefixMarking) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PrefixMarking) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimestamp))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.SerialTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SerialTimestamp))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3897,6 +4056,9 @@ func (m *KVResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasPendingWrite {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4071,6 +4233,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.IncludesShares {
 		n += 2
 	}
+	if m.PendingWrites != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingWrites))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4103,6 +4268,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PendingWrites != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingWrites))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4139,6 +4307,12 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.ExclusiveTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExclusiveTimestamp))
+	}
+	if m.IsPrefixRead {
+		n += 2
+	}
+	if m.IsPrefixWritten {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4215,6 +4389,26 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.ShareTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareTimestamp))
+	}
+	if m.PrefixMarking != nil {
+		l = m.PrefixMarking.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PrefixMarking) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SerialTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SerialTimestamp))
+	}
+	if m.CommitTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5624,6 +5818,26 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPendingWrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6748,6 +6962,25 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesShares = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingWrites", wireType)
+			}
+			m.PendingWrites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingWrites |= PendingWrites(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6989,6 +7222,25 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaterTransactions", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingWrites", wireType)
+			}
+			m.PendingWrites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingWrites |= PendingWrites(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7225,6 +7477,46 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrefixRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrefixRead = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrefixWritten", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrefixWritten = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7715,6 +8007,131 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShareTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixMarking", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PrefixMarking == nil {
+				m.PrefixMarking = &PrefixMarking{}
+			}
+			if err := m.PrefixMarking.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PrefixMarking) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PrefixMarking: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PrefixMarking: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SerialTimestamp", wireType)
+			}
+			m.SerialTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SerialTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimestamp", wireType)
+			}
+			m.CommitTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -49,7 +49,8 @@ type loadTracker struct {
 }
 
 func (tracker *loadTracker) recordRequest(random rand.Source, request *pb.KVRequest) {
-	if random.Uint64()%loadSampleInterval != 0 {
+	// A key prefix is unsuitable as a split key.
+	if random.Uint64()%loadSampleInterval != 0 || request.GetPrewrite().GetPrefixMarking() != nil {
 		return
 	}
 	// Commits follow their prewrites, and other requests are rare.

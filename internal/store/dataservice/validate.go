@@ -69,6 +69,12 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 			return makeInvalidRequestError("key=%x: %v", mutation.Key, err)
 		}
 	}
+	if marking := request.PrefixMarking; marking != nil {
+		if marking.SerialTimestamp == 0 || marking.CommitTimestamp < marking.SerialTimestamp || request.CommitTimestamp != 0 || request.RedoneOutcome != nil {
+			return makeInvalidRequestError("prefix_marking has serial_timestamp=%d (expected 1 to %d, in a request that commits nothing)", marking.SerialTimestamp, marking.CommitTimestamp)
+		}
+		return validateCommandSize(request.SizeVT())
+	}
 	if request.ShareTimestamp != 0 {
 		if request.StartTimestamp == 0 || request.ShareTimestamp < request.StartTimestamp || request.CommitTimestamp != 0 || request.RedoneOutcome != nil {
 			return makeInvalidRequestError("share_timestamp=%d (expected >= start_timestamp=%d > 0, in a request that commits nothing)", request.ShareTimestamp, request.StartTimestamp)

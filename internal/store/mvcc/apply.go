@@ -114,6 +114,9 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 	if request.RedoneOutcome != nil {
 		return writer.applyRedo(request)
 	}
+	if request.PrefixMarking != nil {
+		return writer.applyPrefixMarking(request.Mutations, request.PrefixMarking)
+	}
 	response := writer.response
 	if response.Error = rangestate.CheckTimestamp(writer.state, request.StartTimestamp); response.Error != nil {
 		return nil

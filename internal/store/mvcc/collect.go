@@ -125,8 +125,8 @@ func (pass *collection) commitChange(change func(*pb.RangeState) (*pb.RangeState
 }
 
 func (pass *collection) applyDeletion(batch *pebble.Batch, physicalKey []byte, valueBytes uint32) error {
-	if isShareMarker(physicalKey) {
-		if isNeeded, err := isShareMarkerNeeded(batch, physicalKey, pass.view.State.SafePoint); isNeeded || err != nil {
+	if isAdvancingMarker(physicalKey) {
+		if isNeeded, err := isAdvancingMarkerNeeded(batch, physicalKey, pass.view.State.SafePoint); isNeeded || err != nil {
 			return err
 		}
 	}
@@ -271,8 +271,9 @@ func (pass *collection) deleteMarkers() error {
 			return err
 		}
 		timestamp := getTimestamp(iterator.Key())
-		if isShareMarker(iterator.Key()) {
-			if timestamp, err = decodeShareMarker(iterator.ValueAndErr()); err != nil {
+		if isAdvancingMarker(iterator.Key()) {
+			value, err := iterator.ValueAndErr()
+			if timestamp, err = decodeNewestTimestamp(iterator.Key(), value, err); err != nil {
 				return err
 			}
 		}

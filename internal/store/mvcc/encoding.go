@@ -15,7 +15,7 @@ import (
 // A Pebble key is (prefix byte, escaped key, terminator, inverted big-endian timestamp). Escaping
 // replaces 0x00 with 0x00 0xff, so encoded keys sort bytewise by key and then newest first.
 const (
-	// markerPrefix holds one marker per lock, per rollback and per extension without a lock, at the start timestamp, and the share markers.
+	// markerPrefix holds one marker per lock, per rollback and per extension without a lock, at the start timestamp, and the share and prefix markers.
 	markerPrefix = 0x10
 	// versionPrefix holds versions at their commit timestamp and locks at their start timestamp.
 	versionPrefix = 0x11
@@ -37,6 +37,8 @@ const (
 	markerExtended = 'E'
 	// markerShared is followed by the timestamp of a share marker.
 	markerShared = 'S'
+	// markerKeyPrefix is followed by the two timestamps of a prefixMarker.
+	markerKeyPrefix = 'P'
 )
 
 // ConfigurePebble sets the comparer and the filters that the key encoding needs. The order stays

@@ -31,6 +31,9 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	response, sizeBytes := &pb.KVResponse{}, 0
+	if request.PendingWrites != pb.PendingWrites_PENDING_WRITES_BLOCK {
+		view = view.assumeOutcomes(request.PendingWrites, request.Timestamp, request.LaterTransactions, &response.HasPendingWrite)
+	}
 	maxBytes := int(min(cmp.Or(request.MaxBytes, MaxGetBytes), MaxGetBytes))
 	reportsVersions := request.IsUnconfirmed || request.IsVersionsOnly
 	base := engine.makeSegmentCursors(projection{})
@@ -111,6 +114,10 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 	if err := checkRead(view.State, request.Span, request.Timestamp); err != nil {
 		return nil, err
 	}
+	response := &pb.KVResponse{}
+	if request.PendingWrites != pb.PendingWrites_PENDING_WRITES_BLOCK {
+		view = view.assumeOutcomes(request.PendingWrites, request.Timestamp, request.LaterTransactions, &response.HasPendingWrite)
+	}
 	options := rowCursorOptions{span: request.Span, timestamp: request.Timestamp, fields: projection{isPartial: request.IsKeysOnly}, laterTransactions: request.LaterTransactions}
 	if !request.IsKeysOnly {
 		options.admitLargeRow = view.AdmitLargeResponse
@@ -127,7 +134,6 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 	if request.RowLimit > 0 {
 		rowLimit = min(rowLimit, int(request.RowLimit))
 	}
-	response := &pb.KVResponse{}
 	// The pairs are allocated in batches that double in size, and buffer holds the bytes of one batch.
 	var batch []pb.KeyValue
 	var buffer []byte

@@ -59,12 +59,26 @@ func (writer *commandWriter) advanceShareMarkers(mutations []*pb.Mutation, share
 	return nil
 }
 
-// isShareMarkerNeeded reads the marker from the indexed batch, because a command may have advanced it since a collection opened its view.
-func isShareMarkerNeeded(batch *pebble.Batch, physicalKey []byte, safePoint uint64) (bool, error) {
+// isAdvancingMarker reports whether a marker has its timestamps in its value.
+func isAdvancingMarker(physicalKey []byte) bool {
+	return isShareMarker(physicalKey) || isPrefixMarker(physicalKey)
+}
+
+// decodeNewestTimestamp requires isAdvancingMarker.
+func decodeNewestTimestamp(physicalKey, value []byte, readErr error) (uint64, error) {
+	if isShareMarker(physicalKey) {
+		return decodeShareMarker(value, readErr)
+	}
+	marker, err := decodePrefixMarker(value, readErr)
+	return max(marker.readTimestamp, marker.writeTimestamp), err
+}
+
+// isAdvancingMarkerNeeded reads the marker from the indexed batch, because a command may have advanced it since a collection opened its view.
+func isAdvancingMarkerNeeded(batch *pebble.Batch, physicalKey []byte, safePoint uint64) (bool, error) {
 	value, closer, err := batch.Get(physicalKey)
 	if err != nil {
 		return false, err
 	}
-	shareTimestamp, err := decodeShareMarker(value, nil)
-	return shareTimestamp >= safePoint, errors.Join(err, closer.Close())
+	timestamp, err := decodeNewestTimestamp(physicalKey, value, nil)
+	return timestamp >= safePoint, errors.Join(err, closer.Close())
 }

@@ -27,6 +27,5 @@ SELECT n FROM t WHERE id = 1 FOR UPDATE => 1
 b> UPDATE t SET n = 40 WHERE id = 1
 b> UPDATE t SET n = 40 WHERE id = 2
 SELECT n FROM t WHERE id = 2 FOR UPDATE => 40
-UPDATE t SET n = n + 1 WHERE id = 1
-COMMIT => error 1213
+UPDATE t SET n = n + 1 WHERE id = 1 => error 1213
 SELECT n FROM t ORDER BY id => 40 | 40 | 20

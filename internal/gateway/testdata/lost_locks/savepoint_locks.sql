@@ -11,8 +11,7 @@ ROLLBACK TO inner_block
 ROLLBACK TO outer_block
 ROLLBACK TO outer_block
 b> UPDATE t SET v = v + 50
-UPDATE t SET v = 90 WHERE id = 1
-COMMIT => error 1213
+UPDATE t SET v = 90 WHERE id = 1 => error 1213
 BEGIN
 SAVEPOINT outer_block
 UPDATE t SET v = v + 1

@@ -8,9 +8,8 @@ SELECT v FROM t WHERE id IN (1, 2) FOR UPDATE => 100 | 100
 b> UPDATE t SET v = v + 50 WHERE id IN (1, 3)
 SELECT v FROM t WHERE id = 1 => 150
 SELECT v FROM t WHERE id IN (1, 2) => 150 | 100
-UPDATE t SET v = 90 WHERE id = 1
 UPDATE t SET v = v + 1 WHERE id = 3
-COMMIT => error 1213
+UPDATE t SET v = 90 WHERE id = 1 => error 1213
 BEGIN
 SELECT COUNT(*) FROM t WHERE id IN (1, 2) FOR UPDATE => 2
 b> UPDATE t SET v = v + 50 WHERE id IN (1, 3)

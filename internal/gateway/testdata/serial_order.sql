@@ -1,0 +1,154 @@
+CREATE TABLE checking (id INT PRIMARY KEY, balance INT)
+CREATE TABLE savings (id INT PRIMARY KEY, balance INT)
+INSERT INTO checking VALUES (1, 100), (2, 0)
+INSERT INTO savings VALUES (1, 100)
+
+-- Write skew through the rows of a subquery, also against an autocommit statement or a SERIALIZABLE transaction.
+BEGIN
+UPDATE checking SET balance = balance - 150 WHERE id = 1 AND balance + (SELECT balance FROM savings WHERE id = 1) >= 150
+b> UPDATE savings SET balance = balance - 150 WHERE id = 1 AND balance + (SELECT balance FROM checking WHERE id = 1) >= 150
+COMMIT => error 1213
+BEGIN
+UPDATE checking SET balance = (SELECT balance FROM savings WHERE id = 1) WHERE id = 2
+b> SET TRANSACTION ISOLATION LEVEL SERIALIZABLE
+b> BEGIN
+b> SELECT balance FROM checking WHERE id = 2 => 0
+b> UPDATE savings SET balance = 0 WHERE id = 1
+b> COMMIT
+COMMIT => error 1213
+
+-- Write skew through conditions.
+BEGIN
+b> BEGIN
+UPDATE checking SET balance = 0 WHERE balance = 100
+b> UPDATE checking SET balance = 100 WHERE balance = 0
+COMMIT
+b> COMMIT => error 1213
+
+-- A transaction precedes the commits that it has missed, unless one of them has missed its writes.
+BEGIN
+UPDATE checking SET balance = (SELECT SUM(balance) + 7 FROM savings) WHERE id = 1
+b> INSERT INTO savings VALUES (2, 5)
+b> UPDATE savings SET balance = (SELECT balance + 1 FROM checking WHERE id = 2) WHERE id = 1
+COMMIT
+SELECT balance FROM checking WHERE id = 1 => 7
+
+-- The transaction that commits last has seen the missed commit, but not the backdated write.
+CREATE TABLE totals (id INT PRIMARY KEY, total INT)
+BEGIN
+UPDATE checking SET balance = (SELECT SUM(balance) FROM savings) WHERE id = 1
+b> INSERT INTO savings VALUES (3, 50)
+b> BEGIN
+b> INSERT INTO totals SELECT 1, (SELECT SUM(balance) FROM checking) + (SELECT SUM(balance) FROM savings)
+COMMIT
+b> COMMIT => error 1213
+
+-- A backdated transaction cannot use a unique value, or remove a parent, that a missed commit has freed.
+CREATE TABLE parents (id INT PRIMARY KEY, code INT UNIQUE)
+CREATE TABLE children (id INT PRIMARY KEY, parent_id INT, code INT, FOREIGN KEY (parent_id) REFERENCES parents (id), FOREIGN KEY (code) REFERENCES parents (code))
+INSERT INTO parents VALUES (1, 1), (2, 2), (3, 3)
+INSERT INTO children VALUES (1, 2, NULL)
+BEGIN
+INSERT INTO totals SELECT 2, COUNT(*) FROM parents
+b> DELETE FROM parents WHERE id = 1
+INSERT INTO parents VALUES (4, 1)
+COMMIT => error 1213
+BEGIN
+INSERT INTO totals SELECT 2, COUNT(*) FROM children
+b> DELETE FROM children
+DELETE FROM parents WHERE id = 2
+COMMIT => error 1213
+
+-- A constraint check waits for the transaction that lifts its violation.
+BEGIN
+INSERT INTO parents VALUES (5, 5)
+b> INSERT IGNORE INTO children VALUES (2, 5, NULL), (3, 5, NULL) &
+c> BEGIN
+c> INSERT INTO children VALUES (4, NULL, 5) &
+COMMIT
+b> WAIT
+c> WAIT
+c> COMMIT
+SELECT id FROM children ORDER BY id => 2 | 3 | 4
+BEGIN
+UPDATE parents SET code = 9 WHERE id = 3
+DELETE FROM children
+b> INSERT INTO parents VALUES (6, 3) &
+c> DELETE FROM parents WHERE id = 5 &
+COMMIT
+b> WAIT
+c> WAIT
+BEGIN
+UPDATE parents SET code = 8 WHERE id = 3
+b> INSERT INTO parents VALUES (7, 9) &
+ROLLBACK
+b> WAIT => error 1062
+
+-- A duplicate delays no later writer, and fails the commit only if it is gone.
+SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED
+CREATE TABLE counters (id INT PRIMARY KEY, name INT UNIQUE, v INT)
+INSERT INTO counters VALUES (1, 1, 0)
+BEGIN
+INSERT IGNORE INTO counters VALUES (2, 1, 0)
+b> UPDATE counters SET v = v + 1 WHERE id = 1
+UPDATE counters SET v = v + 1 WHERE name = 1
+COMMIT
+BEGIN
+INSERT INTO counters VALUES (1, 1, 0) => error 1062
+b> DELETE FROM counters
+UPDATE counters SET v = v + 1 WHERE name = 1
+COMMIT => error 1213
+
+-- SET shares the rows of its subqueries.
+INSERT INTO counters VALUES (1, 1, 0), (2, 2, 0)
+BEGIN
+SET @v = (SELECT v FROM counters WHERE id = 1)
+b> UPDATE counters SET v = v + 10 WHERE id = 1 &
+UPDATE counters SET v = @v + 1 WHERE id = 1
+COMMIT
+b> WAIT
+SELECT v FROM counters WHERE id = 1 => 11
+SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ
+
+-- A row that was read under another primary key loses no update, even to a write that changes nothing.
+BEGIN
+SELECT v FROM counters WHERE id = 1 => 11
+b> UPDATE counters SET id = 3, v = v + 1 WHERE name = 1
+UPDATE counters SET v = 12 WHERE name = 1
+COMMIT => error 1213
+BEGIN
+SELECT v FROM counters WHERE name = 2 => 0
+b> UPDATE counters SET id = id + 1, v = v + 1 ORDER BY id DESC
+UPDATE counters SET v = 5 WHERE name = 2
+COMMIT => error 1213
+BEGIN
+SELECT v FROM counters WHERE name = 2 => 1
+b> UPDATE counters SET id = 5, v = v + 1 WHERE name = 2
+SELECT v FROM counters WHERE name = 2 FOR UPDATE => 2
+UPDATE counters SET v = 3 WHERE name = 2
+COMMIT
+BEGIN
+SELECT v FROM counters WHERE name = 2 => 3
+b> INSERT INTO counters VALUES (6, 6, 0)
+UPDATE counters SET v = v + 1 WHERE id = 6
+COMMIT
+
+-- Only the rows and columns that reach the client are reread.
+BEGIN
+SELECT v FROM counters WHERE id IN (5, 6) ORDER BY id => 3 | 1
+b> UPDATE counters SET v = v + 1
+SELECT v FROM counters WHERE id IN (5, 6) ORDER BY v LIMIT 1 FOR UPDATE => 2
+UPDATE counters SET v = 0 WHERE id = 5
+COMMIT => error 1213
+BEGIN
+SELECT v FROM counters WHERE id IN (5, 6) ORDER BY id => 4 | 2
+b> UPDATE counters SET v = v + 1
+SELECT v AS latest FROM counters WHERE id IN (5, 6) ORDER BY id FOR UPDATE => 5 | 3
+UPDATE counters SET v = 0 WHERE id = 5
+COMMIT
+BEGIN
+SELECT v FROM counters WHERE id = 5 => 0
+b> UPDATE counters SET v = v + 1
+SELECT v INTO @v FROM counters JOIN savings ON savings.id = 1 WHERE counters.id = 5 FOR UPDATE
+UPDATE counters SET v = @v + 1 WHERE id = 5
+COMMIT
