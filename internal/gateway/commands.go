@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -187,11 +188,23 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 	}
 	failureCount.Inc()
 	writer.Reset()
+	return err
+}
+
+// reportError buffers the error of a command. It closes the connection instead if a change may have been committed.
+func (connection *connection) reportError(err error) {
 	if errors.Is(err, sqlexec.ErrOutcomeUnknown) {
 		slog.Warn("closing a connection whose statement has an unknown outcome", "connection_id", connection.id, "error", err)
 		connection.close()
+		return
 	}
-	return err
+	connection.recordError(err)
+	if sqlError, isSQLError := errors.AsType[*mysql.SQLError](err); isSQLError && connection.session != nil {
+		encoded := *sqlError
+		encoded.Message = scalar.EncodeMetadata(connection.session.GetCharacterSetResults(), sqlError.Message)
+		err = &encoded
+	}
+	connection.protocol.WriteError(err)
 }
 
 // flushOutput sends a part of a reply. The time that it waits for the client does not count as computing.

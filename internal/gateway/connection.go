@@ -98,8 +98,7 @@ func (connection *connection) serveClient() {
 			commandError = connection.runCommand(&wire.Decoder{Remainder: packet})
 		}
 		if commandError != nil {
-			connection.recordError(commandError)
-			connection.protocol.WriteError(commandError)
+			connection.reportError(commandError)
 		}
 		if packet == nil {
 			// The discarded command may have been one without a reply, so the stream is out of step.

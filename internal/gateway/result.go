@@ -131,6 +131,9 @@ func describeFields(ctx *sql.Context, columns sql.Schema) []*query.Field {
 		field.Name, field.Table = column.Name, column.Source
 		field.OrgTable, field.OrgName = sqlquery.GetOrigin(column)
 		field.Database, field.Type, field.ColumnLength = column.DatabaseSource, column.Type.Type(), column.Type.MaxTextResponseByteLength(ctx)
+		for _, name := range [...]*string{&field.Name, &field.Table, &field.OrgTable, &field.OrgName, &field.Database} {
+			*name = scalar.EncodeMetadata(resultCharacterSet, *name)
+		}
 		// Drivers take a stored TINYINT of length 1 for a BOOLEAN.
 		if number, isNumber := column.Type.(sql.NumberType); isNumber && number.DisplayWidth() == 1 && field.Table != "" {
 			field.ColumnLength = 1

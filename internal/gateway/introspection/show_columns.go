@@ -12,6 +12,7 @@ import (
 
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // columnListing corrects the engine's SHOW COLUMNS, which quotes defaults, appends the collation to the
@@ -38,14 +39,19 @@ func (listing columnListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.Ro
 		if indexes := listing.Node.(*plan.ShowColumns).Indexes; len(indexes) > 0 {
 			row[fields.IndexOfColName("Key")] = describeColumnKey(indexes, column.Name)
 		}
-		if collated, isCollated := column.Type.(sql.TypeWithCollation); isCollated && collated.Collation() != sql.Collation_binary {
-			row[fields.IndexOfColName("Type")] = collated.StringWithTableCollation(collated.Collation())
-			if index := fields.IndexOfColName("Collation"); index >= 0 {
+		if collated, isCollated := column.Type.(sql.TypeWithCollation); isCollated {
+			row[fields.IndexOfColName("Type")] = formatColumnType(collated)
+			if index := fields.IndexOfColName("Collation"); index >= 0 && collated.Collation() != sql.Collation_binary {
 				row[index] = collated.Collation().Name()
 			}
 		}
 	}
 	return sql.RowsToRowIter(rows...), err
+}
+
+// formatColumnType omits the collation. The engine escapes only the quotes in the members of an ENUM or a SET.
+func formatColumnType(columnType sql.TypeWithCollation) string {
+	return sqlparse.EscapeCharacters(columnType.StringWithTableCollation(columnType.Collation()))
 }
 
 func listColumnPrivileges(ctx *sql.Context, column *sql.Column) string {
@@ -88,6 +94,9 @@ func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schem
 			row[findField("column_default")] = scalar.DescribeDefault(ctx, column)
 			if modifiers := scalar.GetModifiers(column.Type); modifiers.DigitCount > 0 {
 				row[findField("numeric_precision")], row[findField("numeric_scale")] = uint64(modifiers.DigitCount), uint64(modifiers.FractionDigitCount)
+			}
+			if types.IsEnum(column.Type) || types.IsSet(column.Type) {
+				row[findField("column_type")] = formatColumnType(column.Type.(sql.TypeWithCollation))
 			}
 			if column.Generated != nil {
 				row[findField("generation_expression")] = column.Generated.Expr.String()

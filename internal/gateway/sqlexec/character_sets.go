@@ -66,10 +66,10 @@ func (session *Session) checkConnectionCharacterSet(statement *sqlparse.Statemen
 	return nil
 }
 
-// loginCollations are the supported collations of UTF-8, other than the default, that a handshake can name.
+// loginCollations are binary and the supported collations of UTF-8, other than the default, that a handshake can name.
 var loginCollations = []sql.CollationID{
 	sql.Collation_utf8mb4_general_ci, sql.Collation_utf8mb4_unicode_ci, sql.Collation_utf8mb4_unicode_520_ci, sql.Collation_utf8mb4_bin,
-	sql.Collation_utf8mb3_general_ci, sql.Collation_utf8mb3_unicode_ci, sql.Collation_utf8mb3_bin,
+	sql.Collation_utf8mb3_general_ci, sql.Collation_utf8mb3_unicode_ci, sql.Collation_utf8mb3_bin, sql.Collation_binary,
 }
 
 // SetLoginCollation applies the collation that the client has named in its handshake, as SET NAMES does.

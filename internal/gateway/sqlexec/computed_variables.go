@@ -30,7 +30,7 @@ var computedVariables = map[string]func(*Session, *sql.Context) any{
 }
 
 func getInsertID(session *Session, _ *sql.Context) any {
-	return session.GetLastQueryInfo().LastInsertId.Load()
+	return uint64(session.GetLastQueryInfo().LastInsertId.Load())
 }
 
 // diagnosticCounts describes the conditions of one statement. warningCount includes errors and notes.
@@ -58,9 +58,6 @@ func (session *Session) Warnings() []*sql.Warning {
 func listStateVariables() []sql.SystemVariable {
 	sessionScope, globalScope := sql.GetMysqlScope(sql.SystemVariableScope_Session), sql.GetMysqlScope(sql.SystemVariableScope_Global)
 	variables := []sql.SystemVariable{&sql.MysqlSystemVariable{
-		Name: identityVariable, Scope: sessionScope, Dynamic: true,
-		Type: types.NewSystemIntType(identityVariable, math.MinInt64, math.MaxInt64, false), Default: int64(0),
-	}, &sql.MysqlSystemVariable{
 		Name: timestampVariable, Scope: sessionScope, Dynamic: true,
 		Type: types.NewSystemDoubleType(timestampVariable, 0, math.MaxFloat64), Default: float64(0),
 	}, &sql.MysqlSystemVariable{
@@ -71,6 +68,9 @@ func listStateVariables() []sql.SystemVariable {
 	}}
 	for _, name := range []string{warningCountVariable, errorCountVariable} {
 		variables = append(variables, &sql.MysqlSystemVariable{Name: name, Scope: sessionScope, Type: types.NewSystemUintType(name, 0, math.MaxUint64), Default: uint64(0)})
+	}
+	for _, name := range []string{insertIDVariable, identityVariable} {
+		variables = append(variables, &sql.MysqlSystemVariable{Name: name, Scope: sessionScope, Dynamic: true, Type: types.NewSystemUintType(name, 0, math.MaxUint64), Default: uint64(0)})
 	}
 	return variables
 }

@@ -37,6 +37,8 @@ type engineSession struct {
 	assignedVariables map[string]any
 	userVariables     sql.SessionUserVariables
 	lastQueryInfo     sql.LastQueryInfo
+	// hasEnabledAutocommit is set when autocommit changes from 0 to 1, which commits also if the same SET reverts it.
+	hasEnabledAutocommit bool
 	// private holds the remaining maps, and is nil until the engine writes to one.
 	private *sql.BaseSession
 }

@@ -87,7 +87,8 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 	if strings.EqualFold(name, identityVariable) {
 		name = insertIDVariable
 	}
-	if err := scalar.CheckSetting(name, value); err != nil {
+	value, err := convertNumericSetting(name, value)
+	if err = cmp.Or(err, scalar.CheckSetting(name, value)); err != nil {
 		return err
 	}
 	if strings.EqualFold(name, timeZoneVariable) {
@@ -120,8 +121,10 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 	name = strings.ToLower(name)
 	if stored, _ := session.engineSession.GetSessionVariable(ctx, name); slices.Contains(fixedVariables, name) && stored != session.defaults.values[name] {
 		return sqlerror.NewNotSupported("%s=%v; keep its default", name, value)
-	} else if insertID, isInteger := stored.(int64); isInteger && name == insertIDVariable {
-		session.GetLastQueryInfo().LastInsertId.Store(insertID)
+	} else if insertID, isInteger := stored.(uint64); isInteger && name == insertIDVariable {
+		session.GetLastQueryInfo().LastInsertId.Store(int64(insertID))
+	} else if name == sql.AutoCommitSessionVar && stored == int8(1) && !session.settings.isAutocommit {
+		session.hasEnabledAutocommit = true
 	} else if name == "sql_mode" {
 		// value can be a bit mask.
 		return scalar.CheckSetting(name, stored)

@@ -3,9 +3,11 @@ package sqlexec
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -71,6 +73,29 @@ var fixedVariables = []string{"completion_type", "insert_id", "sql_auto_is_null"
 
 var isolationByClause = map[string]string{
 	ast.IsolationLevelReadCommitted: readCommitted, ast.IsolationLevelRepeatableRead: snapshotIsolation, ast.IsolationLevelSerializable: serializable,
+}
+
+// numberedIsolationLevels has the order of MySQL.
+var numberedIsolationLevels = []string{"READ-UNCOMMITTED", readCommitted, snapshotIsolation, serializable}
+
+// convertNumericSetting returns the value that MySQL assigns for a number, where the engine would assign another.
+func convertNumericSetting(name string, value any) (any, error) {
+	_, isText := value.(string)
+	if isText || value == nil {
+		return value, nil
+	}
+	text := fmt.Sprint(value)
+	switch name = strings.ToLower(name); {
+	case name == insertIDVariable && strings.HasPrefix(text, "-"):
+		return uint64(0), nil
+	case slices.Contains(isolationVariables, name):
+		index, err := strconv.Atoi(text)
+		if err != nil || index < 0 || index >= len(numberedIsolationLevels) {
+			return nil, sqlerror.WrongVariableValue.New("Variable '%s' can't be set to the value of '%s'", name, text)
+		}
+		return numberedIsolationLevels[index], nil
+	}
+	return value, nil
 }
 
 var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
@@ -155,6 +180,7 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 	previous, previousNextIsolation, previousNextMode := session.settings, session.nextIsolation, session.nextTransactionIsReadOnly
 	var assignments []sql.Expression
 	err := session.runInTransaction(ctx, sqltable.StatementKind{IsLocking: true, IsAssignment: true}, discardingWriter{}, func() (types.OkResult, error) {
+		session.hasEnabledAutocommit = false
 		node, flags, err := session.planStatement(ctx, statement, bindings)
 		if err != nil {
 			return types.OkResult{}, err
@@ -176,7 +202,7 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 			err = session.moveToNextTransaction(ctx, name, previous)
 		}
 	}
-	if err == nil && !previous.isAutocommit && session.IsAutocommit() {
+	if err == nil && session.hasEnabledAutocommit {
 		err = session.commitTransaction(ctx)
 	}
 	if err != nil {

@@ -151,7 +151,7 @@ func (schema *Schema) describeColumns() {
 		}
 		if descriptor.OnUpdateExpression != "" {
 			column.OnUpdate = scalar.NewStoredDefault(descriptor.OnUpdateExpression, column.Type)
-			column.Extra = selectValue(strings.HasPrefix(descriptor.DefaultExpression, "CURRENT_TIMESTAMP"), "DEFAULT_GENERATED ", "") + "on update " + descriptor.OnUpdateExpression
+			column.Extra = selectValue(column.Default != nil && !column.Default.IsLiteral(), "DEFAULT_GENERATED ", "") + "on update " + descriptor.OnUpdateExpression
 		}
 		if descriptor.IsAutoIncrement {
 			column.Extra = "auto_increment"

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -49,10 +50,24 @@ func (state *ParameterState) DecodeExecute(decoder *Decoder) (parameters []Param
 		if data, isLong := state.LongData[index]; isLong {
 			parameter.Value = string(data)
 		} else if nullBitmap[index/8]>>(index%8)&1 == 0 {
-			parameter.Value = decoder.readValue(parameter.Type, state.types[2*index+1]&unsignedFlag != 0)
+			decoder.readParameter(parameter, state.types[2*index+1]&unsignedFlag != 0)
 		}
 	}
 	return parameters, requestsCursor, decoder.Err
+}
+
+// readParameter sets the value. A DATETIME with a time zone offset becomes a string, which alone can hold that.
+func (decoder *Decoder) readParameter(parameter *Parameter, isUnsigned bool) {
+	const datetimeBytes, offsetBytes = 11, 2
+	encoded := decoder.Remainder
+	parameter.Value = decoder.readValue(parameter.Type, isUnsigned)
+	if (parameter.Type == sqltypes.Datetime || parameter.Type == sqltypes.Timestamp) && decoder.Err == nil && encoded[0] == datetimeBytes+offsetBytes {
+		minutes, sign := int(int16(binary.LittleEndian.Uint16(encoded[1+datetimeBytes:]))), '+'
+		if minutes < 0 {
+			minutes, sign = -minutes, '-'
+		}
+		parameter.Type, parameter.Value = sqltypes.VarChar, fmt.Sprintf("%s%c%02d:%02d", parameter.Value, sign, minutes/60, minutes%60)
+	}
 }
 
 func (decoder *Decoder) readValue(valueType query.Type, isUnsigned bool) any {

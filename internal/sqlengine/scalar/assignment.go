@@ -194,7 +194,16 @@ func (state *assigner) assignFloat() any {
 	return selectValue[any](state.to.kind == kindFloat, float32(number), number)
 }
 
+// truncateDouble drops the fraction of a floating-point value, as MySQL does for a YEAR or a BIT. The expressions
+// of a table round it, because stored values and index entries hold their results.
+func (state *assigner) truncateDouble() {
+	if (state.from.kind == kindFloat || state.from.kind == kindDouble) && !state.from.isInTable {
+		state.value = math.Trunc(state.convertToDouble(state.value, &state.from))
+	}
+}
+
 func (state *assigner) assignYear() any {
+	state.truncateDouble()
 	if text, _ := state.value.(string); strings.HasSuffix(text, " ") {
 		// MySQL accepts such a literal, but not such a parameter.
 		return state.rejectValue("assigning %.64q to the YEAR column %s; remove the trailing space", text, state.columnName)
@@ -210,6 +219,7 @@ func (state *assigner) assignYear() any {
 }
 
 func (state *assigner) assignBits() any {
+	state.truncateDouble()
 	number, width := new(big.Int), int(state.to.valueType.(types.BitType).NumberOfBits())
 	if state.from.kind.isNumber() {
 		number.SetUint64(state.convertToInteger(state.value, &state.from).getBits())

@@ -49,6 +49,7 @@ var getEngineFunctions = sync.OnceValue(func() map[string]sql.Function {
 		builtIns[builtIn.FunctionName()] = builtIn
 	}
 	builtIns["sleep"] = sql.Function1{Name: "sleep", Fn: newAnnouncedSleep}
+	builtIns["last_insert_id"] = sql.FunctionN{Name: "last_insert_id", Fn: newLastInsertID}
 	builtIns["user"] = sql.NewFunction0("user", newLoginUser)
 	builtIns["uuid"] = sql.NewFunction0("uuid", newTimeBasedUUID)
 	return builtIns
@@ -60,7 +61,7 @@ func FindFunction(name string) (sql.Function, bool) {
 	name = strings.ToLower(name)
 	return sql.FunctionN{Name: name, Fn: func(ctx *sql.Context, arguments ...sql.Expression) (sql.Expression, error) {
 		return NewCall(ctx, name, arguments...)
-	}}, name == "user" || !slices.Contains(engineFunctionNames, name) && !isCurrentTimestamp(name)
+	}}, name == "user" || name == "last_insert_id" || !slices.Contains(engineFunctionNames, name) && !isCurrentTimestamp(name)
 }
 
 // isCurrentTimestamp names the function that the engine must bind itself in ON UPDATE. Lower replaces it elsewhere.
@@ -118,6 +119,9 @@ func NewCall(ctx *sql.Context, name string, arguments ...sql.Expression) (sql.Ex
 
 // NewCondition returns the truth value of source, as WHERE uses it.
 func NewCondition(ctx *sql.Context, source sql.Expression) (sql.Expression, error) {
+	if !isDefinition(ctx) {
+		convertFloatConstants(ctx, source)
+	}
 	return newBinder(ctx).bindCondition(source)
 }
 
@@ -184,7 +188,11 @@ func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Exp
 	}
 	switch name {
 	case "=", "<=>", "<", "<=", ">", ">=", "in":
-		return binder.bindComparison(name, arguments...)
+		bound, err := binder.bindComparison(name, arguments...)
+		if err == nil && len(arguments) == 2 && (name == "=" || name == "in" || !isRow(arguments[0])) {
+			markConvertibleComparisons(bound)
+		}
+		return bound, err
 	case "between":
 		return binder.bindBetween(arguments)
 	case "and", "or":

@@ -168,6 +168,17 @@ func encodeText(collation sql.CollationID, text string) string {
 	}
 }
 
+// EncodeMetadata converts a name or a message to character_set_results, with '?' for a character that it lacks.
+func EncodeMetadata(characterSet sql.CharacterSetID, text string) string {
+	switch {
+	case characterSet == sql.CharacterSet_Unspecified || characterSet == sql.CharacterSet_utf8mb4 || characterSet == sql.CharacterSet_binary || IsPrintableASCII(text):
+		return text
+	case characterSet.Encoder() == nil:
+		return restrictText(sql.Collation_ascii_general_ci, text)
+	}
+	return encodeText(characterSet.DefaultCollation(), restrictText(characterSet.DefaultCollation(), text))
+}
+
 // decodeText is the inverse of encodeText.
 func decodeText(collation sql.CollationID, data string) (text string, isValid bool) {
 	if characterSet := collation.CharacterSet(); characterSet != sql.CharacterSet_utf8mb4 {

@@ -31,6 +31,8 @@ type comparison struct {
 	rules []comparator
 	// isConstantList is set if all operands after the first are constants under one rule.
 	isConstantList bool
+	// convertsFloatConstant is set by markConvertibleComparisons.
+	convertsFloatConstant bool
 	// mixedConstants is the result of listMixedConstants.
 	mixedConstants []operand
 	// upperBound is the other half of a BETWEEN of temporal constants, whose invalid value would change how MySQL compares both.

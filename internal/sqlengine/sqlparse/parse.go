@@ -53,6 +53,8 @@ type Statement struct {
 	// View is nil except for CREATE VIEW and ALTER VIEW, whose Tree is an empty *ast.DDL.
 	View          *ViewDefinition
 	isForwardable bool
+	// accessMode is the result of extractAccessMode.
+	accessMode string
 	// spellingSource is nil unless rewriteFunctionSpellings has edited it to produce Text.
 	spellingSource *source
 }
@@ -110,6 +112,8 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	case *ast.Insert, *ast.Update, *ast.Delete:
 		statement.isForwardable = !source.usesConnectionState()
 		err = statement.annotateTree(tree)
+	case *ast.Begin:
+		tree.TransactionCharacteristic = cmp.Or(statement.accessMode, tree.TransactionCharacteristic)
 	case *ast.DDL:
 		if statement.TableCopy == nil {
 			err = checkDDL(tree, source)

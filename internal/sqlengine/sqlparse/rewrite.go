@@ -42,6 +42,8 @@ func rewriteSource(ctx context.Context, source *source, statement *Statement) (o
 		if statement.ChainsTransaction && statement.ReleasesConnection {
 			return 0, sqlerror.Syntax.New("syntax error: RELEASE after AND CHAIN")
 		}
+	case source.matchesAt(0, "START", "TRANSACTION"):
+		statement.accessMode = extractAccessMode(source)
 	case source.matchesAt(0, "ALTER", "TABLE"):
 		if optionCount, err = extractAlteration(ctx, source, statement); err != nil {
 			return 0, err

@@ -1,0 +1,70 @@
+package scalar
+
+// In a condition, but not in the select list, MySQL converts a constant that is compared with a FLOAT(M,D) column to
+// that type. So the stored 19.99, which is 19.9899998 as a DOUBLE, equals the string or the parameter 19.99 there.
+
+import (
+	"math"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// markConvertibleComparisons takes the result of bindComparison for an operator whose constants MySQL converts.
+func markConvertibleComparisons(bound sql.Expression) {
+	switch node := bound.(type) {
+	case *comparison:
+		node.convertsFloatConstant = true
+	case *expression.And:
+		markConvertibleComparisons(node.LeftChild)
+		markConvertibleComparisons(node.RightChild)
+	}
+}
+
+// convertFloatConstants changes the marked comparisons of a newly bound condition in place.
+func convertFloatConstants(ctx *sql.Context, condition sql.Expression) {
+	switch node := condition.(type) {
+	case *comparison:
+		if node.convertsFloatConstant && len(node.operands) == 2 && node.rules[0].domain == kindDouble {
+			node.convertFloatConstant(ctx)
+		}
+	case *expression.And, *expression.Or, *expression.Not, *expression.IsNull, *call:
+		for _, child := range node.Children() {
+			convertFloatConstants(ctx, child)
+		}
+	}
+}
+
+func (bound *comparison) convertFloatConstant(ctx *sql.Context) {
+	for index, column := range bound.operands {
+		other := &bound.operands[1-index]
+		scale, isFixed := GetFixedScale(column.valueType)
+		if !isFixed || !column.isColumn || column.kind != kindFloat || other.kind == kindNull || !isWrittenConstant(other.source) {
+			continue
+		}
+		function := defineFunction("x", nil, func(in *invocation) any {
+			return findStoredFloat(in.convertToDouble(in.values[0], &in.operands[0]), scale)
+		})
+		converted := newInternalCall(ctx, "stored float", function.setSyntax("%s"), types.Float64, other.source)
+		converted.result.isConstant = true
+		*other, bound.convertsFloatConstant = describeOperand(ctx, converted), false
+	}
+}
+
+// isWrittenConstant reports whether source is a literal, a negated literal or a parameter.
+func isWrittenConstant(source sql.Expression) bool {
+	switch node := removeParameterConversion(source).(type) {
+	case *expression.Literal, *Parameter:
+		return true
+	case *call:
+		return node.name == "negate" && !node.operands[0].isParameter() && isWrittenConstant(node.operands[0].source)
+	}
+	return false
+}
+
+// findStoredFloat returns number as a FLOAT, unless rounding to scale fractional digits changes that FLOAT.
+func findStoredFloat(number float64, scale int) float64 {
+	rounded, _ := NumberModifiers{DigitCount: maxFloatDigitCount, FractionDigitCount: scale}.fitFloat(number)
+	return selectValue(float32(rounded) == float32(number) && math.Abs(number) <= math.MaxFloat32, float64(float32(number)), number)
+}

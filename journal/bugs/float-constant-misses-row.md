@@ -1,0 +1,9 @@
+# A `FLOAT(M,D)` did not equal the parameter that was stored in it
+
+- **Found by** an independent model tester (`float_parameter_misses_row`).
+- **Symptom.** `price = ?` missed the stored 19.99, and `DELETE ... WHERE price <> ?` deleted it. So did a string, a `DOUBLE`, and a `DECIMAL` literal with more digits than a `FLOAT` holds.
+- **Cause.** In a condition, MySQL converts a literal or a parameter to the type of the column, unless rounding to D digits changes that `FLOAT`. It does not in the select list, where the comparison matrix is recorded.
+- **Fix.** `NewCondition` converts such constants. `CHECK` constraints and index expressions keep their meaning.
+- **Wrong guesses.** The first was to give a parameter the tolerance of a `DECIMAL`, but 19.992 does not match in MySQL. Converting constants with at most D digits differed from MySQL for large values, where the `FLOAT` is coarser than D digits.
+- **Tests.** `TestGateway/float_parameters` and `client_sessions`. Once, 150 random values in 12 forms agreed with MySQL 8.4.
+- **Still different.** MySQL also converts in `constant IN (SELECT column ...)`, in `BETWEEN` with two equal strings, and for a subquery without a table. It does not convert a string literal in the `ON` of an outer join with a column of the outer table.
