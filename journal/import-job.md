@@ -46,7 +46,7 @@ No step of the argument uses a clock or a bound on pauses.
 - **Repeated work is identical.** After a rescan, some partitions come from the lost run and others from its replacement, so the table and its indexes agree only
   if both runs are equal. The owner fixes each file's size and version once, and every read checks them. Ids follow from the position.
   Defaults are evaluated once at the submission: the old code evaluated `CURRENT_TIMESTAMP` per file, which here would have corrupted an index on it.
-  A writer that restores a file's size and modification time is detected only if a boundary moves.
+  The version of a local file includes [its status change time](bugs/import-mixes-file-versions.md).
 - **No bad row is published.** A span's findings commit in the same transaction as its checkpoint, and the runs tile the input. The owner checks all findings before the seal.
 - **No duplicate is published.** For the pipeline, the key of a unique index entry is its unique prefix, so no partition or checkpoint separates two duplicates.
   Nothing else writes the keyspaces, so they need no validation phase.

@@ -97,3 +97,6 @@ var NumberModifiers = Feature{Name: "UNSIGNED on a fractional type, or (M,D) on 
 
 // PrefixMarkers covers pb.PrefixMarking and pb.PendingWrites.
 var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}
+
+// BlankImportRows is csvinput.BlankRowsKeep. An earlier worker would skip those rows.
+var BlankImportRows = Feature{Name: "--blank-rows keep", MinVersion: 7}

@@ -174,7 +174,7 @@ func TestMissingColumnsGetDefaultsAndGeneratedValues(t *testing.T) {
 	for row := range rowCount {
 		fmt.Fprintf(&contents, "\"%d\n%s\"\n\n", row+1, strings.Repeat(`""`, 400))
 	}
-	rows, err := importRows(t, table, Format{}, "name\n"+contents.String())
+	rows, err := importRows(t, table, Format{BlankRows: blankRowsSkip}, "name\n"+contents.String())
 	require.NoError(t, err)
 	require.Len(t, rows, rowCount)
 	for index, row := range rows {

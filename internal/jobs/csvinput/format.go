@@ -40,6 +40,8 @@ type Format struct {
 	DateOrder string
 	// Backslash is "escape" if a backslash starts an escape sequence, or "literal".
 	Backslash string
+	// BlankRows is BlankRowsKeep if a record with only blank fields is a row, or "skip".
+	BlankRows string
 }
 
 // Validate checks the values of the fields.
@@ -55,6 +57,9 @@ func (format Format) Validate() error {
 	}
 	if !slices.Contains([]string{"", backslashEscape, backslashLiteral}, format.Backslash) {
 		return fmt.Errorf("backslash=%q (expected %s or %s)", format.Backslash, backslashEscape, backslashLiteral)
+	}
+	if !slices.Contains([]string{"", BlankRowsKeep, blankRowsSkip}, format.BlankRows) {
+		return fmt.Errorf("blank rows=%q (expected %s or %s)", format.BlankRows, BlankRowsKeep, blankRowsSkip)
 	}
 	if _, err := htmlindex.Get(format.Encoding); err != nil && format.Encoding != "" {
 		return fmt.Errorf("encoding=%q (expected a name such as utf-8 or windows-1252)", format.Encoding)
@@ -177,6 +182,11 @@ func detectLayout(codec *rowcodec.Table, result *layout, data []byte) (skippedLi
 	}
 	if bestMatchCount == 0 || result.HasNoHeader {
 		return 0, result.usePositions(codec, data, delimiters)
+	}
+	if headerText := bytes.TrimRight(lines[bestLine], "\r\n"); bytes.IndexByte(headerText, '\r') >= 0 {
+		return 0, &InputError{Path: result.path, Line: bestLine + 1, Err: errMixedLineEnds}
+	} else if bytes.IndexByte(headerText, 0) >= 0 {
+		return 0, &InputError{Path: result.path, Line: bestLine + 1, Err: errors.New("the header has a NUL byte; pass --encoding utf-16le or utf-16be")}
 	}
 	header := slices.Clone(result.splitLine(lines[bestLine], bestDelimiter))
 	if err := result.useHeader(codec, header, bestLine+1); err != nil {

@@ -43,6 +43,8 @@ type Reader struct {
 	text           *textReader
 	isTextEnded    bool
 	buffer, unread []byte
+	// blankConverter is nil until the file has had a blank record.
+	blankConverter *rowConverter
 }
 
 // NewReader returns a reader, which the caller must Close.
@@ -53,7 +55,7 @@ func (reader *Reader) Close() {
 	if reader.text != nil {
 		reader.text.source.closeBody()
 	}
-	reader.text, reader.unread, reader.isTextEnded = nil, nil, false
+	reader.text, reader.unread, reader.isTextEnded, reader.blankConverter = nil, nil, false, nil
 }
 
 // visitRecords calls visit with the rows from start to end. It returns end, or else the position of the row that visit refused.
@@ -197,8 +199,7 @@ func (layout *layout) findRecordEnd(data []byte) int {
 	}
 }
 
-// visitChunk calls visit with each record that is neither blank nor a repetition of the header. After errStop, it
-// consumes the preceding lines.
+// visitChunk calls visit with each record that is a row. After errStop, it consumes the preceding lines.
 func (reader *Reader) visitChunk(chunk []byte, visit recordVisitor) error {
 	layout := reader.layout
 	if err := layout.checkEncoding(chunk, reader.position.LineCount); err != nil {
@@ -211,7 +212,7 @@ func (reader *Reader) visitChunk(chunk []byte, visit recordVisitor) error {
 		}
 		line, isRow := int(reader.position.LineCount)+chunkLine, false
 		if err == nil {
-			isRow, err = layout.isRow(record, isQuoted)
+			isRow, err = reader.isRow(record, isQuoted)
 		}
 		if isRow {
 			if err = visit(record, isQuoted, line); err == nil && len(layout.generatedColumns) > 0 {
@@ -238,7 +239,8 @@ func (reader *Reader) visitChunk(chunk []byte, visit recordVisitor) error {
 	}
 }
 
-func (layout *layout) isRow(record []string, isQuoted []bool) (bool, error) {
+func (reader *Reader) isRow(record []string, isQuoted []bool) (bool, error) {
+	layout := reader.layout
 	if first := record[0]; first != "" && ' ' < first[0] && first[0] <= unicode.MaxASCII && !layout.isHeaderValidRow && (layout.header == nil || first != layout.header[0]) {
 		return true, nil
 	}
@@ -250,7 +252,9 @@ func (layout *layout) isRow(record []string, isQuoted []bool) (bool, error) {
 	switch {
 	case layout.isHeaderValidRow && layout.hasHeaderNames(record):
 		return false, errors.New("the line repeats the header and is also a valid row; remove it, or remove the header and pass --no-header")
-	case isBlankRecord(record) || slices.Equal(record, layout.header):
+	case isBlankRecord(record):
+		return reader.isBlankRowKept(record, isQuoted)
+	case slices.Equal(record, layout.header):
 		return false, nil
 	case hasByteOrderMark:
 		return false, errors.New("the line starts with a byte order mark; pass concatenated files separately, or quote the field if the mark is data")

@@ -29,8 +29,14 @@ func (layout *layout) newGeneralRecordReader(data []byte) recordReader {
 	reader := csv.NewReader(bytes.NewReader(data))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = rune(layout.Delimiter[0]), -1, true, layout.hasPadding
 	var isQuoted []bool
+	// The records so far end at offset, after lineCount lines.
+	var offset, lineCount int
 	return func() ([]string, []bool, int, error) {
-		startOffset := reader.InputOffset()
+		// csv.Reader skips an empty line, which is a record of one field.
+		if length := measureEmptyLine(data[offset:]); length > 0 {
+			offset, lineCount = offset+length, lineCount+1
+			return []string{""}, []bool{false}, lineCount, nil
+		}
 		record, err := reader.Read()
 		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
 			return nil, nil, parseErr.StartLine, fmt.Errorf("%w; double the quotes inside a quoted field, or pass --no-quotes or --backslash escape", parseErr.Err)
@@ -39,11 +45,8 @@ func (layout *layout) newGeneralRecordReader(data []byte) recordReader {
 			return nil, nil, 0, err
 		}
 		line, _ := reader.FieldPos(0)
-		source := data[startOffset:reader.InputOffset()]
-		// csv.Reader has skipped the empty lines.
-		for bytes.HasPrefix(source, []byte("\n")) || bytes.HasPrefix(source, []byte("\r\n")) {
-			_, source, _ = bytes.Cut(source, []byte{'\n'})
-		}
+		source := data[offset:reader.InputOffset()]
+		offset, lineCount = offset+len(source), lineCount+int(countLines(source))
 		if layout.mayHoldSeveralRows(source) {
 			return nil, nil, line, errors.New(
 				"a quoted field spans lines that may be rows; pass --no-quotes if quotes are ordinary characters, or --no-quotes=false if they enclose fields")
@@ -57,6 +60,18 @@ func (layout *layout) newGeneralRecordReader(data []byte) recordReader {
 			record[last] = strings.TrimRight(record[last], "\r")
 		}
 		return record, isQuoted, line, nil
+	}
+}
+
+// measureEmptyLine returns the length of the line at the start of data if that is empty, and otherwise 0.
+func measureEmptyLine(data []byte) int {
+	switch {
+	case bytes.HasPrefix(data, []byte("\r\n")):
+		return 2
+	case bytes.HasPrefix(data, []byte("\n")) || string(data) == "\r":
+		return 1
+	default:
+		return 0
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -14,6 +15,8 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"rangefill/internal/encoding/rowcodec"
 )
 
 const (
@@ -25,7 +28,10 @@ const (
 	byteOrderMark       = "\ufeff"
 )
 
-var errInvalidEncoding = errors.New("the text is not valid in its encoding, or holds U+FFFD; check --encoding, or convert the file to UTF-8")
+var (
+	errInvalidEncoding = errors.New("the text is not valid in its encoding, or holds U+FFFD; check --encoding, or convert the file to UTF-8")
+	errMixedLineEnds   = errors.New("the line has a CR, and the file also has an LF; give all lines the same end")
+)
 
 // rangeReader reads a file from offset with requests of growing size. It resumes a request that breaks after some progress.
 type rangeReader struct {
@@ -55,12 +61,14 @@ func (reader *rangeReader) Read(buffer []byte) (byteCount int, err error) {
 		if reader.offset += int64(byteCount); err == nil {
 			continue
 		}
-		if reader.closeBody(); errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
-		}
+		reader.closeBody()
 		if reader.offset == reader.bodyOffset {
 			reader.err = err
 		}
+	}
+	if errors.Is(reader.err, io.EOF) || errors.Is(reader.err, io.ErrUnexpectedEOF) {
+		// A decompressor may take either for the end of the file.
+		reader.err = fmt.Errorf("the response for %s ends at offset %d (expected %d bytes): %s", reader.file.Name, reader.offset, reader.file.SizeBytes, reader.err.Error())
 	}
 	return byteCount, reader.err
 }
@@ -161,7 +169,7 @@ func (text *textReader) appendText(data []byte, byteCount int) (_ []byte, isEnd 
 		byteCount, err = text.decoded.Read(data[len(data):end])
 		data = data[:len(data)+byteCount]
 	}
-	if err != nil && err != io.EOF {
+	if err != nil && (err != io.EOF || text.source.err != nil) {
 		return nil, false, text.convertError(err)
 	}
 	if text.hasCarriageReturnLines {
@@ -183,6 +191,20 @@ func (layout *layout) checkEncoding(data []byte, lineCount int64) error {
 	}
 	if validText, _, isInvalid := bytes.Cut(data, []byte("\ufffd")); isInvalid {
 		return &InputError{Path: layout.path, Line: int(lineCount + countLines(validText) + 1), Err: errInvalidEncoding}
+	}
+	return nil
+}
+
+// checkFirstLine rejects the start of a file whose encoding or line ends differ from the detected ones.
+func (layout *layout) checkFirstLine(codec *rowcodec.Table, data []byte) error {
+	line, remaining, _ := bytes.Cut(data, []byte{'\n'})
+	unquotedText, _, _ := bytes.Cut(bytes.TrimRight(line, "\r"), []byte{'"'})
+	if len(bytes.TrimSpace(remaining)) == 0 && bytes.IndexByte(unquotedText, '\r') >= 0 && layout.Backslash != backslashEscape {
+		return &InputError{Path: layout.path, Line: 1, Err: errMixedLineEnds}
+	}
+	mayHoldZeroBytes := layout.Encoding != "" || slices.ContainsFunc(codec.Columns, isBinary)
+	if !mayHoldZeroBytes && bytes.IndexByte(data[:min(len(line)+2, len(data))], 0) >= 0 {
+		return &InputError{Path: layout.path, Line: 1, Err: errors.New("the line has a NUL byte; pass --encoding utf-16le or utf-16be, or utf-8 if it is data")}
 	}
 	return nil
 }
@@ -219,6 +241,9 @@ func (input *Input) readLayout(ctx context.Context, fileIndex int64) (*layout, e
 		replaceCarriageReturns(data)
 	}
 	if err := result.checkEncoding(data, 0); err != nil {
+		return nil, err
+	}
+	if err := result.checkFirstLine(input.codec, data); err != nil {
 		return nil, err
 	}
 	result.hasCRLFLines = result.Backslash == backslashEscape && hasMostlyCRLFLines(data)

@@ -41,6 +41,10 @@ func isText(column *rowcodec.Column) bool {
 	return column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_TEXT || column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY
 }
 
+func isBinary(column *rowcodec.Column) bool {
+	return column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY
+}
+
 func isNumber(column *rowcodec.Column) bool {
 	wireType := column.Type.Type()
 	return sqltypes.IsIntegral(wireType) || sqltypes.IsFloat(wireType) || wireType == sqltypes.Decimal
@@ -186,6 +190,9 @@ func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text s
 	} else if format.Backslash == "" && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_BINARY && byteaPattern.MatchString(text) {
 		return errors.New("it may be PostgreSQL's hexadecimal form of bytea; export the bytes themselves, or pass --backslash literal to store this text")
 	}
+	if converter.layout.isTranscoded && isBinary(column) && utf8.RuneCountInString(text) != len(text) {
+		return errors.New("the decoding of the file has changed its bytes; convert the file to UTF-8, and omit --encoding")
+	}
 	offset := len(converter.buffer)
 	buffer, err := converter.parsers[columnIndex](converter.buffer, text)
 	if err != nil {
@@ -306,7 +313,7 @@ func newIntegerParser(column *rowcodec.Column, format Format) fieldParser {
 		if result, err := appendDigits(destination, text); err == nil {
 			return result, nil
 		}
-		if digit, isBoolean := booleanDigits[strings.ToLower(text)]; isBoolean && bitCount <= 8 {
+		if digit, isBoolean := booleanDigits[strings.ToLower(text)]; isBoolean && bitCount <= 8 && column.Type.Type() != sqltypes.Year {
 			text = digit
 		}
 		number, err := normalizeNumber(text, format, true)

@@ -43,7 +43,7 @@ func makePages(jobID uint64, listName string, files []*pb.ImportFile) (pages []m
 		page = append(page, queue.Encode(&pb.ImportFileList{Files: []*pb.ImportFile{file}})...)
 	}
 	for _, file := range files {
-		addMessage(&pb.ImportFile{Name: file.Name, Url: file.Url, SizeBytes: file.SizeBytes, Version: file.Version})
+		addMessage(&pb.ImportFile{Name: file.Name, Url: file.Url, SizeBytes: file.SizeBytes, Version: file.Version, ChangeTime: file.ChangeTime})
 		for blocks := range slices.Chunk(file.Blocks, maxBlocksPerMessage) {
 			addMessage(&pb.ImportFile{Blocks: blocks, IsContinuation: true})
 		}
@@ -76,7 +76,7 @@ func makeInputFailure(format string, arguments ...any) error {
 	return &pb.JobFailure{Kind: pb.FailureKind_FAILURE_KIND_INVALID_INPUT, Message: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "?")}
 }
 
-// listFiles replaces each URL by the current versions of its files. The library has repeated a request that fails here.
+// listFiles replaces each URL by the current versions of its files.
 func listFiles(ctx context.Context, runtime concurrency.Runtime, workerName string, sources []*pb.ImportFile) ([]*pb.ImportFile, error) {
 	filesBySource := make([][]*pb.ImportFile, len(sources))
 	group, groupContext := concurrency.NewGroup(ctx, runtime, listingParallelism)
@@ -86,12 +86,18 @@ func listFiles(ctx context.Context, runtime concurrency.Runtime, workerName stri
 			continue
 		}
 		group.Go(func() error {
-			objects, err := objectstore.ListObjects(groupContext, source.Url)
+			var objects []objectstore.Object
+			err := objectstore.RetryWhileUnavailable(groupContext, runtime, func() (err error) {
+				objects, err = objectstore.ListObjects(groupContext, source.Url)
+				return err
+			})
 			if err != nil {
 				return makeInputFailure("%s cannot list %s: %v", workerName, source.Url, err)
 			}
 			for _, object := range objects {
-				filesBySource[index] = append(filesBySource[index], &pb.ImportFile{Name: source.Name, Url: object.URL, SizeBytes: uint64(object.SizeBytes), Version: object.Version})
+				filesBySource[index] = append(filesBySource[index], &pb.ImportFile{
+					Name: source.Name, Url: object.URL, SizeBytes: uint64(object.SizeBytes), Version: object.Version, ChangeTime: object.ChangeTime,
+				})
 			}
 			return nil
 		})
@@ -153,7 +159,7 @@ func (kind *Kind) getInput(ctx context.Context, job *pb.Job, cluster cluster) (*
 type objectFile struct{ *pb.ImportFile }
 
 func (file objectFile) openRange(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
-	body, err := objectstore.OpenRange(ctx, objectstore.Object{URL: file.Url, SizeBytes: int64(file.SizeBytes), Version: file.Version}, offset, length)
+	body, err := objectstore.OpenRange(ctx, objectstore.Object{URL: file.Url, SizeBytes: int64(file.SizeBytes), Version: file.Version, ChangeTime: file.ChangeTime}, offset, length)
 	if err != nil {
 		return nil, file.convertError(err)
 	}

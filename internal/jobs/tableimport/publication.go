@@ -39,14 +39,16 @@ func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) er
 	if err != nil {
 		return err
 	}
-	if !current.HasDefinition(driver.Job.GetImport().Table) {
+	submitted := driver.Job.GetImport().Table.CloneVT()
+	if submitted.RetentionSeconds = current.RetentionSeconds; !current.HasDefinition(submitted) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "the schema of %s changed during the import", driver.Job.TableName)
 	}
 	err = driver.RunWithWaitReason(ctx, "an old transaction has written a parent table", func() error { return driver.Catalog.WaitForParentWriters(ctx, current.Table) })
 	if err != nil {
 		return err
 	}
-	err = replaceKeyspaces(ctx, driver, current, findings.GetNextAutoIncrement())
+	// 0 would reset the counter, as for TRUNCATE.
+	err = replaceKeyspaces(ctx, driver, current, max(findings.GetNextAutoIncrement(), 1))
 	if errors.Is(err, catalog.ErrTableNotEmpty) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "%v", err)
 	}
@@ -79,6 +81,7 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 			},
 			Conditions: conditions, Operations: operations,
 		}
+		replacement.Next.RetentionSeconds = current.RetentionSeconds
 		if faults.IsDisabled(faults.ConditionalImport) {
 			replacement.Conditions = nil
 		} else if faults.IsDisabled(faults.ImportEmptyCheck) {

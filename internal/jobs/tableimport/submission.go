@@ -44,6 +44,11 @@ func BeginSubmission(ctx context.Context, meta *metaclient.Client, kv *kvclient.
 	if err := errors.Join(table.CheckReplaceable(), meta.RequireFeature(ctx, clusterversion.ImportJob)); err != nil {
 		return nil, err
 	}
+	if format.BlankRows == csvinput.BlankRowsKeep {
+		if err := meta.RequireFeature(ctx, clusterversion.BlankImportRows); err != nil {
+			return nil, err
+		}
+	}
 	details, err := csvinput.MakeDetails(table.Table, format)
 	if err != nil {
 		return nil, err

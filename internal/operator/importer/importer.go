@@ -109,6 +109,10 @@ func addPath(ctx context.Context, submission *tableimport.Submission, path strin
 		submission.AddURL(path, objectstore.MakeFileURL(realPath))
 		return nil
 	}
+	openedVersion, err := objectstore.StatOpenFile(file)
+	if err != nil {
+		return err
+	}
 	options.Progress.IsUploading.Store(true)
 	// Workers can divide only the decompressed text at will.
 	text, err := csvinput.DecompressStream(bufio.NewReader(file))
@@ -118,8 +122,8 @@ func addPath(ctx context.Context, submission *tableimport.Submission, path strin
 	if err := submission.UploadFile(ctx, path, text, func(byteCount int) { options.Progress.UploadedBytes.Add(int64(byteCount)) }); err != nil {
 		return err
 	}
-	current, err := file.Stat()
-	if err == nil && opened.Mode().IsRegular() && (current.Size() != opened.Size() || !current.ModTime().Equal(opened.ModTime())) {
+	currentVersion, err := objectstore.StatOpenFile(file)
+	if err == nil && opened.Mode().IsRegular() && currentVersion != openedVersion {
 		return fmt.Errorf("%s has changed during its upload", path)
 	}
 	return err

@@ -6,6 +6,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -27,6 +28,8 @@ type Object struct {
 	SizeBytes int64
 	// Version is an ETag or a modification time.
 	Version string
+	// ChangeTime is the status change time of a local file in Unix nanoseconds, which a writer cannot restore. 0 = not compared.
+	ChangeTime int64
 }
 
 // backend implements one URL scheme.
@@ -35,7 +38,8 @@ type backend interface {
 	// listMatches returns the objects whose paths match the pattern in location.Path.
 	listMatches(ctx context.Context, location *url.URL) ([]Object, error)
 	openRange(ctx context.Context, location *url.URL, object Object, offset, length int64) (io.ReadCloser, error)
-	putObject(ctx context.Context, location *url.URL, data []byte) error
+	// putObject fails with fs.ErrExist if the object exists and mayReplace is false.
+	putObject(ctx context.Context, location *url.URL, data []byte, mayReplace bool) error
 	deleteObject(ctx context.Context, location *url.URL) error
 }
 
@@ -80,19 +84,38 @@ func ListObjects(ctx context.Context, rawURL string) ([]Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasSuffix(location.Path, "/") {
-		location.Path += "*"
-	} else if !strings.Contains(rawURL, "*") {
+	if !strings.HasSuffix(location.Path, "/") && !strings.Contains(rawURL, "*") {
 		object, err := store.statObject(ctx, location)
-		return []Object{object}, err
+		if err != nil {
+			return nil, err
+		}
+		return []Object{object}, nil
 	}
-	location.Path = strings.NewReplacer(`\`, `\\`, "?", `\?`, "[", `\[`).Replace(location.Path)
+	location.Path = makePattern(location)
 	objects, err := store.listMatches(ctx, location)
 	if err == nil && len(objects) == 0 {
 		return nil, fs.ErrNotExist
 	}
 	slices.SortFunc(objects, func(left, right Object) int { return strings.Compare(left.URL, right.URL) })
 	return objects, err
+}
+
+var (
+	patternEscaper   = strings.NewReplacer(`\`, `\\`, "?", `\?`, "[", `\[`, "*", `\*`)
+	patternUnescaper = strings.NewReplacer(`\\`, `\`, `\?`, "?", `\[`, "[", `\*`, "*")
+)
+
+// makePattern returns a pattern for path.Match in which a * of the URL is a wildcard, and %2A is not.
+func makePattern(location *url.URL) string {
+	parts := strings.Split(cmp.Or(location.RawPath, location.EscapedPath()), "*")
+	for index, part := range parts {
+		literal, _ := url.PathUnescape(part) // url.Parse has checked it.
+		parts[index] = patternEscaper.Replace(literal)
+	}
+	if strings.HasSuffix(location.Path, "/") {
+		parts = append(parts, "")
+	}
+	return strings.Join(parts, "*")
 }
 
 // OpenRange reads length bytes, at least 1, from offset. They must lie within the object.

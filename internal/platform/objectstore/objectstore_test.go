@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,7 @@ func useEnvironment(t *testing.T, environment ...string) {
 		name, value, _ := strings.Cut(variable, "=")
 		t.Setenv(name, value)
 	}
-	s3Client.client = nil
+	s3Client.client, profileHistory.hasSucceeded, profileHistory.lastFailureTime = nil, false, time.Time{}
 }
 
 func readRange(t *testing.T, object Object, offset, length int64) (string, error) {

@@ -1,75 +1,46 @@
 package objectstore
 
 import (
-	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-)
-
-const (
-	defaultS3Endpoint = "https://s3.amazonaws.com"
-	s3ClientLifetime  = time.Minute
 )
 
 type s3Service struct{}
-
-// s3Client is replaced after s3ClientLifetime, so that a running process finds rotated credentials.
-var s3Client struct {
-	sync.Mutex
-	client *minio.Core
-	expiry time.Time
-}
-
-func getS3Client() (_ *minio.Core, err error) {
-	s3Client.Lock()
-	defer s3Client.Unlock()
-	if s3Client.client == nil || time.Now().After(s3Client.expiry) {
-		s3Client.client, err = newS3Client()
-		s3Client.expiry = time.Now().Add(s3ClientLifetime)
-	}
-	return s3Client.client, err
-}
-
-// newS3Client never asks an instance metadata service. Without credentials, its requests are anonymous.
-func newS3Client() (*minio.Core, error) {
-	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultS3Endpoint))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, errors.New("invalid AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL (expected https://HOST[:PORT] or http://HOST[:PORT])")
-	}
-	return minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-	})
-}
 
 // convertS3Error keeps only the code of a server's error, because its message may repeat the access key.
 func convertS3Error(err error) error {
 	response, isResponse := errors.AsType[minio.ErrorResponse](err)
 	if !isResponse {
-		return err
+		if errors.Is(err, context.Canceled) || errors.As(err, new(*tls.CertificateVerificationError)) || err == nil {
+			return err
+		}
+		// The cause may be io.EOF, which a caller must not take for the end of an object.
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 	}
-	switch response.StatusCode {
-	case http.StatusNotFound:
+	switch status := response.StatusCode; {
+	case status == http.StatusNotFound:
 		return fmt.Errorf("%w (%s)", fs.ErrNotExist, response.Code)
-	case http.StatusUnauthorized, http.StatusForbidden:
+	case (status == http.StatusUnauthorized || status == http.StatusForbidden) && hasProfileFailed():
+		return fmt.Errorf("%w: the AWS profile yields no credentials (%s)", ErrUnavailable, response.Code)
+	case status == http.StatusUnauthorized || status == http.StatusForbidden:
 		return fmt.Errorf("%w (%s); check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", fs.ErrPermission, response.Code)
-	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
+	case status == http.StatusPreconditionFailed || status == http.StatusRequestedRangeNotSatisfiable:
 		return ErrChanged
+	case status >= http.StatusInternalServerError || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+		response.Code == "RequestTimeout" || response.Code == "ExpiredToken":
+		return fmt.Errorf("%w: status=%d code=%s", ErrUnavailable, status, response.Code)
 	default:
-		return fmt.Errorf("the S3 request failed: status=%d code=%s", response.StatusCode, response.Code)
+		return fmt.Errorf("the S3 request failed: status=%d code=%s", status, response.Code)
 	}
 }
 
@@ -98,7 +69,7 @@ func (s3Service) listMatches(ctx context.Context, location *url.URL) (objects []
 		if information.Err != nil {
 			return nil, convertS3Error(information.Err)
 		}
-		// ListObjects has escaped all that can make a pattern malformed.
+		// makePattern has escaped all that can make a pattern malformed.
 		if isMatch, _ := path.Match(pattern, information.Key); isMatch && !strings.HasSuffix(information.Key, "/") {
 			objects = append(objects, makeS3Object(location.Host, information))
 		}
@@ -125,5 +96,15 @@ func (s3Service) openRange(ctx context.Context, location *url.URL, object Object
 		body.Close()
 		return nil, ErrChanged
 	}
-	return body, nil
+	return s3Body{body}, nil
+}
+
+type s3Body struct{ io.ReadCloser }
+
+func (body s3Body) Read(buffer []byte) (int, error) {
+	byteCount, err := body.ReadCloser.Read(buffer)
+	if err != io.EOF {
+		err = convertS3Error(err)
+	}
+	return byteCount, err
 }

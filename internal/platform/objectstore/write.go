@@ -2,9 +2,11 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -18,7 +20,20 @@ func PutObject(ctx context.Context, rawURL string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return store.putObject(ctx, location, data)
+	return store.putObject(ctx, location, data, true)
+}
+
+// CreateObject is PutObject for an object that must not be replaced. It fails with fs.ErrExist, also if a repeated request finds
+// its own result. Only a store with hard links or conditional writes decides between concurrent calls.
+func CreateObject(ctx context.Context, rawURL string, data []byte) error {
+	store, location, err := parseURL(rawURL)
+	if err != nil {
+		return err
+	}
+	if _, err := store.statObject(ctx, location); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return store.putObject(ctx, location, data, false)
 }
 
 // DeleteObject succeeds also if the object does not exist.
@@ -33,7 +48,7 @@ func DeleteObject(ctx context.Context, rawURL string) error {
 	return err
 }
 
-func (fileSystem) putObject(_ context.Context, location *url.URL, data []byte) error {
+func (fileSystem) putObject(_ context.Context, location *url.URL, data []byte, mayReplace bool) error {
 	directory := filepath.Dir(location.Path)
 	if err := createDirectory(directory); err != nil {
 		return err
@@ -44,12 +59,24 @@ func (fileSystem) putObject(_ context.Context, location *url.URL, data []byte) e
 	}
 	_, err = file.Write(data)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), location.Path)
+		err = moveFile(file.Name(), location.Path, mayReplace)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return syncDirectory(directory)
+}
+
+func moveFile(sourcePath, targetPath string, mayReplace bool) error {
+	if !mayReplace {
+		// Any other error may mean that the file system has no hard links.
+		if err := os.Link(sourcePath, targetPath); errors.Is(err, fs.ErrExist) {
+			return err
+		} else if err == nil {
+			return os.Remove(sourcePath)
+		}
+	}
+	return os.Rename(sourcePath, targetPath)
 }
 
 // createDirectory is os.MkdirAll, and syncs each new entry.
@@ -78,13 +105,23 @@ func (fileSystem) deleteObject(_ context.Context, location *url.URL) error {
 	return os.Remove(location.Path)
 }
 
-func (s3Service) putObject(ctx context.Context, location *url.URL, data []byte) error {
+func (service s3Service) putObject(ctx context.Context, location *url.URL, data []byte, mayReplace bool) error {
 	client, err := getS3Client()
 	if err != nil {
 		return err
 	}
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	if !mayReplace {
+		options.SetMatchETagExcept("*")
+	}
 	_, err = client.Client.PutObject(ctx, location.Host, location.Path[1:], bytes.NewReader(data), int64(len(data)), options)
+	switch response := minio.ToErrorResponse(err); {
+	case mayReplace:
+	case response.StatusCode == http.StatusPreconditionFailed:
+		return fs.ErrExist
+	case response.Code == "NotImplemented":
+		return service.putObject(ctx, location, data, true)
+	}
 	return convertS3Error(err)
 }
 

@@ -239,8 +239,10 @@ type ImportFile struct {
 	Blocks  []*UploadedBlock `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// If set, the message holds only further blocks of the previous file.
 	IsContinuation bool `protobuf:"varint,6,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// objectstore.Object.ChangeTime
+	ChangeTime    int64 `protobuf:"varint,7,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
@@ -313,6 +315,13 @@ func (x *ImportFile) GetIsContinuation() bool {
 		return x.IsContinuation
 	}
 	return false
+}
+
+func (x *ImportFile) GetChangeTime() int64 {
+	if x != nil {
+		return x.ChangeTime
+	}
+	return 0
 }
 
 // UploadedBlock is a part of a client's file, which stores keep like a run of the job.
@@ -732,7 +741,7 @@ const file_import_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05errorB\b\n" +
 	"\x06_field\"=\n" +
 	"\x0eImportFileList\x12+\n" +
-	"\x05files\x18\x01 \x03(\v2\x15.rangefill.ImportFileR\x05files\"\xc6\x01\n" +
+	"\x05files\x18\x01 \x03(\v2\x15.rangefill.ImportFileR\x05files\"\xe7\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -741,7 +750,9 @@ const file_import_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x120\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x18.rangefill.UploadedBlockR\x06blocks\x12'\n" +
-	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\"Z\n" +
+	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\x12\x1f\n" +
+	"\vchange_time\x18\a \x01(\x03R\n" +
+	"changeTime\"Z\n" +
 	"\rUploadedBlock\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\"\xa7\x01\n" +

@@ -112,6 +112,7 @@ func (m *ImportFile) CloneVT() *ImportFile {
 	r.SizeBytes = m.SizeBytes
 	r.Version = m.Version
 	r.IsContinuation = m.IsContinuation
+	r.ChangeTime = m.ChangeTime
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*UploadedBlock, len(rhs))
 		for k, v := range rhs {
@@ -422,6 +423,9 @@ func (this *ImportFile) EqualVT(that *ImportFile) bool {
 		}
 	}
 	if this.IsContinuation != that.IsContinuation {
+		return false
+	}
+	if this.ChangeTime != that.ChangeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -861,6 +865,11 @@ func (m *ImportFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeTime))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsContinuation {
 		i--
@@ -1398,6 +1407,9 @@ func (m *ImportFile) SizeVT() (n int) {
 	}
 	if m.IsContinuation {
 		n += 2
+	}
+	if m.ChangeTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2271,6 +2283,25 @@ func (m *ImportFile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsContinuation = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTime", wireType)
+			}
+			m.ChangeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

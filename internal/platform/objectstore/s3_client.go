@@ -1,0 +1,116 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	defaultS3Endpoint = "https://s3.amazonaws.com"
+	s3ClientLifetime  = time.Minute
+	// credentialFailureDuration is how long a failure of the AWS profile explains a refused request.
+	credentialFailureDuration = time.Minute
+)
+
+// s3IdleTimeout ends a connection on which a read or a write transfers nothing.
+var s3IdleTimeout = 30 * time.Second
+
+// s3Client is replaced after s3ClientLifetime, so that a running process finds rotated credentials.
+var s3Client struct {
+	sync.Mutex
+	client *minio.Core
+	expiry time.Time
+}
+
+func getS3Client() (_ *minio.Core, err error) {
+	s3Client.Lock()
+	defer s3Client.Unlock()
+	if s3Client.client == nil || time.Now().After(s3Client.expiry) {
+		s3Client.client, err = newS3Client()
+		s3Client.expiry = time.Now().Add(s3ClientLifetime)
+	}
+	return s3Client.client, err
+}
+
+// newS3Client never asks an instance metadata service. Without credentials, its requests are anonymous.
+func newS3Client() (*minio.Core, error) {
+	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultS3Endpoint))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("invalid AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL (expected https://HOST[:PORT] or http://HOST[:PORT])")
+	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	dial, idleTimeout := transport.DialContext, s3IdleTimeout
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return idleTimeoutConnection{connection, idleTimeout}, nil
+	}
+	return minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &profileProvider{}}),
+		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: transport,
+	})
+}
+
+// idleTimeoutConnection extends both deadlines in each call, because the read of a response is pending while its request is written.
+type idleTimeoutConnection struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (connection idleTimeoutConnection) Read(buffer []byte) (int, error) {
+	_ = connection.SetDeadline(time.Now().Add(connection.timeout)) // It fails only if the read does.
+	return connection.Conn.Read(buffer)
+}
+
+func (connection idleTimeoutConnection) Write(data []byte) (int, error) {
+	_ = connection.SetDeadline(time.Now().Add(connection.timeout)) // It fails only if the write does.
+	return connection.Conn.Write(data)
+}
+
+// profileHistory tells an AWS profile that has failed from one that was never set up.
+var profileHistory struct {
+	sync.Mutex
+	hasSucceeded    bool
+	lastFailureTime time.Time
+}
+
+// profileProvider updates profileHistory. The chain of providers discards its error, and sends an anonymous request.
+type profileProvider struct{ credentials.FileAWSCredentials }
+
+// RetrieveWithCredContext implements credentials.Provider.
+func (provider *profileProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+	value, err := provider.FileAWSCredentials.RetrieveWithCredContext(credentialContext)
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	hasProcessFailed := errors.As(err, new(*exec.ExitError)) || isPathError && pathErr.Op == "fork/exec"
+	profileHistory.Lock()
+	defer profileHistory.Unlock()
+	if value.AccessKeyID != "" {
+		profileHistory.hasSucceeded = true
+	} else if profileHistory.hasSucceeded || hasProcessFailed || errors.As(err, new(*url.Error)) {
+		profileHistory.lastFailureTime = time.Now()
+	}
+	return value, err
+}
+
+func hasProfileFailed() bool {
+	profileHistory.Lock()
+	defer profileHistory.Unlock()
+	return time.Since(profileHistory.lastFailureTime) < credentialFailureDuration
+}
