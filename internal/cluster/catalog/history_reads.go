@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"rangefill/internal/cluster/clockhistory"
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
@@ -20,6 +21,11 @@ type SnapshotTooOldError struct{ Timestamp, OldestTimestamp uint64 }
 
 func (err SnapshotTooOldError) Error() string {
 	return fmt.Sprintf("the snapshot is no longer retained: timestamp=%d (expected >= %d)", err.Timestamp, err.OldestTimestamp)
+}
+
+// ReadClockHistory returns what converts a wall time to the timestamp of a snapshot.
+func (catalog *Catalog) ReadClockHistory(ctx context.Context) (clockhistory.History, error) {
+	return clockhistory.Read(ctx, catalog.store)
 }
 
 // selectVersions returns the tables that existed at timestamp, ordered by id. The end timestamp of a current version is 0.

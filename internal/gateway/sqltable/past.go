@@ -8,10 +8,14 @@ import (
 	"errors"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clockhistory"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -31,15 +35,16 @@ type pastSnapshot struct {
 func (table *Table) IsPast() bool { return table.schema.pastTimestamp != 0 }
 
 // getPastSchema returns a table as it was at the start of a millisecond. It acquires nothing, because a statement that is only described never ends its transaction.
-func (statement *Statement) getPastSchema(ctx context.Context, database, name string, instant time.Time) (*Schema, error) {
-	transaction, timestamp := statement.transaction, keys.MakeTimestamp(time.UnixMilli(max(instant.UnixMilli(), 1)))-1
-	if err := transaction.cluster.waitForInstant(ctx, instant); err != nil {
+func (statement *Statement) getPastSchema(ctx *sql.Context, database, name string, instant time.Time) (*Schema, error) {
+	cluster := statement.transaction.cluster
+	timestamp, clock, err := cluster.waitForInstant(ctx, instant)
+	if err != nil {
 		return nil, err
 	}
-	descriptor, err := transaction.cluster.Catalog.GetTableAt(ctx, database, name, timestamp)
+	descriptor, err := cluster.Catalog.GetTableAt(ctx, database, name, timestamp)
 	if tooOld, isTooOld := errors.AsType[catalog.SnapshotTooOldError](err); isTooOld {
 		return nil, sqlerror.WrongArguments.New("Table '%s' cannot be read AS OF '%s'; the oldest retained time is '%s'",
-			name, instant.Format(pastTimeLayout), keys.GetWallTime(tooOld.OldestTimestamp).Add(time.Millisecond).UTC().Format(pastTimeLayout))
+			name, formatPastTime(ctx, instant), formatPastTime(ctx, getNextMillisecond(clock.GetWallTime(tooOld.OldestTimestamp))))
 	} else if err != nil {
 		return nil, err
 	}
@@ -50,19 +55,45 @@ func (statement *Statement) getPastSchema(ctx context.Context, database, name st
 	return schema, err
 }
 
-// waitForInstant returns once the oracle has issued a timestamp at or after instant, so that no later commit precedes it.
-func (cluster *Cluster) waitForInstant(ctx context.Context, instant time.Time) error {
+// formatPastTime uses the session's time zone, as AS OF does.
+func formatPastTime(ctx *sql.Context, instant time.Time) string {
+	return instant.In(cmp.Or(scalar.GetTimeZone(ctx), time.UTC)).Format(pastTimeLayout)
+}
+
+func getNextMillisecond(instant time.Time) time.Time {
+	return instant.Truncate(time.Millisecond).Add(time.Millisecond)
+}
+
+// waitForInstant returns the last timestamp before the millisecond of instant, once no later commit can get that or a lower one.
+func (cluster *Cluster) waitForInstant(ctx *sql.Context, instant time.Time) (uint64, clockhistory.History, error) {
+	// A timestamp cannot hold every year.
+	const boundPollInterval, maxUnixMilliseconds = 50 * time.Millisecond, 1 << 45
 	for {
 		issued, err := cluster.Transactions.GetTimestamp(ctx)
-		lag := instant.Truncate(time.Millisecond).Sub(keys.GetWallTime(issued))
-		if err != nil || lag <= 0 {
-			return err
+		if err != nil {
+			return 0, clockhistory.History{}, err
 		}
-		if lag > maxOracleLag {
-			return sqlerror.WrongArguments.New("AS OF '%s' is in the future; the time is '%s'", instant.Format(pastTimeLayout), keys.GetWallTime(issued).UTC().Format(pastTimeLayout))
+		clock, err := cluster.Catalog.ReadClockHistory(ctx)
+		if err != nil {
+			return 0, clock, err
 		}
-		if err := concurrency.Sleep(ctx, concurrency.System, lag); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+		timestamp, err := clock.GetTimestamp(time.UnixMilli(min(max(instant.UnixMilli(), 1), maxUnixMilliseconds)))
+		if stall, isStall := errors.AsType[clockhistory.StallError](err); isStall {
+			return 0, clock, sqlerror.WrongArguments.New("AS OF '%s' lies in an interruption of the meta leader; use a time up to '%s' or from '%s'",
+				formatPastTime(ctx, instant), formatPastTime(ctx, stall.StartTime.Truncate(time.Millisecond)), formatPastTime(ctx, getNextMillisecond(stall.EndTime)))
+		}
+		if timestamp <= min(issued, clock.Bound) {
+			return timestamp - 1, clock, err
+		}
+		delay := boundPollInterval
+		if timestamp > issued {
+			delay = max(keys.GetWallTime(timestamp).Sub(keys.GetWallTime(issued)), time.Millisecond)
+		}
+		if delay > maxOracleLag {
+			return 0, clock, sqlerror.WrongArguments.New("AS OF '%s' is in the future; the time is '%s'", formatPastTime(ctx, instant), formatPastTime(ctx, clock.GetWallTime(issued)))
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, delay); err != nil {
+			return 0, clock, cmp.Or(context.Cause(ctx), err)
 		}
 	}
 }

@@ -5,9 +5,11 @@
 //   - Only the etcd leader grants. After a request has begun, a quorum confirms either that no
 //     other leader has been elected or that no other oracle has started. No clock is involved.
 //   - The physical part advances at 90% to 110% of real time, whatever the wall clock does.
+//   - The clockhistory.History gives the physical part at each wall time, within maxAnchorError.
 package timestamp
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -16,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"rangefill/internal/cluster/clockhistory"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
@@ -30,8 +33,8 @@ const (
 	extensionInterval   = 500 * time.Millisecond
 	// counterReserve is the part of a reservation that only the counter uses: 26 million timestamps.
 	counterReserve = 100 * time.Millisecond
-	// slewDivisor limits the correction towards the wall clock to a tenth of the elapsed time.
-	slewDivisor = 10
+	// maxAnchorError is less than a commit takes from its timestamp to its acknowledgement.
+	maxAnchorError = 200 * time.Microsecond
 )
 
 var (
@@ -71,6 +74,11 @@ type Oracle struct {
 	lastReadTime  time.Time // read only for its monotonic part
 	nextTimestamp uint64
 	highWaterMark uint64
+	// history has at least one anchor, and hasNewAnchor until a write has started with all of them.
+	history      clockhistory.History
+	hasNewAnchor bool
+	// stallTimestamp is the first timestamp that the mark has held back since the last anchor, or 0.
+	stallTimestamp uint64
 }
 
 // Start fences every earlier oracle and returns a new one. The caller then calls Run.
@@ -87,11 +95,22 @@ func Start(ctx context.Context, config Config) (*Oracle, error) {
 	if err != nil {
 		return nil, err
 	}
+	history, err := clockhistory.Read(ctx, config.Store)
+	if err != nil {
+		return nil, err
+	}
+	previousBound, err := clockhistory.ReadBound(ctx, config.Store)
+	if err != nil {
+		return nil, err
+	}
 	firstTimestamp := max(highWaterMark, keys.MakeTimestamp(config.Runtime.Now()))
 	oracle := &Oracle{
 		config: config, writer: writer, inheritedMark: highWaterMark, nextTimestamp: firstTimestamp,
-		physicalTime: keys.GetWallTime(firstTimestamp), lastReadTime: concurrency.GetMonotonicTime(config.Runtime),
+		physicalTime: clockhistory.GetPrecisePhysicalTime(firstTimestamp), lastReadTime: concurrency.GetMonotonicTime(config.Runtime), history: history,
+		// The predecessor may have stalled after its last write. An outdated bound is from before an oracle that stored none.
+		stallTimestamp: max(previousBound, keys.AddDuration(highWaterMark, -reservationDuration)),
 	}
+	oracle.addAnchor(config.Runtime.Now())
 	return oracle, oracle.extendHighWaterMark(ctx)
 }
 
@@ -109,23 +128,63 @@ func (oracle *Oracle) Run(ctx context.Context) error {
 
 // readClock returns the first timestamp of the current physical time. The caller holds mutex.
 func (oracle *Oracle) readClock() uint64 {
-	now := concurrency.GetMonotonicTime(oracle.config.Runtime)
+	now, wallTime := concurrency.GetMonotonicTime(oracle.config.Runtime), oracle.config.Runtime.Now()
 	elapsed := now.Sub(oracle.lastReadTime)
 	expectedTime := oracle.physicalTime.Add(elapsed)
-	correction := min(max(oracle.config.Runtime.Now().Sub(expectedTime), -elapsed/slewDivisor), elapsed/slewDivisor)
+	correction := min(max(wallTime.Sub(expectedTime), -elapsed/clockhistory.SlewDivisor), elapsed/clockhistory.SlewDivisor)
 	oracle.physicalTime, oracle.lastReadTime = expectedTime.Add(correction), now
+	recordedOffset := oracle.history.Anchors[len(oracle.history.Anchors)-1].GetOffset(wallTime)
+	// A preemption between the two reads of the clocks is no step of the wall clock.
+	if deviation := (oracle.physicalTime.Sub(wallTime) - recordedOffset).Abs(); deviation > maxAnchorError &&
+		deviation > maxAnchorError+2*concurrency.GetElapsedTime(oracle.config.Runtime, now) {
+		oracle.addAnchor(wallTime)
+		recordedOffset = oracle.physicalTime.Sub(wallTime)
+	}
+	if recordedOffset != 0 {
+		// A millisecond of the wall clock then starts within one of the physical time.
+		return clockhistory.MakePreciseTimestamp(oracle.physicalTime)
+	}
 	return keys.MakeTimestamp(oracle.physicalTime)
+}
+
+// addAnchor records physicalTime, which belongs to wallTime, and ends any stall. The caller holds mutex.
+func (oracle *Oracle) addAnchor(wallTime time.Time) {
+	oracle.history.AddAnchor(clockhistory.Anchor{WallNanoseconds: wallTime.UnixNano(), Offset: oracle.physicalTime.Sub(wallTime), StallTimestamp: oracle.stallTimestamp})
+	oracle.hasNewAnchor, oracle.stallTimestamp = true, 0
+}
+
+// recordStall adds an anchor if the mark has held timestamps back. The caller holds mutex.
+func (oracle *Oracle) recordStall() {
+	if oracle.stallTimestamp != 0 {
+		oracle.readClock()
+	}
+	if oracle.stallTimestamp != 0 {
+		oracle.addAnchor(oracle.config.Runtime.Now())
+	}
+}
+
+// getStallLimit returns the timestamp at which the physical part stops below a mark.
+func getStallLimit(highWaterMark uint64) uint64 {
+	return keys.AddDuration(highWaterMark, -counterReserve)
 }
 
 func (oracle *Oracle) extendHighWaterMark(ctx context.Context) error {
 	oracle.mutex.Lock()
-	highWaterMark := keys.AddDuration(max(oracle.nextTimestamp, oracle.readClock()), reservationDuration)
+	currentTimestamp := max(oracle.nextTimestamp, oracle.readClock())
+	highWaterMark := keys.AddDuration(currentTimestamp, reservationDuration)
+	oracle.recordStall()
+	oracle.history.Bound = max(currentTimestamp, getStallLimit(cmp.Or(oracle.highWaterMark, highWaterMark)))
+	operations := []metakv.Operation{metakv.Put(highWaterMarkKey, metakv.EncodeNumber(highWaterMark)), oracle.history.PutBound()}
+	if oracle.hasNewAnchor {
+		operations, oracle.hasNewAnchor = append(operations, oracle.history.PutAnchors()), false
+	}
 	oracle.mutex.Unlock()
-	if err := oracle.writer.Commit(ctx, metakv.Put(highWaterMarkKey, metakv.EncodeNumber(highWaterMark))); err != nil {
+	if err := oracle.writer.Commit(ctx, operations...); err != nil {
 		return fmt.Errorf("extend the timestamp high-water mark: %w", err)
 	}
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()
+	oracle.recordStall()
 	oracle.highWaterMark = highWaterMark
 	return nil
 }
@@ -151,7 +210,7 @@ func (oracle *Oracle) SkipPast(highWaterMark uint64) {
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()
 	if next := keys.AddDuration(highWaterMark, reservationDuration); next > max(oracle.nextTimestamp, oracle.readClock()) {
-		oracle.nextTimestamp, oracle.physicalTime = next, keys.GetWallTime(next)
+		oracle.nextTimestamp, oracle.physicalTime = next, clockhistory.GetPrecisePhysicalTime(next)
 	}
 }
 
@@ -186,7 +245,11 @@ func (oracle *Oracle) allocateTimestamps(count uint32, startUptime time.Duration
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()
 	// While etcd's writes stall, the physical part stops just below the mark and the counter goes on.
-	firstTimestamp := max(oracle.nextTimestamp, min(oracle.readClock(), keys.AddDuration(oracle.highWaterMark, -counterReserve)))
+	clockTimestamp, limit := oracle.readClock(), getStallLimit(oracle.highWaterMark)
+	if clockTimestamp > limit && oracle.stallTimestamp == 0 {
+		oracle.stallTimestamp = limit
+	}
+	firstTimestamp := max(oracle.nextTimestamp, min(clockTimestamp, limit))
 	if firstTimestamp+uint64(count) > oracle.highWaterMark {
 		return 0, fmt.Errorf("grant %d timestamps from %d: the high-water mark is %d", count, firstTimestamp, oracle.highWaterMark)
 	}

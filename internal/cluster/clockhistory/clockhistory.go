@@ -1,0 +1,180 @@
+// Package clockhistory converts between the meta leader's wall clock and the timestamps that it has granted.
+//
+// The physical part of a timestamp differs from the wall clock after a failover or a step of that clock, and then approaches
+// it at a fixed rate. The oracle records each such event. See journal/bugs/as-of-misses-commits-after-failover.md.
+package clockhistory
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
+)
+
+const (
+	// SlewDivisor limits the correction towards the wall clock to a tenth of the elapsed time.
+	SlewDivisor = 10
+
+	// oraclePrefix holds all keys of the oracle.
+	oraclePrefix = "meta/timestamp-"
+	anchorsKey   = oraclePrefix + "clock-anchors"
+	boundKey     = oraclePrefix + "clock-bound"
+
+	maxAnchorCount = 4096
+	// maxAnchorAge exceeds the longest retention of a table.
+	maxAnchorAge = 31 * 24 * time.Hour
+)
+
+// Anchor is the oracle's state at one instant. Its fields are stored in this order, as big-endian integers.
+type Anchor struct {
+	WallNanoseconds int64
+	// Offset is the physical time minus the wall time.
+	Offset time.Duration
+	// StallTimestamp, unless it is 0, means that the timestamps from it up to the anchor may have been granted at any time before the anchor.
+	StallTimestamp uint64
+}
+
+func (anchor Anchor) getWallTime() time.Time { return time.Unix(0, anchor.WallNanoseconds) }
+
+func (anchor Anchor) getTimestamp() uint64 {
+	return MakePreciseTimestamp(anchor.getWallTime().Add(anchor.Offset))
+}
+
+// GetOffset returns what remains of Offset at wallTime.
+func (anchor Anchor) GetOffset(wallTime time.Time) time.Duration {
+	correction := max(wallTime.Sub(anchor.getWallTime()), 0) / SlewDivisor
+	return anchor.Offset - min(max(anchor.Offset, -correction), correction)
+}
+
+// MakePreciseTimestamp is keys.MakeTimestamp with the fraction of the millisecond in the logical part.
+func MakePreciseTimestamp(physicalTime time.Time) uint64 {
+	timestamp := keys.MakeTimestamp(physicalTime)
+	return timestamp + uint64(physicalTime.Nanosecond()%1e6)*keys.AddDuration(0, time.Millisecond)/1e6
+}
+
+// GetPrecisePhysicalTime reverses MakePreciseTimestamp.
+func GetPrecisePhysicalTime(timestamp uint64) time.Time {
+	countPerMillisecond := keys.AddDuration(0, time.Millisecond)
+	return keys.GetWallTime(timestamp).Add(time.Duration(timestamp % countPerMillisecond * 1e6 / countPerMillisecond))
+}
+
+// History is not safe for concurrent use. Before its first anchor, the physical time is the wall time.
+type History struct {
+	// Anchors ascend by their timestamps, and by their wall times unless that clock has stepped back.
+	Anchors []Anchor
+	// Bound is the timestamp up to which no stall can lack its anchor.
+	Bound uint64
+}
+
+// Read returns the stored history. If the oracle keeps none, its Bound is math.MaxUint64.
+func Read(ctx context.Context, metadata metakv.Store) (history History, err error) {
+	entries, _, err := metadata.List(ctx, oraclePrefix)
+	var boundRevision, lastRevision int64
+	for _, entry := range entries {
+		switch lastRevision = max(lastRevision, entry.ModRevision); entry.Key {
+		case anchorsKey:
+			history.Anchors = make([]Anchor, len(entry.Value)/binary.Size(Anchor{}))
+			_, err = binary.Decode(entry.Value, binary.BigEndian, history.Anchors)
+		case boundKey:
+			history.Bound, err = metakv.DecodeNumber(entry)
+			boundRevision = entry.ModRevision
+		}
+		if err != nil {
+			return History{}, fmt.Errorf("decode key=%q: %w", entry.Key, err)
+		}
+	}
+	if boundRevision == 0 || boundRevision < lastRevision {
+		history.Bound = math.MaxUint64
+	}
+	return history, err
+}
+
+// ReadBound returns the Bound that an oracle has last stored, or 0.
+func ReadBound(ctx context.Context, metadata metakv.Store) (uint64, error) {
+	entry, err := metadata.Get(ctx, boundKey)
+	if err != nil {
+		return 0, err
+	}
+	return metakv.DecodeNumber(entry)
+}
+
+// PutBound returns the operation that stores Bound. It belongs to every write of the oracle.
+func (history *History) PutBound() metakv.Operation {
+	return metakv.Put(boundKey, metakv.EncodeNumber(history.Bound))
+}
+
+// PutAnchors returns the operation that stores Anchors.
+func (history *History) PutAnchors() metakv.Operation {
+	value, _ := binary.Append(nil, binary.BigEndian, history.Anchors) // The type has a fixed size.
+	return metakv.Put(anchorsKey, value)
+}
+
+// AddAnchor joins adjacent stalls, and drops the oldest anchors. The time before the remaining ones then counts as a stall.
+func (history *History) AddAnchor(anchor Anchor) {
+	anchors := history.Anchors
+	for ; len(anchors) > 0 && anchor.StallTimestamp != 0 && anchors[len(anchors)-1].getTimestamp() >= anchor.StallTimestamp; anchors = anchors[:len(anchors)-1] {
+		if earlier := anchors[len(anchors)-1].StallTimestamp; earlier != 0 {
+			anchor.StallTimestamp = min(anchor.StallTimestamp, earlier)
+		}
+	}
+	anchors = append(anchors, anchor)
+	for len(anchors) > maxAnchorCount || len(anchors) > 1 && anchors[1].getTimestamp() < keys.AddDuration(anchor.getTimestamp(), -maxAnchorAge) {
+		anchors = anchors[1:]
+		anchors[0].StallTimestamp = 1
+	}
+	history.Anchors = anchors
+}
+
+// StallError means that the timestamps do not tell which commits precede a wall time between StartTime and EndTime.
+type StallError struct{ StartTime, EndTime time.Time }
+
+func (err StallError) Error() string {
+	return fmt.Sprintf("the timestamp oracle was interrupted from %s to %s", err.StartTime, err.EndTime)
+}
+
+// findLastAnchor returns the last anchor that isStarted accepts, or the zero value, and the anchors after it.
+func (history *History) findLastAnchor(isStarted func(Anchor) bool) (Anchor, []Anchor) {
+	for index, anchor := range slices.Backward(history.Anchors) {
+		if isStarted(anchor) {
+			return anchor, history.Anchors[index+1:]
+		}
+	}
+	return Anchor{}, history.Anchors
+}
+
+// GetTimestamp returns the lowest timestamp that was not granted before wallTime, or a StallError. If the wall clock has shown that
+// time twice, it takes the later instant. The result is final once a timestamp and Bound have reached it before Read.
+func (history *History) GetTimestamp(wallTime time.Time) (uint64, error) {
+	anchor, later := history.findLastAnchor(func(anchor Anchor) bool { return !anchor.getWallTime().After(wallTime) })
+	timestamp := MakePreciseTimestamp(wallTime.Add(anchor.GetOffset(wallTime)))
+	if len(later) == 0 {
+		return timestamp, nil
+	}
+	if stall := later[0].StallTimestamp; stall != 0 && timestamp > stall {
+		return 0, StallError{history.GetWallTime(stall - 1), later[0].getWallTime()}
+	}
+	return min(timestamp, later[0].getTimestamp()), nil
+}
+
+// GetWallTime reverses GetTimestamp.
+func (history *History) GetWallTime(timestamp uint64) time.Time {
+	anchor, later := history.findLastAnchor(func(anchor Anchor) bool { return anchor.getTimestamp() <= timestamp })
+	wallTime := GetPrecisePhysicalTime(timestamp)
+	// The physical time advances by tenthCount/SlewDivisor of the wall time until it meets that.
+	tenthCount := time.Duration(SlewDivisor - 1)
+	if anchor.Offset < 0 {
+		tenthCount = SlewDivisor + 1
+	}
+	if elapsed := wallTime.Sub(anchor.getWallTime().Add(anchor.Offset)); elapsed/tenthCount < anchor.Offset.Abs() {
+		wallTime = anchor.getWallTime().Add(elapsed / tenthCount * SlewDivisor)
+	}
+	if len(later) > 0 && later[0].WallNanoseconds > anchor.WallNanoseconds && wallTime.After(later[0].getWallTime()) {
+		return later[0].getWallTime()
+	}
+	return wallTime
+}

@@ -1,0 +1,150 @@
+package timestamp
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/clockhistory"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+)
+
+// slowStore delays each write before it applies, and again before its reply.
+type slowStore struct {
+	metakv.Store
+	delay atomic.Int64
+}
+
+func (store *slowStore) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (result metakv.CommitResult, err error) {
+	delay := time.Duration(store.delay.Load())
+	if err = concurrency.Sleep(ctx, concurrency.System, delay); err == nil {
+		result, err = store.Store.Commit(ctx, conditions, operations...)
+	}
+	return result, errors.Join(err, concurrency.Sleep(ctx, concurrency.System, delay))
+}
+
+// steppedRuntime has a wall clock that a test can step while an oracle runs.
+type steppedRuntime struct {
+	concurrency.Runtime
+	offset atomic.Int64
+}
+
+func (runtime *steppedRuntime) Now() time.Time {
+	return time.Now().Add(time.Duration(runtime.offset.Load()))
+}
+
+// Each seed mixes failovers, slow writes, forward steps of the wall clock and skips. Every wall time must separate the
+// timestamps granted before it from those granted after it, or lie in a stall.
+func TestHistorySeparatesTimestampsAtEveryWallTime(t *testing.T) {
+	type grant struct {
+		wallTime  time.Time
+		timestamp uint64
+	}
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			random, hasSlowWrites := rand.New(rand.NewPCG(seed, 0)), seed%2 == 1
+			store, runtime := &slowStore{Store: metakvtest.NewMemory(concurrency.System)}, &steppedRuntime{Runtime: concurrency.System}
+			var oracle *Oracle
+			stopOracle := func() {}
+			replaceOracle := func(downtime time.Duration) {
+				stopOracle()
+				time.Sleep(downtime)
+				ctx, cancel := context.WithCancel(t.Context())
+				started, err := Start(ctx, Config{Runtime: runtime, Store: store})
+				require.NoError(t, err)
+				oracle, stopOracle = started, cancel
+				go func() { _ = started.Run(ctx) }()
+			}
+			var grants []grant
+			grantTimestampsFor := func(duration time.Duration) {
+				for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(1+random.IntN(40_000)) * time.Microsecond) {
+					if timestamp, err := oracle.GrantTentatively(1); err == nil {
+						grants = append(grants, grant{runtime.Now(), timestamp})
+					}
+				}
+			}
+			replaceOracle(0)
+			for range 12 {
+				grantTimestampsFor(time.Duration(random.IntN(8000)) * time.Millisecond)
+				switch kind := random.IntN(5); {
+				case kind == 0:
+					runtime.offset.Add(int64(random.IntN(3000)) * int64(time.Millisecond))
+					grantTimestampsFor(time.Second)
+				case kind == 1:
+					oracle.SkipPast(oracle.GetHighWaterMark())
+					time.Sleep(time.Second)
+				case kind == 2 && hasSlowWrites:
+					store.delay.Store(int64(random.IntN(3000)) * int64(time.Millisecond))
+					grantTimestampsFor(time.Duration(random.IntN(8000)) * time.Millisecond)
+					store.delay.Store(0)
+					replaceOracle(time.Duration(random.IntN(2)) * time.Second)
+				default:
+					replaceOracle(time.Duration(random.IntN(3000)) * time.Millisecond)
+				}
+			}
+			time.Sleep(time.Second)
+			stopOracle()
+			history, err := clockhistory.Read(t.Context(), store)
+			require.NoError(t, err)
+			require.Less(t, history.Bound, uint64(math.MaxUint64))
+			for index, later := range grants[1:] {
+				earlier := grants[index]
+				for _, wallTime := range []time.Time{earlier.wallTime.Add(time.Millisecond).Truncate(time.Millisecond), later.wallTime.Truncate(time.Millisecond)} {
+					if wallTime.Sub(earlier.wallTime) < maxAnchorError || later.wallTime.Sub(wallTime) < maxAnchorError {
+						continue
+					}
+					timestamp, err := history.GetTimestamp(wallTime)
+					if stall, isStall := errors.AsType[clockhistory.StallError](err); isStall {
+						require.True(t, hasSlowWrites || later.wallTime.Sub(earlier.wallTime) > 500*time.Millisecond, "seed=%d: a stall while timestamps were granted", seed)
+						for _, namedTime := range []time.Time{stall.StartTime.Truncate(time.Millisecond), stall.EndTime.Add(time.Millisecond)} {
+							_, err := history.GetTimestamp(namedTime)
+							require.NoError(t, err, "seed=%d", seed)
+						}
+						continue
+					}
+					require.Less(t, earlier.timestamp, timestamp, "seed=%d wall_time=%s", seed, wallTime)
+					require.LessOrEqual(t, timestamp, later.timestamp, "seed=%d wall_time=%s", seed, wallTime)
+				}
+				if !hasSlowWrites {
+					require.WithinDuration(t, later.wallTime, history.GetWallTime(later.timestamp), 2*time.Millisecond, "seed=%d", seed)
+				}
+			}
+		})
+	}
+}
+
+func TestUndisturbedOracleAddsNoAnchor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := metakvtest.NewMemory(concurrency.System)
+		oracle, _ := startOracle(t, store, 0)
+		go func() { _ = oracle.Run(t.Context()) }()
+		time.Sleep(time.Minute)
+		history, err := clockhistory.Read(t.Context(), store)
+		require.NoError(t, err)
+		require.Len(t, history.Anchors, 1)
+		require.Greater(t, history.Bound, grantTimestamps(t, oracle, 1), "a read of the present would wait")
+	})
+}
+
+func TestPrunedHistoryRejectsEarlierTimes(t *testing.T) {
+	var history clockhistory.History
+	startTime := time.UnixMilli(1 << 40)
+	for index := range 5000 {
+		history.AddAnchor(clockhistory.Anchor{WallNanoseconds: startTime.Add(time.Duration(index) * time.Minute).UnixNano(), Offset: time.Second})
+	}
+	_, err := history.GetTimestamp(startTime.Add(time.Second))
+	require.ErrorAs(t, err, new(clockhistory.StallError))
+	timestamp, err := history.GetTimestamp(startTime.Add(4000 * time.Minute))
+	require.NoError(t, err)
+	require.Equal(t, keys.MakeTimestamp(startTime.Add(4000*time.Minute+time.Second)), timestamp)
+}
