@@ -162,7 +162,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err != nil {
 		return 0, err
 	}
-	if err := collector.updateKeptTimestamps(ctx, holds); err != nil {
+	if err := collector.updateKeptTimestamps(ctx, safePoint); err != nil {
 		return 0, err
 	}
 	protected, err := collector.readProtections(ctx, currentTimestamp)
@@ -177,7 +177,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 			return 0, err
 		}
 		sweep.maxTimestamp = max(sweep.maxTimestamp, retirementTimestamps[index])
-		if protected.getOldest(keyspaceID) < retirementTimestamps[index] && !faults.IsDisabled(faults.DelayedDeletion) || slices.Contains(collector.keptTimestamps, retirementTimestamps[index]) {
+		if protected.isRetiredKeyspaceNeeded(keyspaceID, retirementTimestamps[index]) && !faults.IsDisabled(faults.DelayedDeletion) || slices.Contains(collector.keptTimestamps, retirementTimestamps[index]) {
 			collector.protectedRetirements[entry.Key] = keyspaceID
 		} else {
 			sweep.retiredIDs = append(sweep.retiredIDs, keyspaceID)

@@ -61,6 +61,8 @@ func DecodeSafePoints(entries []metakv.Entry) (points *pb.SafePoints, err error)
 type protectedTimestamps struct {
 	ofAllKeyspaces uint64
 	byKeyspace     map[uint32]uint64
+	// jobKeyspaceIDs are the keyspaces that the protections of jobs name.
+	jobKeyspaceIDs map[uint32]bool
 }
 
 func (protected *protectedTimestamps) addProtection(protection *pb.Protection) {
@@ -69,7 +71,17 @@ func (protected *protectedTimestamps) addProtection(protection *pb.Protection) {
 	}
 	for _, keyspaceID := range protection.KeyspaceIds {
 		protected.byKeyspace[keyspaceID] = min(protected.getOldest(keyspaceID), protection.Timestamp)
+		if protection.JobId != 0 {
+			protected.jobKeyspaceIDs[keyspaceID] = true
+		}
 	}
+}
+
+// isRetiredKeyspaceNeeded ignores retirementTimestamp for a job. That timestamp precedes the commit of the retirement, so a job
+// with a later snapshot may still have listed the keyspace.
+func (protected *protectedTimestamps) isRetiredKeyspaceNeeded(keyspaceID uint32, retirementTimestamp uint64) bool {
+	isCoveredByJob := protected.ofAllKeyspaces != math.MaxUint64 || protected.jobKeyspaceIDs[keyspaceID]
+	return isCoveredByJob && !faults.IsDisabled(faults.LateRetirement) || protected.getOldest(keyspaceID) < retirementTimestamp
 }
 
 // getOldest returns math.MaxUint64 for a keyspace without a protection.
@@ -83,7 +95,7 @@ func (protected *protectedTimestamps) getOldest(keyspaceID uint32) uint64 {
 // readProtections must follow the issue of currentTimestamp and the list of the retired keyspaces. A protection that it misses
 // then serves only snapshots that are later than both. An expired protection counts until it is deleted, which its job notices.
 func (collector *garbageCollector) readProtections(ctx context.Context, currentTimestamp uint64) (*protectedTimestamps, error) {
-	protected := &protectedTimestamps{ofAllKeyspaces: math.MaxUint64, byKeyspace: map[uint32]uint64{}}
+	protected := &protectedTimestamps{ofAllKeyspaces: math.MaxUint64, byKeyspace: map[uint32]uint64{}, jobKeyspaceIDs: map[uint32]bool{}}
 	protections, entries, err := ListProtections(ctx, collector.metadata)
 	for index, protection := range protections {
 		var deletion metakv.CommitResult

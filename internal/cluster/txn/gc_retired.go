@@ -13,21 +13,21 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// keptRetirementPrefix holds the retirement timestamps whose keyspaces stay until no reader hold is older.
+// keptRetirementPrefix holds the retirement timestamps whose keyspaces stay until neither the retention nor a reader hold needs an older snapshot.
 const keptRetirementPrefix = "gc/kept-retirements/"
 
-// KeepRetiredForReaders returns the operation that delays the deletion of the keyspaces retired at timestamp until the older snapshots have ended.
+// KeepRetiredForReaders returns the operation that delays the deletion of the keyspaces retired at timestamp until the older snapshots have ended and expired.
 // No answer depends on it: a read of a deleted keyspace fails.
 func KeepRetiredForReaders(timestamp uint64) metakv.Operation {
 	return metakv.Put(fmt.Sprintf("%s%020d", keptRetirementPrefix, timestamp), metakv.EncodeNumber(timestamp))
 }
 
-// updateKeptTimestamps sets keptTimestamps to those above one of holds, and deletes the records of the others.
-func (collector *garbageCollector) updateKeptTimestamps(ctx context.Context, holds []uint64) error {
+// updateKeptTimestamps sets keptTimestamps to those above safePoint, and deletes the records of the others.
+func (collector *garbageCollector) updateKeptTimestamps(ctx context.Context, safePoint uint64) error {
 	entries, timestamps, err := listNumbers(ctx, collector.metadata, keptRetirementPrefix)
 	collector.keptTimestamps = nil
 	for index, timestamp := range timestamps {
-		if len(holds) > 0 && slices.Min(holds) < timestamp {
+		if safePoint < timestamp {
 			collector.keptTimestamps = append(collector.keptTimestamps, timestamp)
 		} else if _, err := collector.metadata.Commit(ctx, nil, metakv.Delete(entries[index].Key)); err != nil {
 			return err
@@ -39,6 +39,10 @@ func (collector *garbageCollector) updateKeptTimestamps(ctx context.Context, hol
 // haveReadersEnded reports whether the oldest of keptTimestamps is no longer needed.
 func (collector *garbageCollector) haveReadersEnded(ctx context.Context) bool {
 	if len(collector.keptTimestamps) == 0 {
+		return false
+	}
+	currentTimestamp, err := collector.kv.GetTimestamp(ctx)
+	if err != nil || keys.AddDuration(currentTimestamp, -collector.retention) < collector.keptTimestamps[0] {
 		return false
 	}
 	isRead, err := HasSnapshotBefore(ctx, collector.metadata, collector.keptTimestamps[0])

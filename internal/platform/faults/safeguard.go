@@ -104,6 +104,8 @@ const (
 	InitialProtection  Safeguard = "initial_protection"
 	CatalogHistory     Safeguard = "catalog_history"
 	HistoricalIndexes  Safeguard = "historical_indexes"
+	// Without LateRetirement, a backup loses a keyspace that was retired below its snapshot, but committed after its list of the tables.
+	LateRetirement Safeguard = "late_retirement"
 	// Without KnownCommitTimestamp, a read treats a committed lock as a version at its start timestamp.
 	KnownCommitTimestamp Safeguard = "known_commit_timestamp"
 	// Without SpareRemoval, several transactions take the same spare timestamp.

@@ -1,5 +1,5 @@
 """A backup fails if its snapshot falls between the timestamp of a TRUNCATE and that statement's commit. --control empties the tables with DELETE."""
-# requires: timing
+# requires: slow timing
 import threading
 import time
 
