@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 )
 
@@ -15,6 +16,9 @@ type dumpWriter struct {
 }
 
 func (writer dumpWriter) WriteRow(ctx *sql.Context, row sql.Row) (err error) {
+	if err := ctx.Session.(sqltable.Session).GetStatement().CheckDumpedRow(ctx, writer.columns, row); err != nil {
+		return err
+	}
 	row = slices.Clone(row)
 	for index, column := range writer.columns {
 		if row[index], err = scalar.ConvertForDump(ctx, row[index], column.Type); err != nil {

@@ -51,6 +51,11 @@ func (table *Table) FormatCreateTable(ctx *sql.Context, usesSnapshot bool) (stri
 		}
 		indexes = append(indexes, index)
 	}
+	if usesSnapshot {
+		if err := table.checkForeignKeysAt(ctx, transaction.cluster.Catalog, started.GetMinTimestamp(), indexes); err != nil {
+			return "", err
+		}
+	}
 	printer := definitionPrinter{ctx: scalar.WithDefaultSettings(ctx), schema: table.schema}
 	text := printer.formatTable(indexes, nextValue)
 	for _, cause := range printer.clauseErrors {

@@ -17,7 +17,9 @@ import (
 // IsRestoringDump recognizes the settings at the start of a dump.
 func IsRestoringDump(ctx *sql.Context) bool {
 	_, savedZone, _ := ctx.GetUserVariable(ctx, "old_time_zone")
-	return hasDumpMode(ctx) && savedZone != nil
+	// --skip-tz-utc omits the zone.
+	_, savedMode, _ := ctx.GetUserVariable(ctx, "old_sql_mode")
+	return hasDumpMode(ctx) && (savedZone != nil || savedMode != nil)
 }
 
 func hasDumpMode(ctx *sql.Context) bool {
