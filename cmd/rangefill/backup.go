@@ -10,7 +10,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/backup"
 	"rangefill/internal/jobs/backupformat"
 	"rangefill/internal/operator/admin"
@@ -79,7 +78,7 @@ The backup is a job; see 'rangefill job'. An interrupt cancels it.`,
 		}
 		details := final.GetBackup()
 		report := backupReport{
-			Name: details.Name, SnapshotTime: keys.GetWallTime(details.Timestamp).UTC(), IsIncremental: details.IsIncremental,
+			Name: details.Name, SnapshotTime: backupformat.GetSnapshotTime(details.Timestamp, details.SnapshotUnixMicroseconds), IsIncremental: details.IsIncremental,
 			TableCount: details.TableCount, RowCount: final.Counters.ScannedRowCount, WrittenBytes: details.WrittenBytes, Seconds: seconds,
 		}
 		return printReport(command, report, func(output io.Writer) {

@@ -146,6 +146,7 @@ func TestBackup(t *testing.T) {
 	runCase("incremental", checkIncrementalBackup)
 	runCase("damaged files", checkDamagedFiles)
 	runCase("cancellation", checkBackupCancellation)
+	runCase("copy of the cluster", checkCopyOfCluster)
 	runCase("bad arguments", checkBackupArguments)
 	if environment != nil {
 		runCase("s3", checkS3Backup)

@@ -5,7 +5,8 @@
 //
 // Invariants:
 //   - The snapshot's timestamp is issued after all keyspaces are protected, and the protection lasts until the last checkpoint.
-//   - No two writes of a data file use the same name, and a file counts only if a checkpoint names it.
+//   - No two writes of a file use the same name, also in copies of a cluster. A data file counts only if a checkpoint names it.
+//   - The backups of a cluster to one URL run in the order of their jobs, and none refers to a file from before the last full one.
 //   - The manifest is written last, and only if the checkpoints cover every key of every table exactly once.
 //   - No file is deleted that a manifest names, or that a deposed owner could still name in one.
 package backup
@@ -25,6 +26,8 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+const planSuffix, dataSuffix = ".plan", ".data"
+
 // Kind implements owner.Kind and worker.Kind.
 type Kind struct {
 	Sizing sizing.Options
@@ -40,6 +43,9 @@ func MakeJob(url string, isIncremental bool) *pb.Job {
 func (kind *Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 	switch driver.Job.Step {
 	case pb.JobStep_JOB_STEP_PLAN:
+		if err := waitForEarlierBackups(ctx, driver); err != nil {
+			return err
+		}
 		return protectAllKeyspaces(ctx, driver)
 	case pb.JobStep_JOB_STEP_CREATE_SUBTASKS:
 		return kind.planSnapshot(ctx, driver)
@@ -80,7 +86,7 @@ func superviseScans(ctx context.Context, driver *owner.Driver) error {
 // RollBackJob implements owner.Kind. From JOB_STEP_SEAL on, the manifest may exist or yet appear, so the files stay.
 func (*Kind) RollBackJob(ctx context.Context, driver *owner.Driver) error {
 	if step := driver.Job.Step; step != pb.JobStep_JOB_STEP_PLAN && step != pb.JobStep_JOB_STEP_SEAL {
-		deleteUnusedFiles(ctx, driver, &pb.BackupManifest{})
+		deleteUnfinishedBackup(ctx, driver)
 	}
 	return driver.FinishJob(ctx, pb.JobState_JOB_STATE_ROLLED_BACK)
 }
@@ -93,7 +99,7 @@ func (kind *Kind) RunSubtask(ctx context.Context, task *worker.Execution) error 
 	})
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return makeUnsharedFailure(task.Job, task.Registration.Name, err)
+		return skipFinishedBackup(ctx, task, err)
 	case err != nil:
 		return backupformat.ConvertToFailure(err)
 	case task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_PROBE:
@@ -105,13 +111,25 @@ func (kind *Kind) RunSubtask(ctx context.Context, task *worker.Execution) error 
 	}
 }
 
+// skipFinishedBackup ends a subtask without a plan. If this cluster is a copy, the original may have finished the backup since.
+func skipFinishedBackup(ctx context.Context, task *worker.Execution, planErr error) error {
+	isFinished, err := hasManifest(ctx, getCollection(task.Job), task.Job.GetBackup().Name)
+	if err != nil {
+		return backupformat.ConvertToFailure(err)
+	}
+	if !isFinished {
+		return makeUnsharedFailure(task.Job, task.Registration.Name, planErr)
+	}
+	return task.CommitCheckpoint(ctx, worker.Checkpoint{NextKey: task.Subtask.Span.EndKey})
+}
+
 func getCollection(job *pb.Job) backupformat.Collection {
 	return backupformat.Collection{URL: job.GetBackup().Url}
 }
 
 // makePlanPath differs for each attempt at the plan, because each has its own snapshot.
 func makePlanPath(name string, timestamp uint64) string {
-	return path.Join(name, fmt.Sprintf("%d.plan", timestamp))
+	return path.Join(name, fmt.Sprintf("%d%s", timestamp, planSuffix))
 }
 
 func makeUnsharedFailure(job *pb.Job, workerName string, cause error) error {

@@ -33,9 +33,6 @@ type slotBuffers struct {
 	file []byte
 }
 
-// claimState is what one attempt of a claim leaves to the next.
-type claimState struct{ fileCount int }
-
 // spanCopy is one attempt at a scan subtask. A checkpoint ends between extents, so the unfinished one stays in memory.
 type spanCopy struct {
 	*slotBuffers
@@ -94,6 +91,7 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 	for fieldIndex := range copied.table.Definition.CountFields() {
 		options.FieldIndexes = append(options.FieldIndexes, uint32(fieldIndex))
 	}
+	addRows := func(rows *block.Rows, firstRow, endRow int) { copied.addRows(ctx, rows, firstRow, endRow) }
 	for remainingRowCount := task.Job.Plan.CheckpointRowLimit - copied.writer.GetRowCount(); remainingRowCount > 0 && len(copied.file) < fullFileBytes; {
 		grant, err := task.AcquireRows(ctx, remainingRowCount)
 		if grant == 0 || err != nil {
@@ -102,7 +100,7 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 		options.Span, options.RowLimit, options.Duration = &pb.Span{StartKey: copied.scannedKey, EndKey: task.Subtask.Span.EndKey}, grant, task.GetTimeUntilCheckpoint()
 		copied.scannedKey, err = task.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
 			grant, remainingRowCount = grant-chunk.RowCount, remainingRowCount-chunk.RowCount
-			if err := copied.merger.visitRows(chunk, copied.addRows); err != nil || len(copied.file) < fullFileBytes {
+			if err := copied.merger.visitRows(chunk, addRows); err != nil || len(copied.file) < fullFileBytes {
 				return err
 			}
 			return kvclient.ErrStopScan
@@ -114,23 +112,23 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 			return err
 		}
 		if bytes.Equal(copied.scannedKey, options.Span.EndKey) || copied.writer.GetRowCount() == task.Job.Plan.CheckpointRowLimit {
-			copied.finishExtent(copied.scannedKey)
+			copied.finishExtent(ctx, copied.scannedKey)
 			return nil
 		}
 	}
 	return nil
 }
 
-func (copied *spanCopy) addRows(rows *block.Rows, firstRow, endRow int) {
+func (copied *spanCopy) addRows(ctx context.Context, rows *block.Rows, firstRow, endRow int) {
 	for firstRow < endRow {
 		boundaryRow := endRow
 		if bytes.Compare(rows.Keys.At(endRow-1), copied.boundary) >= 0 {
 			boundaryRow, _ = rows.Keys.Search(copied.boundary)
 		}
 		if firstRow = copied.writer.AddRows(rows, firstRow, boundaryRow, copied.isExtentFull); firstRow < boundaryRow {
-			copied.finishExtent(bytes.Clone(rows.Keys.At(firstRow)))
+			copied.finishExtent(ctx, bytes.Clone(rows.Keys.At(firstRow)))
 		} else if firstRow < endRow {
-			copied.finishExtent(copied.boundary)
+			copied.finishExtent(ctx, copied.boundary)
 		}
 	}
 }
@@ -150,24 +148,31 @@ func (copied *spanCopy) isExtentFull(extent *pb.BackupExtent) bool {
 	return sizeBytes >= minExtentBytes && rowCount >= rowLimit || sizeBytes >= preferredExtentBytes && rowCount >= rowLimit/maxExtentDivisor
 }
 
-// finishExtent refers to the previous backup's bytes if they hold the same rows. It omits an extent without rows.
-func (copied *spanCopy) finishExtent(endKey []byte) {
+// finishExtent refers to the previous backup's bytes if they hold the same rows and are intact. It omits an extent without rows.
+func (copied *spanCopy) finishExtent(ctx context.Context, endKey []byte) {
 	defer copied.startExtent(endKey)
 	if copied.checkpoint.EndKey = endKey; copied.writer.GetRowCount() == 0 {
 		return
 	}
 	file, extent := copied.writer.FinishExtent(copied.file)
-	if previous := copied.getPreviousExtent(); bytes.Equal(previous.GetDigest(), extent.Digest) {
+	if previous := copied.getPreviousExtent(); bytes.Equal(previous.GetDigest(), extent.Digest) && copied.isExtentIntact(ctx, previous) {
 		file, extent = file[:extent.Offset], previous.CloneVT()
 	}
 	extent.EndSuffix = endKey[keys.PrefixLength:]
 	copied.file, copied.checkpoint.Extents = file, append(copied.checkpoint.Extents, extent)
 }
 
+// isExtentIntact reads the stored bytes. Any failure costs only a new copy of them.
+func (copied *spanCopy) isExtentIntact(ctx context.Context, extent *pb.BackupExtent) bool {
+	_, err := getCollection(copied.task.Job).OpenExtent(ctx, extent)
+	kvclient.CountTransfer(ctx)
+	return err == nil
+}
+
 func (copied *spanCopy) commitCheckpoint(ctx context.Context) error {
-	task, state := copied.task, worker.GetClaimState[claimState](copied.task)
-	state.fileCount++
-	filePath := path.Join(task.Job.GetBackup().Name, fmt.Sprintf("%d-%d-%d.data", task.Subtask.Id, task.Claim.FencingToken, state.fileCount))
+	task := copied.task
+	// A copy of the cluster repeats its ids and fencing tokens.
+	filePath := path.Join(task.Job.GetBackup().Name, fmt.Sprintf("%d-%016x%s", task.Subtask.Id, task.Runtime.Uint64(), dataSuffix))
 	if len(copied.file) > 0 {
 		if err := task.Limits.Write.RunTransfer(ctx, task.Runtime, func() error { return getCollection(task.Job).WriteFile(ctx, filePath, copied.file) }); err != nil {
 			return err

@@ -25,6 +25,11 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 	if err = cmp.Or(err, faults.Reach(ctx, "owner.after_backup_snapshot")); err != nil {
 		return nil, err
 	}
+	clock, err := driver.Catalog.ReadClockHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	manifest.SnapshotUnixMicroseconds = clock.GetWallTime(manifest.Timestamp).UnixMicro()
 	if manifest.Databases, err = driver.Catalog.ListDatabases(ctx); err != nil {
 		return nil, err
 	}

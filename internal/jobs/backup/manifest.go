@@ -37,6 +37,9 @@ func finishBackup(ctx context.Context, driver *owner.Driver) error {
 	if err != nil {
 		return err
 	}
+	if expected := driver.Job.GetBackup().Timestamp; manifest.Timestamp != expected {
+		return backupformat.NewFailure("a copy of this cluster has written backup %s with timestamp=%d (expected %d); start the backup again", name, manifest.Timestamp, expected)
+	}
 	deleteUnusedFiles(ctx, driver, manifest)
 	final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_SUCCEEDED)
 	if err != nil {
@@ -44,6 +47,7 @@ func finishBackup(ctx context.Context, driver *owner.Driver) error {
 	}
 	details := final.GetBackup()
 	details.IsIncremental, details.TableCount, details.WrittenBytes = manifest.PreviousName != "", uint32(len(manifest.Tables)), backupformat.Summarize(name, manifest).WrittenBytes
+	details.SnapshotUnixMicroseconds = manifest.SnapshotUnixMicroseconds
 	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "wrote backup %s with %d new bytes", name, details.WrittenBytes)
 	return driver.WriteJob(ctx, final, nil)
 }
@@ -71,7 +75,12 @@ func writeManifest(ctx context.Context, driver *owner.Driver) (*pb.BackupManifes
 	if err := faults.Reach(ctx, "owner.before_publish"); err != nil {
 		return nil, err
 	}
-	return manifest, collection.WriteManifest(ctx, backupformat.MakeManifestPath(details.Name), manifest)
+	err = collection.WriteManifest(ctx, backupformat.MakeManifestPath(details.Name), manifest)
+	if errors.Is(err, fs.ErrExist) {
+		// Only the stored manifest tells which files are unused.
+		return collection.ReadManifest(ctx, backupformat.MakeManifestPath(details.Name))
+	}
+	return manifest, err
 }
 
 // replaceExtents turns the plan into the manifest. It fails for a deposed owner if the job has ended, whose checkpoints are then deleted.
@@ -118,22 +127,58 @@ func findMissingExtents(ctx context.Context, collection backupformat.Collection,
 	return missing, nil
 }
 
-// deleteUnusedFiles deletes the job's files that manifest does not name. A failure costs only space.
+// deleteUnusedFiles deletes the job's files that manifest, which is the stored one, does not name.
 func deleteUnusedFiles(ctx context.Context, driver *owner.Driver, manifest *pb.BackupManifest) {
+	deleteFiles(ctx, driver, func(_ context.Context, sizesByPath map[string]uint64) error {
+		for _, table := range manifest.Tables {
+			for _, extent := range table.Extents {
+				delete(sizesByPath, extent.FilePath)
+			}
+		}
+		return nil
+	})
+}
+
+// deleteUnfinishedBackup takes the job's record for no proof that the backup is unfinished, because it may come from an old copy
+// of the cluster. A finished backup has a manifest, unless its operator has deleted that, and no plan.
+func deleteUnfinishedBackup(ctx context.Context, driver *owner.Driver) {
+	deleteFiles(ctx, driver, func(ctx context.Context, sizesByPath map[string]uint64) error {
+		details := driver.Job.GetBackup()
+		isFinished, err := hasManifest(ctx, getCollection(driver.Job), details.Name)
+		_, hasOwnPlan := sizesByPath[makePlanPath(details.Name, details.Timestamp)]
+		if isFinished || !hasOwnPlan && hasDataFile(sizesByPath) {
+			clear(sizesByPath)
+		}
+		return err
+	})
+}
+
+func hasDataFile(sizesByPath map[string]uint64) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(sizesByPath)), func(filePath string) bool { return path.Ext(filePath) == dataSuffix })
+}
+
+// deleteFiles deletes the files of the job's directory that removeNeeded leaves, the plans last. A failure costs only space.
+func deleteFiles(ctx context.Context, driver *owner.Driver, removeNeeded func(ctx context.Context, sizesByPath map[string]uint64) error) {
 	ctx, cancel := driver.Runtime.WithTimeout(ctx, deletionTimeout)
 	defer cancel()
 	collection := getCollection(driver.Job)
 	sizesByPath, err := collection.ListFiles(ctx, driver.Job.GetBackup().Name+"/*")
-	for _, table := range manifest.Tables {
-		for _, extent := range table.Extents {
-			delete(sizesByPath, extent.FilePath)
+	if err == nil {
+		err = removeNeeded(ctx, sizesByPath)
+	}
+	for _, isPlan := range []bool{false, true} {
+		if err != nil {
+			break
 		}
+		group, ctx := concurrency.NewGroup(ctx, driver.Runtime, deletionParallelism)
+		for _, filePath := range slices.Sorted(maps.Keys(sizesByPath)) {
+			if (path.Ext(filePath) == planSuffix) == isPlan {
+				group.Go(func() error { return objectstore.DeleteObject(ctx, collection.MakeURL(filePath)) })
+			}
+		}
+		err = group.Wait()
 	}
-	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, deletionParallelism)
-	for _, filePath := range slices.Sorted(maps.Keys(sizesByPath)) {
-		group.Go(func() error { return objectstore.DeleteObject(ctx, collection.MakeURL(filePath)) })
-	}
-	if err := errors.Join(err, group.Wait()); err != nil {
+	if err != nil {
 		driver.Logger.Warn("unused files of a backup remain", "error", err)
 	}
 }

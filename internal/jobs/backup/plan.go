@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 
@@ -28,15 +29,33 @@ const (
 // planSnapshot is JOB_STEP_CREATE_SUBTASKS. The plan is a manifest whose extents are those of the previous backup.
 func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error {
 	details, collection := driver.Job.GetBackup(), getCollection(driver.Job)
+	runRequests := func(requests func() error) error {
+		return driver.RunWithWaitReason(ctx, "accessing "+collection.URL, func() error { return backupformat.RunFirstRequests(ctx, driver.Runtime, requests) })
+	}
+	var isNameTaken bool
+	var previous previousBackup
+	err := runRequests(func() (err error) {
+		if isNameTaken, err = isBackupStarted(ctx, collection, details.Name); err != nil {
+			return fmt.Errorf("%s cannot %w", driver.Name, err)
+		}
+		if details.IsIncremental {
+			if previous, err = readPreviousBackup(ctx, collection); err != nil {
+				return fmt.Errorf("read the previous backup: %w", err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if isNameTaken {
+		return renameBackup(ctx, driver)
+	}
 	plan, err := readDefinitions(ctx, driver)
 	if err != nil {
 		return err
 	}
-	if details.IsIncremental {
-		if err := addPreviousExtents(ctx, collection, plan); err != nil {
-			return backupformat.NewFailure("read the previous backup: %v", err)
-		}
-	}
+	previous.addExtents(plan)
 	var subtasks []*pb.Subtask
 	jobPlan := &pb.JobPlan{ScanSlotBytes: backupformat.SlotBytes, CheckpointRowLimit: cmp.Or(kind.Sizing.CheckpointRowLimit, sizing.DefaultCheckpointRowLimit)}
 	err = driver.RunWithWaitReason(ctx, "sampling the tables", func() (err error) {
@@ -46,8 +65,15 @@ func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error 
 	if err != nil {
 		return err
 	}
-	if err := collection.WriteManifest(ctx, makePlanPath(details.Name, plan.Timestamp), plan); err != nil {
-		return backupformat.NewFailure("%s cannot write %v", driver.Name, err)
+	err = runRequests(func() error {
+		// The path has the snapshot's timestamp, so an existing file is from a request whose reply was lost.
+		if err := collection.WriteManifest(ctx, makePlanPath(details.Name, plan.Timestamp), plan); err != nil && !errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s cannot write %w", driver.Name, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	err = driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
 		next.Step, next.Plan, next.GetBackup().Timestamp = pb.JobStep_JOB_STEP_BACKFILL, jobPlan, plan.Timestamp
@@ -57,31 +83,6 @@ func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error 
 		return err
 	}
 	return extendProtection(ctx, driver, subtasks)
-}
-
-// addPreviousExtents pairs the tables by name, or else by id. A wrong pair costs only space, because an extent is reused only for equal rows.
-func addPreviousExtents(ctx context.Context, collection backupformat.Collection, plan *pb.BackupManifest) (err error) {
-	if plan.PreviousName, err = collection.ResolveName(ctx, ""); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	previous, err := collection.ReadManifest(ctx, backupformat.MakeManifestPath(plan.PreviousName))
-	if err != nil {
-		return err
-	}
-	missingExtents, err := findMissingExtents(ctx, collection, previous)
-	for _, extent := range missingExtents {
-		extent.Digest = nil
-	}
-	tablesByName, tablesByID := map[[2]string]*pb.BackupTable{}, map[uint64]*pb.BackupTable{}
-	for _, table := range previous.Tables {
-		tablesByName[[2]string{table.Definition.Database, table.Definition.Name}], tablesByID[table.Definition.TableId] = table, table
-	}
-	for _, table := range plan.Tables {
-		table.Extents = cmp.Or(tablesByName[[2]string{table.Definition.Database, table.Definition.Name}], tablesByID[table.Definition.TableId]).GetExtents()
-	}
-	return err
 }
 
 // planSubtasks starts with one probe per worker, since subtasks are assigned to workers by their ids. It completes the tables of plan.

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/url"
 	"path"
 	"strings"
 
@@ -49,6 +50,13 @@ func (collection Collection) ValidateURL() error {
 // MakeURL returns the URL of a relative path.
 func (collection Collection) MakeURL(filePath string) string {
 	return strings.TrimSuffix(collection.URL, "/") + "/" + filePath
+}
+
+// HasSameURL ignores the spelling of escape sequences and repeated slashes.
+func (collection Collection) HasSameURL(other Collection) bool {
+	left, leftErr := url.Parse(collection.MakeURL(""))
+	right, rightErr := url.Parse(other.MakeURL(""))
+	return leftErr == nil && rightErr == nil && left.Scheme == right.Scheme && left.Host == right.Host && path.Clean(left.Path) == path.Clean(right.Path)
 }
 
 // MakeName returns the name of a backup that starts at timestamp. Names are ordered by time.
@@ -129,17 +137,31 @@ func (collection Collection) readFile(ctx context.Context, filePath string, offs
 	if sizeBytes > fileBytes || offset > fileBytes-sizeBytes {
 		return nil, fmt.Errorf("%w: it is truncated to %d bytes (expected at least %d)", ErrDamaged, fileBytes, offset+sizeBytes)
 	}
-	body, err := objectstore.OpenRange(ctx, objects[0], int64(offset), int64(sizeBytes))
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	data := make([]byte, sizeBytes)
-	_, err = io.ReadFull(body, data)
-	return data, err
+	// The checksums decide, so a change of the file's mode or links must not fail the read.
+	objects[0].ChangeTime = 0
+	return readRange(ctx, objects[0], int64(offset), make([]byte, sizeBytes))
 }
 
-// WriteManifest writes the same bytes for the same manifest.
+// readRange fills data. It resumes a response that breaks or stalls, until maxReadFailureCount have brought no byte.
+func readRange(ctx context.Context, object objectstore.Object, offset int64, data []byte) ([]byte, error) {
+	const maxReadFailureCount = 3
+	for filledBytes, failureCount := 0, 0; ; {
+		body, err := objectstore.OpenRange(ctx, object, offset+int64(filledBytes), int64(len(data)-filledBytes))
+		if err != nil {
+			return nil, err
+		}
+		byteCount, err := io.ReadFull(body, data[filledBytes:])
+		body.Close()
+		if filledBytes += byteCount; byteCount == 0 {
+			failureCount++
+		}
+		if !errors.Is(err, objectstore.ErrUnavailable) || failureCount == maxReadFailureCount {
+			return data, err
+		}
+	}
+}
+
+// WriteManifest never replaces a file, but fails with fs.ErrExist.
 func (collection Collection) WriteManifest(ctx context.Context, filePath string, manifest *pb.BackupManifest) error {
 	message, err := manifest.MarshalVT()
 	if err != nil {
@@ -147,7 +169,7 @@ func (collection Collection) WriteManifest(ctx context.Context, filePath string,
 	}
 	data := append([]byte(manifestHeader), message...)
 	checksum := sha256.Sum256(data)
-	return collection.WriteFile(ctx, filePath, append(data, checksum[:]...))
+	return collection.nameFile(filePath, objectstore.CreateObject(ctx, collection.MakeURL(filePath), append(data, checksum[:]...)))
 }
 
 // ReadManifest fails with fs.ErrNotExist, ErrDamaged or ErrUnknownFormat, among others.

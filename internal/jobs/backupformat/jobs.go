@@ -1,6 +1,12 @@
 package backupformat
 
-import "rangefill/internal/rpc/pb"
+import (
+	"context"
+
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/objectstore"
+	"rangefill/internal/rpc/pb"
+)
 
 // SlotBytes is the memory that a subtask of a backup or a restore asks for.
 const SlotBytes = 96 << 20
@@ -16,6 +22,15 @@ func NewFailure(format string, arguments ...any) error {
 // ConvertToFailure makes a permanent error about a file end the job. Any other is retried.
 func ConvertToFailure(err error) error {
 	if IsPermanent(err) {
+		return NewFailure("%v", err)
+	}
+	return err
+}
+
+// RunFirstRequests waits out a short outage at the start of a job, and makes any other error of requests end the job.
+func RunFirstRequests(ctx context.Context, runtime concurrency.Runtime, requests func() error) error {
+	err := objectstore.RetryWhileUnavailable(ctx, runtime, requests)
+	if err != nil && ctx.Err() == nil {
 		return NewFailure("%v", err)
 	}
 	return err

@@ -32,9 +32,19 @@ type Summary struct {
 	Errors []string `json:"errors"`
 }
 
+// GetSnapshotTime takes the fields of a manifest or a job. It returns the millisecond of the snapshot in UTC.
+func GetSnapshotTime(timestamp uint64, unixMicroseconds int64) time.Time {
+	if unixMicroseconds == 0 {
+		return keys.GetWallTime(timestamp).UTC()
+	}
+	return time.UnixMicro(unixMicroseconds).Truncate(time.Millisecond).UTC()
+}
+
 // Summarize describes the backup with a manifest.
 func Summarize(name string, manifest *pb.BackupManifest) Summary {
-	summary := Summary{Name: name, SnapshotTime: keys.GetWallTime(manifest.Timestamp).UTC(), PreviousName: manifest.PreviousName, Tables: []string{}, Errors: []string{}}
+	summary := Summary{
+		Name: name, SnapshotTime: GetSnapshotTime(manifest.Timestamp, manifest.SnapshotUnixMicroseconds), PreviousName: manifest.PreviousName, Tables: []string{}, Errors: []string{},
+	}
 	for _, table := range manifest.Tables {
 		summary.Tables = append(summary.Tables, table.Definition.GetDatabase()+"."+table.Definition.GetName())
 		for _, extent := range table.Extents {

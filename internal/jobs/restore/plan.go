@@ -27,17 +27,22 @@ const (
 	sealParallelism              = 16
 )
 
-// chooseBackup is JOB_STEP_PLAN. It fails the job on any error about the backup, since nothing is lost yet.
+// chooseBackup is JOB_STEP_PLAN.
 func chooseBackup(ctx context.Context, driver *owner.Driver) (err error) {
 	next := driver.Job.CloneVT()
 	next.Step = pb.JobStep_JOB_STEP_CREATE_SUBTASKS
 	details := next.GetRestore()
 	var selection *pb.BackupManifest
-	if details.Name, err = getCollection(next).ResolveName(ctx, details.Name); err == nil {
-		selection, err = readSelection(ctx, next)
-	}
+	err = driver.RunWithWaitReason(ctx, "reading the manifest", func() error {
+		return backupformat.RunFirstRequests(ctx, driver.Runtime, func() (err error) {
+			if details.Name, err = getCollection(next).ResolveName(ctx, details.Name); err == nil {
+				selection, err = readSelection(ctx, next)
+			}
+			return err
+		})
+	})
 	if err != nil {
-		return backupformat.NewFailure("%v", err)
+		return err
 	}
 	err = driver.Catalog.RequireFeature(ctx, clusterversion.Feature{Name: "backup " + details.Name, MinVersion: clusterversion.Version(selection.ClusterVersion)})
 	if errors.As(err, new(clusterversion.DisabledFeatureError)) {

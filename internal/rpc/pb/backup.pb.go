@@ -274,10 +274,12 @@ type BackupManifest struct {
 	// Ordered by the keyspace id of the rows.
 	Tables []*BackupTable `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	// The etcd keys of the accounts, without their common prefix.
-	Accounts      []*BackupEntry `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Views         []*View        `protobuf:"bytes,7,rep,name=views,proto3" json:"views,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Accounts []*BackupEntry `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Views    []*View        `protobuf:"bytes,7,rep,name=views,proto3" json:"views,omitempty"`
+	// The wall time of the snapshot. 0 = the physical part of timestamp.
+	SnapshotUnixMicroseconds int64 `protobuf:"varint,8,opt,name=snapshot_unix_microseconds,json=snapshotUnixMicroseconds,proto3" json:"snapshot_unix_microseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -357,6 +359,13 @@ func (x *BackupManifest) GetViews() []*View {
 		return x.Views
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetSnapshotUnixMicroseconds() int64 {
+	if x != nil {
+		return x.SnapshotUnixMicroseconds
+	}
+	return 0
 }
 
 type BackupEntry struct {
@@ -657,10 +666,12 @@ type BackupDetails struct {
 	// The snapshot. Set by JOB_STEP_CREATE_SUBTASKS.
 	Timestamp uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Set once the job has succeeded.
-	TableCount    uint32 `protobuf:"varint,5,opt,name=table_count,json=tableCount,proto3" json:"table_count,omitempty"`
-	WrittenBytes  uint64 `protobuf:"varint,6,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TableCount   uint32 `protobuf:"varint,5,opt,name=table_count,json=tableCount,proto3" json:"table_count,omitempty"`
+	WrittenBytes uint64 `protobuf:"varint,6,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// As in BackupManifest.
+	SnapshotUnixMicroseconds int64 `protobuf:"varint,7,opt,name=snapshot_unix_microseconds,json=snapshotUnixMicroseconds,proto3" json:"snapshot_unix_microseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *BackupDetails) Reset() {
@@ -731,6 +742,13 @@ func (x *BackupDetails) GetTableCount() uint32 {
 func (x *BackupDetails) GetWrittenBytes() uint64 {
 	if x != nil {
 		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *BackupDetails) GetSnapshotUnixMicroseconds() int64 {
+	if x != nil {
+		return x.SnapshotUnixMicroseconds
 	}
 	return 0
 }
@@ -917,7 +935,7 @@ const file_backup_proto_rawDesc = "" +
 	"\tkeyspaces\x18\x02 \x03(\v2\x1c.rangefill.KeyspaceSafePointR\tkeyspaces\"Z\n" +
 	"\vFormerTable\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12#\n" +
-	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\"\xba\x02\n" +
+	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\"\xf8\x02\n" +
 	"\x0eBackupManifest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12#\n" +
@@ -925,7 +943,8 @@ const file_backup_proto_rawDesc = "" +
 	"\tdatabases\x18\x04 \x03(\v2\x13.rangefill.DatabaseR\tdatabases\x12.\n" +
 	"\x06tables\x18\x05 \x03(\v2\x16.rangefill.BackupTableR\x06tables\x122\n" +
 	"\baccounts\x18\x06 \x03(\v2\x16.rangefill.BackupEntryR\baccounts\x12%\n" +
-	"\x05views\x18\a \x03(\v2\x0f.rangefill.ViewR\x05views\"B\n" +
+	"\x05views\x18\a \x03(\v2\x0f.rangefill.ViewR\x05views\x12<\n" +
+	"\x1asnapshot_unix_microseconds\x18\b \x01(\x03R\x18snapshotUnixMicroseconds\"B\n" +
 	"\vBackupEntry\x12\x1d\n" +
 	"\n" +
 	"key_suffix\x18\x01 \x01(\tR\tkeySuffix\x12\x14\n" +
@@ -951,7 +970,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x10BackupCheckpoint\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x121\n" +
-	"\aextents\x18\x03 \x03(\v2\x17.rangefill.BackupExtentR\aextents\"\xc0\x01\n" +
+	"\aextents\x18\x03 \x03(\v2\x17.rangefill.BackupExtentR\aextents\"\xfe\x01\n" +
 	"\rBackupDetails\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12%\n" +
 	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12\x12\n" +
@@ -959,7 +978,8 @@ const file_backup_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vtable_count\x18\x05 \x01(\rR\n" +
 	"tableCount\x12#\n" +
-	"\rwritten_bytes\x18\x06 \x01(\x04R\fwrittenBytes\"\xe1\x02\n" +
+	"\rwritten_bytes\x18\x06 \x01(\x04R\fwrittenBytes\x12<\n" +
+	"\x1asnapshot_unix_microseconds\x18\a \x01(\x03R\x18snapshotUnixMicroseconds\"\xe1\x02\n" +
 	"\x0eRestoreDetails\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +

@@ -113,6 +113,7 @@ func (m *BackupManifest) CloneVT() *BackupManifest {
 	r.Timestamp = m.Timestamp
 	r.ClusterVersion = m.ClusterVersion
 	r.PreviousName = m.PreviousName
+	r.SnapshotUnixMicroseconds = m.SnapshotUnixMicroseconds
 	if rhs := m.Databases; rhs != nil {
 		tmpContainer := make([]*Database, len(rhs))
 		for k, v := range rhs {
@@ -282,6 +283,7 @@ func (m *BackupDetails) CloneVT() *BackupDetails {
 	r.Timestamp = m.Timestamp
 	r.TableCount = m.TableCount
 	r.WrittenBytes = m.WrittenBytes
+	r.SnapshotUnixMicroseconds = m.SnapshotUnixMicroseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -539,6 +541,9 @@ func (this *BackupManifest) EqualVT(that *BackupManifest) bool {
 			}
 		}
 	}
+	if this.SnapshotUnixMicroseconds != that.SnapshotUnixMicroseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -728,6 +733,9 @@ func (this *BackupDetails) EqualVT(that *BackupDetails) bool {
 		return false
 	}
 	if this.WrittenBytes != that.WrittenBytes {
+		return false
+	}
+	if this.SnapshotUnixMicroseconds != that.SnapshotUnixMicroseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1056,6 +1064,11 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotUnixMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotUnixMicroseconds))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Views) > 0 {
 		for iNdEx := len(m.Views) - 1; iNdEx >= 0; iNdEx-- {
@@ -1413,6 +1426,11 @@ func (m *BackupDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotUnixMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotUnixMicroseconds))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.WrittenBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenBytes))
 		i--
@@ -1731,6 +1749,9 @@ func (m *BackupManifest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SnapshotUnixMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotUnixMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1868,6 +1889,9 @@ func (m *BackupDetails) SizeVT() (n int) {
 	}
 	if m.WrittenBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenBytes))
+	}
+	if m.SnapshotUnixMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotUnixMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2670,6 +2694,25 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotUnixMicroseconds", wireType)
+			}
+			m.SnapshotUnixMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotUnixMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3539,6 +3582,25 @@ func (m *BackupDetails) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotUnixMicroseconds", wireType)
+			}
+			m.SnapshotUnixMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotUnixMicroseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,7 +2,7 @@
 
 rclone serves the backup behind a proxy on loopback. --control stalls no response.
 """
-# requires: RANGEFILL_RCLONE
+# requires: slow RANGEFILL_RCLONE
 import contextlib
 import os
 import socket
