@@ -8,6 +8,6 @@
 
 **Wrong guess.** That it applies to every predicate over columns. `[NOT] EXISTS`, and `IS NULL` of a `NOT NULL` column, stay booleans.
 
-**Not fixed.** MySQL declares a few calls of `NOT NULL` columns nullable, such as `CONCAT(id)`. Their `IS NULL` is 0 there and `false` here.
+**Fixed [later](aggregates-differ-from-mysql.md).** MySQL declares most calls of `NOT NULL` columns nullable, such as `CONCAT(id)`.
 
 **Test.** `TestGateway/json_predicates`.

@@ -52,6 +52,7 @@ func newAggregateState(owner *worker, aggregate Aggregate, items []Item) aggrega
 		return &countState{field: field, argument: scalar.CopyExpression(argument), inputs: scan.findInputs(items, argument)}
 	}
 	switch name := aggregate.Function.FunctionName(); {
+	case aggregate.Function.GetOrderingZone() != nil:
 	case name == "min" && scan.isWord(field):
 		return &extremumState{field: field, inversion: math.MaxUint64}
 	case name == "max" && scan.isWord(field):
@@ -254,6 +255,7 @@ func (*bufferState) getGroupBytes() int { return 320 }
 func (state *bufferState) addRows(current *worker, selection, groups []int32) (err error) {
 	for index := 0; index < len(selection) && err == nil; index++ {
 		if err = current.loadRow(&state.inputs, current.batch, int(selection[index])); err == nil {
+			state.buffers[groups[index]].SetPosition(current.position + uint64(selection[index]))
 			err = state.buffers[groups[index]].Update(current.ctx, current.row)
 		}
 	}

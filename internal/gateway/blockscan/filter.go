@@ -1,6 +1,7 @@
 package blockscan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -32,6 +33,9 @@ func (worker *worker) newSelector(condition sql.Expression) selector {
 	} else if len(fields) == 1 {
 		return &rowSelector{rowTest: test, results: map[string]bool{}}
 	}
+	if countConnectives(condition) > maxConnectiveCount {
+		return &rowSelector{rowTest: test}
+	}
 	switch node := condition.(type) {
 	case *expression.And:
 		return conjunction{worker.newSelector(node.LeftChild), worker.newSelector(node.RightChild)}
@@ -39,6 +43,19 @@ func (worker *worker) newSelector(condition sql.Expression) selector {
 		return &disjunction{left: worker.newSelector(node.LeftChild), right: worker.newSelector(node.RightChild)}
 	}
 	return &rowSelector{rowTest: test}
+}
+
+// maxConnectiveCount limits a condition whose operands get selectors of their own. Each has buffers, and examines its subtree.
+const maxConnectiveCount = 256
+
+func countConnectives(condition sql.Expression) int {
+	switch node := condition.(type) {
+	case *expression.And:
+		return 1 + countConnectives(node.LeftChild) + countConnectives(node.RightChild)
+	case *expression.Or:
+		return 1 + countConnectives(node.LeftChild) + countConnectives(node.RightChild)
+	}
+	return 0
 }
 
 type conjunction []selector
@@ -95,7 +112,7 @@ type rowTest struct {
 }
 
 func (test *rowTest) testRow(current *worker, row int32) (bool, error) {
-	if err := current.loadRow(&test.inputs, current.batch, int(row)); err != nil {
+	if err := cmp.Or(current.ctx.Err(), current.loadRow(&test.inputs, current.batch, int(row))); err != nil {
 		return false, err
 	}
 	return scalar.EvaluateCondition(current.ctx, test.condition, current.row)

@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -137,7 +138,7 @@ func (change *Change) resolveChange(ctx *sql.Context, table catalog.Table, state
 		err = change.RequireFeature(ctx, clusterversion.RowIDOffsets)
 	}
 	if err == nil {
-		err = change.resolveParents(ctx, editor.target, checksForeignKeys(ctx))
+		err = cmp.Or(scalar.CheckZonedAdditions(ctx, table.Table, editor.target), change.resolveParents(ctx, editor.target, checksForeignKeys(ctx)))
 	}
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -131,7 +133,7 @@ func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clau
 		definition.Indexes = append(definition.Indexes, index)
 	}
 	added := definition.Indexes[len(table.Indexes):]
-	if err := checkDefinition(definition); err != nil {
+	if err := cmp.Or(checkDefinition(definition), scalar.CheckZonedAdditions(ctx, current.Table, definition)); err != nil {
 		return err
 	}
 	if err := change.Catalog.PrepareForeignKeys(ctx, current.Table, definition); err != nil {

@@ -45,6 +45,9 @@ func makeIndex(ctx *sql.Context, table *pb.Table, spec *ast.IndexSpec) (*pb.Inde
 	index := &pb.Index{Name: spec.ToName.String(), IsUnique: strings.EqualFold(spec.Type, ast.UniqueStr), Encoding: pb.CurrentKeyEncoding}
 	if spec.Type != "" && !index.IsUnique {
 		return nil, errUnsupportedIndexType
+	} else if len(table.Indexes) > 2*pb.MaxIndexCount {
+		// The search for a name takes quadratic time. checkDefinition has the exact limit.
+		return nil, sqlerror.TooManyKeys.New("Too many keys specified; max %d keys allowed", pb.MaxIndexCount)
 	}
 	if err := defineIndex(ctx, index, table, spec); err != nil {
 		return nil, err

@@ -116,8 +116,12 @@ func (listing tableListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.Row
 	return correctViewRows(ctx, iterator, listing.Schema(ctx), func(row sql.Row) (any, any) { return database, row[0] })
 }
 
-// InformationSchema adds views to information_schema.
-type InformationSchema struct{ sql.Database }
+// InformationSchema adds views to information_schema, and corrects some of its tables.
+type InformationSchema struct {
+	sql.Database
+	// Databases checks no privileges.
+	Databases sql.DatabaseProvider
+}
 
 // GetTableInsensitive implements sql.Database.
 func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
@@ -132,7 +136,19 @@ func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name str
 			if err != nil {
 				return nil, err
 			}
-			return correctViewRows(ctx, iterator, listing.TableSchema, func(row sql.Row) (any, any) { return row[1], row[2] })
+			rows, err := sql.RowIterToRows(ctx, iterator)
+			if err != nil {
+				return nil, err
+			}
+			for _, row := range rows {
+				correctTableSizes(row, listing.TableSchema)
+			}
+			return correctViewRows(ctx, sql.RowsToRowIter(rows...), listing.TableSchema, func(row sql.Row) (any, any) { return row[1], row[2] })
+		}
+		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: readRows}
+	case listing.TableName == information_schema.ReferentialConstraintsTableName:
+		readRows := func(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error) {
+			return listing.Reader(ctx, parentCatalog{engineCatalog, database.Databases})
 		}
 		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: readRows}
 	}

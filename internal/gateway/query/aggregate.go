@@ -83,7 +83,8 @@ func readFunctionResult(ctx *sql.Context, output *column) sql.Expression {
 }
 
 func (binder *binder) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *aggregate {
-	call := &aggregate{name: syntax.Name.Lowered(), isDistinct: syntax.Distinct}
+	call := &aggregate{name: syntax.Name.Lowered()}
+	call.isDistinct = syntax.Distinct && call.name != "min" && call.name != "max"
 	if call.name == "count" && (len(syntax.Exprs) == 0 || len(syntax.Exprs) > 1 && !syntax.Distinct) {
 		checkError(sqlerror.Syntax.New("COUNT has %d arguments, expected 1", len(syntax.Exprs)))
 	}
@@ -98,7 +99,7 @@ func (binder *binder) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *agg
 			return &counter{arguments: call.arguments}, nil
 		}
 	} else {
-		if len(call.arguments) == 1 && (syntax.Over != nil || syntax.Distinct && call.name != "min" && call.name != "max") {
+		if len(call.arguments) == 1 && (syntax.Over != nil || call.isDistinct) {
 			// MySQL reads these arguments from a temporary table.
 			call.arguments[0] = roundToType(binder.ctx, call.arguments[0])
 		}
@@ -125,7 +126,7 @@ func (binder *binder) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *agg
 	if call.name == "avg" && syntax.Over != nil && types.IsDecimal(call.output.Type) {
 		binder.quotients.Add(call.output.slot)
 	}
-	if syntax.Distinct {
+	if call.isDistinct {
 		keys := call.arguments
 		if call.output.Type == types.Float64 && types.IsTextOnly(keys[0].Type(binder.ctx)) {
 			keys = []sql.Expression{scalar.NewConversion(binder.ctx, keys[0], types.Float64)}

@@ -254,7 +254,9 @@ func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, cond
 		created.Expression = requireValue(scalar.NewCondition(binder.ctx, binder.bindExpression(names, binder.includeZeroDate(names, condition))))
 	}
 	if created.slots = findSlots(created.Expression); binder.spansTables(created.slots) {
-		scalar.MarkJoinEquality(created.Expression)
+		if scalar.MarkJoinEquality(binder.ctx, created.Expression); created.isEquality {
+			created.operands[0], created.operands[1] = scalar.SelectInstants(created.operands[0], created.operands[1])
+		}
 	}
 	created.isVolatile, created.hasSubquery = binder.volatileCount > volatileCount, len(binder.subqueries) > subqueryCount
 	if binder.isPushedDown(names, created) && !names.isPushedDown {

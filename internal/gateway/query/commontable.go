@@ -22,6 +22,7 @@ type commonTable struct {
 	parent         *scope
 	mayBeRecursive bool
 	referenceCount int
+	result         sharedRows
 	// recursion is not nil for the definition that a recursive operand sees.
 	recursion *recursion
 }
@@ -80,7 +81,9 @@ func (binder *binder) bindCommonTable(definition *commonTable, name string) *sou
 		// In MySQL, every reference but the first sees the rows that the operator has removed.
 		checkError(sqlerror.NewNotSupported("several references to the common table %s, which is an EXCEPT or an INTERSECT; SELECT from that as a derived table", definition.syntax.As))
 	}
-	return binder.addUnroundedColumns(makeDerivedTable(bound, name, definition.syntax.Columns))
+	created := binder.addUnroundedColumns(makeDerivedTable(bound, name, definition.syntax.Columns))
+	created.commonTable = definition
+	return created
 }
 
 // recursion is a recursive common table expression, and its operator.

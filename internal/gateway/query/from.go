@@ -53,7 +53,12 @@ type source struct {
 	tableName  string
 	privileges []sql.PrivilegeType
 
+	// zonedColumns is the result of bindZonedColumns.
+	zonedColumns []zonedColumn
+
 	derived *boundQuery
+	// commonTable is nil unless derived is its query.
+	commonTable *commonTable
 	// requiresCache is set if every run of the enclosing subquery must see the same rows of derived.
 	requiresCache bool
 	// cacheOwner, unless nil, is the outermost subquery in whose run dependencies are constant. derived is evaluated once in each such run.
@@ -196,6 +201,7 @@ func (binder *binder) bindNamedTable(syntax *ast.AliasedTableExpr, name string) 
 	if table.OpenRows != nil {
 		created.rows = &engineScan{name: name, openRows: table.OpenRows, firstSlot: created.columns[0].slot}
 	}
+	created.zonedColumns = binder.bindZonedColumns(created)
 	binder.views.hideLaterColumns(created)
 	binder.tables = append(binder.tables, created)
 	return created

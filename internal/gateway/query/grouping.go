@@ -2,10 +2,12 @@ package query
 
 import (
 	"errors"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
@@ -128,7 +130,11 @@ func (grouping *grouping) produceInput(ctx *sql.Context, row sql.Row, reduce red
 	for index, path := range paths {
 		grouping.driver.nextChoice = path
 		err := produceWhile(ctx, grouping.input, row, func() (bool, error) {
-			return row[getFieldSlot(grouping.aggregates[index].arguments[0])] == nil, emit()
+			call := grouping.aggregates[index]
+			value := row[getFieldSlot(call.arguments[0])]
+			// A key has the order of the instants, which is not that of the local times in a repeated hour.
+			instant, isTime := value.(time.Time)
+			return value == nil || isTime && scalar.IsInRepeatedHour(instant, call.function.GetOrderingZone()), emit()
 		})
 		if grouping.driver.nextChoice = nil; errors.Is(err, errBudgetExceeded) {
 			break

@@ -85,6 +85,7 @@ func (binder *binder) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
 	}
 	binder.omitReadPrivilege(bound.target)
 	binder.bindChecks(bound.target)
+	binder.bindZoneChecks(bound.target, func(int) bool { return true })
 	return &boundQuery{body: bound}, bound
 }
 

@@ -94,6 +94,9 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 	case member.group != nil:
 		return planner.planJoin(member.group, consumer, nil)
 	case member.table != nil:
+		if zoned, isZoned := planner.planZonedTable(member, consumer); isZoned {
+			return zoned
+		}
 		access := planner.newTableAccess(member, consumer)
 		if consumer.isRepeated {
 			access.uncorrelated = planner.newTableAccess(member, request{needed: consumer.needed, conjuncts: local})
@@ -106,7 +109,9 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 		scan.filter = newListingFilter(member, local)
 	}
 	result, isCacheable := subplan{operator: member.rows}, consumer.isRepeated && member.dependencies.Empty() && !member.requiresReevaluation || member.requiresCache
-	if member.derived != nil {
+	if member.sharesRows() {
+		result.operator = planner.newSharedScan(member)
+	} else if member.derived != nil {
 		inner := request{needed: consumer.needed.Intersection(member.slots)}
 		if body, isBlock := member.derived.body.(*block); isBlock {
 			computed := member.slots.Difference(body.getPushableSlots())

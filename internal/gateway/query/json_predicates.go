@@ -41,7 +41,7 @@ func (binder *binder) markJSONPredicates(block *block) {
 func (binder *binder) isEvaluatedInPlace(condition sql.Expression) bool {
 	switch node := condition.(type) {
 	case *expression.IsNull:
-		return !binder.isDeclaredNullable(node.Child)
+		return !binder.isDeclaredNullable(node.Child) && !scalar.HasNullableCall(node.Child)
 	case *expression.Not:
 		condition = node.Child
 	}

@@ -98,6 +98,10 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 		}
 		test.keepQuotientDigits(binder, index)
 		output := scalar.NewLocalTime(binder.ctx, test.readQuotient(binder, index, test.outputs[index].makeField()))
+		if operator == ast.EqualStr {
+			element, output = scalar.SelectInstants(element, output)
+			test.left[index] = element
+		}
 		saved := binder.addColumnFor("operand", element)
 		test.leftSlots, outputs = append(test.leftSlots, saved.slot), append(outputs, output)
 		// A constant may be compared in another way than a column of its type.
@@ -120,7 +124,7 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 		// That key excludes a second insert of a missing value.
 		body.ignoreGaps()
 	}
-	scalar.MarkJoinEquality(test.comparison)
+	scalar.MarkJoinEquality(binder.ctx, test.comparison)
 	list := &membership{anyComparison: test, equalities: binder.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}
 	operands, outputs = list.checkQuotients(binder, names, operands, outputs)
 	for index, operand := range operands {

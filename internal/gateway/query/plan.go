@@ -125,7 +125,12 @@ func (plan *Plan) GetReusableSchema() *sqltable.Schema {
 }
 
 // SetDefaultLimit applies sql_select_limit. It must precede any run.
-func (plan *Plan) SetDefaultLimit(rowCount int64) { plan.defaultLimit = &rowCount }
+func (plan *Plan) SetDefaultLimit(rowCount int64) {
+	if body, isBlock := plan.query.body.(*block); isBlock && body.countsRows && !body.hasLimit {
+		body.limit, body.hasLimit = min(rowCount, noLimit), true
+	}
+	plan.defaultLimit = &rowCount
+}
 
 // GetColumns describes the result of a SELECT. It returns nil for a write.
 func (plan *Plan) GetColumns() sql.Schema { return plan.columns }

@@ -138,7 +138,7 @@ func (block *block) storesItems() bool {
 // group in a table. Otherwise it reads or sorts the rows in the order of GROUP BY.
 func (block *block) aggregatesInTemporaryTable() bool {
 	if len(block.groupKeys) == 0 || block.rollup != nil || slices.ContainsFunc(block.aggregates, func(call *aggregate) bool {
-		return call.isDistinct && call.name != "min" && call.name != "max" || call.name == "group_concat" || strings.HasPrefix(call.name, "json_")
+		return call.isDistinct || call.name == "group_concat" || strings.HasPrefix(call.name, "json_")
 	}) {
 		return false
 	}
@@ -148,7 +148,13 @@ func (block *block) aggregatesInTemporaryTable() bool {
 			constants.Add(getFieldSlot(own))
 		}
 	}
-	unordered := block.keySlots.Difference(constants)
+	var unordered sql.ColSet
+	for _, key := range block.groupKeys {
+		if !block.isConstantKey(key) {
+			unordered.Add(getFieldSlot(key))
+		}
+	}
+	unordered = unordered.Difference(constants)
 	if len(block.from.sources) > 0 && block.from.sources[0].table != nil {
 		first := block.from.sources[0]
 		for _, index := range first.table.GetSchema().Columns.PkOrdinals {
@@ -159,6 +165,16 @@ func (block *block) aggregatesInTemporaryTable() bool {
 		}
 	}
 	return !unordered.Empty()
+}
+
+// isConstantKey reports whether MySQL removes key from GROUP BY or ORDER BY.
+func (block *block) isConstantKey(key sql.Expression) bool {
+	for _, selected := range block.items {
+		if selected.value != nil && selected.output.slot == getFieldSlot(key) {
+			key = selected.value
+		}
+	}
+	return findSlots(key).Empty() && !scalar.IsVolatile(nil, key)
 }
 
 // sortsInTemporaryTable reports whether MySQL writes the rows or the groups to a table in order to sort them.
@@ -174,7 +190,10 @@ func (block *block) roundAggregates() {
 	storesStates := block.aggregatesInTemporaryTable()
 	storesResults := len(block.groupKeys) > 0 && (len(block.windows) > 0 || !storesStates && block.sortsInTemporaryTable())
 	for _, call := range block.aggregates {
-		if call.function != nil && call.function.IsUnrounded {
+		if call.function == nil {
+			continue
+		}
+		if call.function.StartsWithFirstRow = storesStates; call.function.IsUnrounded {
 			call.function.RoundsEachStep, call.function.IsUnrounded = storesStates, !storesResults
 		}
 	}
@@ -292,6 +311,10 @@ func (binder *binder) readUnroundedColumn(names *scope, visible *column) sql.Exp
 func (binder *binder) roundResultItems(block *block, hasVariables bool) {
 	storesAll, storesKeys := block.storesItems() || len(block.windows) > 0 || block.sortsInTemporaryTable(), block.aggregatesInTemporaryTable()
 	for _, selected := range block.items {
+		if (storesAll || storesKeys) && block.rollup == nil && block.isExtremumOfYear(selected.value) {
+			// The column of a temporary table prints the year 0 as 0000.
+			selected.output.Type = types.Year
+		}
 		switch {
 		case block.isDistinct && !block.isGrouped() && len(block.from.sources) == 1 && binder.volatileCount == 0 && block.maySelectUniqueKey():
 			// MySQL needs no temporary table if the items include a unique key.
@@ -305,6 +328,14 @@ func (binder *binder) roundResultItems(block *block, hasVariables bool) {
 		}
 		checkError(scalar.CheckResult(selected.value))
 	}
+}
+
+// isExtremumOfYear reports whether value, which may be nil, is the result of MIN or MAX of a YEAR column.
+func (block *block) isExtremumOfYear(value sql.Expression) bool {
+	return value != nil && slices.ContainsFunc(block.aggregates, func(call *aggregate) bool {
+		return (call.name == "min" || call.name == "max") && getFieldSlot(call.arguments[0]) != 0 && call.arguments[0].Type(nil) == types.Year &&
+			getFieldSlot(value) == call.output.slot
+	})
 }
 
 // isComputedDecimal reports whether value may have more or fewer fractional digits than its type.

@@ -300,6 +300,9 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 		bound.targets[index].addAssignment(columnIndex, added)
 		assignedSlots.Add(added.slot)
 	}
+	for _, changed := range bound.targets {
+		binder.bindZoneChecks(changed, func(index int) bool { return slices.Contains(changed.assignedColumns, index) })
+	}
 	return binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
 }
 

@@ -62,13 +62,18 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 	binder.recordWindowRange(call)
 	definition := names.block.resolveWindow(ast.WindowDef(*syntax.Over), 0)
 	for _, key := range definition.PartitionBy {
-		call.partition = append(call.partition, makeSortKey(binder.ctx, binder.bindExpression(&inner, key), ""))
+		call.partition = append(call.partition, makeSortKey(binder.ctx, scalar.RemoveLocalTime(binder.bindExpression(&inner, key)), ""))
 	}
 	for _, key := range definition.OrderBy {
 		if literal, isLiteral := key.Expr.(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal {
 			checkError(sqlerror.WrongWindow.New("The ORDER BY of a window cannot use the position %s", literal.Val))
 		}
-		call.order = append(call.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, binder.bindExpression(&inner, key.Expr)), key.Direction))
+		value := binder.bindExpression(&inner, key.Expr)
+		if !hasRangeDistance(definition.Frame) {
+			// A distance applies to local times, and the search for a bound needs them in order.
+			value = scalar.RemoveLocalTime(value)
+		}
+		call.order = append(call.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, value), key.Direction))
 	}
 	call.isRange, call.start.kind, call.end.kind = true, ast.UnboundedPreceding, ast.CurrentRow
 	if frame := definition.Frame; frame != nil {
@@ -80,6 +85,10 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 	call.reads = call.reads.Union(findKeySlots(call.partition)).Union(findKeySlots(call.order))
 	names.block.windows = append(names.block.windows, call)
 	return readFunctionResult(binder.ctx, call.output)
+}
+
+func hasRangeDistance(frame *ast.Frame) bool {
+	return frame != nil && frame.Unit == ast.RangeUnit && (frame.Extent.Start.Expr != nil || frame.Extent.End != nil && frame.Extent.End.Expr != nil)
 }
 
 func (binder *binder) bindWindowArguments(names *scope, call *windowCall, syntax *ast.FuncExpr) {

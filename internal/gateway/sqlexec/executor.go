@@ -77,7 +77,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	engineAnalyzer := analyzer.NewBuilder(databases).
 		AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: scalar.DefinitionParser{Parser: sql.DefaultMySQLParser}}}).Build()
 	databases.accounts = engineAnalyzer.Catalog.MySQLDb
-	engineAnalyzer.Catalog.InfoSchema = introspection.InformationSchema{Database: sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}}
+	engineAnalyzer.Catalog.InfoSchema = introspection.InformationSchema{Database: sqltable.InformationSchema{Database: engineAnalyzer.Catalog.InfoSchema}, Databases: cluster}
 	executor.engine = sqle.New(engineAnalyzer, &sqle.Config{VersionPostfix: "rangefill"})
 	engineAnalyzer.Catalog.AuthHandler = accounts.Authorizer{}
 	executor.Accounts = accounts.NewRegistry(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, cluster.Gate, rootPassword)

@@ -127,7 +127,7 @@ func (session *Session) runCommand(parent context.Context, text string, tree ast
 			slog.Error("statement panicked", "panic", cause, "stack", string(debug.Stack()))
 			err = fmt.Errorf("internal error: %v", cause)
 		}
-		err = convertError(ctx, err)
+		err = session.hideTableNames(convertError(ctx, err))
 		session.process.endStatement(ctx)
 		session.statement = nil
 		session.namedLocks.FinishStatement()

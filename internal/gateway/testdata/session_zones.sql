@@ -65,10 +65,11 @@ INSERT IGNORE INTO copied VALUES (3, '2024-03-10 02:30:00'), (6, 0), (7, NULL)
 INSERT INTO copied VALUES (7, '2024-01-01') ON DUPLICATE KEY UPDATE at = VALUES(at)
 b> SELECT at FROM copied ORDER BY id => 2024-11-03 05:30:00 | 2024-07-01 10:00:00 | 2024-03-10 07:00:00 | 2024-11-03 06:30:00 | 2024-11-03 06:30:00 | 0000-00-00 00:00:00 | 2024-01-01 05:00:00
 SELECT at, CONCAT(at), YEAR(at) FROM copied WHERE at = 0 => 0000-00-00 00:00:00,0000-00-00 00:00:00,0
--- Unlike in MySQL, a key, a generated column and a CHECK are computed in UTC.
+-- Keys and stored columns hold the values of UTC, and a query computes the others in its zone.
 CREATE TABLE computed (at TIMESTAMP, seconds INT, note CHAR(30), stored_hour INT AS (HOUR(at)) STORED, virtual_hour INT AS (HOUR(at)), CHECK (HOUR(at) = 17), KEY by_hour ((HOUR(at))), KEY by_date ((FROM_UNIXTIME(seconds))), KEY by_note ((CAST(note AS DATETIME))))
-INSERT INTO computed (at, seconds, note) VALUES ('2024-01-01 12:00:00', 86400, '2024-01-01 12:00:00+00:00')
-SELECT stored_hour, virtual_hour FROM computed FORCE INDEX (by_hour) WHERE HOUR(at) = 12 => 17,17
+INSERT INTO computed (at) VALUES ('2024-01-01 12:00:00') => error 3819
+b> INSERT INTO computed (at, seconds, note) VALUES ('2024-01-01 17:00:00', 86400, '2024-01-01 12:00:00+00:00')
+SELECT stored_hour, virtual_hour FROM computed FORCE INDEX (by_hour) WHERE HOUR(at) = 12 => 17,12
 b> SELECT stored_hour, virtual_hour FROM computed FORCE INDEX (by_hour) WHERE HOUR(at) = 17 => 17,17
 SELECT COUNT(*) FROM computed FORCE INDEX (by_date) WHERE FROM_UNIXTIME(seconds) = '1970-01-01 19:00:00' => 1
 b> SELECT COUNT(*) FROM computed FORCE INDEX (by_date) WHERE FROM_UNIXTIME(seconds) = '1970-01-02 00:00:00' => 1

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -51,6 +52,16 @@ type Aggregate struct {
 	IsUnrounded bool
 	// RoundsEachStep makes it round its state to the scale of the operand after each row, as a temporary table does.
 	RoundsEachStep bool
+	// StartsWithFirstRow makes a sum of doubles start with the value of the first row and not with 0, as in a temporary table. It can then be -0.
+	StartsWithFirstRow bool
+}
+
+// GetOrderingZone returns the zone by whose local times a MIN or a MAX orders a TIMESTAMP, or nil if those have the order of the instants.
+func (bound *Aggregate) GetOrderingZone() *time.Location {
+	if argument := &bound.operands[0]; argument.zone != nil && argument.zone.String() != "" && types.IsTimestampType(argument.valueType) {
+		return argument.zone
+	}
+	return nil
 }
 
 func (binder binder) bindAggregate(name string, arguments []sql.Expression) (sql.Expression, error) {
@@ -96,7 +107,10 @@ type accumulator struct {
 	// extremumBytes is what memory holds for the value of MIN or MAX.
 	extremumBytes int64
 	valueCount    int64
+	hasRow        bool
 	value         any
+	// rowPosition is set by SetPosition, and extremumPosition is that of value.
+	rowPosition, extremumPosition uint64
 	// An exact sum is total + partial. Integers are added to partial until it would overflow.
 	total   apd.Decimal
 	partial integer
@@ -110,7 +124,7 @@ func (state *accumulator) Update(ctx *sql.Context, row sql.Row) error {
 		state.valueCount++
 		state.aggregate.definition.addValue(state, value)
 	}
-	state.row = nil
+	state.row, state.hasRow = nil, true
 	return state.err
 }
 
@@ -142,6 +156,10 @@ func inferSumType(_ *sql.Context, bound *call) (sql.Type, error) {
 
 func addToSum(state *accumulator, value any) {
 	if state.result.kind == kindDouble {
+		// After a NULL, the table holds NULL for a SUM and 0 for an AVG.
+		if state.aggregate.StartsWithFirstRow && state.valueCount == 1 && (state.name == "sum" || !state.hasRow) {
+			state.approximation = math.Copysign(0, -1)
+		}
 		state.approximation += state.convertToDouble(value, &state.operands[0])
 		return
 	}
@@ -178,15 +196,18 @@ func addToExtremum(state *accumulator, value any) {
 	if number, isDecimal := value.(*apd.Decimal); isDecimal && state.aggregate.RoundsEachStep {
 		value = result.roundToScale(number)
 	}
-	state.keepExtremum(value)
+	state.keepExtremum(value, state.rowPosition)
 }
 
-// keepExtremum is given a value of the result's type.
-func (state *accumulator) keepExtremum(value any) {
+// keepExtremum is given a value of the result's type. Of equal values it keeps the one with the least position.
+func (state *accumulator) keepExtremum(value any, position uint64) {
 	result := &state.result
 	order, isKnown := comparator{domain: chooseDomain(result, result), collation: result.collation}.compareOperands(&state.evaluation, value, state.value, result, result)
-	if !isKnown || order == selectValue(state.name == "min", -1, 1) {
-		state.value = value
+	if zone := state.aggregate.GetOrderingZone(); zone != nil && isKnown {
+		order = cmp.Or(ConvertToLocal(value.(time.Time), zone).Compare(ConvertToLocal(state.value.(time.Time), zone)), order)
+	}
+	if !isKnown || order == selectValue(state.name == "min", -1, 1) || order == 0 && position < state.extremumPosition {
+		state.value, state.extremumPosition = value, position
 		if byteCount := sqlmemory.EstimateRowBytes(sql.Row{value}); byteCount > state.extremumBytes && (result.kind.isString() || result.kind == kindJSON) {
 			state.setError(state.memory.AddBytes(state.ctx, byteCount-state.extremumBytes))
 			state.extremumBytes = byteCount

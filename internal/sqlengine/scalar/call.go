@@ -355,7 +355,7 @@ func (in *invocation) allowsLength(byteCount int) bool {
 	if byteCount > MaxStringBytes {
 		in.addWarning(codePacketOverflow, "Result of %s() was larger than max_allowed_packet (%d) - truncated", in.name, MaxStringBytes)
 	}
-	return byteCount <= MaxStringBytes && in.checkValueLimit(in.findValueLimit(byteCount), byteCount)
+	return byteCount <= MaxStringBytes && in.checkValueLimit(in.findValueLimit(byteCount), byteCount) && in.reserveValue(byteCount)
 }
 
 // evaluateArgument returns an argument converted to the class of its parameter.

@@ -248,8 +248,8 @@ func FormatResult(ctx *sql.Context, valueType sql.Type, buffer []byte, value any
 		document, err := value.ToInterface(ctx)
 		return sqltypes.MakeTrusted(valueType.Type(), appendJSON(buffer, document, false)), err
 	case time.Time:
-		// The engine prints a year without leading zeros.
-		if value.Year() < 1000 {
+		// The engine prints a year without leading zeros, and rejects the local time of a TIMESTAMP near its limits in UTC.
+		if year := value.Year(); year < 1000 || valueType.Type() == sqltypes.Timestamp && (year <= 1970 || year >= 2038) {
 			return sqltypes.MakeTrusted(valueType.Type(), append(buffer, formatDatetime(value, valueType.Type() == sqltypes.Date, describeType(valueType).scale)...)), nil
 		}
 	case types.Timespan:

@@ -9,14 +9,21 @@ import (
 )
 
 // MarkJoinEquality takes a newly bound condition between two tables. An equality of a BIGINT column and a string in it then
-// distinguishes integers that round to one DOUBLE. MySQL does so whenever its plan looks the string up in a key.
-func MarkJoinEquality(condition sql.Expression) {
+// distinguishes integers that round to one DOUBLE, and one of TIMESTAMP columns the instants with one local time.
+// MySQL does both whenever its plan looks the value up in a key.
+func MarkJoinEquality(ctx *sql.Context, condition sql.Expression) {
 	switch node := condition.(type) {
 	case *expression.And:
-		MarkJoinEquality(node.LeftChild)
-		MarkJoinEquality(node.RightChild)
+		MarkJoinEquality(ctx, node.LeftChild)
+		MarkJoinEquality(ctx, node.RightChild)
 	case *comparison:
 		left, right := node.operands[0], node.operands[1]
+		if left.isCallOf(localTimeName) && (node.operator == "=" || node.operator == "<=>") {
+			first, second := SelectInstants(left.source, right.source)
+			if _, isColumn := first.(*expression.GetField); isColumn {
+				node.operands = describeOperands(ctx, []sql.Expression{first, second})
+			}
+		}
 		node.rules[0].resolvesTiesExactly = (node.operator == "=" || node.operator == "<=>") && node.rules[0].domain == kindDouble &&
 			(left.isBigintColumn() && right.kind.isString() || right.isBigintColumn() && left.kind.isString())
 	}

@@ -173,13 +173,15 @@ func FindTruncatedColumn(value sql.Expression) sql.Expression {
 // MergeableBuffer is the buffer of an Aggregate for which IsMergeable holds.
 type MergeableBuffer interface {
 	sql.AggregationBuffer
+	// SetPosition precedes Update. MIN and MAX return the value with the least position among equal ones.
+	SetPosition(position uint64)
 	// MergeBuffer adds the rows of a buffer of the same aggregate, or of a copy.
 	MergeBuffer(other MergeableBuffer) error
 	// AddSum adds valueCount values to a SUM or an AVG. Their sum is the 128-bit integer (high, low) divided by 10^scale.
 	AddSum(valueCount, high int64, low uint64, scale int) error
 }
 
-// IsMergeable reports whether the result is independent of the order of the rows, except for the choice among equal strings.
+// IsMergeable reports whether the result is independent of the order of the rows, given their positions.
 func (bound *Aggregate) IsMergeable(hasQuotient bool) bool {
 	switch bound.name {
 	case "sum", "avg":
@@ -199,6 +201,8 @@ func (bound *Aggregate) CopyAggregate() *Aggregate {
 	return &copied
 }
 
+func (state *accumulator) SetPosition(position uint64) { state.rowPosition = position }
+
 func (state *accumulator) MergeBuffer(other MergeableBuffer) error {
 	added := other.(*accumulator)
 	switch state.valueCount += added.valueCount; {
@@ -207,7 +211,7 @@ func (state *accumulator) MergeBuffer(other MergeableBuffer) error {
 		state.addToTotal(&added.total)
 		state.addToTotal(added.partial.makeDecimal())
 	case state.name == "min" || state.name == "max":
-		state.keepExtremum(added.value)
+		state.keepExtremum(added.value, added.extremumPosition)
 	default:
 		state.aggregate.definition.addValue(state, added.value)
 	}

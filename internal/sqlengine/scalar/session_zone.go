@@ -2,7 +2,7 @@ package scalar
 
 // A value of the type TIMESTAMP is in UTC, as it is stored. Every other date and time is in the session's zone.
 // The caller passes a TIMESTAMP through NewLocalTime before it becomes an operand, and an assignment converts back.
-// An expression keeps the zone under which it was bound. That is nil for UTC, and in every CHECK, key and generated column.
+// An expression keeps the zone under which it was bound. That is nil for UTC, and for what a CHECK, a key or a generated column stores.
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/sqlengine/sqlerror"
@@ -45,7 +46,7 @@ func findSessionZone(session sql.Session, ignoresDefinitions bool) *time.Locatio
 	case ZonedSession:
 		return session.GetTimeZone()
 	case definitionSession:
-		if ignoresDefinitions || session.isColumnDefault && !session.isUniversal {
+		if ignoresDefinitions || session.isLocal || session.isColumnDefault && !session.isUniversal {
 			return findSessionZone(session.Session, ignoresDefinitions)
 		}
 	}
@@ -91,6 +92,26 @@ func RemoveLocalTime(source sql.Expression) sql.Expression {
 		return converted.operands[0].source
 	}
 	return source
+}
+
+// SelectInstants returns two TIMESTAMP columns without their conversions by NewLocalTime, and any other pair unchanged.
+func SelectInstants(left, right sql.Expression) (sql.Expression, sql.Expression) {
+	leftColumn, isLeftColumn := RemoveLocalTime(left).(*expression.GetField)
+	rightColumn, isRightColumn := RemoveLocalTime(right).(*expression.GetField)
+	if isLeftColumn && isRightColumn && types.IsTimestampType(leftColumn.Type(nil)) && types.IsTimestampType(rightColumn.Type(nil)) {
+		return leftColumn, rightColumn
+	}
+	return left, right
+}
+
+// IsInRepeatedHour reports whether another instant has the same local time in zone, which may be nil.
+func IsInRepeatedHour(universal time.Time, zone *time.Location) bool {
+	if zone == nil {
+		return false
+	}
+	local := ConvertToLocal(universal, zone)
+	earlier, later := getAdjacentOffsets(local, zone)
+	return earlier != later && getZoneOffset(local.Add(-earlier), zone) == earlier && getZoneOffset(local.Add(-later), zone) == later
 }
 
 // hasOffset reports whether a date and time ends in an offset such as +02:00.

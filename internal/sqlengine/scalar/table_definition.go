@@ -24,6 +24,8 @@ type definitionSession struct {
 	isColumnDefault bool
 	// isUniversal binds such a default in UTC, and not in the zone of the session.
 	isUniversal bool
+	// isLocal binds any other expression in the zone of the session.
+	isLocal bool
 }
 
 // isDefinition reports whether ctx binds a CHECK or an index expression. That must not reject a value that an earlier release accepted.

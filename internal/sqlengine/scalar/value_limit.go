@@ -3,6 +3,8 @@ package scalar
 import (
 	"context"
 	"fmt"
+
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 type valueLimitKey struct{}
@@ -49,4 +51,14 @@ func (state *evaluation) releaseBytes() {
 	if limit := state.findValueLimit(state.heldBytes); limit != nil {
 		limit.heldBytes -= state.heldBytes
 	}
+}
+
+// reserveValue sets an error unless the budget that the statements of a gateway share has room for a result of byteCount bytes.
+func (state *evaluation) reserveValue(byteCount int) bool {
+	if byteCount < minCheckedValueBytes {
+		return true
+	}
+	err := sqlmemory.ReserveValue(state.ctx, int64(byteCount))
+	state.setError(err)
+	return err == nil
 }

@@ -37,10 +37,12 @@ func (budget *Budget) tryReserve(byteCount int64) bool {
 	}
 }
 
-// Account is one holder's part of a budget. Only GetUsedBytes may be called concurrently.
+// Account is one holder's part of a budget. Only GetUsedBytes and ReserveValue may be called concurrently.
 type Account struct {
 	Budget    *Budget
 	usedBytes atomic.Int64
+	// valueBytes is the greatest argument of ReserveValue.
+	valueBytes atomic.Int64
 }
 
 // AddBytes records an allocation, or returns ErrExhausted and records nothing.
@@ -59,7 +61,26 @@ func (account *Account) ReleaseBytes(byteCount int64) {
 }
 
 // ReleaseAll empties the account.
-func (account *Account) ReleaseAll() { account.ReleaseBytes(account.GetUsedBytes()) }
+func (account *Account) ReleaseAll() {
+	if account.ReleaseBytes(account.GetUsedBytes()); account.valueBytes.Load() > 0 {
+		account.Budget.tryReserve(-account.valueBytes.Swap(0))
+	}
+}
+
+// ReserveValue precedes the allocation of an intermediate value. The account keeps room for the largest one until ReleaseAll.
+func (account *Account) ReserveValue(byteCount int64) error {
+	for {
+		reservedBytes := account.valueBytes.Load()
+		if byteCount <= max(reservedBytes, chunkBytes) {
+			return nil
+		} else if !account.Budget.tryReserve(byteCount - reservedBytes) {
+			return ErrExhausted
+		} else if account.valueBytes.CompareAndSwap(reservedBytes, byteCount) {
+			return nil
+		}
+		account.Budget.tryReserve(reservedBytes - byteCount)
+	}
+}
 
 // GetUsedBytes returns the recorded bytes.
 func (account *Account) GetUsedBytes() int64 { return account.usedBytes.Load() }

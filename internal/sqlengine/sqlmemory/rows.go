@@ -34,6 +34,14 @@ func findAccount(ctx *sql.Context) *Account {
 	return nil
 }
 
+// ReserveValue is Account.ReserveValue for the session of ctx, if that has an account.
+func ReserveValue(ctx *sql.Context, byteCount int64) error {
+	if account := findAccount(ctx); account != nil {
+		return account.ReserveValue(byteCount)
+	}
+	return nil
+}
+
 // NewDetachedReservation returns a reservation for another goroutine than the statement's. The session does not release it.
 func NewDetachedReservation(ctx *sql.Context) Reservation {
 	if account := findAccount(ctx); account != nil {

@@ -1,0 +1,27 @@
+-- An equality of two tables has the result of MySQL 8.4's lookup in a key, and any other query its result without the index.
+CREATE TABLE t (id INT PRIMARY KEY, ts TIMESTAMP NULL, indexed TIMESTAMP NULL, KEY (indexed))
+INSERT INTO t (id, ts) VALUES (1, '2026-10-25 00:45:00'), (2, '2026-10-25 01:15:00'), (3, '2026-10-25 00:15:00'), (4, '2026-10-24 23:00:00')
+UPDATE t SET indexed = ts
+SET time_zone = 'Europe/Berlin'
+SELECT COUNT(*) FROM t a JOIN t b USING (ts) => 4
+SELECT COUNT(*) FROM t a LEFT JOIN t b ON b.indexed = a.ts => 4
+SELECT COUNT(*) FROM t a JOIN t b ON a.ts <=> b.ts => 4
+SELECT id FROM t WHERE indexed IN (SELECT ts FROM t WHERE id = 2) => 2
+SELECT id FROM t WHERE (ts, 1) IN (SELECT ts, 1 FROM t WHERE id = 3) OR RAND() < 0 => 3
+SELECT id FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.indexed = a.ts AND b.id = 2) => 2
+SELECT id FROM t WHERE ts = '2026-10-25 02:15:00' ORDER BY id => 2 | 3
+SELECT MAX(ts) FROM t => 2026-10-25 02:45:00
+SELECT MAX(indexed) FROM t => 2026-10-25 02:45:00
+SELECT MIN(indexed) FROM t WHERE id < 3 => 2026-10-25 02:15:00
+SELECT id FROM t JOIN (SELECT MIN(ts) AS first FROM t WHERE id < 3) m ON ts = first ORDER BY id => 2 | 3
+SELECT id, RANK() OVER (ORDER BY ts), COUNT(*) OVER (PARTITION BY ts) FROM t ORDER BY id => 1,3,1 | 2,4,1 | 3,2,1 | 4,1,1
+SET block_scan_mode = 'EAGER'
+SELECT MAX(ts), MAX(DISTINCT ts) FROM t GROUP BY id > 0 => 2026-10-25 02:45:00,2026-10-25 02:45:00
+SET block_scan_mode = DEFAULT
+-- The limits of the type have local times outside them.
+SET time_zone = '+00:00'
+INSERT INTO t (id, ts) VALUES (5, '1970-01-01 00:00:01'), (6, '2038-01-19 03:14:07')
+SET time_zone = '+09:00'
+SELECT ts FROM t WHERE id = 6 => 2038-01-19 12:14:07
+SET time_zone = '-05:00'
+SELECT MIN(ts) FROM t => 1969-12-31 19:00:01

@@ -1,0 +1,26 @@
+-- The results are those of MySQL 8.4, except for error 1235.
+SET time_zone = '+09:00'
+CREATE TABLE v (id INT PRIMARY KEY, ts TIMESTAMP NULL, hour INT AS (HOUR(ts)), twice INT AS (hour * 2), live INT AS (IF(ts IS NULL, 1, NULL)), n INT, KEY (hour), UNIQUE (live))
+INSERT INTO v (id, ts) VALUES (1, '2027-01-02 03:00:00'), (2, '2027-01-02 13:00:00'), (3, NULL)
+SELECT id, twice FROM v WHERE hour = 3 => 1,6
+b> SELECT id, twice FROM v WHERE hour = 18 => 1,36
+SELECT id FROM v ORDER BY hour DESC LIMIT 1 => 2
+SELECT MAX(hour) FROM v => 13
+SELECT a.id, b.twice FROM v a LEFT JOIN v b ON b.hour = a.id ORDER BY 1 => 1,NULL | 2,NULL | 3,6
+UPDATE v SET n = twice WHERE hour = 13
+SELECT id, n FROM v WHERE n > 0 => 2,26
+INSERT INTO v (id) VALUES (4) => error 1062
+CREATE UNIQUE INDEX by_twice ON v (twice) => error 1235
+ALTER TABLE v ADD CHECK (hour < 20) => error 1235
+ALTER TABLE v ADD COLUMN day DATE AS (DATE(ts)) STORED => error 1235
+ALTER TABLE v ADD COLUMN day DATE AS (DATE(ts)), ADD CHECK (id > 0)
+CREATE TABLE s (id INT PRIMARY KEY, a TIMESTAMP NULL, b TIMESTAMP NULL, n INT, CHECK (a < b), CHECK (HOUR(a) BETWEEN 9 AND 20), day DATE AS (DATE(b)) STORED)
+INSERT INTO s (id, a, b) VALUES (1, '2027-01-02 19:00:00', '2027-01-02 20:00:00'), (2, NULL, NULL)
+INSERT INTO s (id, a) VALUES (3, '2027-01-02 21:00:00') => error 3819
+INSERT IGNORE INTO s (id, a) VALUES (3, '2027-01-02 21:00:00')
+INSERT IGNORE INTO s (id, a) VALUES (3, '2027-01-02 10:00:00') => error 1235
+UPDATE s SET b = '2027-01-03 01:00:00' => error 1235
+INSERT INTO s (id) VALUES (1) ON DUPLICATE KEY UPDATE b = '2027-01-04 01:00:00' => error 1235
+SET time_zone = '-11:00'
+UPDATE s SET n = 1
+SELECT id, day FROM s ORDER BY id => 1,2027-01-02 | 2,NULL

@@ -1,0 +1,17 @@
+# In the hour that a zone repeats, joins, windows and `MAX` took other rows
+
+**Found by** independent model testers: `timestamp_equality_merges_repeated_hour`, `window_orders_timestamp_by_local_time` and `repeated_hour_changes_maximum`.
+
+**Symptom.** A join on `TIMESTAMP` keys matched two hours with each other. A window ordered by local time. `MAX` returned the latest instant, for which `=` then matched other rows.
+
+**Cause.** Every operand became a local time, except under `MIN` and `MAX`.
+
+**Fix.** An equality of the `TIMESTAMP` columns of two tables, `IN (SELECT ...)` and the keys of a window use instants. `MIN` and `MAX` use local times under a named zone, and on a key read on until they have left the repeated hour.
+
+**Wrong guess.** That MySQL has one rule. In 35 queries, each on a table with and without an index (measured), it joined by instants only through a key, took the latest instant for `MAX` only from a key, and grouped by instants only when it sorted. Each construct here has one of those answers under every plan.
+
+**Not changed.** MySQL sorts a window by instants, but finds the end of a `RANGE` frame by local times, so that a running count can include later rows. Here the default frame follows the instants, and one with a distance the local times.
+
+**Test.** The scripts, and `testdata/repeated_hour.sql` of `TestGateway`.
+
+**Cost.** Under a named zone, a block scan evaluates `MIN` and `MAX` of a `TIMESTAMP` row by row. A join outside UTC can now use a key.
