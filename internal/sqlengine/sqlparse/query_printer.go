@@ -60,6 +60,16 @@ func writeQueryNode(buffer *ast.TrackedBuffer, node ast.SQLNode) {
 		}
 	case *ast.FuncExpr:
 		writeCall(buffer, node)
+	case *ast.SubstrExpr:
+		if node.Name != nil {
+			buffer.Myprintf("substring(%v from %v", node.Name, node.From)
+		} else {
+			buffer.Myprintf("substring(%v from %v", node.StrVal, node.From)
+		}
+		if node.To != nil {
+			buffer.Myprintf(" for %v", node.To)
+		}
+		buffer.WriteString(")")
 	case *ast.GroupConcatExpr:
 		if buffer.Myprintf("group_concat(%s%v%v", node.Distinct, node.Exprs, node.OrderBy); !node.Separator.DefaultSeparator {
 			buffer.Myprintf(" separator %s", QuoteString(node.Separator.SeparatorString))
