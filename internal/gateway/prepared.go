@@ -112,7 +112,7 @@ func (connection *connection) prepareStatement(text string) error {
 		err = connection.retainedMemory.AddBytes(int64(handleBytes + len(text)))
 	}
 	if err != nil {
-		return err
+		return connection.session.FinishRejectedText(text, err)
 	}
 	for connection.lastStatementID++; connection.lastStatementID == 0 || connection.handles[connection.lastStatementID] != nil; {
 		connection.lastStatementID++

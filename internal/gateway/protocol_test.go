@@ -317,7 +317,9 @@ func testRejectedSchemaChanges(fixture *fixture) {
 	require.EqualValues(fixture, 1235, sqlclient.GetErrorNumber(err))
 	fixture.execute("ROLLBACK", "BEGIN", "INSERT INTO t VALUES (2)")
 	_, err = queryText(fixture.Context(), fixture.getSession("a"), "CREATE TABLE u (n INT) AS SELECT ? AS id", 1)
-	require.Error(fixture, err)
-	fixture.execute("INSERT INTO t VALUES (3)", "ROLLBACK")
+	require.EqualValues(fixture, 1213, sqlclient.GetErrorNumber(err))
+	_, err = queryText(fixture.Context(), fixture.getSession("a"), "INSERT INTO t VALUES (3)")
+	require.EqualValues(fixture, 1213, sqlclient.GetErrorNumber(err), "a write was accepted although its transaction is ambiguous")
+	fixture.execute("ROLLBACK")
 	assert.Equal(fixture, "1", fixture.query("SELECT id FROM t"))
 }

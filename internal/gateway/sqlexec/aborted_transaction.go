@@ -1,46 +1,56 @@
 package sqlexec
 
 import (
+	"fmt"
 	"time"
 
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
-// These bound the rejection of writes on a pooled connection whose client never sends ROLLBACK.
-const (
-	rollbackTimeout = 10 * time.Second
-	// Schema changes do not count, because a migration may have queued many before its cleanup.
-	maxRejectedWriteCount = 3
-)
+// rollbackTimeout bounds the rejection of writes on a pooled connection whose client never sends ROLLBACK. That
+// connection is then closed, as late as possible, because a client that reconnects by itself continues in autocommit mode.
+const rollbackTimeout = 10 * time.Second
 
 // abortedTransaction is a transaction that the gateway has rolled back, and that its client has not yet ended.
 type abortedTransaction struct {
-	expiryTime         time.Time
-	rejectedWriteCount int
-	// savepointName is that of the last ROLLBACK TO SAVEPOINT.
-	savepointName string
+	needsRollback bool
+	// firstRejectionTime is zero until a write is rejected.
+	firstRejectionTime time.Time
+	// savepointName is that of the last ROLLBACK TO SAVEPOINT. hasRepeatedRollback is set if the previous one had the same.
+	savepointName       string
+	hasRepeatedRollback bool
 }
 
-var errNeedsRollback = sqlerror.Conflict.New("An earlier error has rolled the transaction back; send ROLLBACK and try restarting transaction")
+var (
+	errNeedsRollback = sqlerror.Conflict.New("An earlier error has rolled the transaction back; send ROLLBACK and try restarting transaction")
+	// errRollbackMissing closes the connection. No error would tell a client that its next writes autocommit.
+	errRollbackMissing = fmt.Errorf("%w: the client has not ended a transaction that was rolled back", ErrOutcomeUnknown)
+)
 
 // requireRollback follows a rollback that MySQL would not perform. The client's next writes are meant for that
 // transaction, so autocommit must not apply them.
 func (session *Session) requireRollback() {
-	if session.IsAutocommit() {
-		session.aborted = abortedTransaction{expiryTime: time.Now().Add(rollbackTimeout)}
+	if session.IsAutocommit() && !session.NeedsRollback() {
+		session.aborted = abortedTransaction{needsRollback: true}
 	}
 }
 
 // NeedsRollback reports whether the session rejects writes until its client ends an aborted transaction.
-func (session *Session) NeedsRollback() bool {
-	return !session.aborted.expiryTime.IsZero() && session.aborted.rejectedWriteCount < maxRejectedWriteCount && time.Now().Before(session.aborted.expiryTime)
+func (session *Session) NeedsRollback() bool { return session.aborted.needsRollback }
+
+// rejectWrite returns the error of a write while the session needs a rollback.
+func (aborted *abortedTransaction) rejectWrite() error {
+	if aborted.firstRejectionTime.IsZero() {
+		aborted.firstRejectionTime = time.Now()
+	}
+	if time.Since(aborted.firstRejectionTime) >= rollbackTimeout {
+		return errRollbackMissing
+	}
+	return errNeedsRollback
 }
 
-// recordSavepointRollback ends the transaction if the client repeats a failed ROLLBACK TO SAVEPOINT, which TypeORM
-// does instead of ROLLBACK. A single one does not suffice, since Knex sends its cleanup after that.
+// recordSavepointRollback detects a client that repeats a failed ROLLBACK TO SAVEPOINT instead of sending ROLLBACK,
+// as TypeORM does. A single one does not suffice, since Knex sends its cleanup after that.
 func (aborted *abortedTransaction) recordSavepointRollback(name string) {
-	if aborted.savepointName == name {
-		aborted.expiryTime = time.Time{}
-	}
-	aborted.savepointName = name
+	aborted.hasRepeatedRollback, aborted.savepointName = aborted.needsRollback && aborted.savepointName == name, name
 }

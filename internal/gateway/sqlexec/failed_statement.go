@@ -21,11 +21,35 @@ func hasErrorCode(err error, codes ...sqlerror.Code) bool {
 	return isSQLError && slices.Contains(codes, sqlerror.Code(sqlError.Num))
 }
 
+// FinishRejectedText follows a text that was rejected by the parser or at prepare, and returns the error for the client.
+// If MySQL accepts a text that commits implicitly, the client's transaction ends there, and otherwise it stays open. The
+// gateway cannot tell which, so it rolls back, and accepts no write until the client has ended the transaction.
+func (session *Session) FinishRejectedText(text string, cause error) error {
+	if session.transaction == nil || !hasErrorCode(cause, sqlerror.Syntax, sqlerror.NotSupported) || !sqlparse.CommitsImplicitly(text, session.GetParserOptions()) {
+		return cause
+	}
+	hasWrites := session.transaction.HasWrites()
+	if !hasWrites && !session.IsAutocommit() {
+		// The next writes need a COMMIT in both cases.
+		return cause
+	}
+	session.rollBackTransaction()
+	if session.requireRollback(); !hasWrites {
+		return cause
+	}
+	return makeRolledBackError(cause)
+}
+
 // finishFailedStatement ends the transaction that statement would have ended, and returns the error for the client.
 // statement.Tree is nil if the parser has rejected the statement.
 func (session *Session) finishFailedStatement(parent context.Context, statement *sqlparse.Statement, cause error) error {
-	// MySQL too reports these before it ends the transaction.
-	if hasErrorCode(cause, sqlerror.Syntax, sqlerror.WrongArguments) {
+	switch {
+	case session.aborted.hasRepeatedRollback:
+		return errRollbackMissing
+	case hasErrorCode(cause, sqlerror.Syntax):
+		return session.FinishRejectedText(statement.Text, cause)
+	case hasErrorCode(cause, sqlerror.WrongArguments):
+		// MySQL too reports this before it ends the transaction.
 		return cause
 	}
 	wasOpen := session.IsInTransaction()
@@ -55,6 +79,10 @@ func (session *Session) finishFailedStatement(parent context.Context, statement 
 	if !wasOpen || session.IsInTransaction() || hasErrorCode(cause, sqlerror.AccessDenied) {
 		return cause
 	}
-	// After another error, such as 1205, a client may repeat only the statement.
+	return makeRolledBackError(cause)
+}
+
+// makeRolledBackError is error 1213. After another one, such as 1205, a client may repeat only the statement.
+func makeRolledBackError(cause error) error {
 	return sqlerror.Conflict.New("The transaction was rolled back because the statement that ends it has failed (%v); try restarting transaction", cause)
 }

@@ -115,7 +115,7 @@ func (session *Session) Parse(ctx context.Context, text string) (statement *sqlp
 	if statement, bindings = session.parseTemplate(ctx, text); statement == nil {
 		statement, remainder, err = sqlparse.Parse(ctx, text, session.GetParserOptions())
 	}
-	if hasErrorCode(err, sqlerror.NotSupported) {
+	if hasErrorCode(err, sqlerror.NotSupported, sqlerror.Syntax) {
 		return nil, nil, "", session.finishFailedStatement(ctx, &sqlparse.Statement{Text: text, ParserOptions: session.GetParserOptions()}, err)
 	}
 	return statement, bindings, remainder, err

@@ -105,7 +105,7 @@ func (session *Session) commitBeforeChange(ctx *sql.Context) error {
 // commitImplicitly is commitTransaction for a statement that the client may regard as a part of its transaction.
 func (session *Session) commitImplicitly(ctx *sql.Context) error {
 	if session.NeedsRollback() {
-		return errNeedsRollback
+		return session.aborted.rejectWrite()
 	}
 	err := session.commitTransaction(ctx)
 	if err != nil {
@@ -299,8 +299,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 
 func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) (types.OkResult, error) {
 	if kind.IsWrite && session.NeedsRollback() {
-		session.aborted.rejectedWriteCount++
-		return types.OkResult{}, errNeedsRollback
+		return types.OkResult{}, session.aborted.rejectWrite()
 	}
 	if kind.IsWrite && session.takeReadOnlyMode() {
 		return types.OkResult{}, errReadOnly

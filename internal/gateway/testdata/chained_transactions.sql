@@ -23,9 +23,9 @@ b> INSERT INTO t VALUES (5)
 SELECT id FROM t => 1 | 5
 COMMIT
 
--- A syntax error leaves the transaction open, also in a statement that MySQL's grammar has.
+-- A syntax error in a statement that would commit rolls the transaction back.
 BEGIN
 INSERT INTO t VALUES (6)
-ALTER INSTANCE RELOAD TLS => error 1064
+ALTER INSTANCE RELOAD TLS => error 1213
 ROLLBACK
 SELECT id FROM t => 1 | 5

@@ -55,15 +55,34 @@ DELETE FROM t
 -- These leave the transaction open.
 BEGIN
 INSERT INTO t VALUES (1)
-BEGIN invalid => error 1064
 COMMIT invalid => error 1064
-CREATE TABLE rejected (id INT invalid) => error 1064
 CREATE TEMPORARY TABLE scratch (id INT) => error 1235
 DROP PREPARE absent ~> error
 PREPARE ending FROM 'COMMIT'
 EXECUTE ending USING @a => error 1210
 SELECT id FROM t => 1
 ROLLBACK
+SELECT COUNT(*) FROM t => 0
+
+-- Unlike in MySQL, a syntax error in such a statement rolls back: it may be valid there, and then commits.
+BEGIN
+INSERT INTO t VALUES (1)
+CREATE TABLE rejected (id INT invalid) ~> error 1213.*syntax
+INSERT INTO t VALUES (2) => error 1213
+BEGIN
+INSERT INTO t VALUES (3)
+PREPARE rejected FROM 'CREATE TABLE rejected (id INT invalid)' => error 1213
+INSERT INTO t VALUES (4) => error 1213
+BEGIN
+CREATE TABLE rejected (id INT invalid) => error 1064
+INSERT INTO t VALUES (5) => error 1213
+COMMIT
+SET autocommit = 0
+SELECT COUNT(*) FROM t => 0
+CREATE TABLE rejected (id INT invalid) => error 1064
+INSERT INTO t VALUES (6)
+CREATE TABLE rejected (id INT invalid) => error 1213
+SET autocommit = 1
 SELECT COUNT(*) FROM t => 0
 
 -- The implicit commit precedes the check of the access mode.

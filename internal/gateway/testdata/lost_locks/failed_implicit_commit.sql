@@ -42,19 +42,7 @@ b> UPDATE currencies SET code = 5
 COMMIT => error 1213
 DELETE FROM currencies
 
--- TypeORM repeats a failed ROLLBACK TO SAVEPOINT instead of sending ROLLBACK.
-INSERT INTO currencies VALUES (1, 1)
-BEGIN
-SAVEPOINT typeorm_1
-UPDATE currencies SET code = 6
-b> UPDATE currencies SET code = 7
-DROP TABLE rates => error 1213
-ROLLBACK TO SAVEPOINT typeorm_1 => error 1305
-DELETE FROM currencies => error 1213
-ROLLBACK TO SAVEPOINT typeorm_1 => error 1305
-DELETE FROM currencies
-
--- A client that never ends the transaction loses three writes, each with an error.
+-- Every write fails until the client ends the transaction.
 INSERT INTO currencies VALUES (1, 1)
 BEGIN
 UPDATE currencies SET code = 8
@@ -64,6 +52,8 @@ DROP TABLE rates => error 1213
 DELETE FROM currencies => error 1213
 DELETE FROM currencies => error 1213
 DELETE FROM currencies => error 1213
+DELETE FROM currencies => error 1213
+ROLLBACK
 DELETE FROM currencies
 
 -- After a BEGIN whose implicit commit fails, autocommit does not apply the writes of the next transaction.
@@ -75,3 +65,14 @@ BEGIN => error 1213
 DELETE FROM currencies => error 1213
 ROLLBACK
 SELECT code FROM currencies => 11
+
+-- TypeORM repeats a failed ROLLBACK TO SAVEPOINT instead of sending ROLLBACK, which closes the connection.
+BEGIN
+SAVEPOINT typeorm_1
+UPDATE currencies SET code = 6
+b> UPDATE currencies SET code = 7
+DROP TABLE rates => error 1213
+ROLLBACK TO SAVEPOINT typeorm_1 => error 1305
+DELETE FROM currencies => error 1213
+ROLLBACK TO SAVEPOINT typeorm_1 ~> invalid connection
+b> SELECT code FROM currencies => 7
