@@ -30,7 +30,9 @@ const (
 	maxRenewedIdleLeaseCount = 512
 	// successorTimeout limits how long a lease stays in use after its version was replaced.
 	successorTimeout = time.Second
-	recoveryInterval = 5 * time.Second
+	// lateRenewalTimeout limits how long a transaction waits for the renewal of its expired lease.
+	lateRenewalTimeout = 30 * time.Second
+	recoveryInterval   = 5 * time.Second
 )
 
 // Lease is a gateway's right to use one version of a table. The transactions that use the version
@@ -73,6 +75,35 @@ func (lease *Lease) CheckTimestamp(timestamp uint64) error {
 		return fmt.Errorf("%w: the indexes of %s have changed since version %d", ErrSchemaChanged, lease.Table.GetQualifiedName(), lease.Table.Version)
 	}
 	return nil
+}
+
+// checkAfterRenewal is CheckTimestamp after the renewal of an expired lease whose version may still be current.
+func (lease *Lease) checkAfterRenewal(ctx context.Context, timestamp uint64) error {
+	if timestamp >= lease.expiryTimestamp.Load() {
+		ctx, cancel := lease.manager.catalog.runtime.WithTimeout(ctx, lateRenewalTimeout)
+		defer cancel()
+		if err := lease.manager.renewUntil(ctx, lease, timestamp); err != nil {
+			slog.Debug("failed to renew an expired schema lease", "table", lease.Table.GetQualifiedName(), "error", err)
+		}
+	}
+	return lease.CheckTimestamp(timestamp)
+}
+
+// renewUntil returns once lease covers timestamp or is superseded. The transactions of a table share one renewal.
+func (manager *LeaseManager) renewUntil(ctx context.Context, lease *Lease, timestamp uint64) (err error) {
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	isDone := func() bool { return lease.isSuperseded || timestamp < lease.expiryTimestamp.Load() }
+	if err := manager.condition.WaitUntil(ctx, func() bool { return isDone() || !manager.loadingNames[lease.name] }); err != nil || isDone() {
+		return err
+	}
+	manager.loadingNames[lease.name] = true
+	manager.condition.Unlock()
+	err = manager.extendLease(ctx, lease)
+	manager.condition.Lock()
+	delete(manager.loadingNames, lease.name)
+	manager.condition.Broadcast()
+	return err
 }
 
 // Release returns one reference.

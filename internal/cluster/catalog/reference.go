@@ -40,7 +40,7 @@ func (manager *LeaseManager) UpdateReference(ctx context.Context, reference *Ref
 		if reference.access.IsPinning || !access.IsPinning && (access.IsRetryable || access.ReadTimestamp == reference.access.ReadTimestamp) {
 			return nil
 		}
-		err := held.CheckTimestamp(access.ReadTimestamp)
+		err := held.checkAfterRenewal(ctx, access.ReadTimestamp)
 		if err == nil && held.admitAccess(access) {
 			reference.access = access
 			return nil
@@ -95,12 +95,12 @@ func (lease *Lease) admitAccess(access Access) bool {
 }
 
 // CheckTimestamp fails with ErrSchemaChanged unless the transaction may commit at timestamp, or move a pinning or
-// retryable statement's reads to it. Earlier plain reads stay valid through an index change.
+// retryable statement's reads to it. Earlier plain reads stay valid through an index change. It renews an expired lease of the current version.
 func (reference *Reference) CheckTimestamp(timestamp uint64) error {
 	if reference.Lease == nil {
 		return nil
 	}
-	err := reference.Lease.CheckTimestamp(timestamp)
+	err := reference.Lease.checkAfterRenewal(context.Background(), timestamp)
 	if err != nil && !reference.access.IsPinning && !reference.access.IsRetryable && reference.Lease.hasOutdatedIndexes.Load() {
 		return nil
 	}

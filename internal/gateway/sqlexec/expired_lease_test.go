@@ -32,3 +32,19 @@ func TestLeaseOfSecondTableMustCoverStatementTimestamp(t *testing.T) {
 	cluster.Leases = pausedManager
 	require.Equal(t, "error 1213", harness.run(reader, "SELECT t.id FROM reindexed JOIN t FORCE INDEX (i) WHERE t.v = 1 FOR UPDATE"))
 }
+
+func TestExpiredLeaseOfCurrentVersionIsRenewed(t *testing.T) {
+	const leaseTTL = 200 * time.Millisecond
+	harness := newHarness(t)
+	harness.resetData(t, setup.MydbData)
+	session, cluster := harness.NewSession(), harness.executor.cluster
+	require.Empty(t, harness.run(session, "USE mydb", "CREATE TABLE t (id INT PRIMARY KEY)"))
+	// A manager that does not run renews nothing in the background.
+	cluster.Leases = catalog.NewLeaseManager(cluster.Catalog, leaseTTL)
+	require.Equal(t, "[]", harness.run(session, "BEGIN", "SELECT id FROM t"))
+	for _, statement := range []string{"INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)", "COMMIT"} {
+		time.Sleep(2 * leaseTTL)
+		require.Empty(t, harness.run(session, statement), statement)
+	}
+	require.Equal(t, "[[2]]", harness.run(session, "SELECT COUNT(*) FROM t"))
+}
