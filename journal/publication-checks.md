@@ -15,6 +15,9 @@ Callers still wait for a lock beforehand, since a refusal during a pause delays 
 | `LOCK TABLES` waits for a running job, as in MySQL | A dump would wait for hours, and a lock can still precede the job's first version. |
 | A new field for the submitter's lock | A job from an older gateway would lack it, and wait forever for its own session. The target is a copy of the version that the statement read, so it already has that lock. |
 
+The first version of `copyFields` aliased its source, so a switch could erase the marks of the previous version. Ignoring `retention_seconds` in `HasDefinition` also let an import or `TRUNCATE`
+undo a concurrent `backup retain`, until the replacement took that field from the current version. Reading the change again found both.
+
 ## Safety
 
 A lock is part of the table's version, and each publication is conditional on the version that it replaces. So a definition is replaced only if that very version has no lock of another session.

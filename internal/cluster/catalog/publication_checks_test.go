@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 )
@@ -92,4 +93,25 @@ func TestDropSparesParentOfRenamedChild(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+func TestSwitchDoesNotAliasPreviousVersion(t *testing.T) {
+	current := &pb.Table{UnverifiedIndexes: []*pb.UnverifiedIndex{{KeyspaceId: 7}}}
+	pruneUnverifiedMarks(Switch{Change: &pb.TableChange{Target: &pb.Table{}}}.makeVersion(current))
+	require.EqualValues(t, 7, current.UnverifiedIndexes[0].GetKeyspaceId())
+}
+
+func TestReplacementKeepsNewerRetention(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		_, err := fixture.UpdateTable(fixture.ctx, fixture.orders.TableId, func(next *pb.Table) error {
+			next.RetentionSeconds = 60
+			return nil
+		})
+		require.NoError(t, err)
+		replaced, err := fixture.withEmptyKeyspaces(fixture.ctx, fixture.orders.Table, func(next *pb.Table, lease metakv.LeaseID) (Table, error) {
+			return fixture.ReplaceKeyspaces(fixture.ctx, fixture.orders, Replacement{Next: next, Lease: lease})
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 60, replaced.RetentionSeconds)
+	})
 }

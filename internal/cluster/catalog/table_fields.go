@@ -6,7 +6,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// fieldClasses is a set of the classes of the fields of pb.Table. Two versions are compared only by these.
+// fieldClasses is a set of the classes of the fields of pb.Table.
 type fieldClasses uint
 
 const (
@@ -49,10 +49,10 @@ var classByFieldName = map[protoreflect.Name]fieldClasses{
 	"change": operationFields, "is_offline": operationFields,
 }
 
-// copyFields returns a copy of table whose fields of classes are those of source, which it aliases.
+// copyFields returns a copy of table whose fields of classes are those of source.
 func copyFields(table, source *pb.Table, classes fieldClasses) *pb.Table {
 	copied := table.CloneVT()
-	copiedMessage, sourceMessage := copied.ProtoReflect(), source.ProtoReflect()
+	copiedMessage, sourceMessage := copied.ProtoReflect(), source.CloneVT().ProtoReflect()
 	fields := copiedMessage.Descriptor().Fields()
 	for position := range fields.Len() {
 		switch field := fields.Get(position); {
