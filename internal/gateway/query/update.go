@@ -25,6 +25,8 @@ type target struct {
 	checks          []constraint
 	// isSingleRowInsert is set for an INSERT or a REPLACE with one row of VALUES.
 	isSingleRowInsert bool
+	// cascades is set for the first target of a DELETE.
+	cascades *cascadeGuard
 }
 
 // assignment stores a value in a column's slot.
@@ -354,21 +356,35 @@ func (binder *binder) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
 	if len(targets) == 0 {
 		targets = deletion{newTarget(names.tables[0], sql.PrivilegeType_Delete)}
 	}
-	return binder.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), targets
+	matches := binder.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit})
+	targets[0].cascades = newCascadeGuard(names, targets)
+	return matches, targets
 }
 
 func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row) (result types.OkResult, err error) {
+	cascades, cascadedRowCount := targets[0].cascades, int64(0)
+	// The plan may run again.
+	defer cascades.extendLimit(0)
 	err = input.produceRows(ctx, row, func() error {
 		for _, changed := range targets {
 			if stored, exists := row[changed.storedRow].(*sqltable.StoredRow); exists {
+				if err := cascades.checkMatchedRow(ctx, row, stored); err != nil {
+					return err
+				}
 				if isDeleted, err := changed.table.DeleteRow(ctx, stored); err != nil {
 					return err
 				} else if isDeleted {
 					result.RowsAffected++
+				} else {
+					cascadedRowCount++
+					cascades.extendLimit(cascadedRowCount)
 				}
 			}
 		}
 		return ctx.Err()
 	})
+	if err == nil {
+		err = cascades.checkRemainingRows(ctx, row)
+	}
 	return result, err
 }

@@ -145,8 +145,10 @@ func (graph *referenceGraph) resolveChildren(ctx context.Context, parent *Schema
 		return nil, err
 	}
 	slices.SortStableFunc(incoming.enforced, func(left, right *reference) int {
-		// The primary key is first.
-		return cmp.Or(cmp.Compare(left.Parent.Index.GetKeyspaceId(), right.Parent.Index.GetKeyspaceId()), strings.Compare(left.Descriptor.Name, right.Descriptor.Name))
+		getRank := func(key *reference) int {
+			return slices.Index(parent.duplicateSearchKeys, parent.getLookupKey(key.Parent))
+		}
+		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), strings.Compare(left.Descriptor.Name, right.Descriptor.Name))
 	})
 	setEntry(&graph.incoming, parent.Descriptor.TableId, incoming)
 	return incoming, nil

@@ -1,0 +1,18 @@
+-- The results are those of MySQL 8.4, except for error 1235.
+CREATE TABLE chain (id INT PRIMARY KEY, parent_id INT, FOREIGN KEY (parent_id) REFERENCES chain (id) ON DELETE SET NULL)
+INSERT INTO chain VALUES (1, NULL), (2, 1), (3, 2), (4, 3), (5, 4), (6, 5), (7, 6)
+DELETE FROM chain WHERE parent_id IS NOT NULL => error 1235
+DELETE FROM chain WHERE parent_id IS NULL => error 1235
+DELETE FROM chain WHERE parent_id IN (SELECT 1 UNION SELECT 2) => error 1235
+DELETE FROM chain WHERE parent_id = 1
+DELETE FROM chain WHERE parent_id IN (SELECT 3)
+DELETE FROM chain WHERE id IN (5, 6)
+SELECT * FROM chain ORDER BY id => 1,NULL | 3,NULL | 7,NULL
+CREATE TABLE forest (id INT PRIMARY KEY, parent_id INT, weight INT, FOREIGN KEY (parent_id) REFERENCES forest (id) ON DELETE CASCADE)
+INSERT INTO forest VALUES (1, NULL, 0), (2, 1, 0), (3, NULL, 0), (4, NULL, 0), (5, NULL, 0), (6, NULL, 0), (7, 6, 0), (8, NULL, 0)
+PREPARE deletion FROM 'DELETE FROM forest ORDER BY id LIMIT 2'
+EXECUTE deletion
+EXECUTE deletion
+SELECT id FROM forest ORDER BY id => 6 | 7 | 8
+DELETE FROM forest ORDER BY weight, id LIMIT 2
+SELECT id FROM forest => 8

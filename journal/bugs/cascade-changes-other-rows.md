@@ -1,0 +1,15 @@
+# A `DELETE` with cascades removed other rows than MySQL
+
+Found by an independent model tester: `cascade_changes_other_rows`.
+
+**Symptom.** In a table that references itself, `DELETE` removed a row whose match its own `SET NULL` had ended, and `LIMIT` counted a row that a cascade had removed.
+With two actions on one column, the other one came first.
+
+**Cause.** A statement does not read its own writes, whereas MySQL's scan does. The actions followed the creation order of the parent's keys, not InnoDB's, in which `NOT NULL` keys come first.
+
+**Fix.** MySQL has two results: it sees the cascades in a scan, and not after a sort. A changed match is therefore error 1235.
+`LIMIT` skips cascaded rows unless the plan sorts, because an error would fail ordinary deletions in batches. The actions use the order of the duplicate search.
+
+**Remaining difference.** Where only one of the two servers sorts, their `LIMIT` differs. A subquery that starts to match because of a new NULL is not detected.
+
+**Tests.** The script and `testdata/own_cascades.sql`.
