@@ -8,4 +8,4 @@ Found by an independent model tester: `refused_index_drop_never_ends`, `drop_ind
 
 **Fix.** Any failure before the first version ends the drop. A step publishes only the indexes that the table still has. A superseded index is dropped if it is still public, under any name.
 
-**Tests.** The scripts and `TestOperationPairs`.
+**Tests.** The scripts, `index_drop_on_parent_of_many_tables_never_ends`, whose drop now fails at the limit of an etcd transaction, and `TestOperationPairs`.

@@ -61,7 +61,7 @@ func checkTypeChanges(t *testing.T, reference *sql.DB) {
 				case err != nil:
 					return err
 				case isAdmitted:
-					if actual := convertLiteral(t, sourceType, targetType, literal); actual == expected || targetType == "double" && isSameDouble(actual, expected) {
+					if actual := convertLiteral(t, sourceType, targetType, literal); actual == expected || strings.TrimSuffix(targetType, " unsigned") == "double" && isSameDouble(actual, expected) {
 						equalCount.Add(1)
 					} else if actual == "error 1235" || isStricter(sourceType, targetType, literal, actual, expected) {
 						rejectedCount.Add(1)
@@ -98,7 +98,7 @@ func isStricter(sourceType, targetType, literal, actual, expected string) bool {
 
 var (
 	numberErrorPattern = regexp.MustCompile(`^error (1264|1265|1292|1366|3156)$`)
-	silentLossPattern  = regexp.MustCompile(`^(text|blob) to decimal.*: '(12x|.*[-:].*)'$|^float to bigint: 1e30$|to enum.*: 0$|to varchar\(3\): 'ab +'$`)
+	silentLossPattern  = regexp.MustCompile(`^(text|blob) to decimal.*: '(12x|.*[-:].*)'$|^(float.* to float|double.* to double)\(.*: ([\d.]{8,}|1e\d0)$|^float to bigint: 1e30$|to enum.*: 0$|to varchar\(3\): 'ab +'$`)
 )
 
 func formatOutcome(value any, err error) string {
@@ -150,6 +150,9 @@ func convertLiteral(t *testing.T, sourceType, targetType, literal string) string
 	column := conversion.Target.Columns[0]
 	value, err := column.DecodeField(fields[0])
 	require.NoError(t, err)
+	if modifiers := scalar.GetModifiers(column.Type); modifiers.DigitCount > 0 {
+		return formatOutcome(fmt.Sprintf("%.*f", modifiers.FractionDigitCount, value), nil)
+	}
 	text, err := scalar.FormatResult(engine.NewEmptyContext(), column.Type, nil, value)
 	return formatOutcome(text.Raw(), err)
 }

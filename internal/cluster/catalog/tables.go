@@ -13,6 +13,7 @@ import (
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -255,6 +256,9 @@ func (catalog *Catalog) addVersions(ctx context.Context, pending *change, versio
 // table). It fails with ErrConflict. The error also wraps txn.ErrOutcomeUnknown if next may have been written.
 func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Table, pending change) (Table, error) {
 	if err := catalog.addVersions(ctx, &pending, append(slices.Clone(pending.otherVersions), versionChange{current, next})); err != nil {
+		return Table{}, err
+	}
+	if err := faults.Reach(ctx, "catalog.before_version"); err != nil {
 		return Table{}, err
 	}
 	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, pending.operations...)
