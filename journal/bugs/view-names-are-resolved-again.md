@@ -8,6 +8,8 @@
 
 **Fix.** [One canonical text](../canonical-view-text.md), which is also derived for the views of 23a1ea9f.
 
-**Test.** The scripts; `TestViewsSurviveColumnChanges`, for new and old descriptors and their dumps; `TestViewsKeepMeaningOfQueries`.
+**Test.** The scripts; `TestViewsSurviveColumnChanges`, for new and old descriptors and their dumps; `TestViewsKeepMeaningOfQueries`; `released_views_become_safe`, on a data directory of 23a1ea9f.
+
+**What failed.** The first printer rejected `SUBSTRING(a FROM 1 FOR 2)`, which no generated query had. `TestFormatQueryPrintsEveryForm` lists the grammar's special forms.
 
 **Cost.** `SHOW CREATE VIEW` no longer has the written spelling. Each use walks the view's tree once more. A dump that 23a1ea9f wrote keeps its text.

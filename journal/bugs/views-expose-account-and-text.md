@@ -6,7 +6,7 @@
 
 **Cause.** The function read the session when it was evaluated. `EXPLAIN` checked only `SELECT` on the inner tables.
 
-**Fix.** In a view, the function is bound to the account whose privileges the view has. `EXPLAIN` requires `SHOW VIEW` on every view that it opens.
+**Fix.** In a view, the function is bound to the account whose privileges the view has. `EXPLAIN` requires `SHOW VIEW` on every view that it opens. Without that privilege, an error that would quote the query of an invalid view is 1356.
 
 **Test.** The scripts, and `testdata/views.sql` of `TestGateway`.
 

@@ -13,8 +13,8 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// typeErrors can be caused by the types or the keys of a placeholder's columns.
-var typeErrors = []sqlerror.Code{
+// TypeErrors are those that a query can get from the types or the keys of its columns, such as a placeholder's.
+var TypeErrors = []sqlerror.Code{
 	sqlerror.NotSupported, sqlerror.UngroupedColumn, sqlerror.MixedAggregation, sqlerror.WrongArguments, 1253, 1267, 1270, 1271, 3146, 3587, 3588, 3995,
 }
 
@@ -65,7 +65,7 @@ func checkViewQuery(ctx *sql.Context, environment Environment, view openView) (b
 		bound = binder.bindViewQuery(view)
 		return nil
 	}()
-	if !binder.viewUsage.hasPlaceholder || !slices.ContainsFunc(typeErrors, func(code sqlerror.Code) bool { return code.Matches(err) }) {
+	if !binder.viewUsage.hasPlaceholder || !slices.ContainsFunc(TypeErrors, func(code sqlerror.Code) bool { return code.Matches(err) }) {
 		checkError(err)
 	}
 	return bound

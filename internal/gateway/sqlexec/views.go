@@ -21,10 +21,16 @@ import (
 // hiddenViewErrors are reported as error 1356, because they name objects that the account may not see.
 var hiddenViewErrors = []sqlerror.Code{sqlerror.UnknownColumn, sqlerror.NoSuchTable, sqlerror.TableAccessDenied, sqlerror.InvalidView, mysql.ERBadDb, mysql.ERDBAccessDenied}
 
+// expressionErrors are hidden too from an account without SHOW VIEW, because they quote the view's query.
+var expressionErrors = append([]sqlerror.Code{sqlerror.AmbiguousColumn, sqlerror.DuplicateColumn, sqlerror.UnknownKey}, query.TypeErrors...)
+
 // BindInView implements query.Environment.
 func (names environment) BindInView(view *pb.View, bind func() ([]query.Access, error)) error {
 	session := names.session
-	account := session.account
+	account, hiddenErrors := session.account, hiddenViewErrors
+	if account.RequirePrivileges(sql.PrivilegeCheckSubject{Database: view.Database, Table: view.Name}, sql.PrivilegeType_ShowView) != nil {
+		hiddenErrors = slices.Concat(hiddenErrors, expressionErrors)
+	}
 	if view.Security == "DEFINER" && !names.ignoresDefiners {
 		if account = session.executor.Accounts.FindAccount(sql.Client{User: view.DefinerUser, Address: view.DefinerHost}); account == nil {
 			return sqlerror.NoSuchDefiner.New("The user specified as a definer ('%s'@'%s') does not exist", view.DefinerUser, view.DefinerHost)
@@ -44,7 +50,7 @@ func (names environment) BindInView(view *pb.View, bind func() ([]query.Access, 
 	if err == nil {
 		err = session.checkAccesses(accesses)
 	}
-	if cause, isSQLError := errors.AsType[*mysql.SQLError](convertError(context.Background(), err)); isSQLError && slices.Contains(hiddenViewErrors, sqlerror.Code(cause.Num)) {
+	if cause, isSQLError := errors.AsType[*mysql.SQLError](convertError(context.Background(), err)); isSQLError && slices.Contains(hiddenErrors, sqlerror.Code(cause.Num)) {
 		return sqlerror.NewInvalidView(view.Database + "." + view.Name)
 	}
 	return err

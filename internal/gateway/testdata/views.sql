@@ -112,6 +112,13 @@ GRANT SELECT ON views.salted TO view_reader
 view_reader> EXPLAIN SELECT * FROM views.salted => error 1345
 GRANT SHOW VIEW ON views.salted TO view_reader
 view_reader> EXPLAIN SELECT * FROM views.salted
+CREATE TABLE keyed (id INT PRIMARY KEY, secret INT)
+CREATE VIEW grouped AS SELECT secret AS n FROM keyed GROUP BY id
+GRANT SELECT ON views.grouped TO view_reader
+DROP TABLE keyed
+CREATE TABLE keyed (id INT, secret INT)
+SELECT * FROM grouped ~> ^error 1055 .*secret
+view_reader> SELECT * FROM views.grouped => error 1356
 CREATE SQL SECURITY INVOKER VIEW invoker AS SELECT CURRENT_USER() AS account
 CREATE VIEW above_invoker AS SELECT account FROM invoker
 GRANT SELECT ON views.invoker TO view_reader
