@@ -10,6 +10,6 @@
 
 **Test.** The scripts; `TestViewsSurviveColumnChanges`, for new and old descriptors and their dumps; `TestViewsKeepMeaningOfQueries`; `released_views_become_safe`, on a data directory of 23a1ea9f.
 
-**What failed.** The first printer rejected `SUBSTRING(a FROM 1 FOR 2)`, which no generated query had. `TestFormatQueryPrintsEveryForm` lists the grammar's special forms.
+**What failed.** The first printer rejected `SUBSTRING(a FROM 1 FOR 2)`, which no generated query had; an independent model tester found it too (`view_with_substring_from_is_refused`). `TestFormatQueryPrintsEveryForm` lists the grammar's special forms.
 
 **Cost.** `SHOW CREATE VIEW` no longer has the written spelling. Each use walks the view's tree once more. A dump that 23a1ea9f wrote keeps its text.

@@ -196,7 +196,11 @@ func (session *Session) resolveTableLocks(ctx *sql.Context, lock *ast.LockTables
 			return nil, err
 		}
 		for _, table := range tables {
-			if err := session.account.RequirePrivileges(sql.PrivilegeCheckSubject{Database: table.Database, Table: table.Name}, sql.PrivilegeType_LockTables); err != nil {
+			subject := sql.PrivilegeCheckSubject{Database: table.Database, Table: table.Name}
+			if !session.account.CanSee(subject) {
+				// Only a view leads to such a table.
+				return nil, sqlerror.NewInvalidView(database + "." + name.Name.String())
+			} else if err := session.account.RequirePrivileges(subject, sql.PrivilegeType_LockTables); err != nil {
 				return nil, err
 			}
 			isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || isWriteLock(request)
