@@ -172,7 +172,7 @@ func (queue *admissionQueue) findFreeSlot() bool {
 }
 
 func (queue *admissionQueue) adjustSlotCount(now, latency time.Duration) {
-	queue.allowance.recordLatency(now, latency, queue.slotCount, queue.waiting.Len() > 0)
+	queue.allowance.recordLatency(now, latency, queue.slotCount, queue.waiting.Len() > 0, !queue.timeouts.hasRecentAbandonment(now))
 	switch {
 	case queue.waiting.Len() == 0:
 	case latency > queue.targetLatency:

@@ -10,6 +10,8 @@ const (
 	minAbandonmentCount = 8
 	// The evidence expires sheddingDuration after the last departure.
 	sheddingDuration = 10 * time.Second
+	// Rejections have ended the timeouts once the last departure is older than recentAbandonmentAge.
+	recentAbandonmentAge = 2 * time.Second
 )
 
 // clientTimeouts infers from abandoned statements whether clients time out, and after how long. The zero value has no evidence.
@@ -33,6 +35,10 @@ func (timeouts *clientTimeouts) recordAbandonment(now, age time.Duration) {
 		minSpan = minUniformSpan
 	}
 	timeouts.isConfirmed = timeouts.isConfirmed || timeouts.abandonmentCount >= minAbandonmentCount && now-timeouts.firstUptime >= minSpan
+}
+
+func (timeouts *clientTimeouts) hasRecentAbandonment(now time.Duration) bool {
+	return timeouts.isConfirmed && now < timeouts.expiryUptime-sheddingDuration+recentAbandonmentAge
 }
 
 func (timeouts *clientTimeouts) expireEvidence(now time.Duration) {

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	latencyWindowLength = 32
+	latencyWindowLength = 64
 	// At or below lowSlotCount, a queue has nearly no slots left to remove.
 	lowSlotCount = minSlotCount * 5 / 4
 	// maxAllowedLatency keeps requests below their timeout of 1 s. It is needed because one gateway cannot tell a slow
@@ -27,17 +27,19 @@ type latencyAllowance struct {
 	window      []time.Duration
 }
 
-// recordLatency is given each statement that ends or expires in a slot. hasWaiters is whether slotCount limits the throughput.
-func (allowance *latencyAllowance) recordLatency(now, latency time.Duration, slotCount float64, hasWaiters bool) {
+// recordLatency is given each statement that ends or expires in a slot. hasWaiters is whether slotCount limits the throughput,
+// and canRaise is false while clients are timing out.
+func (allowance *latencyAllowance) recordLatency(now, latency time.Duration, slotCount float64, hasWaiters, canRaise bool) {
 	if allowance.window = append(allowance.window, latency); len(allowance.window) < latencyWindowLength {
 		return
 	}
 	slices.Sort(allowance.window)
-	median := allowance.window[latencyWindowLength/2]
+	median, firstDecile := allowance.window[latencyWindowLength/2], allowance.window[latencyWindowLength/10]
 	allowance.window = allowance.window[:0]
 	switch latencyRatio := float64(median) / float64(allowance.baseLatency); {
 	case allowance.allowedLatency == 0:
-		if hasWaiters && slotCount <= lowSlotCount && now >= allowance.retryUptime {
+		// A fixed delay slows every statement, whereas a queue lets some pass quickly.
+		if hasWaiters && canRaise && slotCount <= lowSlotCount && now >= allowance.retryUptime && 2*firstDecile >= median {
 			allowance.baseLatency, allowance.allowedLatency = median, min(2*median, maxAllowedLatency)
 		}
 	case median < allowance.baseLatency/4:

@@ -85,3 +85,16 @@ func TestOverloadByManyGatewaysKeepsLatencyBounded(t *testing.T) {
 		require.Less(t, medianLatency, max(minTargetLatency, model.getLatency(gatewayCount*minSlotCount))*3/2, "gateway_count=%d", gatewayCount)
 	}
 }
+
+func TestAllowanceNeedsUniformDelayWithoutTimeouts(t *testing.T) {
+	for name, window := range map[string]struct {
+		step                 time.Duration
+		canRaise, isExpected bool
+	}{"uniform": {time.Millisecond, true, true}, "queued": {20 * time.Millisecond, true, false}, "timeouts": {time.Millisecond, false, false}} {
+		var allowance latencyAllowance
+		for index := range time.Duration(latencyWindowLength) {
+			allowance.recordLatency(0, 200*time.Millisecond+index*window.step, minSlotCount, true, window.canRaise)
+		}
+		require.Equal(t, window.isExpected, allowance.allowedLatency > 0, name)
+	}
+}
