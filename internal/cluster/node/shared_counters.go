@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,12 +29,14 @@ const (
 	maxPathBytes = 4096
 	// A data directory may only be unmounted or in another container, so none of this many records is removed.
 	maxRetainedRecordCount = 1024
+	mappingLockTimeout     = 5 * time.Second
+	mappingLockInterval    = 10 * time.Millisecond
 )
 
 // SharedCounters is memory that outlives the process but not the machine's boot, and so is in no copy of the disk.
 type SharedCounters [4]atomic.Uint64
 
-// MapSharedCounters maps the counters with the name. It fails while they have another mapping, whose
+// MapSharedCounters maps the counters with the name. It fails if they keep another mapping, whose
 // process may still change them. It may also remove the counters of data directories that no longer exist.
 func MapSharedCounters(dataDirectory, name string) (counters *SharedCounters, unmap func(), err error) {
 	path, err := makeSharedPath(name)
@@ -103,7 +106,7 @@ func mapCounters(path, dataDirectory, name string) (counters *SharedCounters, un
 	}
 	defer file.Close()
 	// The mapping keeps the lock after the descriptor is closed.
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := waitForMappingLock(file); err != nil {
 		return nil, nil, fmt.Errorf("lock %s, which another process of %q may be using: %w", path, name, err)
 	}
 	// The write also allocates the page, so that a full file system cannot fault the mapping.
@@ -116,6 +119,15 @@ func mapCounters(path, dataDirectory, name string) (counters *SharedCounters, un
 		return nil, nil, fmt.Errorf("map %s: %w", path, err)
 	}
 	return (*SharedCounters)(unsafe.Pointer(&memory[0])), func() { _ = syscall.Munmap(memory) }, nil
+}
+
+// waitForMappingLock retries, because the kernel may release the memory of a dead process well after its descriptors.
+func waitForMappingLock(file *os.File) error {
+	for deadline := time.Now().Add(mappingLockTimeout); ; time.Sleep(mappingLockInterval) {
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // openOwnFile refuses what another user has put into the shared directory.

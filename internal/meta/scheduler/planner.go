@@ -116,8 +116,10 @@ type planner struct {
 	// unselectedLoads are those of the ranges that this pass does not examine.
 	unselectedLoads directory.KeyspaceLoads
 	// stores is indexed by store id. Ids are dense and start at 1.
-	stores             []*plannedStore
-	availableStores    []*plannedStore
+	stores          []*plannedStore
+	availableStores []*plannedStore
+	// slowStores would be available if they were faster.
+	slowStores         []*plannedStore
 	copysets           placement.Copysets
 	availableByCopyset [][]*plannedStore
 	hasSeveralZones    bool
@@ -146,6 +148,8 @@ func (planner *planner) planOperations(ranges *directory.Directory, stores []reg
 			planner.availableStores = append(planner.availableStores, planned)
 			planner.availableByCopyset[planned.copysetIndex] = append(planner.availableByCopyset[planned.copysetIndex], planned)
 			planner.hasSeveralZones = planner.hasSeveralZones || planned.Zone != planner.availableStores[0].Zone
+		} else if store.Statistics != nil && placement.CanHoldReplicas(store.StoreAddress, store.Statistics) && !store.Statistics.IsDatabaseDamaged {
+			planner.slowStores = append(planner.slowStores, planned)
 		}
 	}
 	for _, operation := range planner.pending {
@@ -314,9 +318,15 @@ func compareReplicaCounts(left, right *plannedStore) int {
 
 // chooseTarget returns the acceptable store that shares a zone with the fewest of keptVoters, or nil. Among
 // those, it prefers one that is not distant, and then the least by compareStores.
-func (planner *planner) chooseTarget(descriptor *pb.RangeDescriptor, keptVoters []uint64, compareStores func(left, right *plannedStore) int, isAcceptable func(*plannedStore) bool) (best *plannedStore) {
+func (planner *planner) chooseTarget(descriptor *pb.RangeDescriptor, keptVoters []uint64, compareStores func(left, right *plannedStore) int, isAcceptable func(*plannedStore) bool) *plannedStore {
+	return planner.chooseTargetAmong(planner.availableStores, descriptor, keptVoters, compareStores, isAcceptable)
+}
+
+func (planner *planner) chooseTargetAmong(candidates []*plannedStore, descriptor *pb.RangeDescriptor, keptVoters []uint64,
+	compareStores func(left, right *plannedStore) int, isAcceptable func(*plannedStore) bool,
+) (best *plannedStore) {
 	var bestZoneCount, bestDistantCount int
-	for _, store := range planner.availableStores {
+	for _, store := range candidates {
 		if descriptor.FindReplica(store.StoreId) != nil || !isAcceptable(store) {
 			continue
 		}

@@ -145,7 +145,11 @@ func (planner *planner) planRepair(descriptor *pb.RangeDescriptor) *operation {
 	if level >= urgencyUnderReplicated {
 		compareStores = compareQueueLengths
 	}
-	target := planner.chooseTarget(descriptor, voters, compareStores, func(*plannedStore) bool { return true })
+	acceptAny := func(*plannedStore) bool { return true }
+	target := planner.chooseTarget(descriptor, voters, compareStores, acceptAny)
+	if target == nil {
+		target = planner.chooseTargetAmong(planner.slowStores, descriptor, voters, compareStores, acceptAny)
+	}
 	if target == nil {
 		return nil
 	}

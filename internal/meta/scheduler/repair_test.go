@@ -80,3 +80,14 @@ func TestQueuedRepairOvertakesBalancing(t *testing.T) {
 	tasks.Wait()
 	require.Equal(t, []*operation{added[0], added[3], added[4], added[2], added[1]}, executed)
 }
+
+func TestSlowStoreReceivesRepairOnlyIfNoOtherCan(t *testing.T) {
+	for storeCount, expectedStoreID := range map[int]uint64{4: 4, 5: 5} {
+		model := newModel(storeCount, 1)
+		model.addRange(1, 2, 3, 1)
+		model.stores[0].IsAlive, model.stores[0].IsLost, model.stores[3].Statistics.IsDiskSlow = false, true, true
+		operations := model.planOperations()
+		require.Len(t, operations, 1)
+		require.Equal(t, expectedStoreID, operations[0].storeID)
+	}
+}

@@ -28,6 +28,8 @@ type Socket struct {
 
 	// These are the kernel's counters at the last TakeSegmentCounts. They wrap around.
 	sentCount, retransmittedCount uint32
+	// recentRetransmittedCount decays with each TakeSegmentCounts.
+	recentRetransmittedCount float64
 	// suspend ends a turn of the reader.
 	suspend func(struct{}) bool
 }
@@ -149,17 +151,25 @@ func (socket *Socket) Close() error {
 }
 
 // TakeSegmentCounts returns the TCP segments of the open sockets since the last call, which must have returned.
+// It omits the socket that has lately retransmitted most, whose losses may be those of its peer.
 func (poller *Poller) TakeSegmentCounts() (sentCount, retransmittedCount uint32) {
+	const decayFactor = 0.9
+	var omittedSentCount, omittedRetransmittedCount uint32
+	var maxRecentCount float64
 	for key := range poller.sockets.Range {
 		socket := key.(*Socket)
 		socket.descriptorMutex.RLock()
 		current, err := unix.GetsockoptTCPInfo(socket.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		socket.descriptorMutex.RUnlock()
-		if err == nil {
-			sentCount += current.Data_segs_out - socket.sentCount
-			retransmittedCount += current.Total_retrans - socket.retransmittedCount
-			socket.sentCount, socket.retransmittedCount = current.Data_segs_out, current.Total_retrans
+		if err != nil {
+			continue
+		}
+		addedSentCount, addedRetransmittedCount := current.Data_segs_out-socket.sentCount, current.Total_retrans-socket.retransmittedCount
+		sentCount, retransmittedCount = sentCount+addedSentCount, retransmittedCount+addedRetransmittedCount
+		socket.sentCount, socket.retransmittedCount = current.Data_segs_out, current.Total_retrans
+		if socket.recentRetransmittedCount = decayFactor*socket.recentRetransmittedCount + float64(addedRetransmittedCount); socket.recentRetransmittedCount > max(maxRecentCount, 0.5) {
+			maxRecentCount, omittedSentCount, omittedRetransmittedCount = socket.recentRetransmittedCount, addedSentCount, addedRetransmittedCount
 		}
 	}
-	return sentCount, retransmittedCount
+	return sentCount - omittedSentCount, retransmittedCount - omittedRetransmittedCount
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -172,4 +173,26 @@ func TestSyncRecordOutlivesItsMapping(t *testing.T) {
 	require.NoError(t, os.Remove(directory))
 	require.Zero(t, mapRecord(2).processID.Load())
 	require.EqualValues(t, 7, mapRecord(1).processID.Load(), "the directory may only be unmounted")
+}
+
+func TestRecordThatLastProcessCouldNotMapIsNoSignOfLoss(t *testing.T) {
+	first := startNewStore(t)
+	second := first.rebootMachine(t)
+	second.EnableProofs()
+	proof := startProcess(t, second.copyDisk(), first.syncRecord, lastObserved).Proof
+	require.True(t, proof.HasNoSignOfLoss, proof.Reason)
+	require.False(t, proof.IsStateComplete)
+	require.False(t, startProcess(t, first.copyDisk(), second.syncRecord, lastObserved).Proof.HasNoSignOfLoss, "the disk precedes the record")
+}
+
+func TestMappingWaitsForMemoryOfDeadProcess(t *testing.T) {
+	if _, err := os.Stat("/proc/sys/kernel/random/boot_id"); err != nil {
+		t.Skip("requires Linux")
+	}
+	recordDirectory := t.TempDir()
+	previous, err := MapSyncRecord(recordDirectory, t.TempDir(), "cluster", 1)
+	require.NoError(t, err)
+	time.AfterFunc(100*time.Millisecond, func() { _ = syscall.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(previous)), unsafe.Sizeof(*previous))) })
+	_, err = MapSyncRecord(recordDirectory, t.TempDir(), "cluster", 1)
+	require.NoError(t, err)
 }

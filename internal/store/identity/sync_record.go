@@ -2,10 +2,12 @@ package identity
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
 )
 
@@ -29,6 +31,15 @@ func (record *SyncRecord) setCounts(counts raftlog.SyncCounts) {
 
 func (record *SyncRecord) matchesProcess(processID uint64) bool {
 	return processID != 0 && (record.processID.Load() == processID || record.previousProcessID.Load() == processID)
+}
+
+// ignoreIfOutdated returns an empty record, as after a reboot, if the disk continues after the recorded process. Its
+// last process has then run without the record.
+func (record *SyncRecord) ignoreIfOutdated(diskProcessID uint64, takeovers *pb.Takeovers) *SyncRecord {
+	if !record.matchesProcess(diskProcessID) && slices.Contains(takeovers.ProcessIds, record.processID.Load()) {
+		return new(SyncRecord)
+	}
+	return record
 }
 
 // assignTo lowers the counts only after a start without proof, when meta already rejects the old names.

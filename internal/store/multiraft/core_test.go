@@ -138,3 +138,18 @@ func TestProposalsOfBusyRangeWaitForTheirBatchAndFinish(t *testing.T) {
 		require.Nil(t, client.result.Rejection)
 	}
 }
+
+func TestIdleStoreStopsCountingAsSlow(t *testing.T) {
+	cluster := startNewRange(t)
+	require.True(t, cluster.tryWrite())
+	for range syncSampleCount {
+		for storeID, microseconds := range []uint64{400_000, 1000, 1000} {
+			cluster.getStore(uint64(storeID + 1)).core.RecordSyncDuration(microseconds)
+		}
+	}
+	require.True(t, cluster.tryWrite())
+	cluster.runTicks(2 * slowStoreTicks)
+	require.True(t, cluster.getStore(1).core.Status.IsSlow.Load())
+	cluster.runTicks(syncExpiryTicks)
+	require.False(t, cluster.getStore(1).core.Status.IsSlow.Load())
+}

@@ -18,11 +18,14 @@ const (
 	// failuredetector.SlownessFactor times that of most peers. One that is pausing has few ticks, and does not wait for them.
 	minSlowMicroseconds = 20_000
 	slowStoreTicks      = 10
+	// A slow store forgets its syncs after syncExpiryTicks without one, since it receives no replica that would cause more.
+	syncExpiryTicks = 100
 )
 
 type storeSpeed struct {
 	syncMicroseconds [syncSampleCount]uint64
 	syncCount        int
+	lastSyncTick     uint64
 	tickDelays       failuredetector.TickDelays
 	// latencyMicroseconds is compared with the peers' reportedMicroseconds, which also includes short
 	// pauses. Stores that share a busy host thus do not find each other fast.
@@ -34,6 +37,7 @@ type storeSpeed struct {
 func (core *Core) RecordSyncDuration(microseconds uint64) {
 	core.speed.syncMicroseconds[core.speed.syncCount%syncSampleCount] = microseconds
 	core.speed.syncCount++
+	core.speed.lastSyncTick = core.tick
 }
 
 // RecordTickDelay reports how late a tick has reached the event loop.
@@ -57,6 +61,9 @@ func (speed *storeSpeed) updateLatencies(retransmittedPerMillion uint64) (isPaus
 
 func (core *Core) detectSlowStore() {
 	speed := &core.speed
+	if core.Status.IsSlow.Load() && core.tick >= speed.lastSyncTick+syncExpiryTicks {
+		clear(speed.syncMicroseconds[:])
+	}
 	if speed.slowTickCount++; speed.updateLatencies(core.Status.RetransmittedPerMillion.Load()) {
 		speed.slowTickCount += slowStoreTicks
 	}

@@ -1,5 +1,5 @@
 """One of three stores that loses 10% of its packets in both directions keeps its leaders and is not named. --control drops only the packets that it sends."""
-# requires: root unshare ip nft
+# requires: slow root unshare ip nft
 import random
 import subprocess
 import threading

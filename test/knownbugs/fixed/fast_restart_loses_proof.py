@@ -1,5 +1,6 @@
 """A node that a supervisor restarts at once after a crash loses its restart proof if a monitor was reading the old process's
 /proc/PID/smaps_rollup. Beside a dead peer, the quorum then stays unavailable. --control waits 3 s before each restart."""
+# requires: slow taskset
 import os
 import pathlib
 import subprocess
