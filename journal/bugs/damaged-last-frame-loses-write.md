@@ -23,6 +23,7 @@ No clock or pause matters.
 
 **Cost.** The log writes twice the bytes and changes its file twice as often. A vote, a split or a first entry takes two serial syncs.
 23a1ea9f reads both copies as frames, and ignores the repeated entries, so going back needs no step.
+The first version counted a pair as one frame. 23a1ea9f then found twice the recorded count, and accepted a log that had lost its end; an independent model tester showed that with `downgrade_hides_truncated_log`. Every count now includes the copies.
 
 **Still open.** Damage to both copies of the last frame, after a power loss and with `confirm-disk`, passes for a torn write. So does a truncation before that frame.
 

@@ -65,11 +65,11 @@ func TestDamageIsReported(t *testing.T) {
 		expectedDamage    string
 		expectedLastIndex uint64
 	}{
-		"entry before a valid frame":           {flipBit(frameBytes + frameHeaderLength), false, "frame_count=1 (expected 2)", 2},
-		"sequence number before a valid frame": {flipBit(7), false, "frame_count=0 (expected 1)", 1},
-		"length before a valid frame":          {flipBit(frameBytes + 8), false, "frame_count=1 (expected 2)", 2},
-		"last frame":                           {flipBit(2*frameBytes + frameHeaderLength), true, "frame_count=2 (expected at least 3)", 3},
-		"truncated file":                       {truncateFile, true, "frame_count=1 (expected at least 3)", 2},
+		"entry before a valid frame":           {flipBit(frameBytes + frameHeaderLength), false, "frame_count=2 (expected 4)", 2},
+		"sequence number before a valid frame": {flipBit(7), false, "frame_count=0 (expected 2)", 1},
+		"length before a valid frame":          {flipBit(frameBytes + 8), false, "frame_count=2 (expected 4)", 2},
+		"last frame":                           {flipBit(2*frameBytes + frameHeaderLength), true, "frame_count=4 (expected at least 6)", 3},
+		"truncated file":                       {truncateFile, true, "frame_count=2 (expected at least 6)", 2},
 		"missing file":                         {func([]byte) []byte { return nil }, true, "is missing", 1},
 		// The disk alone cannot tell these from a torn write.
 		"unrecorded last frame":     {flipBit(2*frameBytes + frameHeaderLength), false, "", 3},
@@ -104,7 +104,7 @@ func TestDamageAtEndOfRetiredFileIsReported(t *testing.T) {
 	require.True(t, hasRetiredFile && err == nil, "err=%v", err)
 	damaged := disk.copyFiles()
 	editFile(t, damaged, disk.wal.makePath(disk.wal.files[0].sequence), func(contents []byte) []byte { return contents[:len(contents)-testFrameBytes] })
-	require.ErrorContains(t, openTemporaryDisk(t, damaged).wal.GetDamage(), "frame_count=2 (expected 3)")
+	require.ErrorContains(t, openTemporaryDisk(t, damaged).wal.GetDamage(), "frame_count=4 (expected 6)")
 }
 
 // A file-by-file copy pairs the database of one moment with the WAL of another.

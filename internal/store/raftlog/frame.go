@@ -15,7 +15,8 @@ package raftlog
 //	+----------+------------+------+-------+-------------+------+
 //
 // A frame ends with a link: an entry of range 0 whose index is the number of frames that the store has
-// synced before. Releases up to format version 6 wrote each frame once, and a link at most in the first frame of a file.
+// synced before, and whose replica id is the number of copies. Every count of frames includes the copies, as releases up to format
+// version 6 compute it. Those wrote each frame once, and a link without a replica id at most in the first frame of a file.
 //
 // A file is overwritten in place under a new name, so its last frame is followed by at most one torn
 // frame, and then by the frames of its earlier uses, which have other sequence numbers. Damage to a last
@@ -38,6 +39,7 @@ import (
 const (
 	frameHeaderLength = 8 + 8 + 4
 	linkRangeID       = 0
+	frameCopyCount    = 2
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -109,7 +111,7 @@ func parseFile(data []byte, sequence uint64) (bodies [][]byte, damage error) {
 			offset = files.AlignUp(offset + 1)
 			continue
 		}
-		if _, hasLink := findPrecedingFrameCount(body); offset != expectedOffset && !hasLink && damage == nil {
+		if _, copyCount := readLink(body); offset != expectedOffset && copyCount == 1 && damage == nil {
 			damage = fmt.Errorf("invalid frame at offset=%d before a valid frame at offset=%d", expectedOffset, offset)
 		}
 		isCopy := len(bodies) > 0 && bytes.Equal(bodies[len(bodies)-1], body)
@@ -122,15 +124,15 @@ func parseFile(data []byte, sequence uint64) (bodies [][]byte, damage error) {
 	return bodies, damage
 }
 
-// findPrecedingFrameCount returns the count in a frame's link.
-func findPrecedingFrameCount(body []byte) (frameCount uint64, hasLink bool) {
+// readLink returns 0 and 1 for a frame without a link.
+func readLink(body []byte) (precedingFrameCount, copyCount uint64) {
 	// Replay reports a frame that cannot be decoded.
 	_ = decodeEntries(body, func(entry WALEntry) {
 		if entry.RangeID == linkRangeID {
-			frameCount, hasLink = entry.Entry.GetIndex(), true
+			precedingFrameCount, copyCount = entry.Entry.GetIndex(), entry.ReplicaID
 		}
 	})
-	return frameCount, hasLink
+	return precedingFrameCount, max(copyCount, 1)
 }
 
 func decodeEntries(body []byte, visit func(WALEntry)) error {

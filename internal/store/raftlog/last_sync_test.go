@@ -34,6 +34,7 @@ func TestDamageToAnyByteOrBlockOfLastFramesLosesNoEntry(t *testing.T) {
 		intact = contents
 		return contents
 	})
+	require.EqualValues(t, bytes.Count(intact, intact[:8]), wal.GetSyncCounts().FrameCount, "23a1ea9f counts each valid header")
 	checkDamage := func(offset int, replacement []byte) {
 		editFile(t, config.FS, path, func(contents []byte) []byte {
 			copy(contents, intact)

@@ -175,10 +175,11 @@ func (wal *WAL) readFile(sequence uint64) error {
 	}
 	bodies, damage := parseFile(data, sequence)
 	for _, body := range bodies {
-		if precedingCount, _ := findPrecedingFrameCount(body); precedingCount > wal.syncCounts.FrameCount && damage == nil {
+		precedingCount, copyCount := readLink(body)
+		if precedingCount > wal.syncCounts.FrameCount && damage == nil {
 			damage = fmt.Errorf("the frames before a valid one end at frame_count=%d (expected %d)", wal.syncCounts.FrameCount, precedingCount)
 		}
-		wal.syncCounts.FrameCount++
+		wal.syncCounts.FrameCount += copyCount
 	}
 	if damage != nil && wal.damage == nil {
 		wal.damage = fmt.Errorf("%s: %w", wal.makePath(sequence), damage)
@@ -208,9 +209,9 @@ func (wal *WAL) GetSyncCounts() SyncCounts {
 func (wal *WAL) GetAddedFrameCount() uint64 {
 	wal.mutex.Lock()
 	defer wal.mutex.Unlock()
-	frameCount := wal.syncCounts.FrameCount + uint64(min(len(wal.pendingFrame), 1))
+	frameCount := wal.syncCounts.FrameCount + frameCopyCount*uint64(min(len(wal.pendingFrame), 1))
 	if wal.isFrameInFlight {
-		frameCount++
+		frameCount += frameCopyCount
 	}
 	return frameCount
 }

@@ -35,7 +35,7 @@ func (wal *WAL) BeginSync() *PendingSync {
 		wal.files, wal.spare = append(wal.files, wal.spare), nil
 	}
 	if wal.isFrameInFlight = len(pending.frame) > 0; wal.isFrameInFlight {
-		pending.frame = reserveFrameCopy(appendToFrame(pending.frame, linkRangeID, 0, []*raftpb.Entry{{Index: new(wal.syncCounts.FrameCount)}}))
+		pending.frame = reserveFrameCopy(appendToFrame(pending.frame, linkRangeID, frameCopyCount, []*raftpb.Entry{{Index: new(wal.syncCounts.FrameCount)}}))
 	}
 	if cap(pending.frame) <= maxRetainedBufferBytes {
 		wal.unusedFrame = pending.frame
@@ -106,8 +106,8 @@ func (pending *PendingSync) recordFrame() {
 	wal.mutex.Lock()
 	defer wal.mutex.Unlock()
 	pending.active.writtenBytes += files.AlignUp(len(pending.frame))
-	pending.active.frameCount++
-	wal.syncCounts.FrameCount++
+	pending.active.frameCount += frameCopyCount
+	wal.syncCounts.FrameCount += frameCopyCount
 	wal.isFrameInFlight = false
 	wal.reportSync()
 }
