@@ -19,8 +19,10 @@ a `BIGINT` of 50000000000 read as the `INT` -1539607552.
 
 | Rule | Why it is safe |
 |---|---|
-| The list has each table that was ever switched or replaced, or has a foreign key. | A version of such a table is acknowledged, and leased, only once a majority of the stores has synced a list with it. So no row is written under a definition that those stores lack. |
+| The list has each table that was ever switched or replaced, or is on either side of a foreign key. A store keeps an entry until it drops the keyspace. | A version of such a table is acknowledged, and leased, only once a majority of the stores has synced a list with it. So no row is written under a definition that those stores lack. |
 | A table takes the listed definition if its keyspace id or its switch timestamp is higher. | Both rise across acceptances, which skip ids and timestamps. A list from before an earlier acceptance therefore replaces no later change, and a repetition has no effect. |
+| A table with the listed keyspace and columns gains the listed indexes, as unverified. | It loses none by that, except to a later one of its name, and gains none that either history has dropped. |
+| The copy's definition enters the history until the time at which the lost history replaced it. | The list has that time for each retained definition. Snapshots under a definition in between are refused. |
 | Names stay those of the copy, and foreign keys are mapped by table id. | The list lacks the tables that were only renamed. |
 | Unfinished jobs end without a step. Changes and indexes that are not public leave their tables in one version. | The intermediate states protect writers from a deleted keyspace, and these are not deleted. |
 | A keyspace that no table has is deleted only if a store has dropped it, or the copy itself has retired it. Otherwise it loses its record and its tombstone, and is orphaned. | A drop by either history followed a statement or a rollback. A tombstone alone proves nothing, because it is written at a keyspace's creation. |

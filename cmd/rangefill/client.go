@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/rpc"
 )
 
 // clientFlags name the cluster of a client command.
@@ -34,7 +34,7 @@ func makeClientCommand(command *cobra.Command, action clientAction) *cobra.Comma
 		if !isRecoveryCommand(command) {
 			client.Meta.RequireConfirmedHistory(func(text string) { problem.Store(text) }, func(cause string) {
 				problem.Store(cause)
-				cancel(errors.New(cause))
+				cancel(rpc.ErrHistoryReplaced)
 			})
 		}
 		err := client.CheckConnection(ctx, *connectTimeout)

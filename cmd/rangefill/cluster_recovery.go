@@ -33,6 +33,15 @@ the current directories are gone and 'rangefill cluster status' names this comma
 	}, func(command *cobra.Command, client *admin.Client, names []string) error {
 		err := client.AcceptOldDisks(command.Context(), names, func() {
 			command.PrintErrln("Giving up the writes since the copies were taken, unless another replica has them.", partialTransactionWarning)
+		}, func(name string, tables *pb.AcceptOldDiskResponse) {
+			if names := tables.RewrittenTables; len(names) > 0 {
+				command.PrintErrf("The copy of %s precedes a rewrite of these tables, so its rows stay as orphaned data. Unless other stores serve them, drop and restore them: %s.\n",
+					escapeText(name), escapeText(strings.Join(names, ", ")))
+			}
+			if names := tables.AlteredTables; len(names) > 0 {
+				command.PrintErrf("The copy of %s precedes an ALTER TABLE of these tables, so its rows may not fit their types and constraints: %s.\n",
+					escapeText(name), escapeText(strings.Join(names, ", ")))
+			}
 		})
 		if err != nil {
 			return err
@@ -103,6 +112,9 @@ func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResp
 	if names := differences.OrphanedTables; len(names) > 0 {
 		fmt.Fprintf(output, "The stores have no definition for the current rows of these tables, which stay as orphaned data. Drop and restore them: %s.\n",
 			escapeText(strings.Join(names, ", ")))
+	}
+	if names := differences.TemporaryTables; len(names) > 0 {
+		fmt.Fprintf(output, "These tables hold the rows of a CREATE TABLE ... SELECT that may have succeeded, so rename or drop them: %s.\n", escapeText(strings.Join(names, ", ")))
 	}
 	if names := differences.DroppedIndexes; len(names) > 0 {
 		fmt.Fprintf(output, "Dropping the indexes that were replaced or dropped since: %s.\n", escapeText(strings.Join(names, ", ")))

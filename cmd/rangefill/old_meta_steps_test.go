@@ -138,12 +138,12 @@ func checkAcceptance(t *testing.T, copied metaCopy, later laterState) {
 	announced, err := tables.CompareWithStores(ctx, later.evidence)
 	require.NoError(t, err)
 	require.Empty(t, slices.Concat(announced.DroppedTables, announced.OrphanedTables, announced.RequiredIndexes))
-	_, err = jobs.AbandonRestoredJobs(ctx)
+	_, err = jobs.AbandonRestoredJobs(ctx, 0)
 	require.NoError(t, err)
 	require.NoError(t, tables.ReconcileWithStores(ctx, later.evidence))
 
 	// Only a job deletes the files of a backup.
-	unfinished, err := jobs.AbandonRestoredJobs(ctx)
+	unfinished, err := jobs.AbandonRestoredJobs(ctx, 0)
 	require.NoError(t, err)
 	require.Empty(t, unfinished)
 	hasKey := func(key string) bool {

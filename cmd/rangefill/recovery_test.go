@@ -199,6 +199,7 @@ func TestMetaIsRecoveredFromItsLastMember(t *testing.T) {
 	cluster.destroyNodes("meta-2")
 	cluster.run(arguments...)
 	cluster.run("cluster", "restart-node", "meta-1")
+	waitUntil(t, "the restart of the gateway", func() bool { return cluster.makeCommand("sql", "-e", "SELECT * FROM d.items").Run() == nil })
 	cluster.requireValues("d.newer", "7")
 
 	// An empty disk and a former member's disk both rejoin. The latter has seen far higher

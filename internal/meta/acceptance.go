@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -9,17 +10,32 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
-func (service service) AcceptOldDisk(_ context.Context, request *pb.StoreName) (*pb.Empty, error) {
+func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName) (*pb.AcceptOldDiskResponse, error) {
 	leader, err := service.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, leader.registry.AcceptOldDisk(request.Name)
+	keyspaceIDs, replacedTables := leader.registry.DescribeOldDisk(request.Name)
+	tables, listError := leader.catalog.ListTables(ctx, "")
+	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs)
+	if err = errors.Join(listError, err); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	response, knownByID := &pb.AcceptOldDiskResponse{}, replacedTables.MapByID()
+	for _, table := range tables {
+		if isRewrittenByTableID[table.TableId] {
+			response.RewrittenTables = append(response.RewrittenTables, table.GetQualifiedName())
+		} else if table.SwitchTimestamp > knownByID[table.TableId].GetSwitchTimestamp() && slices.Contains(keyspaceIDs, table.KeyspaceId) {
+			response.AlteredTables = append(response.AlteredTables, table.GetQualifiedName())
+		}
+	}
+	return response, leader.registry.AcceptOldDisk(request.Name)
 }
 
 // AcceptOldMeta first makes sure that nothing issued after the copy was taken is issued again.
@@ -42,15 +58,16 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if response.MaxClusterVersion = request.MaxClusterVersion; request.IsCheckOnly {
-		return response, nil
-	}
-	latest := &pb.MetaPosition{}
-	leader.oracle.SkipPast(evidence.ReplacedTables.GetTimestamp())
+	latest := &pb.MetaPosition{Timestamp: evidence.ReplacedTables.GetTimestamp()}
 	for _, position := range positions {
-		leader.oracle.SkipPast(position.Timestamp)
+		latest.Timestamp = max(latest.Timestamp, position.Timestamp)
 		latest.LastKeyspaceId, latest.LastRangeId = max(latest.LastKeyspaceId, position.LastKeyspaceId), max(latest.LastRangeId, position.LastRangeId)
 	}
+	response.MaxClusterVersion, response.MaxAcceptanceCount = request.MaxClusterVersion, latest.LastKeyspaceId/metaclient.SkippedKeyspaceIDCount
+	if request.IsCheckOnly {
+		return response, nil
+	}
+	leader.oracle.SkipPast(latest.Timestamp)
 	if err = leader.meta.SkipForgottenIDs(ctx, latest); err == nil {
 		// Without its counter, a sequence continues after the greatest value in its table.
 		_, err = leader.meta.KV.Commit(ctx, nil, metakv.DeletePrefix(metakv.SequencePrefix))

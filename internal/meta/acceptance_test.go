@@ -38,3 +38,24 @@ func TestAcceptanceRestoresLostTableName(t *testing.T) {
 	_, err = tables.GetTable(cluster.ctx, "shop", "orders")
 	require.NoError(t, err)
 }
+
+func TestEachRecoveryReplacesHistoryOfClientsOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	restartAndReadID := func(isRecovery bool) uint64 {
+		if cluster.stopNode(0); isRecovery {
+			require.NoError(t, meta.RecoverFromSurvivor(cluster.directories[0]))
+		}
+		cluster.startNode(0)
+		_, err := cluster.client.ListStores(cluster.ctx)
+		require.NoError(t, err)
+		acceptanceID, err := metakv.GetNumber(cluster.ctx, cluster.client.KV, "meta/acceptance-id")
+		require.NoError(t, err)
+		return acceptanceID
+	}
+	require.Zero(t, restartAndReadID(false))
+	firstID := restartAndReadID(true)
+	require.NotZero(t, firstID)
+	require.Equal(t, firstID, restartAndReadID(false))
+	require.NotEqual(t, firstID, restartAndReadID(true))
+}

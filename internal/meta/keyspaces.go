@@ -70,7 +70,7 @@ func (leader *leader) readKeyspaceState(ctx context.Context, keyspaceID uint32) 
 		return keyspaceLive, err
 	}
 	if tombstone.Exists() || leader.initialKeyspaces.isDropped(keyspaceID) {
-		leader.droppedKeyspaces.Store(keyspaceID, nil)
+		leader.droppedKeyspaces.Store(keyspaceID, decodeRewrittenTableID(tombstone))
 		return keyspaceDropped, nil
 	}
 	leader.orphanedKeyspaces.Store(keyspaceID, nil)

@@ -60,10 +60,12 @@ type leader struct {
 	failureTimes sync.Map
 	// orphanedKeyspaces has the ids that were found in the state keyspaceOrphaned as its keys.
 	orphanedKeyspaces sync.Map
-	// droppedKeyspaces is the same for keyspaceDropped, which is final.
+	// droppedKeyspaces is the same for keyspaceDropped. Its values are the results of decodeRewrittenTableID.
 	droppedKeyspaces sync.Map
-	initialKeyspaces initialKeyspaces
-	replacedTables   atomic.Pointer[replacedTables]
+	// rewrittenReportUptimes maps a rewrittenReport to the uptime of its first heartbeat.
+	rewrittenReportUptimes sync.Map
+	initialKeyspaces       initialKeyspaces
+	replacedTables         atomic.Pointer[replacedTables]
 }
 
 // followLeadership runs the leader's duties whenever this node's etcd member leads.
@@ -146,6 +148,9 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}
 	// Every statement needs a timestamp, and the rest of the takeover takes several syncs.
 	server.timestamps.Store(&leader.timestampSource)
+	if err := registry.RecordRecovery(ctx, server.runtime, server.meta.KV, server.member.GetRecoveryCount()); err != nil {
+		return nil, err
+	}
 	if leader.registry, err = registry.Load(ctx, registry.Config{
 		Store: server.meta.KV, Logger: server.logger, GetHighWaterMark: leader.oracle.GetHighWaterMark, CheckRedundancy: leader.checkRedundancy,
 		CheckScrubbedRedundancy: leader.checkScrubbedRedundancy,
@@ -153,7 +158,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	if leader.initialKeyspaces, err = loadInitialKeyspaces(ctx, server.meta.KV, server.member.HasRecoveredData()); err != nil {
+	if leader.initialKeyspaces, err = loadInitialKeyspaces(ctx, server.meta.KV, server.member.GetRecoveryCount() > 0); err != nil {
 		return nil, err
 	}
 	leader.catalog = catalog.New(server.runtime, server.meta.KV, catalog.AcceptingCluster{Cluster: server.meta})

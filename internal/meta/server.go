@@ -29,8 +29,8 @@ type Member interface {
 	// ReadAsLeader is timestamp.Config.ReadAsLeader.
 	ReadAsLeader(ctx context.Context, key string) ([]byte, error)
 	GetLeaderAddress() string
-	// HasRecoveredData reports whether the cluster has ever continued from a sole survivor.
-	HasRecoveredData() bool
+	// GetRecoveryCount rises whenever the cluster continues from a sole survivor, and is 0 before.
+	GetRecoveryCount() uint64
 }
 
 // Leadership is one period in which a Member leads. member.Leadership describes the methods.

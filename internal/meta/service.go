@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -111,6 +112,9 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspacesForHeartbeat(ctx, request.KeyspaceIds); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	response.DroppedKeyspaceIds = slices.DeleteFunc(response.DroppedKeyspaceIds, func(keyspaceID uint32) bool {
+		return leader.mayHoldLastRows(ctx, rewrittenReport{request.StoreId, keyspaceID})
+	})
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
 	if !service.server.baseline.IsHistoryAdmitted() {
 		return response, nil

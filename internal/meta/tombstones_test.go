@@ -102,3 +102,31 @@ func TestHeartbeatsAreAnsweredAfterManyMissedDrops(t *testing.T) {
 		keyspaceIDs = keyspaceIDs[len(droppedIDs):]
 	}
 }
+
+func TestRewrittenKeyspaceStaysWhileItsTableHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	cluster.startFakeStores(3)
+	tables := catalog.New(concurrency.System, cluster.client.KV, cluster.client)
+	require.NoError(t, tables.CreateDatabase(cluster.ctx, &pb.Database{Name: "shop"}))
+	available, err := tables.CreateTable(cluster.ctx, &pb.Table{Database: "shop", Name: "available"})
+	require.NoError(t, err)
+	const keyspaceWithoutRanges = 1000
+	cluster.commitOperations(metakv.AdoptKeyspace(keyspaceWithoutRanges)...)
+	unavailable, err := tables.AddTable(cluster.ctx, &pb.Table{Database: "shop", Name: "unavailable", KeyspaceId: keyspaceWithoutRanges})
+	require.NoError(t, err)
+	var formerIDs []uint32
+	for _, table := range []catalog.Table{available, unavailable} {
+		keyspaceID := cluster.createKeyspace(0, 1)
+		cluster.commitOperations(metakv.PutRewriteTombstone(keyspaceID, table.TableId), metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)))
+		formerIDs = append(formerIDs, keyspaceID)
+	}
+	require.Empty(t, cluster.selectDroppedKeyspaces(formerIDs...), "a dead store may still count as alive")
+	cluster.waitUntil("the drop of the available table's former keyspace", func() bool {
+		droppedIDs := cluster.selectDroppedKeyspaces(formerIDs...)
+		require.NotContains(t, droppedIDs, formerIDs[1])
+		return len(droppedIDs) > 0
+	})
+	require.NoError(t, tables.DropTable(cluster.ctx, "shop", "unavailable"))
+	cluster.waitUntil("the drop after that of the table", func() bool { return len(cluster.selectDroppedKeyspaces(formerIDs[1])) > 0 })
+}

@@ -17,3 +17,12 @@ such a restore would have published the backup's accounts again; and `AS OF` a t
 **Limit.** A list that 23a1ea9f wrote has no definitions. An imported and altered table is then announced as orphaned, and a widening is still undone.
 
 **Tests.** The scripts, `TestCopyOfMetaAtEveryJobStepLosesNoData`, `TestAcceptedOldMetaKeepsRewriteThatHasSwitchedSince`, and those of `catalog/replaced_test.go`.
+
+**Gaps of the first fix.** A second independent model tester found these before any release. Each script is the test.
+
+| Script | Symptom | Fix |
+|---|---|---|
+| `old_meta_deletes_finished_table_copy` | The gateways dropped the temporary table of a `CREATE TABLE ... SELECT` that had succeeded. | The acceptance ends the copy's claims, and names those tables. |
+| `old_meta_misreads_retained_table`, `second_old_meta_undoes_column_change` | A table that had left the list, by a drop under a retention or by an earlier acceptance, came back with a narrow type. | A store keeps an entry while it keeps the keyspace. |
+| `old_meta_leaves_foreign_key_without_index` | A foreign key lacked its index, so writes failed. | Parents are listed too, and a listed table gains its later indexes. |
+| `old_meta_ends_retained_snapshots` | `AS OF` a time before an adopted change failed. | The copy's definition enters the history. |

@@ -55,7 +55,7 @@ func (metaMember) ReadAsLeader(context.Context, string) ([]byte, error) {
 	return nil, rpc.NewRedirectError("")
 }
 
-func (metaMember) HasRecoveredData() bool { return false }
+func (metaMember) GetRecoveryCount() uint64 { return 0 }
 
 func (metaMember) GetLeaderAddress() string { return "" }
 

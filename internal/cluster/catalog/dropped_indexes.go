@@ -82,9 +82,10 @@ func (catalog *Catalog) addIndexRemoval(ctx context.Context, pending *change, ta
 // that wrote it. position is that in listKeyspaceIDs.
 func (catalog *Catalog) addRetirement(ctx context.Context, pending *change, table *pb.Table, position int, timestamp uint64) (err error) {
 	keyspaceID := listKeyspaceIDs(table)[position]
-	if pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID), txn.RetireKeyspace(keyspaceID, timestamp)); position == 0 {
-		pending.operations = append(pending.operations, metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
+	if pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp)); position == 0 {
+		pending.operations = append(pending.operations, metakv.PutRewriteTombstone(keyspaceID, table.TableId), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 	} else {
+		pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID))
 		_, err = catalog.keepForReaders(ctx, pending, table, table.Indexes[position-1], timestamp)
 	}
 	return err

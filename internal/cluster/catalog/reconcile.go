@@ -34,6 +34,8 @@ type reconciliation struct {
 	tables       []Table
 	tablesByID   map[uint64]*pb.Table
 	replacedByID map[uint64]*pb.ReplacedTable
+	// isDeletableByID holds the keyspaces with a tombstone and without a record in the copy.
+	isDeletableByID map[uint32]bool
 }
 
 func (catalog *Catalog) startReconciliation(ctx context.Context, evidence StoreEvidence) (_ *reconciliation, err error) {
@@ -42,7 +44,13 @@ func (catalog *Catalog) startReconciliation(ctx context.Context, evidence StoreE
 	for _, table := range plan.tables {
 		plan.tablesByID[table.TableId] = table.Table
 	}
-	return plan, err
+	tombstones, tombstoneError := catalog.listByKeyspace(ctx, metakv.TombstonePrefix)
+	records, recordError := catalog.listByKeyspace(ctx, metakv.KeyspacePrefix)
+	plan.isDeletableByID = map[uint32]bool{}
+	for keyspaceID := range tombstones {
+		plan.isDeletableByID[keyspaceID] = !records[keyspaceID].Exists()
+	}
+	return plan, errors.Join(err, tombstoneError, recordError)
 }
 
 func removeUnfinishedIndexes(table *pb.Table) {
@@ -89,6 +97,19 @@ func (plan *reconciliation) followParentColumns(next *pb.Table, replaced *pb.Rep
 	}
 }
 
+// addLaterIndexes serves a table that has the listed keyspace and columns. It removes only an index whose name a later one has,
+// because the list of a store that missed an earlier acceptance may be older than the copy.
+func (plan *reconciliation) addLaterIndexes(next *pb.Table, replaced *pb.ReplacedTable) {
+	for _, later := range replaced.GetDefinition().GetIndexes() {
+		previous := next.FindIndex(later.Name)
+		if slices.ContainsFunc(next.Indexes, later.HasSameKeyspace) || plan.isDeletableByID[later.KeyspaceId] || plan.IsDroppedByID[later.KeyspaceId] ||
+			previous.GetKeyspaceId() > later.KeyspaceId {
+			continue
+		}
+		next.Indexes = append(slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool { return index == previous }), later.CloneVT())
+	}
+}
+
 // makeNextVersion returns the definition of a table after the acceptance.
 func (plan *reconciliation) makeNextVersion(current *pb.Table) (next *pb.Table) {
 	switch replaced := plan.replacedByID[current.TableId]; {
@@ -98,7 +119,9 @@ func (plan *reconciliation) makeNextVersion(current *pb.Table) (next *pb.Table) 
 		next = applyReplacement(current, replaced)
 		next.ReadableTimestamp = plan.ReplacedTables.Timestamp
 	default:
-		if next = current.CloneVT(); replaced.GetSwitchTimestamp() == current.SwitchTimestamp {
+		if next = current.CloneVT(); replaced.GetKeyspaceId() == current.KeyspaceId && replaced.SwitchTimestamp == current.SwitchTimestamp {
+			removeUnfinishedIndexes(next)
+			plan.addLaterIndexes(next, replaced)
 			plan.followParentColumns(next, replaced)
 		}
 	}
@@ -180,6 +203,15 @@ func (catalog *Catalog) CompareWithStores(ctx context.Context, evidence StoreEvi
 	for _, table := range plan.tables {
 		plan.describeTable(response, table, plan.makeNextVersion(table.Table))
 	}
+	claims, _, err := catalog.store.List(ctx, temporaryNamePrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, claim := range claims {
+		if name := new(pb.TableName); name.UnmarshalVT(claim.Value) == nil && slices.ContainsFunc(plan.tables, func(table Table) bool { return IsSameTable(table.GetTableName(), name) }) {
+			response.TemporaryTables = append(response.TemporaryTables, name.Database+"."+name.Name)
+		}
+	}
 	isOwned, err := catalog.listOwnedKeyspaces(ctx, func(table *pb.Table) *pb.Table {
 		if plan.tablesByID[table.TableId] == nil {
 			return table
@@ -196,6 +228,10 @@ func (catalog *Catalog) CompareWithStores(ctx context.Context, evidence StoreEvi
 
 // ReconcileWithStores requires that the copy has no unfinished job which has started, and that new timestamps follow the forgotten ones.
 func (catalog *Catalog) ReconcileWithStores(ctx context.Context, evidence StoreEvidence) error {
+	// The claimant of a temporary table may have renamed it since.
+	if _, _, err := catalog.commitOperations(ctx, nil, metakv.DeletePrefix(temporaryNamePrefix)); err != nil {
+		return err
+	}
 	if err := catalog.RepairNames(ctx); err != nil {
 		return err
 	}
@@ -221,13 +257,13 @@ func (catalog *Catalog) reconcileTable(ctx context.Context, plan *reconciliation
 		if next.EqualVT(current.Table) {
 			return catalog.WaitForGateways(ctx, tableID, current.Version)
 		}
-		if err := catalog.publishReconciled(ctx, current, next); err != nil && !errors.Is(err, ErrConflict) {
+		if err := catalog.publishReconciled(ctx, current, next, plan.replacedByID[tableID]); err != nil && !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
 }
 
-func (catalog *Catalog) publishReconciled(ctx context.Context, current Table, next *pb.Table) error {
+func (catalog *Catalog) publishReconciled(ctx context.Context, current Table, next *pb.Table, replaced *pb.ReplacedTable) error {
 	for _, key := range next.ForeignKeys {
 		if len(SelectForeignKeys(current.ForeignKeys, key.Parent)) == 0 {
 			if err := catalog.setChildTable(ctx, change{}, key.Parent, next.GetTableName(), true); err != nil {
@@ -245,7 +281,12 @@ func (catalog *Catalog) publishReconciled(ctx context.Context, current Table, ne
 			setUnverifiedMark(next, index, &pb.UnverifiedIndex{TableVersion: next.Version + 1})
 		}
 	}
-	// next also stands for the previous version, so that the publication drops no keyspace and records no history.
+	if endTimestamp := replaced.GetEndTimestamps()[current.SwitchTimestamp]; endTimestamp != 0 && next.KeyspaceId == current.KeyspaceId && next.SwitchTimestamp != current.SwitchTimestamp {
+		if err := catalog.addHistory(ctx, &pending, current.Table, next, endTimestamp); err != nil {
+			return err
+		}
+	}
+	// next also stands for the previous version, so that the publication drops no keyspace and ends no snapshot.
 	_, err := catalog.publishOnline(ctx, Table{Table: next, Revision: current.Revision}, next, pending)
 	return err
 }

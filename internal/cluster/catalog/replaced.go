@@ -26,9 +26,10 @@ func hashDefinition(index *pb.Index) uint64 {
 	return hash.Sum64()
 }
 
-// isReplaced reports whether the stores list the table. A foreign key follows the columns of its parent without a switch.
+// isReplaced reports whether the stores list the table. A foreign key follows the columns of its parent without a switch,
+// and needs an index on both sides.
 func (table Table) isReplaced() bool {
-	return uint64(table.KeyspaceId) != table.TableId || table.SwitchTimestamp != 0 || len(table.ForeignKeys) > 0
+	return uint64(table.KeyspaceId) != table.TableId || table.SwitchTimestamp != 0 || len(table.ForeignKeys)+len(table.ChildTables) > 0
 }
 
 func (table Table) makePersistRequest() *pb.PersistPositionRequest {
@@ -40,7 +41,7 @@ func copyStoredDefinition(table *pb.Table) *pb.Table {
 	definition := copyVersionState(table, &pb.Table{})
 	clearPendingOperations(definition)
 	removeUnfinishedIndexes(definition)
-	// The history of the catalog is not kept, so no older snapshot has a definition.
+	// An older snapshot has another definition.
 	definition.ReadableTimestamp = max(cmp.Or(table.ReadableTimestamp, table.ActivationTimestamp), table.SwitchTimestamp)
 	return definition
 }
@@ -68,7 +69,7 @@ type replacementTracker struct {
 	tableIDsByNameKey map[string]uint64
 }
 
-func (tracker replacementTracker) applyChanges(changes []metakv.Entry) {
+func (tracker replacementTracker) applyChanges(changes []metakv.Entry, findEndTimestamps func(*pb.Table) map[uint64]uint64) {
 	latestByKey := map[string]metakv.Entry{}
 	for _, entry := range changes {
 		latestByKey[entry.Key] = entry
@@ -85,9 +86,25 @@ func (tracker replacementTracker) applyChanges(changes []metakv.Entry) {
 			}
 		}
 	}
-	for key, table := range listedByKey {
-		tracker.tablesByKey[key] = describeReplacement(table, tracker.tableIDsByNameKey)
+	for _, key := range slices.Sorted(maps.Keys(listedByKey)) {
+		tracker.tablesByKey[key] = describeReplacement(listedByKey[key], tracker.tableIDsByNameKey)
+		tracker.tablesByKey[key].EndTimestamps = findEndTimestamps(listedByKey[key])
 	}
+}
+
+// findEndTimestamps returns pb.ReplacedTable.EndTimestamps. After an error it lacks entries, whose snapshots an old copy then refuses.
+func (catalog *Catalog) findEndTimestamps(ctx context.Context, table *pb.Table) map[uint64]uint64 {
+	if table.RetentionSeconds == 0 || table.SwitchTimestamp == 0 {
+		return nil
+	}
+	entries, _, _ := catalog.store.List(ctx, makeIDKey(historyPrefix, table.TableId)+"/")
+	endTimestamps := map[uint64]uint64{}
+	for _, entry := range entries {
+		if former := new(pb.FormerTable); former.UnmarshalVT(entry.Value) == nil && former.Table.GetKeyspaceId() == table.KeyspaceId {
+			endTimestamps[former.Table.SwitchTimestamp] = max(endTimestamps[former.Table.SwitchTimestamp], former.EndTimestamp)
+		}
+	}
+	return endTimestamps
 }
 
 func (tracker replacementTracker) listTables() []*pb.ReplacedTable {
@@ -108,7 +125,7 @@ func (catalog *Catalog) WatchReplacedTables(ctx context.Context, onChange func(t
 	tracker := replacementTracker{map[string]*pb.ReplacedTable{}, map[string]string{}, map[string]uint64{}}
 	var mirror *metakv.Mirror
 	mirror = metakv.NewMirror(catalog.runtime, catalog.store, tablePrefix, func(changes []metakv.Entry) {
-		tracker.applyChanges(changes)
+		tracker.applyChanges(changes, func(table *pb.Table) map[uint64]uint64 { return catalog.findEndTimestamps(ctx, table) })
 		onChange(tracker.listTables(), mirror.GetRevision())
 	})
 	mirror.Run(ctx)

@@ -207,9 +207,8 @@ func (client *Client) RemoveStore(ctx context.Context, request *pb.RemoveStoreRe
 }
 
 // AcceptOldDisk lets a store that is being refused for its old disk serve what that disk holds.
-func (client *Client) AcceptOldDisk(ctx context.Context, name string) error {
-	_, err := callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldDisk, &pb.StoreName{Name: name})
-	return err
+func (client *Client) AcceptOldDisk(ctx context.Context, name string) (*pb.AcceptOldDiskResponse, error) {
+	return callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldDisk, &pb.StoreName{Name: name})
 }
 
 // AcceptOldMeta admits the stores that are being refused because they have seen a later state of meta.

@@ -109,15 +109,18 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 	return firstID, nil
 }
 
+// SkippedKeyspaceIDCount is the least number of keyspace ids that SkipForgottenIDs leaves out.
+const SkippedKeyspaceIDCount = 10_000_000
+
 // SkipForgottenIDs leaves out more keyspace and range ids than can have been issued since a copy of etcd was taken.
 // The counters in position include the ids that earlier calls have left out and the copy has forgotten.
 func (client *Client) SkipForgottenIDs(ctx context.Context, position *pb.MetaPosition) error {
-	const keyspaceIDCount, rangeIDCount = 10_000_000, 1_000_000_000
+	const rangeIDCount = 1_000_000_000
 	lastKeyspaceID, keyspaceErr := metakv.GetNumber(ctx, client.KV, metakv.KeyspaceCounterKey)
 	lastRangeID, rangeErr := metakv.GetNumber(ctx, client.KV, metakv.RangeCounterKey)
 	err := errors.Join(keyspaceErr, rangeErr)
 	if err == nil {
-		_, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, max(position.LastKeyspaceId, lastKeyspaceID)-lastKeyspaceID+keyspaceIDCount)
+		_, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, max(position.LastKeyspaceId, lastKeyspaceID)-lastKeyspaceID+SkippedKeyspaceIDCount)
 	}
 	if err == nil {
 		_, err = client.AllocateRangeIDs(ctx, int(max(position.LastRangeId, lastRangeID)-lastRangeID)+rangeIDCount)

@@ -60,6 +60,11 @@ func MakeTombstoneKey(keyspaceID uint32) string {
 // PutTombstone returns the operation that lets the stores delete a keyspace once its record is gone.
 func PutTombstone(keyspaceID uint32) Operation { return Put(MakeTombstoneKey(keyspaceID), nil) }
 
+// PutRewriteTombstone is PutTombstone for the rows of the table with tableID, once a rewrite has copied them to another keyspace.
+func PutRewriteTombstone(keyspaceID uint32, tableID uint64) Operation {
+	return Put(MakeTombstoneKey(keyspaceID), EncodeNumber(tableID))
+}
+
 // AdoptKeyspace returns the operations that make a keyspace permanent.
 func AdoptKeyspace(keyspaceID uint32) []Operation {
 	return []Operation{Put(MakeKeyspaceKey(keyspaceID), nil), Delete(MakeTombstoneKey(keyspaceID))}

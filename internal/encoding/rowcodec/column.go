@@ -228,9 +228,9 @@ func (column *Column) DecodeField(field []byte) (any, error) {
 	}
 	switch column.Descriptor.Kind {
 	case pb.ColumnKind_COLUMN_KIND_INTEGER:
-		return column.narrowSigned(DecodeInteger(field)), nil
+		return column.narrowSigned(DecodeInteger(field))
 	case pb.ColumnKind_COLUMN_KIND_UNSIGNED, pb.ColumnKind_COLUMN_KIND_ENUM:
-		return column.narrowUnsigned(binary.BigEndian.Uint64(field)), nil
+		return column.narrowUnsigned(binary.BigEndian.Uint64(field))
 	case pb.ColumnKind_COLUMN_KIND_FLOAT:
 		if column.Type.Type() == sqltypes.Float32 {
 			return float32(decodeFloat(field)), nil
@@ -258,29 +258,37 @@ func (column *Column) checkWidth(field []byte) error {
 	return nil
 }
 
-func (column *Column) narrowSigned(value int64) any {
+// narrowInteger fails for a row from before a change of the column's type, which an accepted loss can bring back.
+func narrowInteger[Narrow int8 | int16 | int32 | uint8 | uint16 | uint32, Wide int64 | uint64](column *Column, value Wide) (any, error) {
+	if Wide(Narrow(value)) != value {
+		return nil, fmt.Errorf("column %s holds value=%d, which exceeds its type %s; widen the column", column.Descriptor.Name, value, column.Descriptor.SqlType)
+	}
+	return Narrow(value), nil
+}
+
+func (column *Column) narrowSigned(value int64) (any, error) {
 	switch column.Type.Type() {
 	case sqltypes.Int8:
-		return int8(value)
+		return narrowInteger[int8](column, value)
 	case sqltypes.Int16, sqltypes.Year:
-		return int16(value)
+		return narrowInteger[int16](column, value)
 	case sqltypes.Int24, sqltypes.Int32:
-		return int32(value)
+		return narrowInteger[int32](column, value)
 	default:
-		return value
+		return value, nil
 	}
 }
 
-func (column *Column) narrowUnsigned(value uint64) any {
+func (column *Column) narrowUnsigned(value uint64) (any, error) {
 	switch column.Type.Type() {
 	case sqltypes.Uint8:
-		return uint8(value)
+		return narrowInteger[uint8](column, value)
 	case sqltypes.Uint16, sqltypes.Enum:
-		return uint16(value)
+		return narrowInteger[uint16](column, value)
 	case sqltypes.Uint24, sqltypes.Uint32:
-		return uint32(value)
+		return narrowInteger[uint32](column, value)
 	default:
-		return value
+		return value, nil
 	}
 }
 

@@ -4,13 +4,21 @@ import (
 	"context"
 	"errors"
 
+	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
 // ConcludeJob follows a command's wait for its job, and cancels the job if that wait has failed with waitErr. If the job
-// succeeds, it calls persist and returns the final record. It ignores the end of ctx, which would hide the outcome.
-func (client *Client) ConcludeJob(ctx context.Context, jobID uint64, waitErr error, persist func(context.Context) error) (*pb.Job, error) {
-	ctx = context.WithoutCancel(ctx)
+// succeeds, it calls persist and returns the final record. It ignores the end of ctx, which would hide the outcome,
+// unless its cause is rpc.ErrHistoryReplaced, after which no call succeeds.
+func (client *Client) ConcludeJob(parent context.Context, jobID uint64, waitErr error, persist func(context.Context) error) (*pb.Job, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	defer cancel()
+	defer context.AfterFunc(parent, func() {
+		if errors.Is(context.Cause(parent), rpc.ErrHistoryReplaced) {
+			cancel()
+		}
+	})()
 	if waitErr != nil {
 		if cancelErr := client.Cancel(ctx, jobID); !errors.Is(cancelErr, ErrInvalidState) {
 			return nil, errors.Join(waitErr, cancelErr)

@@ -9,8 +9,8 @@ import (
 )
 
 // AbandonRestoredJobs prepares an old copy of the queue for use, and returns the jobs that it has ended. Each may have succeeded
-// since, so none runs its rollback. The stores may hold runs of later job ids.
-func (client *Client) AbandonRestoredJobs(ctx context.Context) (abandoned []*pb.Job, _ error) {
+// since, so none runs its rollback. The stores may hold runs of later job ids, also of those after maxAcceptanceCount earlier calls.
+func (client *Client) AbandonRestoredJobs(ctx context.Context, maxAcceptanceCount uint64) (abandoned []*pb.Job, _ error) {
 	const skippedJobIDCount = 1_000_000
 	state, err := client.readState(ctx, statusPrefix)
 	if err != nil {
@@ -22,7 +22,10 @@ func (client *Client) AbandonRestoredJobs(ctx context.Context) (abandoned []*pb.
 		}
 		abandoned = append(abandoned, job.Record)
 	}
-	_, err = metakv.AllocateIDs(ctx, client.runtime, client.store, lastJobIDKey, skippedJobIDCount)
+	_, lastID, err := client.readNumber(ctx, lastJobIDKey)
+	if err == nil {
+		_, err = metakv.AllocateIDs(ctx, client.runtime, client.store, lastJobIDKey, max(lastID, maxAcceptanceCount*skippedJobIDCount)-lastID+skippedJobIDCount)
+	}
 	return abandoned, err
 }
 

@@ -35,8 +35,8 @@ func MarkAsSoleSurvivor(directory string) error {
 	})
 }
 
-// HasRecoveredData reports whether the cluster has ever continued from a sole survivor.
-func (member *Member) HasRecoveredData() bool { return member.identity.getIdentity().RecoveryCount > 0 }
+// GetRecoveryCount rises whenever the cluster continues from a sole survivor, and is 0 before.
+func (member *Member) GetRecoveryCount() uint64 { return member.identity.getIdentity().RecoveryCount }
 
 // checkRecoveries returns an error if one of peers has continued this member's cluster without it.
 func (identity identity) checkRecoveries(peers []peerStatus) error {

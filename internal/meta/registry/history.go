@@ -27,6 +27,8 @@ import (
 const (
 	historyPrefix   = "meta/history/"
 	acceptanceIDKey = "meta/acceptance-id"
+	// recoveryCountKey holds the count of the last recovery that has changed the acceptance id.
+	recoveryCountKey = "meta/recovery-count"
 	// forgottenStoreName reserves the id of a store that registered after an accepted copy was taken.
 	forgottenStoreName = "unknown-store"
 )
@@ -67,6 +69,24 @@ func (history *history) readWriteCounts(ctx context.Context, runtime concurrency
 		if history.writeCounts[entry.Key], err = metakv.DecodeNumber(entry); err != nil {
 			break
 		}
+	}
+	return err
+}
+
+// RecordRecovery changes the acceptance id once for each recoveryCount, which restarts the gateways and workers. The survivor may lack
+// their latest leases, jobs and revisions, since those advance no position. It must precede Load.
+func RecordRecovery(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, recoveryCount uint64) error {
+	if recoveryCount == 0 {
+		return nil
+	}
+	entry, err := store.Get(ctx, recoveryCountKey)
+	if recordedCount, _ := metakv.DecodeNumber(entry); err != nil || recordedCount >= recoveryCount {
+		return err
+	}
+	result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(recoveryCountKey, entry.ModRevision)},
+		metakv.Put(recoveryCountKey, metakv.EncodeNumber(recoveryCount)), metakv.Put(acceptanceIDKey, metakv.EncodeNumber(runtime.Uint64())))
+	if err == nil && !result.IsApplied {
+		return fmt.Errorf("another leader has written etcd key %q", recoveryCountKey)
 	}
 	return err
 }
@@ -172,24 +192,38 @@ func (registry *Registry) refuseForOldMeta(request *pb.RegisterStoreRequest) str
 	})
 }
 
-// FindLatestReplacedTables returns the latest list of a store that is being refused because meta is older, or nil.
-func (registry *Registry) FindLatestReplacedTables() (latest *pb.ReplacedTables) {
+// FindLatestReplacedTables returns the latest entry of each table among the stores that are being refused because meta is older.
+func (registry *Registry) FindLatestReplacedTables() *pb.ReplacedTables {
+	var lists []*pb.ReplacedTables
 	registry.condition.Lock()
-	defer registry.condition.Unlock()
-	for _, refused := range registry.refusals {
-		// A store of an earlier release lacks definitions.
-		list := refused.replacedTables
-		if registry.isCurrent(refused) && cmp.Or(cmp.Compare(list.GetTimestamp(), latest.GetTimestamp()), cmp.Compare(list.SizeVT(), latest.SizeVT())) > 0 {
-			latest = list
+	for _, name := range slices.Sorted(maps.Keys(registry.refusals)) {
+		if refused := registry.refusals[name]; registry.isCurrent(refused) && !refused.isOldDisk && refused.replacedTables != nil {
+			lists = append(lists, refused.replacedTables)
 		}
 	}
+	registry.condition.Unlock()
+	latest, tablesByID := &pb.ReplacedTables{}, map[uint64]*pb.ReplacedTable{}
+	slices.SortStableFunc(lists, func(left, right *pb.ReplacedTables) int { return cmp.Compare(right.Timestamp, left.Timestamp) })
+	for _, list := range lists {
+		latest.Timestamp = max(latest.Timestamp, list.Timestamp)
+		for _, table := range list.Tables {
+			// A store keeps unlisted entries, which may be outdated. One of an earlier release lacks definitions.
+			if other := tablesByID[table.TableId]; other == nil || cmp.Or(cmp.Compare(table.SwitchTimestamp, other.SwitchTimestamp), cmp.Compare(table.KeyspaceId, other.KeyspaceId)) > 0 ||
+				other.Definition == nil && table.DefinitionHash == other.DefinitionHash {
+				tablesByID[table.TableId] = table
+			}
+		}
+	}
+	latest.Tables = slices.Collect(maps.Values(tablesByID))
 	return latest
 }
 
 // ListRefusedKeyspaces returns the keyspaces of the stores that are being refused because meta is older, and whether any has dropped them.
 func (registry *Registry) ListRefusedKeyspaces() (isDroppedByID map[uint32]bool) {
 	registry.condition.Lock()
-	refusals := slices.DeleteFunc(slices.Collect(maps.Values(registry.refusals)), func(refused refusedRequest) bool { return !registry.isCurrent(refused) })
+	refusals := slices.DeleteFunc(slices.Collect(maps.Values(registry.refusals)), func(refused refusedRequest) bool {
+		return !registry.isCurrent(refused) || refused.isOldDisk
+	})
 	registry.condition.Unlock()
 	isDroppedByID = map[uint32]bool{}
 	for _, refused := range refusals {

@@ -35,7 +35,7 @@ type refusedRequest struct {
 	// unknownPosition is set if the store has seen a state that meta lacks.
 	unknownPosition *pb.MetaPosition
 	replacedTables  *pb.ReplacedTables
-	// keyspaceIDs and droppedKeyspaceIDs are set with unknownPosition.
+	// replacedTables and keyspaceIDs are set with unknownPosition or isOldDisk, and droppedKeyspaceIDs only with the former.
 	keyspaceIDs, droppedKeyspaceIDs []uint32
 }
 
@@ -137,6 +137,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	case isOldDisk:
 		response.Refusal = registry.recordRefusal(request.Name, refusedRequest{
 			Refusal: makeOldDiskRefusal(request), storeID: request.StoreId, isOldDisk: true, diskSequence: request.DiskSequence,
+			keyspaceIDs: request.KeyspaceIds, replacedTables: request.ReplacedTables,
 		})
 		return nil, nil
 	}
@@ -276,6 +277,16 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		return response, registry.persistHeartbeat(request.StoreId, 0)
 	}
 	return response, nil
+}
+
+// DescribeOldDisk returns nothing unless the store with the name is being refused for an old disk.
+func (registry *Registry) DescribeOldDisk(name string) (keyspaceIDs []uint32, replacedTables *pb.ReplacedTables) {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	if refused := registry.refusals[name]; refused.isOldDisk && registry.isCurrent(refused) {
+		return refused.keyspaceIDs, refused.replacedTables
+	}
+	return nil, nil
 }
 
 // AcceptOldDisk lets the store with the name register with the old disk for which it is being refused.

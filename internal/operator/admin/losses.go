@@ -108,7 +108,7 @@ func (client *Client) isRemovalConfirmed(ctx context.Context, stores []registry.
 
 // AcceptOldDisks checks all names, calls onChecked, and lets the stores serve the old disks for which they
 // are refused. It skips those that already serve, so it can be repeated after an interruption.
-func (client *Client) AcceptOldDisks(ctx context.Context, names []string, onChecked func()) error {
+func (client *Client) AcceptOldDisks(ctx context.Context, names []string, onChecked func(), onAccepted func(name string, tables *pb.AcceptOldDiskResponse)) error {
 	stores, err := client.listStores(ctx)
 	if err != nil {
 		return err
@@ -128,9 +128,11 @@ func (client *Client) AcceptOldDisks(ctx context.Context, names []string, onChec
 		return err
 	}
 	for _, name := range sortDistinct(refusedNames) {
-		if err := client.Meta.AcceptOldDisk(ctx, name); err != nil {
+		tables, err := client.Meta.AcceptOldDisk(ctx, name)
+		if err != nil {
 			return err
 		}
+		onAccepted(name, tables)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func (client *Client) CompareOldMeta(ctx context.Context) (*pb.AcceptOldMetaResp
 
 // PrepareOldMeta must precede AcceptOldMeta, which lets the workers resume. It returns the jobs that it has ended.
 func (client *Client) PrepareOldMeta(ctx context.Context, differences *pb.AcceptOldMetaResponse) (abandoned []*pb.Job, err error) {
-	if abandoned, err = client.Jobs.AbandonRestoredJobs(ctx); err == nil {
+	if abandoned, err = client.Jobs.AbandonRestoredJobs(ctx, differences.MaxAcceptanceCount); err == nil {
 		err = catalog.New(concurrency.System, client.Meta.KV, catalog.AcceptingCluster{Cluster: client.Meta}).ReleaseHeldTables(ctx)
 	}
 	if err == nil {

@@ -125,6 +125,9 @@ func (client *Client) trySurveyRanges(ctx context.Context, isLost func(registry.
 		if spans := slices.Concat(spansByStore[store.StoreId], unownedSpans); store.IsAlive && !survey.isLost[store.StoreId] && len(spans) > 0 {
 			group.Go(func() error {
 				inventory, err := client.listReplicas(ctx, store, &pb.ListReplicasRequest{Spans: spans})
+				if err == nil {
+					omitUnfinishedRows(inventory, keyspaces)
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				survey.inventories[store.StoreId] = inventory
@@ -139,6 +142,22 @@ func (client *Client) trySurveyRanges(ctx context.Context, isLost func(registry.
 	survey.fillHoles(listAllHoles())
 	survey.planSteps()
 	return survey, nil
+}
+
+// omitUnfinishedRows removes the replicas that have missed the end of the rewrite, import or restore that filled their table.
+// Unlike an index, a table has no verification that would find the missing rows.
+func omitUnfinishedRows(inventory *pb.ListReplicasResponse, keyspaces []Keyspace) {
+	hasRows, isUnsealed := map[uint32]bool{}, map[uint64]bool{}
+	for _, keyspace := range keyspaces {
+		hasRows[keyspace.ID] = keyspace.Index == ""
+	}
+	for _, rangeID := range inventory.UnsealedRangeIds {
+		isUnsealed[rangeID] = true
+	}
+	isUnfinished := func(descriptor *pb.RangeDescriptor) bool {
+		return isUnsealed[descriptor.RangeId] && hasRows[keys.GetKeyspaceID(descriptor.Span.StartKey)]
+	}
+	inventory.Replicas, inventory.RetainedSpans = slices.DeleteFunc(inventory.Replicas, isUnfinished), slices.DeleteFunc(inventory.RetainedSpans, isUnfinished)
 }
 
 func (client *Client) listReplicas(ctx context.Context, store registry.Store, request *pb.ListReplicasRequest) (inventory *pb.ListReplicasResponse, err error) {

@@ -565,8 +565,10 @@ type ListReplicasResponse struct {
 	RetainedSpans []*RangeDescriptor `protobuf:"bytes,2,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
 	// The keys of replica_ids_by_range_id whose replica was removed from its range.
 	RemovedRangeIds []uint64 `protobuf:"varint,3,rep,packed,name=removed_range_ids,json=removedRangeIds,proto3" json:"removed_range_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of replicas and retained_spans that may lack an ingest.
+	UnsealedRangeIds []uint64 `protobuf:"varint,4,rep,packed,name=unsealed_range_ids,json=unsealedRangeIds,proto3" json:"unsealed_range_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListReplicasResponse) Reset() {
@@ -616,6 +618,13 @@ func (x *ListReplicasResponse) GetRetainedSpans() []*RangeDescriptor {
 func (x *ListReplicasResponse) GetRemovedRangeIds() []uint64 {
 	if x != nil {
 		return x.RemovedRangeIds
+	}
+	return nil
+}
+
+func (x *ListReplicasResponse) GetUnsealedRangeIds() []uint64 {
+	if x != nil {
+		return x.UnsealedRangeIds
 	}
 	return nil
 }
@@ -821,11 +830,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x17replica_ids_by_range_id\x18\x03 \x03(\v27.rangefill.ListReplicasRequest.ReplicaIdsByRangeIdEntryR\x13replicaIdsByRangeId\x1aF\n" +
 	"\x18ReplicaIdsByRangeIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xeb\x01\n" +
 	"\x14ListReplicasResponse\x126\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1a.rangefill.RangeDescriptorR\breplicas\x12A\n" +
 	"\x0eretained_spans\x18\x02 \x03(\v2\x1a.rangefill.RangeDescriptorR\rretainedSpans\x12*\n" +
-	"\x11removed_range_ids\x18\x03 \x03(\x04R\x0fremovedRangeIds\"=\n" +
+	"\x11removed_range_ids\x18\x03 \x03(\x04R\x0fremovedRangeIds\x12,\n" +
+	"\x12unsealed_range_ids\x18\x04 \x03(\x04R\x10unsealedRangeIds\"=\n" +
 	"\x17CheckPeerRemovalRequest\x12\"\n" +
 	"\rdead_store_id\x18\x01 \x01(\x04R\vdeadStoreId\";\n" +
 	"\x18CheckPeerRemovalResponse\x12\x1f\n" +

@@ -919,6 +919,60 @@ func (x *PersistPositionResponse) GetRevision() int64 {
 	return 0
 }
 
+// AcceptOldDiskResponse has the qualified names of the tables that the disk holds under an earlier definition.
+type AcceptOldDiskResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The disk's rows of these tables stay as orphaned data.
+	RewrittenTables []string `protobuf:"bytes,1,rep,name=rewritten_tables,json=rewrittenTables,proto3" json:"rewritten_tables,omitempty"`
+	AlteredTables   []string `protobuf:"bytes,2,rep,name=altered_tables,json=alteredTables,proto3" json:"altered_tables,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AcceptOldDiskResponse) Reset() {
+	*x = AcceptOldDiskResponse{}
+	mi := &file_meta_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptOldDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptOldDiskResponse) ProtoMessage() {}
+
+func (x *AcceptOldDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptOldDiskResponse.ProtoReflect.Descriptor instead.
+func (*AcceptOldDiskResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AcceptOldDiskResponse) GetRewrittenTables() []string {
+	if x != nil {
+		return x.RewrittenTables
+	}
+	return nil
+}
+
+func (x *AcceptOldDiskResponse) GetAlteredTables() []string {
+	if x != nil {
+		return x.AlteredTables
+	}
+	return nil
+}
+
 type AcceptOldMetaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only return the response, or fail if no store is refused.
@@ -931,7 +985,7 @@ type AcceptOldMetaRequest struct {
 
 func (x *AcceptOldMetaRequest) Reset() {
 	*x = AcceptOldMetaRequest{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +997,7 @@ func (x *AcceptOldMetaRequest) String() string {
 func (*AcceptOldMetaRequest) ProtoMessage() {}
 
 func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1010,7 @@ func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaRequest.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcceptOldMetaRequest) GetIsCheckOnly() bool {
@@ -991,13 +1045,17 @@ type AcceptOldMetaResponse struct {
 	DroppedForeignKeys []string `protobuf:"bytes,7,rep,name=dropped_foreign_keys,json=droppedForeignKeys,proto3" json:"dropped_foreign_keys,omitempty"`
 	// As in the request.
 	MaxClusterVersion uint32 `protobuf:"varint,8,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// At least the number of earlier acceptances that the stores have seen.
+	MaxAcceptanceCount uint64 `protobuf:"varint,9,opt,name=max_acceptance_count,json=maxAcceptanceCount,proto3" json:"max_acceptance_count,omitempty"`
+	// The tables that an unfinished CREATE TABLE ... SELECT was filling.
+	TemporaryTables []string `protobuf:"bytes,10,rep,name=temporary_tables,json=temporaryTables,proto3" json:"temporary_tables,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcceptOldMetaResponse) Reset() {
 	*x = AcceptOldMetaResponse{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1067,7 @@ func (x *AcceptOldMetaResponse) String() string {
 func (*AcceptOldMetaResponse) ProtoMessage() {}
 
 func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1080,7 @@ func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaResponse.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptOldMetaResponse) GetUnlistedKeyspaceIds() []uint32 {
@@ -1081,7 +1139,21 @@ func (x *AcceptOldMetaResponse) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
-// ReplacedTables lists the tables whose keyspaces or columns may have changed, and those with foreign keys. Every store
+func (x *AcceptOldMetaResponse) GetMaxAcceptanceCount() uint64 {
+	if x != nil {
+		return x.MaxAcceptanceCount
+	}
+	return 0
+}
+
+func (x *AcceptOldMetaResponse) GetTemporaryTables() []string {
+	if x != nil {
+		return x.TemporaryTables
+	}
+	return nil
+}
+
+// ReplacedTables lists the tables whose keyspaces or columns may have changed, and both sides of foreign keys. Every store
 // keeps a copy, without which an old copy of meta could not find or decode the rows of those tables.
 type ReplacedTables struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1094,7 +1166,7 @@ type ReplacedTables struct {
 
 func (x *ReplacedTables) Reset() {
 	*x = ReplacedTables{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1178,7 @@ func (x *ReplacedTables) String() string {
 func (*ReplacedTables) ProtoMessage() {}
 
 func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1191,7 @@ func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTables.ProtoReflect.Descriptor instead.
 func (*ReplacedTables) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplacedTables) GetTimestamp() uint64 {
@@ -1150,13 +1222,15 @@ type ReplacedTable struct {
 	Definition *Table `protobuf:"bytes,7,opt,name=definition,proto3" json:"definition,omitempty"`
 	// One for each foreign key of definition. 0 = a missing parent.
 	ParentTableIds []uint64 `protobuf:"varint,8,rep,packed,name=parent_table_ids,json=parentTableIds,proto3" json:"parent_table_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a table with a retention: by the switch timestamp of each retained definition of keyspace_id, when that was replaced.
+	EndTimestamps map[uint64]uint64 `protobuf:"bytes,9,rep,name=end_timestamps,json=endTimestamps,proto3" json:"end_timestamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplacedTable) Reset() {
 	*x = ReplacedTable{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1242,7 @@ func (x *ReplacedTable) String() string {
 func (*ReplacedTable) ProtoMessage() {}
 
 func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1255,7 @@ func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
 func (*ReplacedTable) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplacedTable) GetTableId() uint64 {
@@ -1240,6 +1314,13 @@ func (x *ReplacedTable) GetParentTableIds() []uint64 {
 	return nil
 }
 
+func (x *ReplacedTable) GetEndTimestamps() map[uint64]uint64 {
+	if x != nil {
+		return x.EndTimestamps
+	}
+	return nil
+}
+
 type ReplacedIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Covers the index's parts and uniqueness.
@@ -1252,7 +1333,7 @@ type ReplacedIndex struct {
 
 func (x *ReplacedIndex) Reset() {
 	*x = ReplacedIndex{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1345,7 @@ func (x *ReplacedIndex) String() string {
 func (*ReplacedIndex) ProtoMessage() {}
 
 func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1358,7 @@ func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedIndex.ProtoReflect.Descriptor instead.
 func (*ReplacedIndex) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplacedIndex) GetDefinitionHash() uint64 {
@@ -1311,7 +1392,7 @@ type DeleteOrphanedKeyspacesRequest struct {
 
 func (x *DeleteOrphanedKeyspacesRequest) Reset() {
 	*x = DeleteOrphanedKeyspacesRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1404,7 @@ func (x *DeleteOrphanedKeyspacesRequest) String() string {
 func (*DeleteOrphanedKeyspacesRequest) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1417,7 @@ func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteOrphanedKeyspacesRequest) GetIsDataLossAccepted() bool {
@@ -1355,7 +1436,7 @@ type DeleteOrphanedKeyspacesResponse struct {
 
 func (x *DeleteOrphanedKeyspacesResponse) Reset() {
 	*x = DeleteOrphanedKeyspacesResponse{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1448,7 @@ func (x *DeleteOrphanedKeyspacesResponse) String() string {
 func (*DeleteOrphanedKeyspacesResponse) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1461,7 @@ func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteOrphanedKeyspacesResponse) GetKeyspaceIds() []uint32 {
@@ -1417,7 +1498,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1510,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1523,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -1535,7 +1616,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1628,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1641,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -1633,7 +1714,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1726,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1739,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -1818,7 +1899,7 @@ type LaggingVoter struct {
 
 func (x *LaggingVoter) Reset() {
 	*x = LaggingVoter{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1911,7 @@ func (x *LaggingVoter) String() string {
 func (*LaggingVoter) ProtoMessage() {}
 
 func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1924,7 @@ func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
 func (*LaggingVoter) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LaggingVoter) GetRangeId() uint64 {
@@ -1875,7 +1956,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1968,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1981,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1967,7 +2048,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2060,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2073,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -2116,7 +2197,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2209,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2222,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -2247,7 +2328,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2340,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2353,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -2311,7 +2392,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2404,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2417,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -2388,7 +2469,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2481,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2494,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -2450,7 +2531,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2543,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2556,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -2523,7 +2604,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2616,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2629,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -2603,7 +2684,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2696,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2709,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -2660,7 +2741,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2753,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2766,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2735,7 +2816,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2828,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2841,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2798,7 +2879,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2891,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2904,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2856,7 +2937,7 @@ type WatchJobQueueRequest struct {
 
 func (x *WatchJobQueueRequest) Reset() {
 	*x = WatchJobQueueRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2949,7 @@ func (x *WatchJobQueueRequest) String() string {
 func (*WatchJobQueueRequest) ProtoMessage() {}
 
 func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2962,7 @@ func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobQueueRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobQueueRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchJobQueueRequest) GetAfterRevision() int64 {
@@ -2903,7 +2984,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2996,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3009,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeBatch) GetRevision() int64 {
@@ -2954,7 +3035,7 @@ type KeyChanges struct {
 
 func (x *KeyChanges) Reset() {
 	*x = KeyChanges{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3047,7 @@ func (x *KeyChanges) String() string {
 func (*KeyChanges) ProtoMessage() {}
 
 func (x *KeyChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3060,7 @@ func (x *KeyChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChanges.ProtoReflect.Descriptor instead.
 func (*KeyChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyChanges) GetChanges() []*KeyChange {
@@ -3003,7 +3084,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3096,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3109,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeyChange) GetKey() []byte {
@@ -3075,7 +3156,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3168,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3181,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -3122,7 +3203,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3215,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3228,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -3181,7 +3262,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3274,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3287,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StoreName) GetName() string {
@@ -3232,7 +3313,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3325,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3338,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -3299,7 +3380,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3392,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3405,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -3415,10 +3496,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eis_replacement\x18\x02 \x01(\bR\risReplacement\x12+\n" +
 	"\x11requires_majority\x18\x03 \x01(\bR\x10requiresMajority\"5\n" +
 	"\x17PersistPositionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"j\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"i\n" +
+	"\x15AcceptOldDiskResponse\x12)\n" +
+	"\x10rewritten_tables\x18\x01 \x03(\tR\x0frewrittenTables\x12%\n" +
+	"\x0ealtered_tables\x18\x02 \x03(\tR\ralteredTables\"j\n" +
 	"\x14AcceptOldMetaRequest\x12\"\n" +
 	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\x12.\n" +
-	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\xfc\x02\n" +
+	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\xd9\x03\n" +
 	"\x15AcceptOldMetaResponse\x122\n" +
 	"\x15unlisted_keyspace_ids\x18\x01 \x03(\rR\x13unlistedKeyspaceIds\x12%\n" +
 	"\x0edropped_tables\x18\x02 \x03(\tR\rdroppedTables\x12'\n" +
@@ -3427,10 +3511,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x10redefined_tables\x18\x05 \x03(\tR\x0fredefinedTables\x12'\n" +
 	"\x0forphaned_tables\x18\x06 \x03(\tR\x0eorphanedTables\x120\n" +
 	"\x14dropped_foreign_keys\x18\a \x03(\tR\x12droppedForeignKeys\x12.\n" +
-	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion\"`\n" +
+	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion\x120\n" +
+	"\x14max_acceptance_count\x18\t \x01(\x04R\x12maxAcceptanceCount\x12)\n" +
+	"\x10temporary_tables\x18\n" +
+	" \x03(\tR\x0ftemporaryTables\"`\n" +
 	"\x0eReplacedTables\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
-	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\xf9\x02\n" +
+	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\x8f\x04\n" +
 	"\rReplacedTable\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -3442,7 +3529,11 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\a \x01(\v2\x10.rangefill.TableR\n" +
 	"definition\x12(\n" +
-	"\x10parent_table_ids\x18\b \x03(\x04R\x0eparentTableIds\"\x8d\x01\n" +
+	"\x10parent_table_ids\x18\b \x03(\x04R\x0eparentTableIds\x12R\n" +
+	"\x0eend_timestamps\x18\t \x03(\v2+.rangefill.ReplacedTable.EndTimestampsEntryR\rendTimestamps\x1a@\n" +
+	"\x12EndTimestampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\x01\n" +
 	"\rReplacedIndex\x12'\n" +
 	"\x0fdefinition_hash\x18\x01 \x01(\x06R\x0edefinitionHash\x12\x1f\n" +
 	"\vkeyspace_id\x18\x02 \x01(\rR\n" +
@@ -3631,7 +3722,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\xff\t\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x8f\n" +
+	"\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -3648,8 +3740,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12J\n" +
 	"\rWatchJobQueue\x12\x1f.rangefill.WatchJobQueueRequest\x1a\x16.rangefill.ChangeBatch0\x01\x12L\n" +
-	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x127\n" +
-	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty\x12R\n" +
+	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x12G\n" +
+	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a .rangefill.AcceptOldDiskResponse\x12R\n" +
 	"\rAcceptOldMeta\x12\x1f.rangefill.AcceptOldMetaRequest\x1a .rangefill.AcceptOldMetaResponse\x12p\n" +
 	"\x17DeleteOrphanedKeyspaces\x12).rangefill.DeleteOrphanedKeyspacesRequest\x1a*.rangefill.DeleteOrphanedKeyspacesResponse\x128\n" +
 	"\x0eCheckStoreStop\x12\x14.rangefill.StoreName\x1a\x10.rangefill.Empty2M\n" +
@@ -3671,7 +3763,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*ListMetaAddressesRequest)(nil),        // 1: rangefill.ListMetaAddressesRequest
@@ -3686,129 +3778,132 @@ var file_meta_proto_goTypes = []any{
 	(*Takeovers)(nil),                       // 10: rangefill.Takeovers
 	(*PersistPositionRequest)(nil),          // 11: rangefill.PersistPositionRequest
 	(*PersistPositionResponse)(nil),         // 12: rangefill.PersistPositionResponse
-	(*AcceptOldMetaRequest)(nil),            // 13: rangefill.AcceptOldMetaRequest
-	(*AcceptOldMetaResponse)(nil),           // 14: rangefill.AcceptOldMetaResponse
-	(*ReplacedTables)(nil),                  // 15: rangefill.ReplacedTables
-	(*ReplacedTable)(nil),                   // 16: rangefill.ReplacedTable
-	(*ReplacedIndex)(nil),                   // 17: rangefill.ReplacedIndex
-	(*DeleteOrphanedKeyspacesRequest)(nil),  // 18: rangefill.DeleteOrphanedKeyspacesRequest
-	(*DeleteOrphanedKeyspacesResponse)(nil), // 19: rangefill.DeleteOrphanedKeyspacesResponse
-	(*RegisterStoreResponse)(nil),           // 20: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),                     // 21: rangefill.RangeReport
-	(*StoreStatistics)(nil),                 // 22: rangefill.StoreStatistics
-	(*LaggingVoter)(nil),                    // 23: rangefill.LaggingVoter
-	(*RangeLoad)(nil),                       // 24: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),                // 25: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),               // 26: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),                     // 27: rangefill.StoreStatus
-	(*RangeProblem)(nil),                    // 28: rangefill.RangeProblem
-	(*RangeHealth)(nil),                     // 29: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),              // 30: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 31: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 32: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 33: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 34: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 35: rangefill.CreateKeyspaceRequest
-	(*WatchJobQueueRequest)(nil),            // 36: rangefill.WatchJobQueueRequest
-	(*ChangeBatch)(nil),                     // 37: rangefill.ChangeBatch
-	(*KeyChanges)(nil),                      // 38: rangefill.KeyChanges
-	(*KeyChange)(nil),                       // 39: rangefill.KeyChange
-	(*PollStoresRequest)(nil),               // 40: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 41: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 42: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 43: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 44: rangefill.RemoveStoreResponse
-	nil,                                     // 45: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 46: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 47: rangefill.KeyEncoding
-	(*Table)(nil),                           // 48: rangefill.Table
-	(*FenceVersion)(nil),                    // 49: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 50: rangefill.RangeRoute
-	(*Span)(nil),                            // 51: rangefill.Span
-	(*KeyspaceSafePoint)(nil),               // 52: rangefill.KeyspaceSafePoint
-	(*StoreAddress)(nil),                    // 53: rangefill.StoreAddress
-	(*Empty)(nil),                           // 54: rangefill.Empty
+	(*AcceptOldDiskResponse)(nil),           // 13: rangefill.AcceptOldDiskResponse
+	(*AcceptOldMetaRequest)(nil),            // 14: rangefill.AcceptOldMetaRequest
+	(*AcceptOldMetaResponse)(nil),           // 15: rangefill.AcceptOldMetaResponse
+	(*ReplacedTables)(nil),                  // 16: rangefill.ReplacedTables
+	(*ReplacedTable)(nil),                   // 17: rangefill.ReplacedTable
+	(*ReplacedIndex)(nil),                   // 18: rangefill.ReplacedIndex
+	(*DeleteOrphanedKeyspacesRequest)(nil),  // 19: rangefill.DeleteOrphanedKeyspacesRequest
+	(*DeleteOrphanedKeyspacesResponse)(nil), // 20: rangefill.DeleteOrphanedKeyspacesResponse
+	(*RegisterStoreResponse)(nil),           // 21: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),                     // 22: rangefill.RangeReport
+	(*StoreStatistics)(nil),                 // 23: rangefill.StoreStatistics
+	(*LaggingVoter)(nil),                    // 24: rangefill.LaggingVoter
+	(*RangeLoad)(nil),                       // 25: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 26: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 27: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 28: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 29: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 30: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),              // 31: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 32: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 33: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 34: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 35: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 36: rangefill.CreateKeyspaceRequest
+	(*WatchJobQueueRequest)(nil),            // 37: rangefill.WatchJobQueueRequest
+	(*ChangeBatch)(nil),                     // 38: rangefill.ChangeBatch
+	(*KeyChanges)(nil),                      // 39: rangefill.KeyChanges
+	(*KeyChange)(nil),                       // 40: rangefill.KeyChange
+	(*PollStoresRequest)(nil),               // 41: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 42: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 43: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 44: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 45: rangefill.RemoveStoreResponse
+	nil,                                     // 46: rangefill.ReplacedTable.EndTimestampsEntry
+	nil,                                     // 47: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 48: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 49: rangefill.KeyEncoding
+	(*Table)(nil),                           // 50: rangefill.Table
+	(*FenceVersion)(nil),                    // 51: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 52: rangefill.RangeRoute
+	(*Span)(nil),                            // 53: rangefill.Span
+	(*KeyspaceSafePoint)(nil),               // 54: rangefill.KeyspaceSafePoint
+	(*StoreAddress)(nil),                    // 55: rangefill.StoreAddress
+	(*Empty)(nil),                           // 56: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	46, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	15, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
+	48, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	16, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
 	10, // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
-	16, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	47, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	17, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	48, // 7: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
-	47, // 8: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	46, // 9: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	0,  // 10: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	49, // 11: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	45, // 12: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	50, // 13: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	24, // 14: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	23, // 15: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	51, // 16: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	22, // 17: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	21, // 18: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	46, // 19: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	46, // 20: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	52, // 21: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
-	53, // 22: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	46, // 23: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	15, // 24: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	53, // 25: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	22, // 26: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	28, // 27: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	27, // 28: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	29, // 29: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	51, // 30: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	32, // 31: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	21, // 32: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	21, // 33: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	39, // 34: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
-	53, // 35: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	9,  // 36: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	25, // 37: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	54, // 38: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	31, // 39: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	32, // 40: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	35, // 41: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	40, // 42: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	46, // 43: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	11, // 44: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	3,  // 45: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	4,  // 46: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	36, // 47: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
-	43, // 48: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	42, // 49: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	13, // 50: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	18, // 51: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	42, // 52: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	54, // 53: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
-	1,  // 54: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
-	20, // 55: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	26, // 56: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	30, // 57: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	34, // 58: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	33, // 59: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	54, // 60: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	41, // 61: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	46, // 62: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	12, // 63: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	54, // 64: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	4,  // 65: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	37, // 66: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
-	44, // 67: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	54, // 68: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.Empty
-	14, // 69: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	19, // 70: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	54, // 71: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	2,  // 72: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
-	2,  // 73: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
-	55, // [55:74] is the sub-list for method output_type
-	36, // [36:55] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	17, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
+	49, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	18, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
+	50, // 7: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
+	46, // 8: rangefill.ReplacedTable.end_timestamps:type_name -> rangefill.ReplacedTable.EndTimestampsEntry
+	49, // 9: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	48, // 10: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	0,  // 11: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
+	51, // 12: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	47, // 13: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	52, // 14: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	25, // 15: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	24, // 16: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
+	53, // 17: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	23, // 18: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	22, // 19: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	48, // 20: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	48, // 21: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	54, // 22: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
+	55, // 23: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	48, // 24: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	16, // 25: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	55, // 26: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	23, // 27: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	29, // 28: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	28, // 29: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	30, // 30: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	53, // 31: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	33, // 32: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	22, // 33: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	22, // 34: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	40, // 35: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
+	55, // 36: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	9,  // 37: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	26, // 38: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	56, // 39: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	32, // 40: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	33, // 41: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	36, // 42: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	41, // 43: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	48, // 44: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	11, // 45: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	3,  // 46: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
+	4,  // 47: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
+	37, // 48: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
+	44, // 49: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	43, // 50: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	14, // 51: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	19, // 52: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	43, // 53: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	56, // 54: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	1,  // 55: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
+	21, // 56: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	27, // 57: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	31, // 58: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	35, // 59: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	34, // 60: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	56, // 61: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	42, // 62: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	48, // 63: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	12, // 64: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	56, // 65: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
+	4,  // 66: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
+	38, // 67: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
+	45, // 68: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	13, // 69: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.AcceptOldDiskResponse
+	15, // 70: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	20, // 71: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	56, // 72: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	2,  // 73: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
+	2,  // 74: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
+	56, // [56:75] is the sub-list for method output_type
+	37, // [37:56] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3825,7 +3920,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -70,7 +70,7 @@ type MetaClient interface {
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
-	AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error)
+	AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*AcceptOldDiskResponse, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
 	AcceptOldMeta(ctx context.Context, in *AcceptOldMetaRequest, opts ...grpc.CallOption) (*AcceptOldMetaResponse, error)
 	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
@@ -226,9 +226,9 @@ func (c *metaClient) RemoveStore(ctx context.Context, in *RemoveStoreRequest, op
 	return out, nil
 }
 
-func (c *metaClient) AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*Empty, error) {
+func (c *metaClient) AcceptOldDisk(ctx context.Context, in *StoreName, opts ...grpc.CallOption) (*AcceptOldDiskResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(AcceptOldDiskResponse)
 	err := c.cc.Invoke(ctx, Meta_AcceptOldDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -298,7 +298,7 @@ type MetaServer interface {
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
 	// AcceptOldDisk lets a store that was refused for its old disk serve what that disk holds.
-	AcceptOldDisk(context.Context, *StoreName) (*Empty, error)
+	AcceptOldDisk(context.Context, *StoreName) (*AcceptOldDiskResponse, error)
 	// AcceptOldMeta admits the stores that were refused because they have seen a later state of meta.
 	AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*AcceptOldMetaResponse, error)
 	// DeleteOrphanedKeyspaces has the stores delete the keyspaces that have neither a record nor a tombstone.
@@ -354,7 +354,7 @@ func (UnimplementedMetaServer) WatchJobQueue(*WatchJobQueueRequest, grpc.ServerS
 func (UnimplementedMetaServer) RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
 }
-func (UnimplementedMetaServer) AcceptOldDisk(context.Context, *StoreName) (*Empty, error) {
+func (UnimplementedMetaServer) AcceptOldDisk(context.Context, *StoreName) (*AcceptOldDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptOldDisk not implemented")
 }
 func (UnimplementedMetaServer) AcceptOldMeta(context.Context, *AcceptOldMetaRequest) (*AcceptOldMetaResponse, error) {

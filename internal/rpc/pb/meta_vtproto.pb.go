@@ -297,6 +297,32 @@ func (m *PersistPositionResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *AcceptOldDiskResponse) CloneVT() *AcceptOldDiskResponse {
+	if m == nil {
+		return (*AcceptOldDiskResponse)(nil)
+	}
+	r := new(AcceptOldDiskResponse)
+	if rhs := m.RewrittenTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RewrittenTables = tmpContainer
+	}
+	if rhs := m.AlteredTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AlteredTables = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AcceptOldDiskResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *AcceptOldMetaRequest) CloneVT() *AcceptOldMetaRequest {
 	if m == nil {
 		return (*AcceptOldMetaRequest)(nil)
@@ -321,6 +347,7 @@ func (m *AcceptOldMetaResponse) CloneVT() *AcceptOldMetaResponse {
 	}
 	r := new(AcceptOldMetaResponse)
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.MaxAcceptanceCount = m.MaxAcceptanceCount
 	if rhs := m.UnlistedKeyspaceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -355,6 +382,11 @@ func (m *AcceptOldMetaResponse) CloneVT() *AcceptOldMetaResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DroppedForeignKeys = tmpContainer
+	}
+	if rhs := m.TemporaryTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TemporaryTables = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -413,6 +445,13 @@ func (m *ReplacedTable) CloneVT() *ReplacedTable {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ParentTableIds = tmpContainer
+	}
+	if rhs := m.EndTimestamps; rhs != nil {
+		tmpContainer := make(map[uint64]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.EndTimestamps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1555,6 +1594,40 @@ func (this *PersistPositionResponse) EqualMessageVT(thatMsg proto.Message) bool 
 	}
 	return this.EqualVT(that)
 }
+func (this *AcceptOldDiskResponse) EqualVT(that *AcceptOldDiskResponse) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.RewrittenTables) != len(that.RewrittenTables) {
+		return false
+	}
+	for i, vx := range this.RewrittenTables {
+		vy := that.RewrittenTables[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.AlteredTables) != len(that.AlteredTables) {
+		return false
+	}
+	for i, vx := range this.AlteredTables {
+		vy := that.AlteredTables[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *AcceptOldDiskResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AcceptOldDiskResponse)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *AcceptOldMetaRequest) EqualVT(that *AcceptOldMetaRequest) bool {
 	if this == that {
 		return true
@@ -1649,6 +1722,18 @@ func (this *AcceptOldMetaResponse) EqualVT(that *AcceptOldMetaResponse) bool {
 	if this.MaxClusterVersion != that.MaxClusterVersion {
 		return false
 	}
+	if this.MaxAcceptanceCount != that.MaxAcceptanceCount {
+		return false
+	}
+	if len(this.TemporaryTables) != len(that.TemporaryTables) {
+		return false
+	}
+	for i, vx := range this.TemporaryTables {
+		vy := that.TemporaryTables[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1741,6 +1826,18 @@ func (this *ReplacedTable) EqualVT(that *ReplacedTable) bool {
 	}
 	for i, vx := range this.ParentTableIds {
 		vy := that.ParentTableIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.EndTimestamps) != len(that.EndTimestamps) {
+		return false
+	}
+	for i, vx := range this.EndTimestamps {
+		vy, ok := that.EndTimestamps[i]
+		if !ok {
+			return false
+		}
 		if vx != vy {
 			return false
 		}
@@ -3657,6 +3754,57 @@ func (m *PersistPositionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	return len(dAtA) - i, nil
 }
 
+func (m *AcceptOldDiskResponse) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *AcceptOldDiskResponse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AcceptOldDiskResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AlteredTables) > 0 {
+		for iNdEx := len(m.AlteredTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AlteredTables[iNdEx])
+			copy(dAtA[i:], m.AlteredTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AlteredTables[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.RewrittenTables) > 0 {
+		for iNdEx := len(m.RewrittenTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RewrittenTables[iNdEx])
+			copy(dAtA[i:], m.RewrittenTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RewrittenTables[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *AcceptOldMetaRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3734,6 +3882,20 @@ func (m *AcceptOldMetaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TemporaryTables) > 0 {
+		for iNdEx := len(m.TemporaryTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TemporaryTables[iNdEx])
+			copy(dAtA[i:], m.TemporaryTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TemporaryTables[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if m.MaxAcceptanceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxAcceptanceCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
@@ -3896,6 +4058,21 @@ func (m *ReplacedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EndTimestamps) > 0 {
+		for k := range m.EndTimestamps {
+			v := m.EndTimestamps[k]
+			baseI := i
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
+			i--
+			dAtA[i] = 0x10
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if len(m.ParentTableIds) > 0 {
 		var pksize2 int
@@ -6338,6 +6515,28 @@ func (m *PersistPositionResponse) SizeVT() (n int) {
 	return n
 }
 
+func (m *AcceptOldDiskResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.RewrittenTables) > 0 {
+		for _, s := range m.RewrittenTables {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AlteredTables) > 0 {
+		for _, s := range m.AlteredTables {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *AcceptOldMetaRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6406,6 +6605,15 @@ func (m *AcceptOldMetaResponse) SizeVT() (n int) {
 	if m.MaxClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
+	if m.MaxAcceptanceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxAcceptanceCount))
+	}
+	if len(m.TemporaryTables) > 0 {
+		for _, s := range m.TemporaryTables {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6466,6 +6674,14 @@ func (m *ReplacedTable) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.EndTimestamps) > 0 {
+		for k, v := range m.EndTimestamps {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
+			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9276,6 +9492,121 @@ func (m *PersistPositionResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *AcceptOldDiskResponse) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: AcceptOldDiskResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: AcceptOldDiskResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewrittenTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RewrittenTables = append(m.RewrittenTables, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlteredTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlteredTables = append(m.AlteredTables, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *AcceptOldMetaRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -9682,6 +10013,57 @@ func (m *AcceptOldMetaResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxAcceptanceCount", wireType)
+			}
+			m.MaxAcceptanceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxAcceptanceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TemporaryTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TemporaryTables = append(m.TemporaryTables, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10069,6 +10451,105 @@ func (m *ReplacedTable) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ParentTableIds", wireType)
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndTimestamps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EndTimestamps == nil {
+				m.EndTimestamps = make(map[uint64]uint64)
+			}
+			var mapkey uint64
+			var mapvalue uint64
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.EndTimestamps[mapkey] = mapvalue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

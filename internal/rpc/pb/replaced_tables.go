@@ -5,6 +5,7 @@ func (table *ReplacedTable) CopyWithDefinition(definition *Table) *ReplacedTable
 	return &ReplacedTable{
 		TableId: table.TableId, KeyspaceId: table.KeyspaceId, PrimaryKeyEncoding: table.PrimaryKeyEncoding, Indexes: table.Indexes,
 		SwitchTimestamp: table.SwitchTimestamp, DefinitionHash: table.DefinitionHash, Definition: definition, ParentTableIds: table.ParentTableIds,
+		EndTimestamps: table.EndTimestamps,
 	}
 }
 

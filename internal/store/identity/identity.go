@@ -260,7 +260,8 @@ func (identity *Identity) MakeHeartbeat() *pb.HeartbeatRequest {
 // ApplyHeartbeat takes the response with which meta has accepted request.
 func (identity *Identity) ApplyHeartbeat(request *pb.HeartbeatRequest, response *pb.HeartbeatResponse) {
 	if response.ReplacedTables != nil {
-		identity.replacedTables.Store(addKnownDefinitions(response.ReplacedTables, identity.replacedTables.Load()))
+		known := identity.replacedTables.Load()
+		identity.replacedTables.Store(keepUnlistedTables(identity.config.WAL.DB, addKnownDefinitions(response.ReplacedTables, known), known))
 	}
 	// writeSequence reads in the opposite order, so that no position is durable without its list.
 	identity.metaPosition.Store(response.MetaPosition)

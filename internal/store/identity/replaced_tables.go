@@ -31,6 +31,23 @@ func addKnownDefinitions(list, known *pb.ReplacedTables) *pb.ReplacedTables {
 	return completed
 }
 
+// keepUnlistedTables adds the entries of known that list lacks to it, until their keyspaces are dropped. A table leaves the list
+// at its drop, although a retention may keep its rows, and when an accepted copy of meta lacks it.
+func keepUnlistedTables(db *pebble.DB, list, known *pb.ReplacedTables) *pb.ReplacedTables {
+	listedByID := list.MapByID()
+	for _, table := range known.Tables {
+		if listedByID[table.TableId] != nil || table.Definition == nil {
+			continue
+		}
+		if _, closer, err := db.Get(raftlog.MakeDroppedKeyspaceKey(table.KeyspaceId)); err == nil {
+			_ = closer.Close()
+		} else {
+			list.Tables = append(list.Tables, table)
+		}
+	}
+	return list
+}
+
 // getCompleteTimestamp returns 0, which makes meta send all definitions, if list lacks one.
 func getCompleteTimestamp(list *pb.ReplacedTables) uint64 {
 	if slices.ContainsFunc(list.Tables, func(table *pb.ReplacedTable) bool { return table.DefinitionHash != 0 && table.Definition == nil }) {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/raftlog"
 )
 
 func TestOmittedDefinitionsAreKeptOrRequested(t *testing.T) {
@@ -26,4 +27,8 @@ func TestOmittedDefinitionsAreKeptOrRequested(t *testing.T) {
 	stored = receiveAndRestart(7, &pb.ReplacedTable{TableId: 1, DefinitionHash: 33})
 	require.Nil(t, stored[0].Definition)
 	require.Zero(t, process.MakeHeartbeat().ReplacedTablesTimestamp)
+
+	require.True(t, second.EqualVT(stored[1]), "an unlisted table stays while its keyspace does")
+	require.NoError(t, process.config.WAL.DB.Set(raftlog.MakeDroppedKeyspaceKey(second.KeyspaceId), nil, nil))
+	require.Empty(t, receiveAndRestart(8))
 }

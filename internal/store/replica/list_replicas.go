@@ -22,13 +22,18 @@ func (server AdminServer) ListReplicas(_ context.Context, request *pb.ListReplic
 			return nil, status.Errorf(codes.InvalidArgument, "span={%v} is empty", span)
 		}
 		for _, replica := range manager.registry.ListOverlappingReplicas(span, math.MaxInt) {
-			response.Replicas = append(response.Replicas, replica.GetPublishedState().State.Range)
+			state := replica.GetPublishedState().State
+			if response.Replicas = append(response.Replicas, state.Range); !state.IsSealed {
+				response.UnsealedRangeIds = append(response.UnsealedRangeIds, state.Range.RangeId)
+			}
 		}
 	}
 	response.Replicas = slices.Compact(response.Replicas)
 	for _, retained := range manager.registry.ListRetainedSpans() {
 		if slices.ContainsFunc(request.Spans, retained.State.Range.Span.Overlaps) {
-			response.RetainedSpans = append(response.RetainedSpans, retained.State.Range)
+			if response.RetainedSpans = append(response.RetainedSpans, retained.State.Range); !retained.State.IsSealed {
+				response.UnsealedRangeIds = append(response.UnsealedRangeIds, retained.State.Range.RangeId)
+			}
 		}
 	}
 	for rangeID, replicaID := range request.ReplicaIdsByRangeId {
