@@ -56,7 +56,7 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 	case ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))):
 		fmt.Fprintln(stderr, "rangefill: interrupted")
 	default:
-		fmt.Fprintf(stderr, "rangefill: %v\n", err)
+		fmt.Fprintf(stderr, "rangefill: %s\n", escapeLines(err.Error()))
 	}
 	return exitFailure
 }

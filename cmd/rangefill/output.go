@@ -55,6 +55,15 @@ func escapeText(text string) string {
 	return quoted[1 : len(quoted)-1]
 }
 
+// escapeLines is escapeText for each line of text.
+func escapeLines(text string) string {
+	lines := strings.Split(text, "\n")
+	for index, line := range lines {
+		lines[index] = escapeText(line)
+	}
+	return strings.Join(lines, "\n")
+}
+
 func formatCount[Integer int | int64 | uint64](count Integer) string {
 	return humanize.Comma(int64(count))
 }
