@@ -91,9 +91,10 @@ func TestFramesOfAllSizesArriveIntact(t *testing.T) {
 func TestFramesOfAllSizesPassThroughPoller(t *testing.T) {
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{rpc.KVProtocol: echoFrames})
 	var err error
-	if frames.Poller, err = poller.New(func() {}); err != nil {
+	if frames.Poller, err = poller.New(func() {}); errors.Is(err, errors.ErrUnsupported) {
 		t.Skip(err)
 	}
+	require.NoError(t, err)
 	defer frames.Poller.Close()
 	defer frames.Stop()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

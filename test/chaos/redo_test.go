@@ -144,9 +144,7 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	})
 	// A successor is elected within about 1 s. Its writes are paused, so that the next checkpoints commit without an owner's help.
 	survivors := slices.DeleteFunc(cluster.getControllers(node.RoleWorker), func(worker *nodeController) bool { return worker == owner })
-	for _, worker := range survivors {
-		worker.setTriggers(faults.Trigger{Point: "owner.before_write", Action: faults.ActionPause})
-	}
+	waitForPausedSuccessor := cluster.armTrigger(faults.Trigger{Point: "owner.before_write", Action: faults.ActionPause}, survivors...)
 	require.Same(t, owner, cluster.findOwner(cluster.makeStepContext()), "the owner changed before its crash")
 	interruptedCounts := map[string]int{}
 	defer build.crashWorker(owner, interruptedCounts)()
@@ -155,6 +153,7 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	withoutOwner := build.waitUntil("100 more checkpoints commit", func(status *queue.JobStatus) bool {
 		return status.CheckpointCount >= atCrash.CheckpointCount+100
 	})
+	waitForPausedSuccessor()
 	for _, worker := range survivors {
 		worker.setTriggers()
 	}

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -24,9 +25,10 @@ func TestAsynchronousAndBlockingSyncsAlternateWithoutLoss(t *testing.T) {
 
 func checkAlternatingSyncs(t *testing.T, frameCount uint64) {
 	writer, err := poller.New(func() {})
-	if err != nil {
+	if errors.Is(err, errors.ErrUnsupported) {
 		t.Skip(err)
 	}
+	require.NoError(t, err)
 	defer writer.Close()
 	config := WALConfig{FS: vfs.Default, Directory: t.TempDir(), DB: openTemporaryDisk(t, vfs.NewCrashableMem()).db, Random: rand.NewPCG(1, 1)}
 	config.MaxFileBytes = 2 * zeroFillStartBytes

@@ -19,7 +19,7 @@ func BuildPreviousRelease(t testing.TB, tags ...string) string {
 }
 
 // BuildRelease is BuildBinary for a released commit. It builds once per checkout, from
-// the repository's history, and skips the test if that lacks the release.
+// the repository's history, and skips the test if that lacks the release, unless the variable CI is set.
 func BuildRelease(t testing.TB, commit string, tags ...string) string {
 	t.Helper()
 	buildMutex.Lock()
@@ -33,10 +33,12 @@ func BuildRelease(t testing.TB, commit string, tags ...string) string {
 	}
 	sourceDirectory := t.TempDir()
 	archivePath := filepath.Join(sourceDirectory, "source.tar")
-	if output, err := exec.Command("git", "-C", moduleDirectory, "archive", "--output", archivePath, commit).CombinedOutput(); err != nil {
-		t.Skipf("cannot read commit %s from the repository's history: %v: %s", commit, err, output)
+	if output, err := exec.Command("git", "-C", moduleDirectory, "cat-file", "-e", commit).CombinedOutput(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("the repository's history lacks commit %s: %v: %s", commit, err, output)
 	}
-	output, err := exec.Command("tar", "-x", "-f", archivePath, "-C", sourceDirectory).CombinedOutput()
+	output, err := exec.Command("git", "-C", moduleDirectory, "archive", "--output", archivePath, commit).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	output, err = exec.Command("tar", "-x", "-f", archivePath, "-C", sourceDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NoError(t, compileCommand(sourceDirectory, tagList, path))
 	return path
