@@ -10,6 +10,7 @@ Found by an independent model tester: `float_to_double_keeps_unrounded_value`, `
 **Fix.** Those pairs are rewritten or converted through their text, and a changed virtual column is validated. `Column.lacks_default` is set from cluster version 7 on.
 MySQL itself rounds `DOUBLE` to `DOUBLE(10,1)`, and pads a latin1 `CHAR` with zeros, only if it copies the table. Keeping the value would repeat the first bug, so a value that would change is error 1235 unless the statement certainly copies.
 The first attempt rejected it under `ALGORITHM=COPY` too, which an existing test showed.
+It also gave error 1364 for a nullable `ENUM`, which MySQL exempts; an independent model tester found that (`nullable_enum_without_default_rejects_insert`).
 
 **Repair.** The descriptor does not show that a `DOUBLE(M,D)` was a `FLOAT`. `UPDATE t SET x = ROUND(x, D)` repairs it, and names a duplicate.
 

@@ -181,7 +181,8 @@ func (catalog *Catalog) readChildTables(ctx context.Context, pending *change, pa
 
 type orphanPolicyKey struct{}
 
-// WithOrphanPolicy lets the drops and truncations under the result remove the parent rows of other tables if isAllowed is set.
+// WithOrphanPolicy lets the drops and truncations under the result remove the parent rows of other tables, and a new
+// table lack its parents, if isAllowed is set.
 func WithOrphanPolicy(ctx context.Context, isAllowed bool) context.Context {
 	return context.WithValue(ctx, orphanPolicyKey{}, isAllowed)
 }

@@ -15,6 +15,9 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
+// maxDropConditionCount bounds a transaction of mergeGroups, which has at most three operations for each condition.
+const maxDropConditionCount = metakv.MaxOperationCount / 8
+
 // DropTable is DropTables for one name. It fails with ErrTableNotFound.
 func (catalog *Catalog) DropTable(ctx context.Context, database, name string) error {
 	table, err := catalog.GetTableForChange(ctx, database, name)
@@ -37,7 +40,7 @@ func (catalog *Catalog) DropTables(ctx context.Context, tables []Table) (renamed
 // dropTables calls makeConditions before each attempt to start a drop.
 func (catalog *Catalog) dropTables(ctx context.Context, tables []Table, makeConditions func() ([]metakv.Condition, error)) (renamed []Table, err error) {
 	var started []Table
-	for _, group := range groupByReferences(ctx, tables) {
+	for _, group := range mergeGroups(groupByReferences(ctx, tables)) {
 		var groupStarted, groupRenamed []Table
 		if groupStarted, groupRenamed, err = catalog.startDrops(ctx, group, makeConditions); err != nil {
 			break
@@ -91,6 +94,23 @@ func groupByReferences(ctx context.Context, tables []Table) (groups [][]Table) {
 		groups = append(groups, group)
 	}
 	return groups
+}
+
+// mergeGroups joins consecutive groups that fit in one transaction, so that most statements drop all their tables or none.
+func mergeGroups(groups [][]Table) (merged [][]Table) {
+	var conditionCount, sizeBytes int
+	for _, group := range groups {
+		var groupConditionCount, groupBytes int
+		for _, table := range group {
+			groupConditionCount, groupBytes = groupConditionCount+1+conditionsPerRelatedTable*len(table.ChildTables), groupBytes+table.SizeVT()
+		}
+		if len(merged) == 0 || conditionCount+groupConditionCount > maxDropConditionCount || sizeBytes+groupBytes > fullBatchBytes {
+			merged, conditionCount, sizeBytes = append(merged, nil), 0, 0
+		}
+		merged[len(merged)-1] = append(merged[len(merged)-1], group...)
+		conditionCount, sizeBytes = conditionCount+groupConditionCount, sizeBytes+groupBytes
+	}
+	return merged
 }
 
 // startDrops takes those tables of group that still have their names offline in one transaction. started includes the tables that another call drops.

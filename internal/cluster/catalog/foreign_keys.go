@@ -151,14 +151,15 @@ func (linker linker) linkParents(ctx context.Context, version versionChange) err
 				return slices.Equal(existing.ParentColumnNames, key.ParentColumnNames)
 			})
 		})
-		if err := linker.linkParent(ctx, version.next, key.Parent, hasNewKey); err != nil {
+		if err := linker.linkParent(ctx, version, key.Parent, hasNewKey); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (linker linker) linkParent(ctx context.Context, child *pb.Table, parentName *pb.TableName, hasNewKey bool) error {
+func (linker linker) linkParent(ctx context.Context, version versionChange, parentName *pb.TableName, hasNewKey bool) error {
+	child := version.next
 	for _, parent := range linker.versions {
 		if !IsSameTable(parent.next.GetTableName(), parentName) {
 			continue
@@ -174,6 +175,10 @@ func (linker linker) linkParent(ctx context.Context, child *pb.Table, parentName
 	checkParent := func(parent Table, err error) error {
 		if err != nil || linker.pending.isRepair {
 			return err
+		}
+		// For an existing table, the validation requires the parent.
+		if parent.Table == nil && version.current == nil && !allowsOrphans(ctx) {
+			return convertToFailure(sqlerror.MissingParentTable.New("Failed to open the referenced table '%s'", parentName.Name))
 		}
 		return cmp.Or(checkDefinitions(child, parentName, parent.Table, !hasNewKey), checkReferencedColumns(child, parent.Table, parent.GetChange()))
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -47,10 +48,10 @@ func TestSwitchRespectsTableLocks(t *testing.T) {
 }
 
 // createChild creates a table whose primary key references that of parentName.
-func (fixture *fixture) createChild(name, parentName, keyName string) (Table, error) {
+func (fixture *fixture) createChild(ctx context.Context, name, parentName, keyName string) (Table, error) {
 	column, err := rowcodec.MakeColumn("id", "int", false)
 	require.NoError(fixture.t, err)
-	return fixture.CreateTable(fixture.ctx, &pb.Table{Database: "shop", Name: name, Columns: []*pb.Column{column}, PrimaryKey: []*pb.KeyPart{{}}, ForeignKeys: []*pb.ForeignKey{
+	return fixture.CreateTable(ctx, &pb.Table{Database: "shop", Name: name, Columns: []*pb.Column{column}, PrimaryKey: []*pb.KeyPart{{}}, ForeignKeys: []*pb.ForeignKey{
 		{Name: keyName, ColumnNames: []string{"id"}, Parent: &pb.TableName{Database: "shop", Name: parentName}, ParentColumnNames: []string{"id"}},
 	}})
 }
@@ -62,13 +63,13 @@ func TestForeignKeyNameIsClaimedOnce(t *testing.T) {
 		results := make(chan error)
 		for _, name := range []string{"first", "second"} {
 			go func() {
-				_, err := fixture.createChild(name, name, "taken")
+				_, err := fixture.createChild(fixture.ctx, name, name, "taken")
 				results <- err
 			}()
 		}
 		firstErr, secondErr := <-results, <-results
 		require.True(t, (firstErr == nil) != (secondErr == nil), "%v", errors.Join(firstErr, secondErr))
-		_, err := fixture.createChild("third", "third", "TAKEN")
+		_, err := fixture.createChild(fixture.ctx, "third", "third", "TAKEN")
 		require.ErrorContains(t, err, "Duplicate foreign key constraint name")
 	})
 }
@@ -76,11 +77,11 @@ func TestForeignKeyNameIsClaimedOnce(t *testing.T) {
 func TestDropSparesParentOfRenamedChild(t *testing.T) {
 	for _, referencedName := range []string{"parent", "child"} {
 		runWithFixture(t, func(t *testing.T, fixture *fixture) {
-			_, parentErr := fixture.createChild("parent", referencedName, "up")
-			_, childErr := fixture.createChild("child", "parent", "down")
+			_, parentErr := fixture.createChild(WithOrphanPolicy(fixture.ctx, true), "parent", referencedName, "up")
+			_, childErr := fixture.createChild(fixture.ctx, "child", "parent", "down")
 			if errors.Is(childErr, ErrConflict) {
 				// In a cycle, the first attempt has changed a table that it depends on.
-				_, childErr = fixture.createChild("child", "parent", "down")
+				_, childErr = fixture.createChild(fixture.ctx, "child", "parent", "down")
 			}
 			require.NoError(t, errors.Join(parentErr, childErr))
 			parent, parentErr := fixture.GetTable(fixture.ctx, "shop", "parent")
@@ -113,5 +114,25 @@ func TestReplacementKeepsNewerRetention(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.EqualValues(t, 60, replaced.RetentionSeconds)
+	})
+}
+
+func TestNewTableNeedsItsParent(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		_, err := fixture.createChild(fixture.ctx, "child", "renamed", "up")
+		require.ErrorContains(t, err, "Failed to open the referenced table")
+	})
+}
+
+func TestDropOfManyTablesStartsWithChildren(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		for number := range 2 * maxDropConditionCount {
+			_, err := fixture.createChild(fixture.ctx, fmt.Sprintf("t%03d", number), fmt.Sprintf("t%03d", max(number-1, 0)), fmt.Sprint("up", number))
+			require.NoError(t, err)
+		}
+		require.NoError(t, fixture.DropDatabase(fixture.ctx, "shop"))
+		entries, _, err := fixture.store.List(fixture.ctx, missingParentPrefix)
+		require.NoError(t, err)
+		require.Empty(t, entries)
 	})
 }

@@ -80,7 +80,7 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 	}
 	warnAboutRedundantIndexes(ctx, definition, 0)
 	err = change.repeatAttempts(ctx, func() error {
-		_, err := change.Catalog.CreateTableWithCounter(ctx, definition, firstValue)
+		_, err := change.Catalog.CreateTableWithCounter(allowOrphans(ctx), definition, firstValue)
 		return err
 	})
 	return sqlerror.DowngradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)

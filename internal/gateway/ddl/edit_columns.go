@@ -133,7 +133,9 @@ func (editor *definitionEditor) changeDefaults() error {
 		if column.DefaultExpression = ""; clause.DefaultSpec.Value != nil && column.IsGenerated() {
 			return sqlerror.WrongUsage.New("Incorrect usage of DEFAULT and generated column %s", name)
 		}
-		column.LacksDefault = editor.recordsDroppedDefaults && clause.DefaultSpec.Value == nil && column.IsNullable && !column.IsGenerated()
+		// As in MySQL, an ENUM always has an implicit default.
+		column.LacksDefault = editor.recordsDroppedDefaults && clause.DefaultSpec.Value == nil &&
+			column.IsNullable && !column.IsGenerated() && column.Kind != pb.ColumnKind_COLUMN_KIND_ENUM
 		expressions.columns, expressions.declaredTypes = append(expressions.columns, column), append(expressions.declaredTypes, ast.ColumnType{Default: clause.DefaultSpec.Value})
 	}
 	return nil

@@ -28,7 +28,7 @@ func checksForeignKeys(ctx *sql.Context) bool {
 	return ctx.Session.(sqltable.Session).ChecksForeignKeys()
 }
 
-// allowOrphans returns the context for a drop or a truncation.
+// allowOrphans returns the context for a creation, a drop or a truncation.
 func allowOrphans(ctx *sql.Context) *sql.Context {
 	return ctx.WithContext(catalog.WithOrphanPolicy(ctx.Context, !checksForeignKeys(ctx)))
 }
