@@ -287,8 +287,14 @@ func (insertion *insertion) changeRows(ctx *sql.Context, input operator, row sql
 	inserter, options, values := insertion.table.StartInsert(rowCount), insertion.options, insertion.getValues(row)
 	if options.Check, options.AssignedColumns = insertion.makeRowCheck(row), insertion.assignedColumns; insertion.inserted != nil {
 		options.UpdateDuplicate = func(ctx *sql.Context, existing sql.Row) (sql.Row, error) {
+			if err := insertion.computeVirtualColumns(ctx, row); err != nil {
+				return nil, err
+			}
 			copy(row[insertion.inserted[0].slot:], values)
 			copy(values, existing)
+			if err := insertion.computeVirtualColumns(ctx, row); err != nil {
+				return nil, err
+			}
 			return values, applyAssignments(ctx, insertion.assignments, row)
 		}
 	}

@@ -157,7 +157,7 @@ func (binder *binder) bindAssignedValue(names *scope, changed *target, index int
 			return requireValue(scalar.NewAssignment(ctx, value, assigned.Name, assigned.Type))
 		}
 		return requireValue(scalar.NewDefaultAssignment(binder.ctx, value, assigned.Column, bindDefault))
-	case changed.table.GetSchema().Descriptor.Columns[index].LacksDefault && changed.table.GetSchema().Columns.Schema[index].Nullable:
+	case changed.table.GetSchema().Descriptor.Columns[index].LacksDefault && changed.table.GetSchema().Columns.Schema[index].Nullable && !types.IsEnum(assigned.Type):
 		return missingDefault{expression.NewLiteral(nil, types.Null), assigned.Name}
 	case changed.table.GetSchema().Columns.Schema[index].Nullable || assigned.AutoIncrement:
 		return expression.NewLiteral(nil, types.Null)

@@ -63,15 +63,23 @@ func (planner *planner) planZonedTable(member *source, consumer request) (_ subp
 	return subplan{operator: planner.planFilter(&projection{planner.planSource(member, consumer).operator, items}, remaining)}, true
 }
 
+// computeVirtualColumns gives the virtual columns of table in row their values in the zone of the session.
+func (table *source) computeVirtualColumns(ctx *sql.Context, row sql.Row) (err error) {
+	for _, current := range table.zonedColumns {
+		if current.descriptor.IsVirtual && err == nil {
+			row[current.local.output.slot], err = current.local.value.Eval(ctx, row)
+		}
+	}
+	return err
+}
+
 // zoneCheck is a constraint that fails with error 1235 for a row on which an expression has another value in UTC than in the zone of the session.
 type zoneCheck struct {
 	// Tuple has the columns that the check reads.
 	expression.Tuple
-	description string
+	definition scalar.ZonedDefinition
 	// Each list computes the zoned columns that the expression reads, and then the expression.
 	local, universal []assignment
-	// isCondition makes a false local value the result, which violates the constraint.
-	isCondition bool
 }
 
 func (check *zoneCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -81,15 +89,17 @@ func (check *zoneCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		if err := applyAssignments(ctx, assignments, scratch); err != nil {
 			return nil, err
 		}
-		if values[index] = scratch[0]; check.isCondition {
+		if values[index] = scratch[0]; check.definition.IsCheck {
+			// A false local value violates the constraint.
 			if values[index] = scratch[0] == nil || sql.IsTrue(scratch[0]); values[0] == false {
 				return false, nil
 			}
 		}
 	}
-	if !reflect.DeepEqual(values[0], values[1]) {
+	// Keys that all shift with the zone have the same duplicates.
+	if !reflect.DeepEqual(values[0], values[1]) && (!check.definition.IsKeyPart || !scalar.DifferByZoneOffset(ctx, values[0], values[1])) {
 		return nil, sqlerror.NewNotSupported("this row under time_zone=%s, because %s has another value for it than in UTC, in which it is stored; SET time_zone = '+00:00' or use a DATETIME column",
-			requireValue(ctx.GetSessionVariable(ctx, "time_zone")), check.description)
+			requireValue(ctx.GetSessionVariable(ctx, "time_zone")), check.definition.Description)
 	}
 	return true, nil
 }
@@ -102,8 +112,7 @@ func (binder *binder) bindZoneChecks(changed *target, isAssigned func(index int)
 	descriptor := changed.table.GetSchema().Descriptor
 	var added []constraint
 	for _, definition := range scalar.ListZonedDefinitions(descriptor) {
-		check, inputs := binder.bindZoneCheck(changed, definition.Text, definition.IsCheck)
-		check.description = definition.Description
+		check, inputs := binder.bindZoneCheck(changed, definition)
 		for index, current := range changed.columns {
 			if inputs.Contains(current.slot) && (isAssigned(index) || descriptor.Columns[index].OnUpdateExpression != "") {
 				added = append(added, constraint{definition.Name, check})
@@ -114,11 +123,11 @@ func (binder *binder) bindZoneChecks(changed *target, isAssigned func(index int)
 	changed.checks = append(added, changed.checks...)
 }
 
-// bindZoneCheck also returns the slots on which the value of text depends.
-func (binder *binder) bindZoneCheck(changed *target, text string, isCondition bool) (check *zoneCheck, inputs sql.ColSet) {
+// bindZoneCheck also returns the slots on which the value of definition depends.
+func (binder *binder) bindZoneCheck(changed *target, definition scalar.ZonedDefinition) (check *zoneCheck, inputs sql.ColSet) {
 	bindAssignments := func(ctx *sql.Context) []assignment {
-		value := scalar.RemoveLocalTime(requireValue(binder.bindDefinition(ctx, changed, text)))
-		if isCondition {
+		value := scalar.RemoveLocalTime(requireValue(binder.bindDefinition(ctx, changed, definition.Text)))
+		if definition.IsCheck {
 			value = requireValue(scalar.NewCondition(ctx, value))
 		}
 		// Slot 0 is otherwise unused.
@@ -132,7 +141,7 @@ func (binder *binder) bindZoneCheck(changed *target, text string, isCondition bo
 		}
 		return assignments
 	}
-	check = &zoneCheck{local: bindAssignments(scalar.WithLocalSettings(binder.ctx)), universal: bindAssignments(scalar.WithDefaultSettings(binder.ctx)), isCondition: isCondition}
+	check = &zoneCheck{local: bindAssignments(scalar.WithLocalSettings(binder.ctx)), universal: bindAssignments(scalar.WithDefaultSettings(binder.ctx)), definition: definition}
 	for _, current := range changed.columns {
 		if inputs.Contains(current.slot) {
 			check.Tuple = append(check.Tuple, current.makeField())

@@ -24,3 +24,15 @@ INSERT INTO s (id) VALUES (1) ON DUPLICATE KEY UPDATE b = '2027-01-04 01:00:00' 
 SET time_zone = '-11:00'
 UPDATE s SET n = 1
 SELECT id, day FROM s ORDER BY id => 1,2027-01-02 | 2,NULL
+-- A key that only shifts with the zone has the same duplicates.
+CREATE TABLE users (id INT PRIMARY KEY, email VARCHAR(9), created TIMESTAMP NULL, deleted TIMESTAMP NULL, marker TIMESTAMP AS (COALESCE(deleted, '2000-01-01')), day DATE AS (DATE(created)), saved DATE)
+ALTER TABLE users ADD UNIQUE (email, marker), ADD UNIQUE (email, (COALESCE(deleted, '2000-01-01 00:00:00'))), ADD UNIQUE (id, (ISNULL(deleted))), ADD CHECK (created < deleted)
+INSERT INTO users (id, email, created) VALUES (1, 'a', '2024-01-01 20:00:00')
+INSERT INTO users (id, email) VALUES (2, 'a') => error 1062
+UPDATE users SET deleted = '2024-02-02 00:00:00'
+INSERT INTO users (id, email) VALUES (2, 'a')
+INSERT INTO users (id, created) VALUES (1, '2024-01-05 20:00:00') ON DUPLICATE KEY UPDATE saved = day, email = VALUES(day) + 0
+SELECT saved, email FROM users WHERE id = 1 => 2024-01-01,20240105
+INSERT INTO users (id) VALUES (1) ON DUPLICATE KEY UPDATE saved = day
+SELECT ROW_COUNT() => 0
+ALTER TABLE s RENAME COLUMN day TO renamed
