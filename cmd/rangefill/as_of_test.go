@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv"
@@ -101,8 +102,17 @@ func checkRetention(t *testing.T, fixture backupFixture) {
 	require.Equal(t, []string{"7|70.0"}, fixture.queryLines("SELECT * FROM renamed"+beforeDrop+"WHERE status = 70"))
 	fixture.requireSQLError("SELECT * FROM brief"+beforeDrop, "the oldest retained time is")
 
+	fixture.execute("DROP DATABASE shop", "CREATE USER stranger IDENTIFIED BY 'secret'", "GRANT INSERT ON shop.* TO stranger")
+	require.Equal(t, []string{"7|70.0"}, fixture.queryLines("SELECT * FROM shop.renamed"+beforeDrop))
+	fixture.requireSQLError("SELECT * FROM shop.renamed", "1049")
+	stranger, err := fixture.cluster.OpenDatabase(func(config *mysql.Config) { config.User, config.Passwd = "stranger", "secret" })
+	require.NoError(t, err)
+	defer stranger.Close()
+	_, err = stranger.Exec("SELECT * FROM shop.renamed" + beforeDrop)
+	require.ErrorContains(t, err, "denied")
+	fixture.execute("DROP USER stranger")
+
 	fixture.run("backup", "retain", "--table", "shop.renamed", "--for", "0")
-	fixture.execute("DROP DATABASE shop")
 	waitUntil(t, "the deletion of the keyspaces and the history", func() bool {
 		return fixture.countKeys(metakv.KeyspacePrefix)+fixture.countKeys(metakv.KeyspaceSafePointsKey)+fixture.countKeys("table-history/") == 0
 	})

@@ -17,6 +17,9 @@ const (
 
 // TableBatch prepares one transaction that adds several tables, whose keyspaces are filled and sealed.
 type TableBatch struct {
+	// ChecksForeignKeys makes MakeTransaction fail, as CREATE TABLE does, for a table that does not fit a foreign key.
+	ChecksForeignKeys bool
+
 	catalog                   *Catalog
 	versions                  []versionChange
 	pending                   change
@@ -48,7 +51,7 @@ func (batch *TableBatch) AddTable(ctx context.Context, table *pb.Table, operatio
 // MakeTransaction takes the activation timestamp. The caller commits the result, and calls PersistOnMajority before it acknowledges that.
 func (batch *TableBatch) MakeTransaction(ctx context.Context) ([]metakv.Condition, []metakv.Operation, error) {
 	// A backup must restore even if a recovery had removed the index of a foreign key.
-	batch.pending.isRepair = true
+	batch.pending.isRepair = !batch.ChecksForeignKeys
 	err := batch.catalog.addVersions(ctx, &batch.pending, batch.versions)
 	return batch.pending.conditions, batch.pending.operations, err
 }

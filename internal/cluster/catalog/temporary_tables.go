@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"rangefill/internal/cluster/metakv"
@@ -15,6 +16,14 @@ const (
 	temporaryNamePrefix = "temporary-table-names/"
 	claimantPrefix      = "temporary-table-claimants/"
 )
+
+var temporaryNamePattern = regexp.MustCompile(`^_rangefill_copy_[0-9a-f]{16}$`)
+
+// MakeTemporaryName returns the name of a table that a statement fills before it gives the table its own.
+func MakeTemporaryName(randomID uint64) string { return fmt.Sprintf("_rangefill_copy_%016x", randomID) }
+
+// IsTemporaryName recognizes a result of MakeTemporaryName.
+func IsTemporaryName(name string) bool { return temporaryNamePattern.MatchString(name) }
 
 // ClaimTemporaryName makes the gateways drop the table that has a name after endClaim, or after the death of this process.
 // The name must be random, so that no other table ever has it.

@@ -74,6 +74,9 @@ func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 		return bound, sql.ErrNoDatabaseSelected.New()
 	}
 	database, err := catalog.Database(ctx, bound.Database)
+	if sql.ErrDatabaseNotFound.Is(err) && readsPast(syntax) {
+		database, err = names.session.executor.cluster.GetPastDatabase(bound.Database), nil
+	}
 	if err = cmp.Or(err, accounts.Authorizer{}.CheckTable(ctx, nil, bound.Database, "", bound.Name)); err != nil {
 		return bound, err
 	}
@@ -93,6 +96,14 @@ func (names environment) findTable(ctx *sql.Context, syntax *ast.AliasedTableExp
 		}
 	}
 	return bound, err
+}
+
+func readsPast(syntax *ast.AliasedTableExpr) bool {
+	if syntax.AsOf == nil {
+		return false
+	}
+	options, err := sqlparse.DecodeTableOptions(string(syntax.AsOf.Time.(*ast.SQLVal).Val))
+	return err == nil && options.IsPast
 }
 
 func (names environment) BindVariable(ctx *sql.Context, name *ast.ColName) (sql.Expression, error) {

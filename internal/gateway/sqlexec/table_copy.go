@@ -13,16 +13,14 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-const (
-	temporaryNamePrefix = "_rangefill_copy_"
-	maxCopyAttemptCount = 5
-)
+const maxCopyAttemptCount = 5
 
 var errSourceChanged = sqlerror.DefinitionChanged.New("Table definition has changed, please retry transaction: a source of the copy was altered or replaced")
 
@@ -84,7 +82,7 @@ func (copier tableCopier) attemptCopy(ctx *sql.Context, database, name string) (
 	if err != nil {
 		return 0, err
 	}
-	qualifier, temporaryName := sqlparse.QuoteIdentifier(database)+".", fmt.Sprintf("%s%016x", temporaryNamePrefix, rand.Uint64())
+	qualifier, temporaryName := sqlparse.QuoteIdentifier(database)+".", catalog.MakeTemporaryName(rand.Uint64())
 	endClaim, err := copier.session.executor.cluster.Catalog.ClaimTemporaryName(ctx, database, temporaryName)
 	if err != nil {
 		return 0, err

@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -33,6 +34,11 @@ type pastSnapshot struct {
 
 // IsPast reports whether the reference has AS OF.
 func (table *Table) IsPast() bool { return table.schema.pastTimestamp != 0 }
+
+// GetPastDatabase serves AS OF in a database that does not exist now, whose dropped tables may be retained.
+func (cluster *Cluster) GetPastDatabase(name string) sql.Database {
+	return &database{cluster: cluster, descriptor: &pb.Database{Name: name}}
+}
 
 // getPastSchema returns a table as it was at the start of a millisecond. It acquires nothing, because a statement that is only described never ends its transaction.
 func (statement *Statement) getPastSchema(ctx *sql.Context, database, name string, instant time.Time) (*Schema, error) {

@@ -25,6 +25,7 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 	if err = cmp.Or(err, faults.Reach(ctx, "owner.after_backup_snapshot")); err != nil {
 		return nil, err
 	}
+	tables = slices.DeleteFunc(tables, func(table *pb.Table) bool { return catalog.IsTemporaryName(table.Name) })
 	clock, err := driver.Catalog.ReadClockHistory(ctx)
 	if err != nil {
 		return nil, err

@@ -44,7 +44,9 @@ func (input *Input) NewEncoder(schema *Schema) *Encoder {
 
 // GetFindings summarizes all rows so far.
 func (encoder *Encoder) GetFindings() *pb.ImportFindings {
-	return MergeFindings(encoder.findings, &pb.ImportFindings{Evidence: encoder.converter.evidence.encodeValues()})
+	return MergeFindings(encoder.findings, &pb.ImportFindings{
+		Evidence: encoder.converter.evidence.encodeValues(), HeaderlessLocation: encoder.headerlessLocation, ReorderedHeaderLocation: encoder.reorderedHeaderLocation,
+	})
 }
 
 // EncodeRows adds the rows from start to reached, which is end unless output is full. At a bad record it skips the

@@ -64,3 +64,15 @@ func TestMisreadableFilesAreRejected(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rows, 1)
 }
+
+func TestFileWithoutHeaderIsAmbiguousBesideReorderedOne(t *testing.T) {
+	const header, row = "id,payee,payer\n", "2,200,100\n"
+	table := makeTable(t, "id int", "payer int", "payee int")
+	for _, contents := range [][]string{{header + "1,200,100\n", row}, {header, row}, {row, header + "1,200,100\n"}} {
+		_, err := importRows(t, table, Format{}, contents...)
+		require.ErrorContains(t, err, "give each file a header", "contents=%q", contents)
+	}
+	rows, err := importRows(t, table, Format{}, "id,payer,payee,\n1,200,100,\n", row)
+	require.NoError(t, err)
+	require.Equal(t, []string{"1|200|100", "2|200|100"}, rows)
+}

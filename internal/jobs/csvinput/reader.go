@@ -45,6 +45,8 @@ type Reader struct {
 	buffer, unread []byte
 	// blankConverter is nil until the file has had a blank record.
 	blankConverter *rowConverter
+	// These are as in pb.ImportFindings, for the files that the reader has opened.
+	headerlessLocation, reorderedHeaderLocation uint64
 }
 
 // NewReader returns a reader, which the caller must Close.
@@ -110,6 +112,7 @@ func (reader *Reader) openFile(ctx context.Context, start Position) (err error) 
 	if reader.layout, err = reader.input.getLayout(ctx, start.FileIndex); err != nil {
 		return err
 	}
+	reader.recordLayout()
 	if reader.position = reader.layout.firstRow; reader.layout.isSeekable {
 		if start.Offset > reader.position.Offset {
 			reader.position = start

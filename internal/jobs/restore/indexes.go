@@ -2,6 +2,8 @@ package restore
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/block"
@@ -12,8 +14,11 @@ import (
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/sizing"
 	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
+
+const spaceCheckInterval = 5 * time.Second
 
 // IndexKind implements owner.Kind and worker.Kind for JOB_KIND_RESTORE_INDEXES. No transaction writes the table, so it needs no schema states.
 type IndexKind struct{ Planner *pipeline.Planner }
@@ -48,6 +53,10 @@ func (kind IndexKind) planIndexes(ctx context.Context, driver *owner.Driver) err
 	next := driver.Job.CloneVT()
 	details := next.GetRestoreIndexes()
 	layout, err := kind.Planner.ChooseLayout(ctx, driver, &sizing.TableSampler{KV: driver.KV, Table: details.Table, Indexes: next.Indexes})
+	if failure, _ := errors.AsType[*pb.JobFailure](err); failure.GetKind() == pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE {
+		// A refusal would discard the rows that the restore has loaded.
+		return errors.Join(driver.SetWaitReason(ctx, failure.Message), concurrency.Sleep(ctx, driver.Runtime, spaceCheckInterval))
+	}
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,8 @@ func publishTables(ctx context.Context, driver *owner.Driver, selection *pb.Back
 		}
 	}
 	next, batch := driver.Job.CloneVT(), driver.Catalog.NewTableBatch()
-	next.IsIrreversible, next.WaitReason = true, ""
+	// A single table has no foreign key of its own, and meets children that are not from its backup.
+	next.IsIrreversible, next.WaitReason, batch.ChecksForeignKeys = true, "", next.GetRestore().SourceTable != nil
 	for details := next.GetRestore(); int(details.PublishedTableCount) < len(selection.Tables) && !batch.IsFull(); details.PublishedTableCount++ {
 		table, keyspaceID := selection.Tables[details.PublishedTableCount], details.KeyspaceIds[details.PublishedTableCount]
 		if len(indexKeyspaceIDs[keyspaceID]) != len(table.Definition.Indexes) {

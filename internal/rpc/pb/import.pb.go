@@ -584,8 +584,11 @@ type ImportFindings struct {
 	// Above all AUTO_INCREMENT values, or 0 if there are none.
 	NextAutoIncrement uint64 `protobuf:"varint,4,opt,name=next_auto_increment,json=nextAutoIncrement,proto3" json:"next_auto_increment,omitempty"`
 	MaxRowBytes       uint64 `protobuf:"varint,5,opt,name=max_row_bytes,json=maxRowBytes,proto3" json:"max_row_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The location of the first file without a header, and of the first header that differs from the table's columns. 0 = none.
+	HeaderlessLocation      uint64 `protobuf:"varint,6,opt,name=headerless_location,json=headerlessLocation,proto3" json:"headerless_location,omitempty"`
+	ReorderedHeaderLocation uint64 `protobuf:"varint,7,opt,name=reordered_header_location,json=reorderedHeaderLocation,proto3" json:"reordered_header_location,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ImportFindings) Reset() {
@@ -649,6 +652,20 @@ func (x *ImportFindings) GetNextAutoIncrement() uint64 {
 func (x *ImportFindings) GetMaxRowBytes() uint64 {
 	if x != nil {
 		return x.MaxRowBytes
+	}
+	return 0
+}
+
+func (x *ImportFindings) GetHeaderlessLocation() uint64 {
+	if x != nil {
+		return x.HeaderlessLocation
+	}
+	return 0
+}
+
+func (x *ImportFindings) GetReorderedHeaderLocation() uint64 {
+	if x != nil {
+		return x.ReorderedHeaderLocation
 	}
 	return 0
 }
@@ -771,13 +788,15 @@ const file_import_proto_rawDesc = "" +
 	"\tLineStart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\x02 \x01(\x04R\tlineCount\"\xd5\x01\n" +
+	"line_count\x18\x02 \x01(\x04R\tlineCount\"\xc2\x02\n" +
 	"\x0eImportFindings\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12%\n" +
 	"\x0eerror_location\x18\x02 \x01(\x04R\rerrorLocation\x122\n" +
 	"\bevidence\x18\x03 \x03(\v2\x16.rangefill.ImportValueR\bevidence\x12.\n" +
 	"\x13next_auto_increment\x18\x04 \x01(\x04R\x11nextAutoIncrement\x12\"\n" +
-	"\rmax_row_bytes\x18\x05 \x01(\x04R\vmaxRowBytes\"\x81\x01\n" +
+	"\rmax_row_bytes\x18\x05 \x01(\x04R\vmaxRowBytes\x12/\n" +
+	"\x13headerless_location\x18\x06 \x01(\x04R\x12headerlessLocation\x12:\n" +
+	"\x19reordered_header_location\x18\a \x01(\x04R\x17reorderedHeaderLocation\"\x81\x01\n" +
 	"\vImportValue\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\x04R\blocation\x12!\n" +
 	"\ffield_number\x18\x02 \x01(\rR\vfieldNumber\x12\x1f\n" +

@@ -230,6 +230,8 @@ func (m *ImportFindings) CloneVT() *ImportFindings {
 	r.ErrorLocation = m.ErrorLocation
 	r.NextAutoIncrement = m.NextAutoIncrement
 	r.MaxRowBytes = m.MaxRowBytes
+	r.HeaderlessLocation = m.HeaderlessLocation
+	r.ReorderedHeaderLocation = m.ReorderedHeaderLocation
 	if rhs := m.Evidence; rhs != nil {
 		tmpContainer := make([]*ImportValue, len(rhs))
 		for k, v := range rhs {
@@ -597,6 +599,12 @@ func (this *ImportFindings) EqualVT(that *ImportFindings) bool {
 		return false
 	}
 	if this.MaxRowBytes != that.MaxRowBytes {
+		return false
+	}
+	if this.HeaderlessLocation != that.HeaderlessLocation {
+		return false
+	}
+	if this.ReorderedHeaderLocation != that.ReorderedHeaderLocation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1206,6 +1214,16 @@ func (m *ImportFindings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReorderedHeaderLocation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReorderedHeaderLocation))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.HeaderlessLocation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeaderlessLocation))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MaxRowBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRowBytes))
 		i--
@@ -1530,6 +1548,12 @@ func (m *ImportFindings) SizeVT() (n int) {
 	}
 	if m.MaxRowBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRowBytes))
+	}
+	if m.HeaderlessLocation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeaderlessLocation))
+	}
+	if m.ReorderedHeaderLocation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReorderedHeaderLocation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3102,6 +3126,44 @@ func (m *ImportFindings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxRowBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderlessLocation", wireType)
+			}
+			m.HeaderlessLocation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeaderlessLocation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReorderedHeaderLocation", wireType)
+			}
+			m.ReorderedHeaderLocation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReorderedHeaderLocation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
