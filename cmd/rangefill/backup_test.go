@@ -49,6 +49,12 @@ func (fixture backupFixture) queryLines(query string, arguments ...any) (lines [
 	fixture.t.Helper()
 	rows, err := fixture.database.Query(query, arguments...)
 	require.NoError(fixture.t, err, query)
+	lines, err = scanLines(rows)
+	require.NoError(fixture.t, err, query)
+	return lines
+}
+
+func scanLines(rows *sql.Rows) (lines []string, err error) {
 	defer rows.Close()
 	names, _ := rows.Columns()
 	for rows.Next() {
@@ -56,14 +62,15 @@ func (fixture backupFixture) queryLines(query string, arguments ...any) (lines [
 		for index := range values {
 			destinations = append(destinations, &values[index])
 		}
-		require.NoError(fixture.t, rows.Scan(destinations...))
+		if err := rows.Scan(destinations...); err != nil {
+			return nil, err
+		}
 		for _, value := range values {
 			texts = append(texts, map[bool]string{true: escapeText(value.String), false: "NULL"}[value.Valid])
 		}
 		lines = append(lines, strings.Join(texts, "|"))
 	}
-	require.NoError(fixture.t, rows.Err(), query)
-	return lines
+	return lines, rows.Err()
 }
 
 func (fixture backupFixture) requireSQLError(statement, expectedText string) {
