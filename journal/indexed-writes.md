@@ -175,7 +175,7 @@ If a gateway dies during a commit and a range of the index is unavailable, that 
 
 ## Older snapshots after a forced commit
 
-`TestKnownBugForcedCommitFailsBackup` is open. A commit at c that is forced at f makes its ranges refuse every snapshot below f, and a backup whose own scan forces it has such a snapshot.
+[A variant of the fifth design](bugs/forced-commit-ends-past-snapshots.md) was built later. A commit at c that is forced at f makes its ranges refuse every snapshot below f, and a backup whose own scan forces it has such a snapshot.
 These designs were only reasoned about. None was built, simulated or reviewed.
 
 | Design | Verdict |

@@ -2,25 +2,28 @@ package chaos
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/platform/objectstore"
 )
 
-// The backup's scan forces the commit, and the row's range then rejects the snapshot. No backup may lack the commit.
-func TestKnownBugForcedCommitFailsBackup(t *testing.T) {
+// The backup's scan forces a commit that precedes its snapshot.
+func TestBackupAndPastSnapshotOutlastForcedCommit(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
 	cluster, restorePower := startClusterWithUndecidedCommit(t)
-	url := objectstore.MakeFileURL(t.TempDir())
-	firstError := cluster.startCommand("backup", "create", "--to", url)()
+	cluster.runCommand("backup", "retain", "--table", "shop.pairs", "--for", "1h")
+	url, asOf := objectstore.MakeFileURL(t.TempDir()), " AS OF '"+time.Now().UTC().Format("2006-01-02 15:04:05.000")+"+00:00'"
 	cluster.runCommand("backup", "create", "--to", url)
 	restorePower()
 	cluster.runCommand("backup", "restore", "--from", url, "--table", "shop.pairs", "--as", "shop.restored")
-	amounts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.restored FORCE INDEX (idx_amount) WHERE amount > 0")
-	require.NoError(t, err)
-	require.Equal(t, []string{"110"}, amounts)
-	require.ErrorContains(t, firstError, "min_read_timestamp", "the bug no longer shows")
-	t.Skip("expected failure: the first backup fails")
+	for _, table := range []string{"shop.restored", "shop.pairs" + asOf} {
+		for _, key := range []string{"PRIMARY", "idx_amount"} {
+			amounts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT amount FROM "+table+" FORCE INDEX ("+key+") WHERE amount > 0")
+			require.NoError(t, err, "table=%s key=%s", table, key)
+			require.Equal(t, []string{"110"}, amounts, "table=%s key=%s", table, key)
+		}
+	}
 }

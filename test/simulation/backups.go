@@ -255,7 +255,7 @@ func (round *backupRound) checkRandomStates(ctx context.Context) (err error) {
 
 // checkTableAt reads a table and its indexes as AS OF does.
 func (round *backupRound) checkTableAt(ctx context.Context, name string, timestamp uint64, expected counterRows) error {
-	view, release := round.transactions.OpenPastSnapshot(timestamp)
+	view, release := round.transactions.OpenPastSnapshot(timestamp, timestamp)
 	defer release()
 	return round.world.retryUntilSuccess(ctx, "read a past snapshot", func(ctx context.Context) error {
 		table, err := round.world.tables.GetTableAt(ctx, databaseName, name, timestamp)

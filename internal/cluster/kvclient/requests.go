@@ -183,13 +183,18 @@ func (client *Client) finishKeyBatch(ctx context.Context, operation *KeyOperatio
 // Get returns the keys that exist at timestamp, in ascending order. It resolves locks.
 // sortedKeys are ascending and distinct.
 func (client *Client) Get(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
-	responses, err := client.sendGetRequests(ctx, &pb.GetRequest{Timestamp: timestamp, Keys: sortedKeys})
+	return client.GetInPast(ctx, timestamp, 0, sortedKeys)
+}
+
+// GetInPast is Get with pb.GetRequest.ForcedListTimestamp, which the reader's scans must have too.
+func (client *Client) GetInPast(ctx context.Context, timestamp, forcedListTimestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	responses, err := client.sendGetRequests(ctx, &pb.GetRequest{Timestamp: timestamp, ForcedListTimestamp: forcedListTimestamp, Keys: sortedKeys})
 	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST && len(sortedKeys) > 1 {
 		// A store limits the size of a response, which is unknown until it has read the values.
 		if getResponseLimit(ctx) > 0 {
 			return nil, ErrResponseLimit
 		}
-		return client.getInHalves(ctx, timestamp, sortedKeys)
+		return client.getInHalves(ctx, timestamp, forcedListTimestamp, sortedKeys)
 	}
 	if err != nil {
 		return nil, err
@@ -223,7 +228,8 @@ func (client *Client) sendGetRequests(ctx context.Context, request *pb.GetReques
 		Keys: sortedKeys, asksFollower: len(sortedKeys) == 1,
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
-				Timestamp: request.Timestamp, Keys: sortedKeys[first:end], LaterTransactions: slices.Concat(request.LaterTransactions, laterByFirstIndex[first]),
+				Timestamp: request.Timestamp, ForcedListTimestamp: request.ForcedListTimestamp,
+				Keys: sortedKeys[first:end], LaterTransactions: slices.Concat(request.LaterTransactions, laterByFirstIndex[first]),
 				IsVersionsOnly: request.IsVersionsOnly, IncludesShares: request.IncludesShares, PendingWrites: request.PendingWrites, MaxBytes: uint32(maxBytesPerKey * (end - first)),
 			}}}
 		},
@@ -239,12 +245,12 @@ func (client *Client) sendGetRequests(ctx context.Context, request *pb.GetReques
 	})
 }
 
-func (client *Client) getInHalves(ctx context.Context, timestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
-	firstPairs, err := client.Get(ctx, timestamp, sortedKeys[:len(sortedKeys)/2])
+func (client *Client) getInHalves(ctx context.Context, timestamp, forcedListTimestamp uint64, sortedKeys [][]byte) ([]*pb.KeyValue, error) {
+	firstPairs, err := client.GetInPast(ctx, timestamp, forcedListTimestamp, sortedKeys[:len(sortedKeys)/2])
 	if err != nil {
 		return nil, err
 	}
-	secondPairs, err := client.Get(ctx, timestamp, sortedKeys[len(sortedKeys)/2:])
+	secondPairs, err := client.GetInPast(ctx, timestamp, forcedListTimestamp, sortedKeys[len(sortedKeys)/2:])
 	if err != nil {
 		return nil, err
 	}
@@ -266,7 +272,7 @@ func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.S
 	if span.IsEmpty() {
 		return nil, nil, nil
 	}
-	if err := client.redoForcedEntries(ctx, span, request.Timestamp); err != nil {
+	if err := client.redoForcedEntries(ctx, span, max(request.Timestamp, request.ForcedListTimestamp)); err != nil {
 		return nil, nil, err
 	}
 	target := routingKey{key: span.StartKey}
@@ -279,7 +285,7 @@ func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.S
 		response, err := client.sendRead(ctx, target, func(current route) *pb.KVRequest {
 			sentSpan = current.clipSpan(span)
 			return &pb.KVRequest{Request: &pb.KVRequest_Scan{Scan: &pb.ScanRequest{
-				Timestamp: request.Timestamp, Span: sentSpan, RowLimit: request.RowLimit,
+				Timestamp: request.Timestamp, ForcedListTimestamp: request.ForcedListTimestamp, Span: sentSpan, RowLimit: request.RowLimit,
 				IsReverse: request.IsReverse, IsKeysOnly: request.IsKeysOnly, LaterTransactions: laterTransactions,
 			}}}
 		})

@@ -44,6 +44,8 @@ type ScanOptions struct {
 	JobID uint64
 	// IsQuery is as in pb.ScanBlocksRequest.
 	IsQuery bool
+	// ForcedListTimestamp is as in pb.GetRequest. It is 0, an issued timestamp, or math.MaxUint64 for a reader of no index.
+	ForcedListTimestamp uint64
 }
 
 // ScanBlocks calls onChunk, on the calling goroutine and in key order, with chunks that tile a
@@ -59,7 +61,7 @@ func (client *Client) ScanBlocks(ctx context.Context, options ScanOptions, onChu
 	if options.RowLimit == 0 {
 		scan.remainingRowCount = math.MaxUint64
 	}
-	err = client.redoForcedEntries(ctx, options.Span, options.Timestamp)
+	err = client.redoForcedEntries(ctx, options.Span, max(options.Timestamp, options.ForcedListTimestamp))
 	for err == nil && scan.remainingRowCount > 0 && bytes.Compare(scan.reachedKey, options.Span.EndKey) < 0 {
 		if err = scan.readWindow(ctx); scan.hasRunFor(1) {
 			break
@@ -237,7 +239,7 @@ func getChunkBytes(chunk *pb.ScanChunk) int {
 // after the last chunk received.
 func (scan *blockScan) receiveBatch(ctx context.Context, batch Batch, rowLimit uint64) error {
 	request := &pb.ScanBlocksRequest{
-		Timestamp: scan.options.Timestamp, Spans: batch.MakeRangeSpans(),
+		Timestamp: scan.options.Timestamp, ForcedListTimestamp: scan.options.ForcedListTimestamp, Spans: batch.MakeRangeSpans(),
 		FieldIndexes: scan.options.FieldIndexes, RowLimit: rowLimit, JobId: scan.options.JobID, IsQuery: scan.options.IsQuery,
 	}
 	scan.confirmations.attachToSpans(request.Spans)

@@ -10,8 +10,8 @@ import (
 
 // BlockReader reads column blocks at the timestamp of a view. It is safe for concurrent use, also with its transaction.
 type BlockReader struct {
-	client    *Client
-	timestamp uint64
+	client                         *Client
+	timestamp, forcedListTimestamp uint64
 }
 
 // CanReadBlocks reports whether the stores alone have the view's contents of a keyspace, and the commit compares no reads.
@@ -32,7 +32,7 @@ func (view View) CanReadBlocks(keyspaceID uint32) bool {
 // NewBlockReader continues a scan whose Iterator has returned a stored row. It requires CanReadBlocks.
 func (view View) NewBlockReader(ctx context.Context) (BlockReader, error) {
 	timestamp, err := view.GetTimestamp(ctx)
-	return BlockReader{view.transaction.client, timestamp}, err
+	return BlockReader{view.transaction.client, timestamp, view.forcedListTimestamp}, err
 }
 
 // CutSpanPrefix is kvclient.Client.CutSpanPrefix with the timeout of a read.
@@ -47,7 +47,7 @@ func (reader BlockReader) CutSpanPrefix(ctx context.Context, span *pb.Span, maxP
 func (reader BlockReader) ReadBlockPage(ctx context.Context, options kvclient.ScanOptions, limitBytes int) (kvclient.BlockPage, error) {
 	ctx, cancel := reader.client.runtime.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	options.Timestamp, options.IsQuery = reader.timestamp, true
+	options.Timestamp, options.ForcedListTimestamp, options.IsQuery = reader.timestamp, reader.forcedListTimestamp, true
 	page, err := reader.client.kv.ReadBlockPage(ctx, options, limitBytes)
 	return page, convertError(err)
 }

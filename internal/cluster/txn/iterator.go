@@ -161,7 +161,7 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	iterator.isAheadOfView = timestamp < iterator.options.MinTimestamp
 	request := &pb.ScanRequest{
 		Timestamp: max(timestamp, iterator.options.MinTimestamp), Span: iterator.unreadSpan, RowLimit: uint32(iterator.pageRowCount),
-		IsReverse: iterator.options.IsReverse, IsKeysOnly: iterator.options.IsKeysOnly,
+		IsReverse: iterator.options.IsReverse, IsKeysOnly: iterator.options.IsKeysOnly, ForcedListTimestamp: iterator.view.forcedListTimestamp,
 	}
 	page, unreadSpan, err := transaction.client.kv.ScanPage(ctx, request)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
@@ -26,6 +27,7 @@ func TestParallelCommit(t *testing.T) {
 		"a read that overtakes one prewrite is repeatable":    testOvertakenPrewrite,
 		"a stalled entry does not keep its row locked":        testStalledStaging,
 		"a row is readable without its gateway and its index": testForcedCommit,
+		"a past snapshot has all of a forced commit, or none": testPastSnapshotAfterForcedCommit,
 		"an accepted loss of an entry keeps its row":          testLostStagedLock,
 		"a lost commit of the row is repeated":                testLostDeferredResolve,
 		"a shared row is checked after a stalled entry":       testShareAfterStalledEntry,
@@ -133,6 +135,46 @@ func testForcedCommit(t *testing.T, fixture *onePhaseFixture) {
 	require.NoError(t, err)
 	require.Less(t, safePoint, proposedSafePoint, "a commit that stays listed must hold the safe point")
 	fixture.requireScannedKey(entryKey)
+}
+
+func testPastSnapshotAfterForcedCommit(t *testing.T, fixture *onePhaseFixture) {
+	ctx, rowKey, entryKey := fixture.ctx, fixture.makeKey("a"), fixture.makeKey("g")
+	entrySpan := &pb.Span{StartKey: entryKey, EndKey: keys.MakeSuccessor(entryKey)}
+	openSnapshot := func(timestamp uint64) txn.View {
+		view, release := fixture.client.OpenPastSnapshot(timestamp, fixture.beginTransaction().GetStartTimestamp())
+		t.Cleanup(release)
+		return view
+	}
+	earlierTimestamp := fixture.beginTransaction().GetStartTimestamp()
+	fixture.stageOnlyRow(entryKey)
+	laterTimestamp := fixture.beginTransaction().GetStartTimestamp()
+	// This scan leaves the client with a list that serves both timestamps, and lacks the commit.
+	overtaken := openSnapshot(laterTimestamp)
+	key, _, err := overtaken.Scan(entrySpan, txn.ScanOptions{}).Next(ctx)
+	require.NoError(t, err)
+	require.Nil(t, key)
+	fixture.transport.intercept.Store(new(interceptor(func(request *pb.KVRequest, send func() (*pb.KVResponse, error)) (*pb.KVResponse, error) {
+		if bytes.Equal(request.GetCheckTransaction().GetPrimaryKey(), entryKey) {
+			return nil, errUnavailable
+		}
+		return send()
+	})))
+	fixture.requireForcedCommit(fixture.writer.beginTransaction(), 2)
+	_, _, err = overtaken.Get(ctx, rowKey)
+	require.ErrorAs(t, err, new(*txn.ConflictError), "a snapshot that has missed the entry")
+	for _, timestamp := range []uint64{laterTimestamp, earlierTimestamp} {
+		view := openSnapshot(timestamp)
+		key, _, err := view.Scan(entrySpan, txn.ScanOptions{}).Next(ctx)
+		require.NoError(t, err)
+		value, _, err := view.Get(ctx, rowKey)
+		require.NoError(t, err)
+		require.Equal(t, timestamp == laterTimestamp, key != nil)
+		require.Equal(t, timestamp == laterTimestamp, bytes.Equal(value, encodeValue(2)))
+		reader, err := view.NewBlockReader(ctx)
+		require.NoError(t, err)
+		_, err = reader.ReadBlockPage(ctx, kvclient.ScanOptions{Span: entrySpan}, 1<<20)
+		require.NoError(t, err)
+	}
 }
 
 func testLostStagedLock(t *testing.T, fixture *onePhaseFixture) {

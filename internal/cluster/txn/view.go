@@ -15,6 +15,8 @@ type View struct {
 	isSnapshot  bool
 	// fixedTimestamp is set by ReuseTimestamp.
 	fixedTimestamp uint64
+	// forcedListTimestamp is set by OpenPastSnapshot.
+	forcedListTimestamp uint64
 }
 
 // GetSnapshot returns the view that keeps the timestamp of its first read. No write may derive from it.
@@ -130,7 +132,7 @@ func (view View) readStoredKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb
 	if err != nil {
 		return nil, err
 	}
-	pairs, err := transaction.client.kv.Get(ctx, timestamp, sortedKeys)
+	pairs, err := transaction.client.kv.GetInPast(ctx, timestamp, view.forcedListTimestamp, sortedKeys)
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -43,7 +43,7 @@ func (cluster *Cluster) GetPastDatabase(name string) sql.Database {
 // getPastSchema returns a table as it was at the start of a millisecond. It acquires nothing, because a statement that is only described never ends its transaction.
 func (statement *Statement) getPastSchema(ctx *sql.Context, database, name string, instant time.Time) (*Schema, error) {
 	cluster := statement.transaction.cluster
-	timestamp, clock, err := cluster.waitForInstant(ctx, instant)
+	timestamp, issuedTimestamp, clock, err := cluster.waitForInstant(ctx, instant)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (statement *Statement) getPastSchema(ctx *sql.Context, database, name strin
 	}
 	schema, err := NewSchema(descriptor)
 	if err == nil {
-		schema.pastTimestamp = timestamp
+		schema.pastTimestamp, schema.issuedTimestamp = timestamp, issuedTimestamp
 	}
 	return schema, err
 }
@@ -71,45 +71,45 @@ func getNextMillisecond(instant time.Time) time.Time {
 }
 
 // waitForInstant returns the last timestamp before the millisecond of instant, once no later commit can get that or a lower one.
-func (cluster *Cluster) waitForInstant(ctx *sql.Context, instant time.Time) (uint64, clockhistory.History, error) {
+func (cluster *Cluster) waitForInstant(ctx *sql.Context, instant time.Time) (pastTimestamp, issuedTimestamp uint64, _ clockhistory.History, _ error) {
 	// A timestamp cannot hold every year.
 	const boundPollInterval, maxUnixMilliseconds = 50 * time.Millisecond, 1 << 45
 	for {
 		issued, err := cluster.Transactions.GetTimestamp(ctx)
 		if err != nil {
-			return 0, clockhistory.History{}, err
+			return 0, 0, clockhistory.History{}, err
 		}
 		clock, err := cluster.Catalog.ReadClockHistory(ctx)
 		if err != nil {
-			return 0, clock, err
+			return 0, 0, clock, err
 		}
 		timestamp, err := clock.GetTimestamp(time.UnixMilli(min(max(instant.UnixMilli(), 1), maxUnixMilliseconds)))
 		if stall, isStall := errors.AsType[clockhistory.StallError](err); isStall {
-			return 0, clock, sqlerror.WrongArguments.New("AS OF '%s' lies in an interruption of the meta leader; use a time up to '%s' or from '%s'",
+			return 0, 0, clock, sqlerror.WrongArguments.New("AS OF '%s' lies in an interruption of the meta leader; use a time up to '%s' or from '%s'",
 				formatPastTime(ctx, instant), formatPastTime(ctx, stall.StartTime.Truncate(time.Millisecond)), formatPastTime(ctx, getNextMillisecond(stall.EndTime)))
 		}
 		if timestamp <= min(issued, clock.Bound) {
-			return timestamp - 1, clock, err
+			return timestamp - 1, issued, clock, err
 		}
 		delay := boundPollInterval
 		if timestamp > issued {
 			delay = max(keys.GetWallTime(timestamp).Sub(keys.GetWallTime(issued)), time.Millisecond)
 		}
 		if delay > maxOracleLag {
-			return 0, clock, sqlerror.WrongArguments.New("AS OF '%s' is in the future; the time is '%s'", formatPastTime(ctx, instant), formatPastTime(ctx, clock.GetWallTime(issued)))
+			return 0, 0, clock, sqlerror.WrongArguments.New("AS OF '%s' is in the future; the time is '%s'", formatPastTime(ctx, instant), formatPastTime(ctx, clock.GetWallTime(issued)))
 		}
 		if err := concurrency.Sleep(ctx, concurrency.System, delay); err != nil {
-			return 0, clock, cmp.Or(context.Cause(ctx), err)
+			return 0, 0, clock, cmp.Or(context.Cause(ctx), err)
 		}
 	}
 }
 
-func (transaction *Transaction) openPastSnapshot(timestamp uint64) *pastSnapshot {
+func (transaction *Transaction) openPastSnapshot(timestamp, issuedTimestamp uint64) *pastSnapshot {
 	if transaction.pastSnapshots == nil {
 		transaction.pastSnapshots = map[uint64]*pastSnapshot{}
 	}
 	if transaction.pastSnapshots[timestamp] == nil {
-		view, release := transaction.cluster.Transactions.OpenPastSnapshot(timestamp)
+		view, release := transaction.cluster.Transactions.OpenPastSnapshot(timestamp, issuedTimestamp)
 		transaction.pastSnapshots[timestamp] = &pastSnapshot{view, release}
 	}
 	return transaction.pastSnapshots[timestamp]

@@ -56,6 +56,8 @@ type Schema struct {
 	allowsEqualIDs bool
 	// pastTimestamp is set if the schema serves one reference with AS OF.
 	pastTimestamp uint64
+	// issuedTimestamp is a timestamp from the resolution of that reference.
+	issuedTimestamp uint64
 	// pending is nil unless writes must maintain the target of a change.
 	pending *pendingChange
 	// unvalidatedForeignKeys are those that a job is validating.

@@ -32,7 +32,7 @@ func (statement *Statement) readsSnapshot(isLocking bool) bool {
 // getView returns what the statement reads of table.
 func (statement *Statement) getView(table *Table) txn.View {
 	if table.schema != nil && table.IsPast() {
-		return statement.transaction.openPastSnapshot(table.schema.pastTimestamp).view
+		return statement.transaction.openPastSnapshot(table.schema.pastTimestamp, table.schema.issuedTimestamp).view
 	}
 	transaction := statement.transaction
 	if statement.readsSnapshot(table.isLocking) {

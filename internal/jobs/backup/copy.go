@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 
@@ -87,7 +88,8 @@ func (copied *spanCopy) getPreviousExtent() *pb.BackupExtent {
 
 func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 	task, fullFileBytes := copied.task, backupformat.GetFileBytes(copied.task.SlotBytes)
-	options := kvclient.ScanOptions{Timestamp: task.Job.GetBackup().Timestamp, JobID: task.Job.Id}
+	// The rows of a forced commit are consistent by themselves, and a backup reads no index.
+	options := kvclient.ScanOptions{Timestamp: task.Job.GetBackup().Timestamp, ForcedListTimestamp: math.MaxUint64, JobID: task.Job.Id}
 	for fieldIndex := range copied.table.Definition.CountFields() {
 		options.FieldIndexes = append(options.FieldIndexes, uint32(fieldIndex))
 	}

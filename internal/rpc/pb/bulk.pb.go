@@ -720,9 +720,11 @@ type ScanBlocksRequest struct {
 	// Attributes the served rows to a build. 0 for other readers.
 	JobId uint64 `protobuf:"varint,5,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// Selects the admission class of queries instead of that of bulk work.
-	IsQuery       bool `protobuf:"varint,6,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsQuery bool `protobuf:"varint,6,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	// As in GetRequest.
+	ForcedListTimestamp uint64 `protobuf:"varint,7,opt,name=forced_list_timestamp,json=forcedListTimestamp,proto3" json:"forced_list_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScanBlocksRequest) Reset() {
@@ -795,6 +797,13 @@ func (x *ScanBlocksRequest) GetIsQuery() bool {
 		return x.IsQuery
 	}
 	return false
+}
+
+func (x *ScanBlocksRequest) GetForcedListTimestamp() uint64 {
+	if x != nil {
+		return x.ForcedListTimestamp
+	}
+	return 0
 }
 
 // RowBlock is an encoded block (package block) without the rows at excluded_rows.
@@ -2028,14 +2037,15 @@ const file_bulk_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x03(\v2\x16.rangefill.RangeResultR\aresults\x12.\n" +
 	"\x13forwarded_store_ids\x18\x03 \x03(\x04R\x11forwardedStoreIds\"5\n" +
 	"\vRangeResult\x12&\n" +
-	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\"\xd1\x01\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\"\x85\x02\n" +
 	"\x11ScanBlocksRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12*\n" +
 	"\x05spans\x18\x02 \x03(\v2\x14.rangefill.RangeSpanR\x05spans\x12#\n" +
 	"\rfield_indexes\x18\x03 \x03(\rR\ffieldIndexes\x12\x1b\n" +
 	"\trow_limit\x18\x04 \x01(\x04R\browLimit\x12\x15\n" +
 	"\x06job_id\x18\x05 \x01(\x04R\x05jobId\x12\x19\n" +
-	"\bis_query\x18\x06 \x01(\bR\aisQuery\"C\n" +
+	"\bis_query\x18\x06 \x01(\bR\aisQuery\x122\n" +
+	"\x15forced_list_timestamp\x18\a \x01(\x04R\x13forcedListTimestamp\"C\n" +
 	"\bRowBlock\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
 	"\rexcluded_rows\x18\x02 \x03(\rR\fexcludedRows\"\xdc\x01\n" +

@@ -300,6 +300,7 @@ func (m *ScanBlocksRequest) CloneVT() *ScanBlocksRequest {
 	r.RowLimit = m.RowLimit
 	r.JobId = m.JobId
 	r.IsQuery = m.IsQuery
+	r.ForcedListTimestamp = m.ForcedListTimestamp
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*RangeSpan, len(rhs))
 		for k, v := range rhs {
@@ -1192,6 +1193,9 @@ func (this *ScanBlocksRequest) EqualVT(that *ScanBlocksRequest) bool {
 		return false
 	}
 	if this.IsQuery != that.IsQuery {
+		return false
+	}
+	if this.ForcedListTimestamp != that.ForcedListTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2539,6 +2543,11 @@ func (m *ScanBlocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForcedListTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForcedListTimestamp))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsQuery {
 		i--
@@ -4002,6 +4011,9 @@ func (m *ScanBlocksRequest) SizeVT() (n int) {
 	}
 	if m.IsQuery {
 		n += 2
+	}
+	if m.ForcedListTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForcedListTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6224,6 +6236,25 @@ func (m *ScanBlocksRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQuery = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForcedListTimestamp", wireType)
+			}
+			m.ForcedListTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForcedListTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

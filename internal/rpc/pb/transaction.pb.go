@@ -1194,8 +1194,10 @@ type GetRequest struct {
 	// conflict_timestamp exceeds the share markers too. is_unconfirmed implies that, except in a request for shared locks.
 	IncludesShares bool          `protobuf:"varint,7,opt,name=includes_shares,json=includesShares,proto3" json:"includes_shares,omitempty"`
 	PendingWrites  PendingWrites `protobuf:"varint,8,opt,name=pending_writes,json=pendingWrites,proto3,enum=rangefill.PendingWrites" json:"pending_writes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The reader knows the commits that were forced up to this timestamp, so RangeState.min_read_timestamp applies only above it.
+	ForcedListTimestamp uint64 `protobuf:"varint,12,opt,name=forced_list_timestamp,json=forcedListTimestamp,proto3" json:"forced_list_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -1284,6 +1286,13 @@ func (x *GetRequest) GetPendingWrites() PendingWrites {
 	return PendingWrites_PENDING_WRITES_BLOCK
 }
 
+func (x *GetRequest) GetForcedListTimestamp() uint64 {
+	if x != nil {
+		return x.ForcedListTimestamp
+	}
+	return 0
+}
+
 type ScanRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1295,8 +1304,10 @@ type ScanRequest struct {
 	// As in GetRequest.
 	LaterTransactions []uint64      `protobuf:"varint,9,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
 	PendingWrites     PendingWrites `protobuf:"varint,10,opt,name=pending_writes,json=pendingWrites,proto3,enum=rangefill.PendingWrites" json:"pending_writes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in GetRequest.
+	ForcedListTimestamp uint64 `protobuf:"varint,12,opt,name=forced_list_timestamp,json=forcedListTimestamp,proto3" json:"forced_list_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -1376,6 +1387,13 @@ func (x *ScanRequest) GetPendingWrites() PendingWrites {
 		return x.PendingWrites
 	}
 	return PendingWrites_PENDING_WRITES_BLOCK
+}
+
+func (x *ScanRequest) GetForcedListTimestamp() uint64 {
+	if x != nil {
+		return x.ForcedListTimestamp
+	}
+	return 0
 }
 
 type Mutation struct {
@@ -2304,7 +2322,7 @@ const file_transaction_proto_rawDesc = "" +
 	"isComplete\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xf9\x02\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
@@ -2314,7 +2332,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10is_versions_only\x18\x05 \x01(\bR\x0eisVersionsOnly\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12'\n" +
 	"\x0fincludes_shares\x18\a \x01(\bR\x0eincludesShares\x12?\n" +
-	"\x0epending_writes\x18\b \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\"\x9e\x02\n" +
+	"\x0epending_writes\x18\b \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\x122\n" +
+	"\x15forced_list_timestamp\x18\f \x01(\x04R\x13forcedListTimestamp\"\xd2\x02\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +
@@ -2325,7 +2344,8 @@ const file_transaction_proto_rawDesc = "" +
 	"isKeysOnly\x12-\n" +
 	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\x12?\n" +
 	"\x0epending_writes\x18\n" +
-	" \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\"\x8d\x03\n" +
+	" \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\x122\n" +
+	"\x15forced_list_timestamp\x18\f \x01(\x04R\x13forcedListTimestamp\"\x8d\x03\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -402,6 +402,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.MaxBytes = m.MaxBytes
 	r.IncludesShares = m.IncludesShares
 	r.PendingWrites = m.PendingWrites
+	r.ForcedListTimestamp = m.ForcedListTimestamp
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -438,6 +439,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.IsReverse = m.IsReverse
 	r.IsKeysOnly = m.IsKeysOnly
 	r.PendingWrites = m.PendingWrites
+	r.ForcedListTimestamp = m.ForcedListTimestamp
 	if rhs := m.LaterTransactions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1473,6 +1475,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 	if this.PendingWrites != that.PendingWrites {
 		return false
 	}
+	if this.ForcedListTimestamp != that.ForcedListTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1514,6 +1519,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		}
 	}
 	if this.PendingWrites != that.PendingWrites {
+		return false
+	}
+	if this.ForcedListTimestamp != that.ForcedListTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2884,6 +2892,11 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForcedListTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForcedListTimestamp))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.PendingWrites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingWrites))
 		i--
@@ -2990,6 +3003,11 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForcedListTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForcedListTimestamp))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.PendingWrites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingWrites))
@@ -4236,6 +4254,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.PendingWrites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingWrites))
 	}
+	if m.ForcedListTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForcedListTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4271,6 +4292,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	}
 	if m.PendingWrites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingWrites))
+	}
+	if m.ForcedListTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForcedListTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6981,6 +7005,25 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForcedListTimestamp", wireType)
+			}
+			m.ForcedListTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForcedListTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7237,6 +7280,25 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PendingWrites |= PendingWrites(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForcedListTimestamp", wireType)
+			}
+			m.ForcedListTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForcedListTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -142,7 +142,7 @@ func (scan *blockScan) scanSpan(view mvcc.View, index int) error {
 		return err
 	}
 	view.FindCommit = scan.service.lockWaits.findCommit
-	if err := scanner.Start(scan.service.engine, view, request.Spans[index].Span, request.Timestamp, request.FieldIndexes); err != nil {
+	if err := scanner.Start(scan.service.engine, view.AdmitForcedCommits(request.ForcedListTimestamp), request.Spans[index].Span, request.Timestamp, request.FieldIndexes); err != nil {
 		return err
 	}
 	defer scanner.Finish()

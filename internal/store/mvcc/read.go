@@ -22,6 +22,7 @@ const (
 
 // Get returns the values of keys, or the locks that block them. Rejections are *pb.Error values.
 func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, err error) {
+	view = view.AdmitForcedCommits(request.ForcedListTimestamp)
 	if rejection := rangestate.CheckReadTimestamp(view.State, request.Timestamp); rejection != nil {
 		return nil, rejection
 	}
@@ -102,6 +103,15 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	return response, nil
 }
 
+// AdmitForcedCommits returns the view for a read with pb.GetRequest.ForcedListTimestamp.
+func (view View) AdmitForcedCommits(forcedListTimestamp uint64) View {
+	if bound := view.State.MinReadTimestamp; bound != 0 && bound <= forcedListTimestamp {
+		view.State = rangestate.Copy(view.State)
+		view.State.MinReadTimestamp = 0
+	}
+	return view
+}
+
 func checkRead(state *pb.RangeState, span *pb.Span, timestamp uint64) error {
 	if rejection := rangestate.CheckSpan(state, span); rejection != nil {
 		return rejection
@@ -111,6 +121,7 @@ func checkRead(state *pb.RangeState, span *pb.Span, timestamp uint64) error {
 
 // Scan returns the first rows of a span in scan order, or the locks that block them.
 func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, error) {
+	view = view.AdmitForcedCommits(request.ForcedListTimestamp)
 	if err := checkRead(view.State, request.Span, request.Timestamp); err != nil {
 		return nil, err
 	}
