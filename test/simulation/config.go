@@ -78,7 +78,9 @@ type Workload struct {
 	EnforcesForeignKey bool
 	// The probabilities per transaction. A stalled one stays open, or holds its locks, for up to two leases.
 	HotRowProbability, LargeTransactionProbability, StallProbability, InteractiveProbability float64
-	LockingProbability, DuplicateCodeProbability                                             float64
+	// SerialProbability is that of runSerialTransaction.
+	SerialProbability                            float64
+	LockingProbability, DuplicateCodeProbability float64
 }
 
 // Faults is a mix of faults. The zero value has none.
@@ -191,7 +193,7 @@ type Statistics struct {
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
 	LockingCommitCount, DeadlockCount, ReferenceCheckCount                            int
-	InteractiveCommitCount, GapCheckCount, RedoCount                                  int
+	InteractiveCommitCount, SerialCommitCount, GapCheckCount, RedoCount               int
 	ConfirmedReadCount, ConfirmedSpanCount                                            int
 	StagedCheckCount, ExpiredStagedCheckCount                                         int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int

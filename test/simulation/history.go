@@ -32,6 +32,8 @@ type transactionRecord struct {
 	outcome outcome
 	// hasSnapshot means that the reads were shown to the client, whatever the outcome.
 	hasSnapshot bool
+	// isSerial means that the commit validates all reads.
+	isSerial bool
 	// precedingCommitCount is the number of commits that were acknowledged before it began.
 	precedingCommitCount int
 	reads                []rowVersion

@@ -215,6 +215,14 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.InteractiveCommitCount, total.GapCheckCount} },
 	},
+	"serial_order": {
+		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.SerialProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 0.8, 6, 2, 0
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int { return []int{total.SerialCommitCount} },
+	},
 	"lock_waits": {
 		adjust: func(config *Config) {
 			config.LockingProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 0.6, 6, 4, 0

@@ -11,6 +11,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,7 +155,7 @@ func Run(config Config) Result {
 	}
 	// A lost write explains whatever else has failed.
 	world.finishForwardedStatements()
-	if err := world.history.checkSnapshotIsolation(); err != nil {
+	if err := cmp.Or(world.history.checkSnapshotIsolation(), world.history.checkSerialOrder()); err != nil {
 		world.violation = errors.Join(fmt.Errorf("G6: %w", err), world.violation)
 	}
 	if world.panicReport != "" {

@@ -102,6 +102,8 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		gateway.runSpanningTransaction(ctx)
 	case world.config.LockingProbability > 0 && world.drawChance(world.config.LockingProbability):
 		gateway.runLockingTransaction(ctx)
+	case world.config.SerialProbability > 0 && world.drawChance(world.config.SerialProbability):
+		gateway.runSerialTransaction(ctx)
 	case world.drawChance(world.config.InteractiveProbability):
 		gateway.runInteractive(ctx)
 	case choice < 7:
