@@ -46,11 +46,13 @@ type Client struct {
 	runtime  concurrency.Runtime
 	queues   *keyQueues
 	spares   spareTimestamps
+	starved  starvedReads
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
 	newestTimestamp atomic.Uint64
 	minRoundTrip    atomic.Int64
+	stagingTimeout  stagingTimeout
 	// lastCommitUptime is 0 until a transaction has committed writes.
 	lastCommitUptime atomic.Int64
 

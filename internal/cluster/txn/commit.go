@@ -56,6 +56,7 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 	}
 	err := transaction.finishWrites(ctx, writes, checkTimestamp)
 	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
+	transaction.recordReadOutcome(err)
 	if err == nil {
 		transaction.client.lastCommitUptime.Store(int64(transaction.client.runtime.GetUptime()))
 	}

@@ -83,6 +83,12 @@ func (transaction *Transaction) RequireMinTimestamp(minTimestamp uint64) error {
 	if state.minSerialTimestamp = max(state.minSerialTimestamp, minTimestamp); transaction.identity.timestamp >= minTimestamp {
 		return nil
 	}
+	return transaction.expireStatementTimestamp()
+}
+
+// expireStatementTimestamp gives the statement a new timestamp, or returns ErrStatementOutdated if it has read.
+func (transaction *Transaction) expireStatementTimestamp() error {
+	state := transaction.interactive
 	if state.isTimestampExpired = true; !state.hasStatementRead {
 		return nil
 	}

@@ -62,8 +62,10 @@ type ReadRecord struct {
 	timestamp uint64
 	spans     []*SpanRead
 	// rowKeys ascend once the statement has ended.
-	rowKeys   [][]byte
-	rowCount  int
+	rowKeys  [][]byte
+	rowCount int
+	// shape is equal for the same read in the next attempt of the transaction. LockIfStarved sets it.
+	shape     uint64
 	sizeBytes int
 }
 

@@ -29,9 +29,31 @@ const (
 	// For the same reason, a gateway rolls its rows back if staging takes minStagingTimeout and stagingRoundTripCount round trips.
 	minStagingTimeout     = 250 * time.Millisecond
 	stagingRoundTripCount = 20
+	// That timeout grows up to maxStagingTimeout while it expires, because repeating a commit that was merely slow adds load.
+	maxStagingTimeout = 2 * time.Second
 )
 
 var errStagingStalled = errors.New("the prewrites of a parallel commit have timed out or expired")
+
+// stagingTimeout is safe for concurrent use. The zero value is minStagingTimeout.
+type stagingTimeout struct{ excess atomic.Int64 }
+
+func (timeout *stagingTimeout) getDuration() time.Duration {
+	return minStagingTimeout + time.Duration(timeout.excess.Load())
+}
+
+// recordExpiry doubles the timeout once, however many commits have used the value expired.
+func (timeout *stagingTimeout) recordExpiry(expired time.Duration) {
+	timeout.excess.CompareAndSwap(int64(expired-minStagingTimeout), int64(min(2*expired, maxStagingTimeout)-minStagingTimeout))
+}
+
+// recordSuccess shrinks the timeout after a staging that took under a quarter of it.
+func (timeout *stagingTimeout) recordSuccess(duration time.Duration) {
+	const shrinkDivisor = 16
+	if excess := timeout.excess.Load(); excess > 0 && 4*duration < timeout.getDuration() {
+		timeout.excess.CompareAndSwap(excess, max(excess-int64(timeout.getDuration())/shrinkDivisor, 0))
+	}
+}
 
 // staging is the state of the prewrites of a parallel commit.
 type staging struct {
@@ -77,11 +99,14 @@ func (commit *committer) stageKeys(ctx context.Context, keyCount int, commitTime
 	state := &staging{commitTimestamp: commitTimestamp, readSequence: readSequence}
 	commit.staging = state
 	client := commit.transaction.client
-	stagingContext, cancel := client.runtime.WithTimeout(ctx, max(minStagingTimeout, stagingRoundTripCount*client.GetMinRoundTrip()))
+	timeout, startUptime := client.stagingTimeout.getDuration(), client.runtime.GetUptime()
+	stagingContext, cancel := client.runtime.WithTimeout(ctx, max(timeout, stagingRoundTripCount*client.GetMinRoundTrip()))
 	defer cancel()
 	if err = commit.prewritePage(stagingContext, 0, len(commit.keys)); err == nil {
+		client.stagingTimeout.recordSuccess(client.runtime.GetUptime() - startUptime)
 		err = faults.Reach(ctx, "txn.after_staging")
 	} else if errors.Is(err, errLocksExpired) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		client.stagingTimeout.recordExpiry(timeout)
 		err = errStagingStalled
 	}
 	if commit.staging, commit.unlockedKeyCount = nil, 0; err != nil || state.hasOrdinaryLock.Load() {

@@ -111,7 +111,7 @@ func (transaction *Transaction) acquireRetryLocks(ctx context.Context) error {
 // getDeadlockWeight returns pb.LockWaiter.Weight. As in InnoDB, the smaller transaction is the victim.
 func (transaction *Transaction) getDeadlockWeight() uint64 {
 	switch {
-	case transaction.retry.deadlockCount >= maxYieldCount:
+	case transaction.retry.deadlockCount >= maxYieldCount, transaction.locks != nil && len(transaction.locks.tableKeyspaceIDs) > 0:
 		return math.MaxUint64
 	case transaction.isRetryable || transaction.retry.locks.lossCount > 0:
 		return 0

@@ -25,6 +25,8 @@ type LockOptions struct {
 type rowLocks struct {
 	owner kvclient.RowOwner
 	rows  map[string]*lockedRow
+	// tableKeyspaceIDs are the tables that LockIfStarved has requested.
+	tableKeyspaceIDs []uint32
 	// isReleased is set if a one-phase commit has released all of them.
 	isReleased bool
 }
@@ -264,7 +266,7 @@ func (transaction *Transaction) cacheLockedRows(timestamp uint64, sortedKeys [][
 // recordReleasedRows follows a prewrite that has committed or staged sortedKeys, and so released their row locks.
 func (transaction *Transaction) recordReleasedRows(sortedKeys [][]byte) {
 	locks, releasedCount := transaction.locks, 0
-	if locks == nil || len(locks.owner.ListStores()) > 1 || !transaction.retry.IsGroupable && transaction.retry.locks.lossCount > 0 {
+	if locks == nil || len(locks.owner.ListStores()) > 1 || len(locks.tableKeyspaceIDs) > 0 || !transaction.retry.IsGroupable && transaction.retry.locks.lossCount > 0 {
 		return
 	}
 	for _, key := range sortedKeys {

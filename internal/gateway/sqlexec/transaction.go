@@ -403,8 +403,3 @@ func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Tra
 func (session *Session) HasSnapshot() bool {
 	return session.transaction != nil && session.transaction.IsStarted()
 }
-
-// GetMinRoundTrip returns the latency of the cluster's network without load, or 0.
-func (executor *Executor) GetMinRoundTrip() time.Duration {
-	return executor.cluster.Transactions.GetMinRoundTrip()
-}

@@ -119,6 +119,12 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
 		virtualColumns: rowcodec.SelectVirtualColumns(table.schema.Codec, options.ColumnIndexes),
 	}
+	if reader.record != nil && len(path.Spans) > 0 && !table.lockOptions.IsNonblocking {
+		isShared := !options.IsWriteTarget && (!table.isLocking || table.lockOptions.IsShared)
+		if err := statement.transaction.started.LockIfStarved(ctx, reader.record, path.Spans[0], isShared); err != nil {
+			return nil, statement.recordError(err)
+		}
+	}
 	if table.isLocking || statement.sharesReadRows(table) {
 		if err := reader.startLockingRead(ctx); err != nil {
 			return nil, err
