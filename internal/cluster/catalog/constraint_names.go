@@ -26,7 +26,7 @@ func makeConstraintClaimKey(database string) string {
 }
 
 // setTableName renames next. As in MySQL, the generated names of its constraints follow, also in the target of its change.
-func setTableName(next *pb.Table, database, name string) error {
+func setTableName(next *pb.Table, database, name string) {
 	isChangeValid := next.Change != nil && next.Change.SourceHash == Table{Table: next}.HashDefinition()
 	followTable := func(constraintName, infix string) string {
 		if suffix, isGenerated := strings.CutPrefix(constraintName, next.Name+infix); isGenerated {
@@ -37,21 +37,21 @@ func setTableName(next *pb.Table, database, name string) error {
 	for _, key := range next.ListAllForeignKeys() {
 		key.Name = followTable(key.Name, pb.ForeignKeyNameInfix)
 	}
-	for _, checks := range [][]*pb.Check{next.Checks, next.Change.GetTarget().GetChecks()} {
-		formerNames := map[string]string{}
-		for _, check := range checks {
-			formerName := strings.ToUpper(check.Name)
-			check.Name = followTable(check.Name, pb.CheckNameInfix)
-			if other, isTaken := formerNames[strings.ToUpper(check.Name)]; isTaken && other != formerName {
-				return sqlerror.DuplicateCheckName.New("Duplicate check constraint name '%s'", check.Name)
-			}
-			formerNames[strings.ToUpper(check.Name)] = formerName
+	checks := slices.Concat(next.Checks, next.Change.GetTarget().GetChecks())
+	// Format 6 could leave a table with names of another one. A name that is taken is not adopted.
+	formerNameByName := map[string]string{}
+	for _, check := range checks {
+		formerNameByName[strings.ToUpper(check.Name)] = check.Name
+	}
+	for _, check := range checks {
+		newName := followTable(check.Name, pb.CheckNameInfix)
+		if formerName, isTaken := formerNameByName[strings.ToUpper(newName)]; !isTaken || formerName == check.Name {
+			formerNameByName[strings.ToUpper(newName)], check.Name = check.Name, newName
 		}
 	}
 	if next.Database, next.Name = database, name; isChangeValid {
 		next.Change.SourceHash = Table{Table: next}.HashDefinition()
 	}
-	return nil
 }
 
 func countNamedKeys(foreignKeys []*pb.ForeignKey, name string) (keyCount int) {

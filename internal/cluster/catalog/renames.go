@@ -49,9 +49,7 @@ func (catalog *Catalog) prepareNames(ctx context.Context, renames []Rename) (pen
 			}
 		}
 		next := rename.Table.CloneVT()
-		if err := setTableName(next, rename.Database, rename.Name); err != nil {
-			return change{}, nil, err
-		}
+		setTableName(next, rename.Database, rename.Name)
 		nextVersions = append(nextVersions, next)
 		naming := change{operations: []metakv.Operation{metakv.Put(newKey, metakv.EncodeNumber(next.TableId))}}
 		if holder := slices.IndexFunc(renames, func(other Rename) bool { return makeNameKey(other.Table.Database, other.Table.Name) == newKey }); holder >= 0 {

@@ -106,7 +106,10 @@ func (editor *definitionEditor) choosePrefixLength(sourceIndex int, column *pb.C
 	if !isString {
 		return 0, nil
 	}
-	// A descriptor of format 6 may have a prefix of the whole length.
+	// A descriptor of format 6 may have a prefix of the whole length. Removing that rebuilds the key, so it stays until the type changes.
+	if column == editor.successors[sourceIndex] && column.SqlType == source.Descriptor.SqlType {
+		return prefixLength, nil
+	}
 	prefixLength = normalizePrefixLength(source.Type, prefixLength)
 	sourceType, wasString := source.Type.(sql.StringType)
 	switch isNew := column != editor.successors[sourceIndex]; {

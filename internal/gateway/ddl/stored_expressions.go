@@ -164,6 +164,10 @@ func formatDefinition(ctx *sql.Context, definition *pb.Table) (string, error) {
 
 // checkTableRoundTrip rejects a new table unless its SHOW CREATE TABLE creates the same table.
 func checkTableRoundTrip(ctx *sql.Context, planStatement Planner, definition *pb.Table, database *pb.Database) error {
+	definition = definition.CloneVT()
+	if err := normalizeKeyParts(definition); err != nil {
+		return err
+	}
 	text, err := formatDefinition(ctx, definition)
 	if err != nil {
 		return err
