@@ -87,13 +87,21 @@ func (upgrade *recordedUpgrade) waitForBuild(t *testing.T, index string, isSatis
 }
 
 func TestRollingUpgradeKeepsTheGuaranteesDuringABuild(t *testing.T) {
+	checkRollingUpgrade(t, "3983302")
+}
+
+func TestRollingUpgradeFrom23a1ea9fKeepsTheGuarantees(t *testing.T) {
+	checkRollingUpgrade(t, "23a1ea9f")
+}
+
+func checkRollingUpgrade(t *testing.T, release string) {
 	rowCount, rangeCount, downgradeCount := 50_000, 8, 1
 	if *isFull {
 		rowCount, rangeCount, downgradeCount = 1_000_000, 64, 2
 	} else {
 		t.Parallel()
 	}
-	ctx, previousPath := t.Context(), clustertest.BuildPreviousRelease(t)
+	ctx, previousPath := t.Context(), clustertest.BuildRelease(t, release)
 	previous := versionedCluster{clustertest.Start(t, localcluster.Config{BinaryPath: previousPath, GatewayCount: 2, ZoneCount: 3}), previousPath}
 	current := startVersion(t, previous.Directory, clustertest.BuildBinary(t))
 	current.requireFailure(t, "cluster upgrade", "--binary is required")

@@ -60,10 +60,14 @@ func extractArchive(t *testing.T, archivePath string) (directory string) {
 	}
 }
 
-type upgradedCluster struct{ *localcluster.Cluster }
+type upgradedCluster struct {
+	*localcluster.Cluster
+	// formatVersion is that of the archive.
+	formatVersion int
+}
 
 // startFromArchive starts no worker, so that every index stays unverified until the workers are reinstated.
-func startFromArchive(t *testing.T, archivePath string) (_ upgradedCluster, removedWorkers []localcluster.Node) {
+func startFromArchive(t *testing.T, archivePath string, formatVersion int) (_ upgradedCluster, removedWorkers []localcluster.Node) {
 	var lock net.Listener
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		var err error
@@ -79,7 +83,7 @@ func startFromArchive(t *testing.T, archivePath string) (_ upgradedCluster, remo
 	for _, worker := range removedWorkers {
 		require.NoError(t, stopped.RemoveNode(t.Context(), worker.Name))
 	}
-	return upgradedCluster{clustertest.Start(t, localcluster.Config{Directory: directory})}, removedWorkers
+	return upgradedCluster{clustertest.Start(t, localcluster.Config{Directory: directory}), formatVersion}, removedWorkers
 }
 
 func (cluster upgradedCluster) runCommand(t *testing.T, arguments ...string) string {
@@ -133,7 +137,11 @@ func (cluster upgradedCluster) checkAnswersOfRelease(t *testing.T) {
 }
 
 func (cluster upgradedCluster) checkAnswers(t *testing.T, rewriteQuery func(string) string) {
-	for index, query := range strings.Split(readFile(t, "testdata", "queries.sql"), "\n") {
+	queries := readFile(t, "testdata", "queries.sql")
+	if cluster.formatVersion >= 6 {
+		queries += "\n" + readFile(t, "testdata", "format_6_queries.sql")
+	}
+	for index, query := range strings.Split(queries, "\n") {
 		output := cluster.runCommand(t, "sql", "-e", rewriteQuery(query))
 		expectedDigest := readFile(t, cluster.Directory, "expected", strconv.Itoa(index+1))
 		assert.Equal(t, expectedDigest, fmt.Sprintf("%x", sha256.Sum256([]byte(output))), "%s: %.1000q", query, output)
@@ -217,9 +225,34 @@ func TestDirectoriesOfRelease3bddb47(t *testing.T) {
 
 func TestDirectoriesOfRelease3983302(t *testing.T) { checkUpgrade(t, "3983302", 5) }
 
+func TestDirectoriesOfRelease23a1ea9f(t *testing.T) {
+	cluster := checkUpgrade(t, "23a1ea9f", 6)
+	require.Equal(t, []string{"51\t9"}, cluster.queryRows(t, "SELECT COUNT(*), MAX(amount) FROM features.interrupted"), "the rewrite has made amount a string")
+	database := clustertest.OpenDatabase(t, cluster.Cluster)
+	for statement, expectedError := range map[string]string{
+		"INSERT INTO features.children VALUES (4, 3, NULL)":      "1452",
+		"INSERT INTO features.rewritten VALUES (3, 9)":           "1062",
+		"INSERT INTO features.altered (id, total) VALUES (3, 0)": "3819",
+	} {
+		_, err := database.ExecContext(t.Context(), statement)
+		require.ErrorContains(t, err, expectedError, statement)
+	}
+	require.Equal(t, []string{"2,3\t1\t6"}, cluster.queryRows(t, `USE features;
+		DELETE FROM parents WHERE id = 1; UPDATE parents SET code = 'new'; INSERT INTO sharded (amount) VALUES (70); INSERT INTO computed (id) VALUES (3);
+		ALTER TABLE altered ADD later INT, FORCE;
+		SELECT (SELECT GROUP_CONCAT(id ORDER BY id) FROM children WHERE parent_code = 'new'), (SELECT id > 40 FROM sharded WHERE amount = 70), MAX(doubled) FROM computed`))
+	for table, indexes := range map[string]string{
+		"sharded": "by_amount", "children": "by_parent_code", "computed": "by_label by_grade", "altered": "by_amount", "rewritten": "by_amount", "interrupted": "by_amount",
+	} {
+		for index := range strings.FieldsSeq(indexes) {
+			cluster.runCommand(t, "index", "verify", "features."+table, index)
+		}
+	}
+}
+
 func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedCluster {
-	cluster, removedWorkers := startFromArchive(t, filepath.Join("testdata", release+".tar.zst"))
-	// Format 5 keeps its stamp until the finalization, and its indexes need no verification.
+	cluster, removedWorkers := startFromArchive(t, filepath.Join("testdata", release+".tar.zst"), formatVersion)
+	// From format 5 on, a directory keeps its stamp until the finalization, and its indexes need no verification.
 	if formatVersion < 5 {
 		for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
 			require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion), "%s would still open %s", release, member.Name)

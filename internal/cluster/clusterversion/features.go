@@ -92,6 +92,12 @@ var QueryScans = Feature{Name: "a query on column blocks", MinVersion: 6}
 // ForeignKeys covers pb.Table.ForeignKeys, pb.Table.ChildTables and pb.Index.IsImplicit.
 var ForeignKeys = Feature{Name: "a foreign key", MinVersion: 6}
 
+// JSONRanges and UnicodeClassDefaults are stored expressions with which a table would be unwritable under version 5.
+var (
+	JSONRanges           = Feature{Name: "BETWEEN on JSON in an index, a CHECK or a default", MinVersion: 6}
+	UnicodeClassDefaults = Feature{Name: "a regular expression with a backslash in a default", MinVersion: 6}
+)
+
 // NumberModifiers are the parts of pb.Column.SqlType that scalar.NumberModifiers describes.
 var NumberModifiers = Feature{Name: "UNSIGNED on a fractional type, or (M,D) on a floating-point one", MinVersion: 6}
 

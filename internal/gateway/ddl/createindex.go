@@ -142,7 +142,7 @@ func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clau
 	if len(added) == 0 {
 		return change.dropPublicIndexes(ctx, table, replaced)
 	}
-	if err := change.checkShardsEnabled(ctx, definition); err != nil {
+	if err := cmp.Or(change.checkShardsEnabled(ctx, definition), change.checkExpressionsEnabled(ctx, &pb.Table{Columns: definition.Columns, Indexes: added})); err != nil {
 		return err
 	}
 	warnAboutRedundantIndexes(ctx, definition, len(table.Indexes))

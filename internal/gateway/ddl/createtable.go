@@ -64,7 +64,7 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 	if err := cmp.Or(sqlparse.CheckIdentifier(definition.Name), applyPartitioning(definition, statement.Partitioning), checkDefinition(definition)); err != nil {
 		return err
 	}
-	if err := cmp.Or(change.checkShardsEnabled(ctx, definition), change.checkModifiersEnabled(ctx, definition)); err != nil {
+	if err := cmp.Or(change.checkShardsEnabled(ctx, definition), change.checkModifiersEnabled(ctx, definition), change.checkExpressionsEnabled(ctx, definition)); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(definition.Columns, (*pb.Column).IsGenerated) {

@@ -47,6 +47,12 @@ RANGEFILL_GC_RETENTION=1s RANGEFILL_SUBTASK_ROWS=300 RANGEFILL_CHECKPOINT_ROWS=1
 "$binary" sql <schema.sql
 [[ $release != 3bddb47 ]] || run_sql 'CREATE TABLE app.staged (id INT PRIMARY KEY, amount INT, KEY by_amount (amount)); INSERT INTO app.staged VALUES (1, 1)'
 for id in {1..200}; do echo "$id,item $((id % 7)),$id.25,2021-03-$((10 + id % 19)),0.$id,$(printf "%0300d" "$id")"; done >"$work_directory/rows.csv"
+query_files=(queries.sql)
+if [[ $release == 23a1ea9f ]]; then
+  "$binary" sql <format_6_schema.sql
+  "$binary" backup retain --table features.altered --for 720h
+  query_files+=(format_6_queries.sql)
+fi
 "$binary" import --table app.imported --decimal-separator . "$work_directory/rows.csv"
 sleep 15 # Garbage collection compacts the delta of app.types into base.
 "$binary" range split --table app.imported --count 2
@@ -57,7 +63,7 @@ line_number=0
 while read -r query; do
   line_number=$((line_number + 1))
   run_sql "$query" | sha256sum | cut -d' ' -f1 >"$RANGEFILL_DIR/expected/$line_number"
-done <queries.sql
+done < <(cat "${query_files[@]}")
 
 # One build has ingested without a checkpoint. The other has checkpointed some of its runs.
 set_triggers worker-1 "$(make_pause worker.ingest.before_checkpoint 0), $(make_pause worker.scan.before_checkpoint 3)"
@@ -65,6 +71,13 @@ run_sql 'CREATE UNIQUE INDEX interrupted_in_ingest ON app.customers (credit, ema
 wait_for_pause worker-1 worker.ingest.before_checkpoint
 run_sql 'CREATE INDEX interrupted_in_scan ON shop.orders (amount_cents, padding_1, padding_2)' 2>/dev/null &
 wait_for_pause worker-1 worker.scan.before_checkpoint
+
+# A rewrite has published its target, which a later write has maintained.
+if [[ $release == 23a1ea9f ]]; then
+  run_sql 'ALTER TABLE features.interrupted MODIFY amount VARCHAR(20)' 2>/dev/null &
+  until run_sql "SELECT phase FROM rangefill.jobs WHERE kind = 'table_change' AND state = 'running'" | grep -q scan; do sleep 0.1; done
+  run_sql 'INSERT INTO features.interrupted VALUES (0, 77)'
+fi
 
 # Transaction 1 has committed its primary key only. Transaction 2 has only taken locks.
 make_transfer() { echo "BEGIN; INSERT INTO app.debits VALUES ($1, -5); INSERT INTO app.credits VALUES ($1, 5); COMMIT"; }
