@@ -24,7 +24,7 @@ Each paragraph names the safeguard without which the simulation's scenario `inte
 
 **A statement misses no acknowledged commit** (`statement_timestamp`). Its timestamp is requested after it began, and its reads are
 confirmed reads at that timestamp. The unconfirmed answer to a row lock only decides whether to take a still newer one. The one
-cached read is that of a row which the transaction has locked, and whose change therefore fails the commit.
+cached read is that of a row which the transaction has locked, and the statement [fails if that has changed](bugs/lost-lock-returns-outdated-row.md).
 
 **No update is lost** (`conflict_timestamp`). A row keeps the timestamp r of the statement that first wrote or locked it, also
 through `ROLLBACK TO`. The prewrite fails on any version or lock record from r on, so the version that a patch and the entries'
@@ -33,7 +33,7 @@ search in the same way. A statement that would change its timestamp after a read
 
 **Nor is one that the client computes** (`snapshot_row_conflict`). The first version copied InnoDB, which lets `SELECT v`, another client's update and
 `UPDATE SET v = 110` commit. The independent model tester noted that 3983302 promised 1213 there. A row that a plain read has passed therefore has that
-read's timestamp as r, until a locking lookup by a unique key rereads its columns. So has a primary key that was absent, and after any
+read's timestamp as r, until a locking lookup by a unique key returns its columns. So has a primary key that was absent, and after any
 plain scan of a table, a row that an upsert overwrites. Beyond 65,536 rows, a whole table counts as read.
 Before 7c254d78 added absent keys, `TestHotRowsUnderFaults` found an upsert that committed over such an insert. The first guess was an outdated checker,
 since InnoDB allows that history, but the checker was right: the script `upsert_after_absent_read` replays it, and fails only before that commit.
@@ -78,8 +78,7 @@ Validating every span would fail queue workers and starve copies. These rules na
 
 The spans are compared by reading them at both timestamps. Digests, as under `SERIALIZABLE`, would charge every read, and cannot apply a condition.
 
-**What remains** is the write skew of snapshot isolation: two open transactions each change rows so that the other's write would have
-matched them. Only locks that wait prevent that without starving large writes.
+These rules left the write skew of snapshot isolation, and each had omissions. [The serial order](serial-order.md) now covers every recorded read, and replaces the rule for a locking read that found nothing.
 
 ## Results
 
@@ -113,5 +112,5 @@ With uniform keys on 10 reserved cores and a shared disk, `oltp_read_write` went
 The clients bound each statement's revision by the commits acknowledged before it and sent before its end. A response rarely identifies the revision, so the test keeps every set of writes that explains the responses so far.
 Plain reads under `REPEATABLE READ` get only the snapshot. A write or locking read has two older views. A lookup by primary key may see that row as it was locked, and a repetition of the last search that found rows may see exactly that search's revision.
 The first model let a statement go back whenever any of its arguments equalled an earlier key. It accepted all six stale reads of `TestReplayRejectsStaleReads`.
-The present one rejects them, and seeds 1 to 6 pass with 3,228 such statements (measured).
+It later lost the first of those views, which had accepted an outdated row after a lost lock. The present one rejects them, and seeds 1 to 6 pass with 3,228 such statements (measured).
 Committed and `SERIALIZABLE` transactions, and those that overlap no commit, are replayed as before. Uncommitted `READ COMMITTED` ones, which were skipped, are now checked too.

@@ -37,4 +37,4 @@ That fix covered one check and two statements. Every other error that precedes a
 
 Valid MySQL DDL that the parser lacks gets 1064, and DDL can be rejected at prepare. We considered rolling back with 1213 whenever a statement with a DDL keyword
 has a syntax error. The parser cannot tell missing syntax from a typing error, so one typing error would discard an interactive user's transaction, which MySQL keeps.
-MySQL also leaves the transaction open after its own 1064 and after a failed prepare, and the status flags say so. Both cases are therefore deliberate, and in `docs/sql.md`.
+MySQL also leaves the transaction open after its own 1064 and after a failed prepare, and the status flags say so. Both cases were therefore deliberate, [until they were shown to lose writes](write-lands-in-other-transaction.md).

@@ -1,0 +1,8 @@
+# A late renewal of a schema lease failed a transaction
+
+- **Found by** independent model testers: `first_write_fails_after_meta_outage` and `busy_host_expires_schema_lease`.
+- **Symptom.** After an outage of meta, or on a starved CPU, a transaction got 1213 although no schema had changed.
+- **Cause.** Only a new reference renewed an expired lease.
+- **Fix.** Every check of a reference does. The renewal is conditional on the version being current, so no change can have relied on the expiry.
+- **Test.** The first script and `TestExpiredLeaseOfCurrentVersionIsRenewed`.
+- **Still open.** A lease that an index change has superseded, and that then expires, is not renewed. The change cannot tell a gateway that is starved for 10 s from a dead one, and may have gone on.

@@ -1,0 +1,96 @@
+# A serial order for writes and locking reads
+
+## Problem
+
+InnoDB locks all that a write or a locking read passes, so those statements have a serial order. In 23a1ea9f such a read was validated only if a
+[list of special cases](latest-reads.md#gaps) selected it. An independent model tester found [an omission for nearly each case](bugs/unvalidated-reads-commit-write-skew.md), and the rest was the write skew of
+snapshot isolation. The comparison with MySQL skipped the statements that MySQL blocks, which is where these bugs lie.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Validate every read at the commit timestamp, and fail otherwise | Not built. A worker that reads its queue to the end, a copy of a live table and a bulk update would fail beside any producer. |
+| The same, with span locks that make the producer wait | Not built. Every writer would have to lock its index entries, a hash join would lock far more than InnoDB does, and a span costs the lock table time linear in its locks. |
+| Exempt a missed row if it is a plain insert | Unsound: a third transaction can read that row and miss this one's write. |
+| Exclusive locks on sentinel keys for a stale writer, and shares of them for readers | Not built. All stale writers of a table would conflict with each other. |
+| **Validate at the commit timestamp; otherwise backdate, unless a marker forbids it** | Chosen. It adds no wait, and fails only the structure that serializable snapshot isolation also rejects. |
+
+## Rule
+
+A transaction records every read of a write, a locking read or a violated constraint that no buffered lock covers. It has a [common timestamp](latest-reads.md) s. It locks all its keys, takes c, and then:
+
+1. If the records have the same results at c, its *serial timestamp* is c. Otherwise it is *backdated* to s.
+2. It sends a command for each key prefix that it has read, and if backdated for each that it writes. A *prefix marker* holds R, the greatest serial timestamp of a reader, and W, the greatest commit timestamp of a backdated writer.
+   The command fails for a read if W exceeds the serial timestamp, and for a write if R does. Otherwise it advances them.
+3. After a conflict it takes a new c, and must be valid there. A transaction that has read far more than it writes tries backdating first.
+
+A prefix has 0, 1, 2, 4, 5, 8 or 9 bytes after the keyspace id. A reader marks the longest that its span has, and a writer all of them. A `SERIALIZABLE` writer marks its reads too.
+
+## Safety argument
+
+Order the transactions by serial timestamp; one without records has c. No clock is involved. It remains to show that each read has seen exactly the writes that precede it in that order.
+
+- **The reads hold at the serial timestamp p**, in terms of commit timestamps. For p = s that is the common timestamp. For p = c it is the comparison (`commit_validation`), which is a confirmed read at c: a commit below c has its lock or version
+  in place, or is refused by the timestamp cache. Buffered keys have no other commit from p to c.
+- **The comparison waits for no lock**, since two transactions that scan each other's rows would wait in a cycle. It reads once without the pending writes and, if there are any, once with them. Keys are independent, so equal results cover every outcome (`pending_write_check`).
+- **A writer that is not backdated** is therefore seen exactly by the readers after it.
+- **A backdated writer** with s and c is misplaced only for a reader with s < p < c. The reader's prefix is a prefix of the written key, so both send a command for the same marker to one range, and one applies first.
+  If the reader's does, the writer finds R ≥ p > s (`read_marker_check`). Otherwise the reader finds W ≥ c > p (`backdated_marker_check`). One command tests both timestamps before it advances either, so that also holds for a transaction in both roles.
+- **Retries and lost replies.** A repeated command finds its own timestamps, which it ignores; no other transaction has them. The marker of an aborted or delayed command only adds conflicts. All commands succeed before the primary key commits.
+- **Leader changes, splits, merges and snapshots** carry markers as they do share markers. Row locks play no part. A replica deletes a marker below the safe point, and rejects a command whose serial timestamp is below it, so all decide alike.
+- **An accepted loss** can lose a marker together with acknowledged commits.
+
+The scenario `serial_order` fails without each of the four named safeguards.
+
+The common timestamp had two gaps of its own, which I found by reading. A transaction could be backdated past the deletion that freed its unique value, or past that of its parent's last child. Both searches are now compared too.
+
+### Exemptions
+
+| Read | Argument |
+|---|---|
+| A row that the statement locks, or a unique value of such a row | The prewrite checks it. |
+| Any read of a transaction that buffers nothing | It has no effect, and has seen one snapshot, as a plain read does. |
+| `SKIP LOCKED` | MySQL's result is no state of the table either. An empty one keeps the gap into which the transaction inserts. With any more, workers fail beside a producer. |
+| The rows of a write under `READ COMMITTED` that do not match | InnoDB does not lock them. Such a transaction records only its violations, so it cannot be backdated. |
+| A generated id that an upsert has found absent | No other transaction stores it. |
+| All but the gaps, until an upgrade is finalized | Older stores have no markers. |
+
+## Starvation
+
+My first version starved a bulk update in a transaction, with 0 commits in 57 attempts (measured), if one client kept inserting rows and another kept reading those that it wrote. In InnoDB both would wait.
+A gateway now remembers a read after three such failures, or one of a large transaction. The next transaction with that read locks its table, and waits for the running commits, before it reads.
+With one locked attempt for each episode, a slow worker still failed 53 of 66 attempts. The number of locked attempts now doubles up to 32, and it failed 14 of 69. An autocommit statement adds the tables that it reads to the spans of its retry.
+Both are hints, on which no guarantee depends.
+
+A join that started with an unfiltered table depended on all its rows, and failed two cases of `disjoint_writes_share_guard`. A write now prefers to start with a filtered table, as MySQL did there.
+
+## The oracle
+
+`TestSerialOrder` runs two or three generated transactions on the cluster, whether or not InnoDB would block them, and then searches for an order in which MySQL 8.4 gives the same answers and rows.
+All counts are measured.
+
+| Binary | Interleavings | Without a serial order | Transactions that commit |
+|---|---|---|---|
+| Now | 3,000 | 0 | 92% |
+| Now, on stores that lose every row lock | 8,000 | 0 | 81% |
+
+It also found two mistakes of mine: a write that changed nothing escaped the check for [moved rows](bugs/moved-row-loses-update.md), and a retry locked a nil key.
+
+## Cost
+
+A write whose condition is not a primary or unique key now commits in two phases, with a second read and one more Raft round. The markers of a whole keyspace are in its first range.
+
+These are the measured commits in 8 s of `validated_reads_starve_no_writer`, with the errors 1213 in parentheses. The runs alternated on 5 cores of a shared host whose load varied, so they are rough.
+
+| Workload | 23a1ea9f | Now |
+|---|---|---|
+| 4 workers with `SKIP LOCKED` beside a producer | 4,265; 3,430 | 3,339; 4,862; 9,422 |
+| 2 workers that read the queue to its end | 821 (38); 844 (33) | 433 (2); 529 (1); 1,034 (70) |
+| A slow worker beside a producer that checks the queue | 70 (1) | 55 (14) |
+| 8 autocommit updates by a non-unique index | 13,590; 10,591 | 5,209; 6,743; 10,226 |
+| 4 updates by an unindexed column of 2,000 rows | 2,140; 2,096 | 547; 613; 808 |
+| 4 copies of a hot row | 6,196; 7,026 | 4,148; 3,453; 4,760 |
+| A bulk transaction beside small writers | 95; 101 | 22; 58; 69 |
+| The same beside readers of its rows | 111; 96 | 67 (7) |
+| The same as an autocommit statement | 136; 119 | 25; 22; 29 |
