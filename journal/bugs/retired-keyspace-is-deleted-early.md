@@ -3,6 +3,7 @@
 Independent model testers found two cases.
 
 **A rewrite ended the retention.** `AS OF` a time before a lossy `MODIFY` gave 1210 within seconds, because the old copy was kept only for open snapshots. It now stays until the safe point that the retention and the reader holds allow has passed the switch.
+An import replaces keyspaces too, which ended the snapshots from before a `DELETE` had emptied its table. It now keeps them if they take any space.
 
 **A `TRUNCATE` failed a starting backup.** A retirement takes its timestamp before its commit. A backup with a later snapshot could still list the old version, and the collector ignored a protection above that timestamp.
 A job's protection now keeps the keyspaces that it covers, whatever the timestamps.
@@ -12,4 +13,4 @@ The table is offline or paused between the timestamp and the commit, so the old 
 
 **Cost.** The old copy of a rewritten table takes space for `--gc-retention` longer. A backup that is choosing its snapshot delays all deletions.
 
-**Tests.** `TestRetiredKeyspaceOutlivesSnapshotsThatNeedIt`, `rewrite_ends_retention`, `rewrite_ends_past_snapshots`, `rewrite_deletes_retained_versions`, `truncate_fails_starting_backup`.
+**Tests.** `TestRetiredKeyspaceOutlivesSnapshotsThatNeedIt`, `import_ends_retention`, `rewrite_ends_retention`, `rewrite_ends_past_snapshots`, `rewrite_deletes_retained_versions`, `truncate_fails_starting_backup`.

@@ -7,6 +7,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/jobs/queue"
@@ -39,8 +40,7 @@ func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) er
 	if err != nil {
 		return err
 	}
-	submitted := driver.Job.GetImport().Table.CloneVT()
-	if submitted.RetentionSeconds = current.RetentionSeconds; !current.HasDefinition(submitted) {
+	if !current.HasDefinition(driver.Job.GetImport().Table) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "the schema of %s changed during the import", driver.Job.TableName)
 	}
 	err = driver.RunWithWaitReason(ctx, "an old transaction has written a parent table", func() error { return driver.Catalog.WaitForParentWriters(ctx, current.Table) })
@@ -60,6 +60,11 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 	if err != nil {
 		return err
 	}
+	// An empty table takes space only for the versions of deleted rows, which AS OF may read.
+	size, err := driver.KV.EstimateSize(ctx, keys.MakeKeyspaceSpan(current.KeyspaceId), 0)
+	if err != nil {
+		return err
+	}
 	final.Details = nil
 	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "published %d rows", final.Counters.ScannedRowCount)
 	if err := faults.Reach(ctx, "owner.before_publish"); err != nil {
@@ -72,7 +77,7 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 	defer closeSession(ctx, driver.Runtime, session)
 	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
 		replacement := catalog.Replacement{
-			Next: makeTargetTable(driver.Job), Lease: session.GetLease(), AutoIncrement: nextAutoIncrement,
+			Next: makeTargetTable(driver.Job), Lease: session.GetLease(), AutoIncrement: nextAutoIncrement, KeepsOldSnapshots: size.SizeBytes > 0,
 			Check: func(ctx context.Context) error {
 				if err := current.CheckEmpty(ctx, driver.KV); err != nil {
 					return err
@@ -81,7 +86,6 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 			},
 			Conditions: conditions, Operations: operations,
 		}
-		replacement.Next.RetentionSeconds = current.RetentionSeconds
 		if faults.IsDisabled(faults.ConditionalImport) {
 			replacement.Conditions = nil
 		} else if faults.IsDisabled(faults.ImportEmptyCheck) {
