@@ -10,7 +10,7 @@ Timeouts lowered it further, below the latency of an idle cluster, so the queue 
 **Fix.**
 
 - The target follows the shortest round trip to meta of the last one to two seconds. Overloaded stores do not raise that. Its factor is 15 instead of 30, because a recent minimum includes some of the gateway's own scheduling delay.
-- A queue that has nearly reached its fewest slots allows twice its median latency, at most 750 ms and half of the clients' timeout. It withdraws that for 5 s if the latency rises by half before the throughput does.
+- A queue that has nearly reached its fewest slots allows twice its median latency, at most 750 ms and half of the clients' timeout. It does so only if no client has timed out for 2 s, and the fastest tenth of its statements take half the median or more. It withdraws that for 5 s if the latency rises by half before the throughput does.
 - A statement that has waited for another client is no evidence of timeouts.
 
 **Options that lost,** all by reasoning.
@@ -22,7 +22,17 @@ Timeouts lowered it further, below the latency of an idle cluster, so the queue 
 | Probes that all gateways time by the wall clock | They would separate overload from delay, but cost a second of throughput in every few. |
 | Growth until requests time out | That timeout is what began the collapse of [overload](../overload.md). |
 
+**A wrong first version.** 66d5be16 lacked the two conditions. A model with one shared queue showed no harm, but real overload has a wide spread of latencies, and the raised target cost goodput.
+Measured in alternating runs of `test/statements/scenarios.sh` on an idle 32-core AMD EPYC virtual machine, in statements/s during the overload:
+
+| Scenario | 23a1ea9f | 66d5be16 | 23a1ea9f again | 88235c65 |
+|---|---|---|---|---|
+| `overload` | 6,770; 6,330; 6,469 | 4,973; 5,478; 6,122 | 4,905; 5,363; 7,460 | 5,474; 5,743; 6,377 |
+| `burst` | 3,653; 3,669; 3,347 | 3,459; 3,417; 3,107 | 3,118; 3,403; 3,257 | 3,427; 3,114; 3,052 |
+
+The final version is inside the spread of the release, which is too wide to show a loss of 10%.
+
 **Limit.** A median above 750 ms that neither the network to meta nor the load causes, as with very slow disks, still leaves 32 slots.
 
 **Tests.** The scripts serve 1,248 writes/s and 100%. `TestLatencyThatSlotsDoNotCauseCostsNoThroughput` and `TestOverloadByManyGatewaysKeepsLatencyBounded` run the queue against a model.
-In that model, real overload by 16 gateways has a median latency of 297 ms, where 32 slots each give 256 ms. With 32 gateways it is 745 ms, where they give 512 ms.
+In that model, real overload by 16 gateways has a median latency of 304 ms, where 32 slots each give 256 ms. With 32 gateways it is 744 ms, where they give 512 ms.
