@@ -19,9 +19,12 @@ RUFF ?= $(or $(shell command -v ruff),$(if $(shell command -v micromamba),$(TOOL
 
 # The linter runs all of go vet's analyzers, so go test need not.
 TEST := go test -vet=off -timeout 15m
+PROCESS_TEST = RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -p 1
 RACE_TEST = $(if $(shell command -v $$(go env CC)),CGO_ENABLED=1 $(TEST) -race -gcflags=all=-dwarf=false,CGO_ENABLED=0 $(TEST))
 
-# Packages that start clusters of processes run one at a time.
+# Packages that start clusters of processes run one at a time. COMMAND_TESTS mostly wait, and run beside the others.
+COMMAND_TESTS := rangefill/cmd/rangefill rangefill/test/upgrade
+SCRIPT_TESTS := rangefill/test/knownbugs
 PROCESS_TESTS = $(shell go list -tags $(TAGS) -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/localcluster/ {print $$1}')
 UNIT_TESTS = $(filter-out $(PROCESS_TESTS) rangefill/test/simulation,$(shell go list -tags $(TAGS) ./...))
 # Compiling the SQL engine a second time takes minutes, so only `make test-race` does.
@@ -29,7 +32,7 @@ SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.De
 # These tests have one goroutine, and the race detector would only slow them.
 MODEL_TEST := EngineMatchesReference
 
-.PHONY: build release demo test lint test-unit test-process test-deterministic test-models test-race chaos frameworks simulate bench-peers bench-plans generate clean
+.PHONY: build release demo test lint test-unit test-process test-commands test-deterministic test-models test-race chaos frameworks simulate bench-peers bench-plans generate clean
 
 build:
 	$(BUILD) -tags $(TAGS) -o bin/rangefill ./cmd/rangefill
@@ -48,7 +51,7 @@ demo: build
 
 # The tests on processes mostly wait, so the deterministic checks use the idle cores meanwhile.
 test: test-unit
-	@$(MAKE) --no-print-directory --jobs 2 test-process test-deterministic
+	@$(MAKE) --no-print-directory --jobs 3 test-process test-commands test-deterministic
 	@for program in mariadb mariadb-dump chromium python3; do command -v $$program >/dev/null || \
 		echo "skipped the tests that need $$program; .ci/run installs it"; done
 	@[ -n "$$RANGEFILL_MYSQLD" ] || echo "skipped the comparisons with MySQL 8.4; install micromamba or set RANGEFILL_MYSQLD"
@@ -76,7 +79,12 @@ test-models:
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -parallel 8 -run Safeguard ./test/simulation
 
 test-process: build $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
-	@RANGEFILL_TEST_BINARY=$(CURDIR)/bin/rangefill CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -p 1 $(PROCESS_TESTS)
+	@$(PROCESS_TEST) $(filter-out $(COMMAND_TESTS) $(SCRIPT_TESTS),$(PROCESS_TESTS))
+
+# Each script starts a cluster, so one runs per six cores.
+test-commands: build $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
+	@$(PROCESS_TEST) $(COMMAND_TESTS)
+	@$(PROCESS_TEST) -timeout 2h -parallel $$(($$(nproc) / 6 + 1)) $(SCRIPT_TESTS)
 
 test-race: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	@$(RACE_TEST) -tags $(TAGS) $(UNIT_TESTS)
