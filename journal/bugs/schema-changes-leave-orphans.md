@@ -6,7 +6,8 @@ Found by an independent model tester: `alter_leaves_orphan_rows` and `drop_of_pa
 
 **Cause.** Equal fields were taken for equal comparisons. A validation of foreign keys did not raise `ReadableTimestamp`. The drop exempted a child that it had not yet dropped.
 
-**Fix.** The columns of a foreign key keep their collation (error 1832), and a switch that adds one excludes older snapshots.
+**Fix.** The columns of a reference to the table itself keep their comparison (error 1832) unless `foreign_key_checks = 0`. Validating them again would need writers to check both collations during the job.
+A switch that adds a foreign key excludes older snapshots.
 Children are dropped before their parents, and a cycle in one transaction, so no exemption outlives a transaction. `DROP DATABASE` had the same gap and uses the same code.
 All drops start before any waits for its writers. Dropping by id was no option: it would delete the table that an acknowledged rename has saved.
 

@@ -14,6 +14,8 @@ It also gave error 1364 for a nullable `ENUM`, which MySQL exempts; an independe
 
 **Repair.** The descriptor does not show that a `DOUBLE(M,D)` was a `FLOAT`. `UPDATE t SET x = ROUND(x, D)` repairs it, and names a duplicate.
 
-**Cost.** A wider type for the input of a virtual column needs a scan.
+The same tester showed that the first fix rejected 1.14 for `DOUBLE(12,2)`, whose rounding changes the last bit, and scanned for a new `ENUM` member that a virtual column reads.
+
+**Cost.** Another collation, precision or floating-point type for the input of a virtual column needs a scan.
 
 **Tests.** The scripts, `testdata/changed_keys.sql`, `TestTableChanges/types` and `TestChangeMatrix`.

@@ -30,6 +30,8 @@ type columnConversion struct {
 	origin         *pb.ColumnOrigin
 	// keepsFields is set if every row that converts has the same field before and after. keepsValues also requires the same type.
 	keepsFields, keepsValues bool
+	// keepsOperand is set if an expression that succeeded on the column still does.
+	keepsOperand bool
 	// mayFail is set if some row may not convert.
 	mayFail bool
 	// changesSignedness is set if one type is a signed integer and the other an unsigned one.
@@ -96,6 +98,7 @@ func (conversion *Conversion) addColumn(columnIndex int, origin *pb.ColumnOrigin
 	}
 	keepsFields, admitsAll := compareTypes(column.source, column.target)
 	column.keepsFields, column.keepsValues = keepsFields && origin.RowIdOffset == 0, column.source.hasSameType(column.target) && origin.RowIdOffset == 0
+	column.keepsOperand = keepsOperand(column.source, column.target)
 	column.mayFail = !admitsAll || source.IsNullable && !target.IsNullable || target.IsAutoIncrement && !source.IsAutoIncrement
 	if admitsAll {
 		return nil
@@ -132,9 +135,14 @@ func (conversion *Conversion) addGeneratedColumn(computed computedColumn) {
 	column := &conversion.columns[computed.columnIndex]
 	column.keepsValues = column.source != nil && column.source.Descriptor.GenerationExpression == computed.text &&
 		column.source.hasSameType(column.target) && conversion.keepsInputs(computed.compiledExpression)
+	column.keepsOperand = column.source != nil && column.source.Descriptor.GenerationExpression == computed.text && keepsOperand(column.source, column.target) &&
+		!slices.ContainsFunc(computed.columnIndexes, func(columnIndex uint32) bool {
+			input := conversion.columns[columnIndex]
+			return !input.keepsOperand || !strings.EqualFold(input.source.Descriptor.Name, input.target.Descriptor.Name)
+		})
 	// As in MySQL, the values of a new virtual column are not validated. The planner relies on NOT NULL, however.
 	column.keepsFields = column.keepsValues
-	column.mayFail = column.source != nil && !column.keepsValues || !column.target.Descriptor.IsNullable && (column.source == nil || column.source.Descriptor.IsNullable)
+	column.mayFail = column.source != nil && !column.keepsOperand || !column.target.Descriptor.IsNullable && (!column.keepsValues || column.source.Descriptor.IsNullable)
 	conversion.computedColumns = append(conversion.computedColumns, computed)
 }
 

@@ -114,7 +114,13 @@ func (column *columnConversion) isChangedValue(field, converted []byte) bool {
 	if column.source.width == 0 {
 		return utf8.RuneCount(field) < len(converted)
 	}
-	return !bytes.Equal(field, converted)
+	// Rounding to its own number of decimals may change the last bits of a value.
+	tolerance := 0x1p-50
+	if column.source.Type.Type() == sqltypes.Float32 {
+		tolerance = 0x1p-23
+	}
+	value := decodeFloat(field)
+	return math.Abs(decodeFloat(converted)-value) > tolerance*max(math.Abs(value), 1)
 }
 
 // makeRowIDError is the error for a hidden row id that the new AUTO_INCREMENT column does not admit.

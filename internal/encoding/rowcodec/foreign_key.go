@@ -211,13 +211,11 @@ func NewCompletedTarget(table *pb.Table) (*Table, error) {
 	return NewTable(target)
 }
 
-// FindSuccessor returns the column of Target that a column of Source becomes, or nil, and whether its values
-// keep their fields and compare as before.
+// FindSuccessor returns the column of Target that a column of Source becomes, or nil, and whether every row keeps its field.
 func (conversion *Conversion) FindSuccessor(sourceName string) (_ *pb.Column, keepsFields bool) {
 	for _, column := range conversion.columns {
 		if column.source != nil && strings.EqualFold(column.source.Descriptor.Name, sourceName) {
-			source, target := column.source.Descriptor, column.target.Descriptor
-			return target, column.keepsFields && (target.Kind != pb.ColumnKind_COLUMN_KIND_TEXT || target.Collation == source.Collation)
+			return column.target.Descriptor, column.keepsFields
 		}
 	}
 	return nil, false

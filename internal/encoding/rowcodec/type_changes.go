@@ -73,6 +73,13 @@ func compareTypes(source, target *Column) (keepsFields, admitsAll bool) {
 	return keepsFields, keepsFields
 }
 
+// keepsOperand reports whether target admits each value of source, and gives it the same text and the same comparison.
+func keepsOperand(source, target *Column) bool {
+	_, admitsAll := compareTypes(source, target)
+	changesText := slices.Contains([]pb.ColumnKind{pb.ColumnKind_COLUMN_KIND_FLOAT, pb.ColumnKind_COLUMN_KIND_DATETIME, pb.ColumnKind_COLUMN_KIND_TIME}, source.Descriptor.Kind)
+	return source.hasSameType(target) || admitsAll && !changesText && source.Descriptor.Collation == target.Descriptor.Collation
+}
+
 // isChangedInPlace reports whether MySQL keeps the stored bytes unless it copies the table, even if target would not store them.
 func isChangedInPlace(source, target *Column) bool {
 	switch sourceType, targetType := source.Type.Type(), target.Type.Type(); {

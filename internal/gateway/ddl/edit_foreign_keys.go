@@ -53,7 +53,8 @@ func (editor *definitionEditor) addNewForeignKeys() error {
 
 // checkForeignKeyValues rejects new values in the columns of the table's own foreign keys, which no validation would cover.
 // Until the switch, a new reference to the table itself is enforced with the existing unique key.
-func checkForeignKeyValues(conversion *rowcodec.Conversion) error {
+// With forbidsOrphans, an existing one must also keep its comparison. NewForeignKey ensures that between two tables.
+func checkForeignKeyValues(conversion *rowcodec.Conversion, forbidsOrphans bool) error {
 	source := conversion.Source.Descriptor
 	for _, key := range conversion.Target.Descriptor.ForeignKeys {
 		isSelfReference := catalog.IsSameTable(key.Parent, source.GetTableName())
@@ -65,7 +66,8 @@ func checkForeignKeyValues(conversion *rowcodec.Conversion) error {
 		}
 		for _, column := range source.Columns {
 			successor, keepsFields := conversion.FindSuccessor(column.Name)
-			if successor != nil && !keepsFields && (slices.Contains(key.ColumnNames, successor.Name) || isSelfReference && slices.Contains(key.ParentColumnNames, successor.Name)) {
+			keepsMatches := keepsFields && (!isSelfReference || !forbidsOrphans || hasSameComparison(column, successor))
+			if successor != nil && !keepsMatches && (slices.Contains(key.ColumnNames, successor.Name) || isSelfReference && slices.Contains(key.ParentColumnNames, successor.Name)) {
 				return sqlerror.ForeignKeyColumnNotChanged.New("Cannot change column '%s': used in a foreign key constraint '%s'", column.Name, key.Name)
 			}
 		}
@@ -76,8 +78,14 @@ func checkForeignKeyValues(conversion *rowcodec.Conversion) error {
 func keepsReferencedKey(conversion *rowcodec.Conversion, key *pb.ForeignKey) bool {
 	return conversion.Source.FindLookup(key.ParentColumnNames, true) != nil && !slices.ContainsFunc(key.ParentColumnNames, func(name string) bool {
 		successor, keepsFields := conversion.FindSuccessor(name)
-		return !keepsFields || !strings.EqualFold(successor.Name, name)
+		source := conversion.Source.Descriptor
+		return !keepsFields || !strings.EqualFold(successor.Name, name) || !hasSameComparison(source.Columns[source.FindColumn(name)], successor)
 	})
+}
+
+// hasSameComparison takes columns with equal fields. A collation of utf8mb3 has the weights of its namesake of utf8mb4.
+func hasSameComparison(column, successor *pb.Column) bool {
+	return column.Kind != pb.ColumnKind_COLUMN_KIND_TEXT || strings.Replace(column.Collation, "utf8mb3", "utf8mb4", 1) == strings.Replace(successor.Collation, "utf8mb3", "utf8mb4", 1)
 }
 
 // prepareForeignKeys checks a change against the related tables. It returns those that reference a renamed column, and so must join the switch.
@@ -112,5 +120,5 @@ func (change *Change) prepareForeignKeys(ctx *sql.Context, table catalog.Table, 
 	if err != nil {
 		return nil, err
 	}
-	return joining, checkForeignKeyValues(conversion)
+	return joining, checkForeignKeyValues(conversion, checksForeignKeys(ctx))
 }

@@ -40,6 +40,10 @@ ALTER TABLE tags RENAME INDEX b TO x, RENAME INDEX x TO y => error 1176
 CREATE TABLE tree (code VARCHAR(9) PRIMARY KEY, parent_code VARCHAR(9), FOREIGN KEY (parent_code) REFERENCES tree (code))
 ALTER TABLE tree CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_bin => error 1832
 ALTER TABLE tree MODIFY code VARCHAR(20), MODIFY parent_code VARCHAR(20)
+SET foreign_key_checks = 0
+ALTER TABLE tree CONVERT TO CHARACTER SET utf8mb3 COLLATE utf8mb3_general_ci
+SET foreign_key_checks = 1
+ALTER TABLE tree CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_general_ci
 
 -- Tables that reference each other are dropped together.
 CREATE TABLE left_side (id INT PRIMARY KEY, other INT)
@@ -79,14 +83,18 @@ INSERT INTO scaled (a) VALUES (12.6)
 ALTER TABLE scaled MODIFY a INT => error 1264
 ALTER TABLE scaled MODIFY b TINYINT AS (a * 100) => error 1264
 SELECT * FROM scaled => 12.6,126
+ALTER TABLE scaled ADD large INT DEFAULT 99
+ALTER TABLE scaled DROP a, RENAME COLUMN large TO a, MODIFY b TINYINT AS (a * 10) => error 1264
+CREATE TABLE widened (state ENUM('a'), amount INT, label CHAR(1) AS (state), twice INT AS (amount * 2), quadruple INT AS (twice * 2))
+ALTER TABLE widened MODIFY state ENUM('a', 'b'), MODIFY amount BIGINT, MODIFY twice BIGINT AS (amount * 2), ALGORITHM=INSTANT
 
 -- MySQL rounds only if it copies the table.
 CREATE TABLE rounded (a DOUBLE, b DOUBLE, c INT)
-INSERT INTO rounded VALUES (1.26, 1.5, 1)
+INSERT INTO rounded VALUES (1.26, 1.14, 1), (1.26, -0.2, 1)
 ALTER TABLE rounded MODIFY a DOUBLE(4,1) => error 1235
-ALTER TABLE rounded MODIFY b DOUBLE(4,1)
+ALTER TABLE rounded MODIFY b DOUBLE(4,2)
 ALTER TABLE rounded MODIFY a DOUBLE(4,1), MODIFY c CHAR(1)
-SELECT a + 0e0 FROM rounded => 1.3
+SELECT a + 0e0 FROM rounded => 1.3 | 1.3
 
 -- Other conversions than those of INSERT.
 CREATE TABLE converted (a FLOAT, b DOUBLE, c DOUBLE(4,2), d DECIMAL(4,2), e FLOAT(4,2), f FLOAT(4,2), g YEAR)
