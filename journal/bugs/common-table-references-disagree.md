@@ -6,7 +6,9 @@
 
 **Cause.** Each reference had its own plan, and chose its key for its own columns.
 
-**Fix.** The references share one result unless the query has only joins, filters, projections and `UNION ALL`. That covers every order dependence, such as `GROUP_CONCAT` and the spelling of a group, without a list of them.
+**Fix.** The references share one result if the query has a `LIMIT`, a window, a recursion, an aggregate that depends on the order, or a column of an arbitrary row of a group. Other references can differ only in the spelling of equal strings.
+
+**What failed.** The first fix shared every table that MySQL materializes. An independent model tester showed that two point lookups in a `DISTINCT` then read the whole table, or failed with 1038 (`shared_common_table_exhausts_memory`).
 
 **Test.** The script, and `testdata/grouped_values.sql` of `TestGateway`.
 

@@ -132,6 +132,7 @@ func (binder *binder) resolveNode(names *scope, node ast.Expr) sql.Expression {
 		} else if slices.Contains(aggregateNames, name) {
 			return binder.bindAggregate(names, node)
 		} else if name == "any_value" && len(node.Exprs) == 1 {
+			names.block.selectsArbitraryValue = true
 			return convertMemberToText(binder.ctx, binder.bindUnchecked(names, getArguments(node.Exprs)[0]))
 		} else if name == "last_insert_id" && len(node.Exprs) == 1 {
 			binder.insertIDWriteCount++

@@ -45,7 +45,9 @@ type block struct {
 	aggregates []*aggregate
 	// ungrouped are the columns that ONLY_FULL_GROUP_BY requires the keys to determine.
 	ungrouped []columnUse
-	having    []*predicate
+	// selectsArbitraryValue is set by ANY_VALUE and by hasUncheckedColumn.
+	selectsArbitraryValue bool
+	having                []*predicate
 
 	namedWindows ast.Window
 	windows      []*windowCall
@@ -206,6 +208,7 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	checkJoinedMatchings(binder.ctx, block)
 	checkSimilarKeys(binder.ctx, block)
 	checkGrouping(binder.ctx, block)
+	block.selectsArbitraryValue = block.selectsArbitraryValue || block.hasUncheckedColumn(binder.ctx)
 	return bound
 }
 

@@ -1,14 +1,13 @@
 package query
 
-// Each reference to a common table has its own binding and plan. As in MySQL, the references share one result unless the
-// query can be merged, because two plans may keep other rows under a LIMIT, or number or concatenate them in another order.
+// Each reference to a common table has its own binding and plan. The references share one result if two plans may
+// keep other rows under a LIMIT, or number, add or concatenate them in another order.
 
 import (
 	"reflect"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlmemory"
 )
@@ -26,19 +25,28 @@ func (table *source) sharesRows() bool {
 	return table.commonTable != nil && table.commonTable.referenceCount > 1 && table.derived.mayDependOnOrder()
 }
 
-// mayDependOnOrder is false if the query has only joins, filters, projections and UNION ALL, over rows that are the same for every plan.
+// mayDependOnOrder is false if every plan returns equal rows. Their strings may still differ in spelling.
 func (query *boundQuery) mayDependOnOrder() bool {
 	switch body := query.body.(type) {
 	case *block:
-		return !body.isSelectProjectJoin() || slices.ContainsFunc(body.names.tables, func(table *source) bool {
-			return table.derived != nil && !table.sharesRows() && table.derived.mayDependOnOrder()
-		})
+		return body.hasLimit || len(body.windows) > 0 || body.selectsArbitraryValue || slices.ContainsFunc(body.aggregates, (*aggregate).mayDependOnOrder) ||
+			slices.ContainsFunc(body.names.tables, func(table *source) bool {
+				return table.derived != nil && !table.sharesRows() && table.derived.mayDependOnOrder()
+			})
 	case *setOperation:
-		return slices.ContainsFunc(body.operands, func(operand setOperand) bool {
-			return operand.isDistinct || operand.kind != ast.UnionStr || operand.mayDependOnOrder()
-		})
+		return slices.ContainsFunc(body.operands, func(operand setOperand) bool { return operand.mayDependOnOrder() })
 	}
 	return true
+}
+
+func (call *aggregate) mayDependOnOrder() bool {
+	return call.name != "count" && (call.function == nil || !call.function.IsMergeable(call.hasQuotient))
+}
+
+// hasUncheckedColumn reports whether the block reads a column of any row of a group, which ONLY_FULL_GROUP_BY prevents.
+func (block *block) hasUncheckedColumn(ctx *sql.Context) bool {
+	return block.isGrouped() && !sql.LoadSqlMode(ctx).OnlyFullGroupBy() &&
+		slices.ContainsFunc(block.ungrouped, func(use columnUse) bool { return !block.keySlots.Contains(use.slot) })
 }
 
 // sharedScan is one reference. The first that runs computes the result with its input.

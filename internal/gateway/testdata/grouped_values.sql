@@ -10,3 +10,9 @@ SELECT JSON_ARRAY(SQRT(id) IS NULL, id / 2 IS NULL, -id IS NULL, ABS(id) IS NULL
 -- References to a common table have one result for each row of the enclosing query.
 SELECT (WITH c AS (SELECT id FROM t WHERE b = o.b ORDER BY id DESC LIMIT 1) SELECT SUM(x.id + y.id) FROM c x, c y) FROM t o ORDER BY id => 4 | 4 | 6 | 10 | 10
 WITH c AS (SELECT b, SUM(a) AS s FROM t GROUP BY b) SELECT x.b, y.b FROM c x JOIN c y ON x.s = y.s AND x.b < y.b WHERE x.b = 3 => 3,8
+EXPLAIN WITH c AS (SELECT b, SUM(a), MIN(zero) FROM t GROUP BY b) SELECT 1 FROM c x, c y !~> SharedRows
+EXPLAIN WITH c AS (SELECT b, SUM(zero) FROM t GROUP BY b) SELECT 1 FROM c x, c y ~> SharedRows
+EXPLAIN WITH c AS (SELECT b, GROUP_CONCAT(a) FROM t GROUP BY b) SELECT 1 FROM c x, c y ~> SharedRows
+EXPLAIN WITH c AS (SELECT * FROM (SELECT b, ANY_VALUE(a) FROM t GROUP BY b) g) SELECT 1 FROM c x, c y ~> SharedRows
+SET sql_mode = ''
+EXPLAIN WITH c AS (SELECT b, a FROM t GROUP BY b) SELECT 1 FROM c x, c y ~> SharedRows
