@@ -21,6 +21,8 @@ The price is a second implementation of the rules for names. Two checks guard it
 
 An alias inside an expression of `ORDER BY`, or inside an aggregate of `HAVING`, cannot be qualified. The view ignores a later column of that name, but its dump does not.
 
+If that check fails for a stored view, `SHOW CREATE VIEW` warns and prints the stored text on one line, so that one view fails no dump.
+
 ## Placeholders
 
 Both dump programs first create each view as `SELECT 1 AS column` or `NULL AS column`, and replace the views in the order of their names. If `CREATE VIEW` fails on types or grouping after it has opened such a view, it stores the view, and each use repeats the check. Unknown names and missing privileges still fail at once.

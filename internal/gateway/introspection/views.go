@@ -56,7 +56,7 @@ func (planner *Planner) PlanViewDefinition(ctx *sql.Context, tree ast.Statement)
 		return nil, true, err
 	}
 	result := sqltable.NewVirtualTable("", "", viewDefinitionColumns, func(ctx *sql.Context) ([]sql.Row, error) {
-		text, err := query.FormatViewQuery(ctx, view)
+		text, err := formatViewQuery(ctx, view)
 		return []sql.Row{{view.Name, formatCreateView(view, text), viewCharacterSet, view.Collation}}, err
 	})
 	return plan.NewResolvedTable(result, nil, nil), true, checkShowView(ctx, view)
@@ -178,7 +178,9 @@ func readViews(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error)
 			}
 			text := ""
 			if checkShowView(ctx, view) == nil || view.DefinerUser == account.User.User && view.DefinerHost == account.Host {
-				text = formatListedQuery(ctx, view)
+				if text, err = formatViewQuery(ctx, view); err != nil {
+					return nil, err
+				}
 			}
 			if err := memory.AddBytes(ctx, int64(len(text))); err != nil {
 				return nil, err
@@ -189,9 +191,13 @@ func readViews(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error)
 	return sql.RowsToRowIter(rows...), nil
 }
 
-// formatListedQuery returns the stored text of a view that has no canonical one, so that it fails no listing.
-func formatListedQuery(ctx *sql.Context, view *pb.View) string {
+// formatViewQuery returns the canonical text. For a view that has none, it warns and returns the stored text on one line.
+func formatViewQuery(ctx *sql.Context, view *pb.View) (string, error) {
 	// The syntax trees are garbage at the return, so the statement is not charged for them.
-	text, _ := query.FormatViewQuery(sqlmemory.WithAccount(ctx, &sqlmemory.Account{Budget: &sqlmemory.Budget{}}), view)
-	return cmp.Or(text, view.Query)
+	text, err := query.FormatViewQuery(sqlmemory.WithAccount(ctx, &sqlmemory.Account{Budget: &sqlmemory.Budget{}}), view)
+	if err == nil || ctx.Err() != nil {
+		return text, err
+	}
+	ctx.Warn(int(sqlerror.NotSupported), "The query of view %s.%s is shown without qualified names: %v", view.Database, view.Name, err)
+	return sqlparse.FormatOnOneLine(view.Query), nil
 }

@@ -126,3 +126,13 @@ func TestViewLimitsCoverWholeStatement(t *testing.T) {
 		assert.Empty(t, harness.run(ctx, "DROP VIEW v0"))
 	}
 }
+
+func TestUnprintableViewIsShownOnOneLine(t *testing.T) {
+	harness := newHarness(t)
+	ctx := harness.NewSession()
+	createViewTables(t, harness, ctx)
+	// The printer turns the keyword DATE into a string.
+	storeViewChain(t, harness, 1, "SELECT GET_FORMAT(DATE, 'a\r\n\\\n\\\\\n') AS x\n\nFROM %s")
+	assert.Contains(t, harness.showView(t, ctx, "v0"), `AS SELECT GET_FORMAT(DATE, 'a\r\n\n\\\n') AS x FROM a`)
+	assert.EqualValues(t, 1, ctx.WarningCount())
+}

@@ -134,3 +134,23 @@ func NewTableReference(database, name string) *ast.AliasedTableExpr {
 		AuthType: ast.AuthType_SELECT, TargetType: ast.AuthTargetType_SingleTableIdentifier, TargetNames: []string{database, name},
 	}}
 }
+
+// rawCharacterEscapes applies to a string literal, in which a backslash may already precede such a character.
+var rawCharacterEscapes = strings.NewReplacer(`\\`, `\\`, "\\\n", `\n`, "\\\r", `\r`, "\\\x00", `\0`, "\\\x1a", `\Z`, "\n", `\n`, "\r", `\r`, "\x00", `\0`, "\x1a", `\Z`)
+
+// FormatOnOneLine returns the tokens of a query for the default parser options, with escaped literals and without line breaks between them.
+func FormatOnOneLine(text string) string {
+	source, _ := scanFirstStatement(text, ast.ParserOptions{})
+	var joined strings.Builder
+	for index, current := range source.tokens {
+		if index > 0 && source.tokens[index-1].end < current.start {
+			joined.WriteByte(' ')
+		}
+		if source.isString(index) {
+			joined.WriteString(rawCharacterEscapes.Replace(source.getToken(index)))
+		} else {
+			joined.WriteString(source.getToken(index))
+		}
+	}
+	return joined.String()
+}
