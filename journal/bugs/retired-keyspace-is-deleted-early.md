@@ -13,4 +13,4 @@ The table is offline or paused between the timestamp and the commit, so the old 
 
 **Cost.** The old copy of a rewritten table takes space for `--gc-retention` longer. A backup that is choosing its snapshot delays all deletions.
 
-**Tests.** `TestRetiredKeyspaceOutlivesSnapshotsThatNeedIt`, `import_ends_retention`, `rewrite_ends_retention`, `rewrite_ends_past_snapshots`, `rewrite_deletes_retained_versions`, `truncate_fails_starting_backup`.
+**Tests.** The scenario `backups_within_drops` fails without `late_retirement`; random delays in the scenario `backups` had not hit the window in minutes of seeds. Also `TestRetiredKeyspaceOutlivesSnapshotsThatNeedIt`, `import_ends_retention`, `rewrite_ends_retention`, `rewrite_ends_past_snapshots`, `rewrite_deletes_retained_versions`, `truncate_fails_starting_backup`.

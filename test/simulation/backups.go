@@ -12,12 +12,14 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/jobs/backup"
 	"rangefill/internal/jobs/backupformat"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/restore"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/objectstore"
@@ -172,8 +174,43 @@ func (round *backupRound) buildIndex(ctx context.Context) error {
 func (round *backupRound) dropTable(ctx context.Context) error {
 	return round.changeState(ctx, func(tables map[string]counterRows) error {
 		delete(tables, droppedTableName)
+		if round.world.config.StartsBackupsWithinDrops {
+			return round.backUpWithinDrop(ctx)
+		}
 		return round.world.tables.DropTable(ctx, databaseName, droppedTableName)
 	})
+}
+
+// interceptingCluster calls onTimestamp after the oracle has issued each one.
+type interceptingCluster struct {
+	catalog.Cluster
+	onTimestamp func() error
+}
+
+func (cluster interceptingCluster) GetTimestamp(ctx context.Context) (uint64, error) {
+	timestamp, err := cluster.Cluster.GetTimestamp(ctx)
+	return timestamp, cmp.Or(err, cluster.onTimestamp())
+}
+
+// backUpWithinDrop lets a backup plan its scan after each timestamp of the drop, and scan only after a garbage collection.
+func (round *backupRound) backUpWithinDrop(ctx context.Context) error {
+	world := round.world
+	var jobIDs []uint64
+	err := catalog.New(world.client, world.client.metadata, interceptingCluster{world.client.meta, func() error {
+		jobID, err := world.jobs.SubmitJob(ctx, nil, backup.MakeJob(round.collection.MakeURL(fmt.Sprint("within-", len(jobIDs))), false))
+		for status := (&queue.JobStatus{Phase: "plan"}); err == nil && status.Phase == "plan"; {
+			status, err = world.jobs.GetStatus(ctx, jobID)
+		}
+		// The job may have finished.
+		jobIDs, _ = append(jobIDs, jobID), world.jobs.Pause(ctx, jobID)
+		return err
+	}}).DropTable(ctx, databaseName, droppedTableName)
+	// The protection of the first backup would cover the table for the last.
+	for _, jobID := range jobIDs {
+		_ = world.jobs.Resume(ctx, jobID)
+		err = cmp.Or(err, world.jobs.Wait(ctx, jobID), round.sleep(ctx, 7*time.Second))
+	}
+	return err
 }
 
 // backUpDuring starts a backup during some writes, and pauses it while changeSchema, more writes and garbage collection follow.

@@ -61,6 +61,8 @@ type Workload struct {
 	SwitchStallProbability float64
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.
 	RunsBackups bool
+	// StartsBackupsWithinDrops adds a backup that takes its snapshot between the timestamp and the commit of each drop.
+	StartsBackupsWithinDrops bool
 	// The share of those transactions, and of their writers that then stay open for over a lease.
 	SpanningProbability, LongWriterProbability float64
 	// ForbidsSchemaFailures checks G8, in a run without faults.

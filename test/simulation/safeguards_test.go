@@ -36,6 +36,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ProtectedSafePoint:       "backups",
 		faults.DelayedDeletion:          "backups",
 		faults.ProtectedLockSweep:       "backups",
+		faults.LateRetirement:           "backups_within_drops",
 		faults.InitialProtection:        "backups",
 		faults.CatalogHistory:           "backups",
 		faults.HistoricalIndexes:        "backups",

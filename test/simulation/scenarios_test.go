@@ -102,6 +102,13 @@ var scenarios = map[string]scenario{
 	},
 	"rewrites_with_duplicates":   {adjust: makeRewriteAdjustment(0.3, 0), getCounts: getRewriteCounts},
 	"rewrites_with_slow_writers": {adjust: makeRewriteAdjustment(0, 0.3), getCounts: getRewriteCounts},
+	"backups_within_drops": {
+		adjust: func(config *Config) {
+			config.RunsBackups, config.SessionCount, config.StatementInterval, config.FaultDuration = true, 1, time.Second, time.Second
+			config.Meta.GCRetention, config.StartsBackupsWithinDrops = 100*time.Millisecond, true
+		},
+		getCounts: func(total Statistics) []int { return []int{total.BackupCount} },
+	},
 	"backups": {
 		faults: Faults{
 			ChurnInterval: 500 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1,
