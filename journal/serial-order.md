@@ -52,13 +52,14 @@ The common timestamp had two gaps of its own, which I found by reading. A transa
 | A row that the statement locks, or a unique value of such a row | The prewrite checks it. |
 | Any read of a transaction that buffers nothing | It has no effect, and has seen one snapshot, as a plain read does. |
 | `SKIP LOCKED` | MySQL's result is no state of the table either. An empty one keeps the gap into which the transaction inserts. With any more, workers fail beside a producer. |
-| The rows of a write under `READ COMMITTED` that do not match | InnoDB does not lock them. Such a transaction records only its violations, so it cannot be backdated. |
+| The rows of a write under `READ COMMITTED` that do not match | InnoDB does not lock them, nor the gap of a missing parent. Such a transaction records nothing, and shares its duplicates and restricting children. |
 | A generated id that an upsert has found absent | No other transaction stores it. |
 | All but the gaps, until an upgrade is finalized | Older stores have no markers. |
 
 ## Starvation
 
 My first version starved a bulk update in a transaction, with 0 commits in 57 attempts (measured), if one client kept inserting rows and another kept reading those that it wrote. In InnoDB both would wait.
+An independent model tester found the same (`bulk_transaction_starves_beside_small_updates`).
 A gateway now remembers a read after three such failures, or one of a large transaction. The next transaction with that read locks its table, and waits for the running commits, before it reads.
 With one locked attempt for each episode, a slow worker still failed 53 of 66 attempts. The number of locked attempts now doubles up to 32, and it failed 14 of 69. An autocommit statement adds the tables that it reads to the spans of its retry.
 Both are hints, on which no guarantee depends.

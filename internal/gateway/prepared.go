@@ -112,7 +112,8 @@ func (connection *connection) prepareStatement(text string) error {
 		err = connection.retainedMemory.AddBytes(int64(handleBytes + len(text)))
 	}
 	if err != nil {
-		return connection.session.FinishRejectedText(text, err)
+		connection.session.RecordRejectedPrepare(text, err)
+		return err
 	}
 	for connection.lastStatementID++; connection.lastStatementID == 0 || connection.handles[connection.lastStatementID] != nil; {
 		connection.lastStatementID++

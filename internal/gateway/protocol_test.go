@@ -317,7 +317,7 @@ func testRejectedSchemaChanges(fixture *fixture) {
 	require.EqualValues(fixture, 1235, sqlclient.GetErrorNumber(err))
 	fixture.execute("ROLLBACK", "BEGIN", "INSERT INTO t VALUES (2)")
 	_, err = queryText(fixture.Context(), fixture.getSession("a"), "CREATE TABLE u (n INT) AS SELECT ? AS id", 1)
-	require.EqualValues(fixture, 1213, sqlclient.GetErrorNumber(err))
+	require.Error(fixture, err)
 	_, err = queryText(fixture.Context(), fixture.getSession("a"), "INSERT INTO t VALUES (3)")
 	require.EqualValues(fixture, 1213, sqlclient.GetErrorNumber(err), "a write was accepted although its transaction is ambiguous")
 	fixture.execute("ROLLBACK")

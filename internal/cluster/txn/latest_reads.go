@@ -33,8 +33,6 @@ type Validation int
 const (
 	// ValidateAtSerialTimestamp requires the same result at the transaction's position in the serial order.
 	ValidateAtSerialTimestamp Validation = iota
-	// ValidateAtCommit also keeps the transaction from being backdated. It suits one that records only some of its reads.
-	ValidateAtCommit
 	// ValidateIfEarlier is for a result that the transaction's locks keep until the commit. It is compared only with an earlier one.
 	ValidateIfEarlier
 	// ValidateGapsOnly is for a result that is no state of the table.
@@ -221,10 +219,9 @@ func (transaction *Transaction) HasReadRecords() bool {
 	return len(transaction.latestReads.records) > 0
 }
 
-// listRecords returns the records with one of validations.
-func (reads *latestReads) listRecords(validations ...Validation) (records []*ReadRecord) {
+func (reads *latestReads) listRecords(validation Validation) (records []*ReadRecord) {
 	for _, record := range reads.records {
-		if slices.Contains(validations, record.Validation) {
+		if record.Validation == validation {
 			records = append(records, record)
 		}
 	}
@@ -233,7 +230,5 @@ func (reads *latestReads) listRecords(validations ...Validation) (records []*Rea
 
 // listUnlockedRecords returns the records whose results other transactions can change.
 func (reads *latestReads) listUnlockedRecords() []*ReadRecord {
-	return reads.listRecords(ValidateAtSerialTimestamp, ValidateAtCommit)
+	return reads.listRecords(ValidateAtSerialTimestamp)
 }
-
-func (reads *latestReads) canBackdate() bool { return len(reads.listRecords(ValidateAtCommit)) == 0 }

@@ -45,7 +45,7 @@ func (transaction *Transaction) findCommonTimestamp(ctx context.Context, writes 
 	if state := transaction.interactive; state != nil && state.minSerialTimestamp > firstTimestamp {
 		return checkLast()
 	}
-	if !reads.canBackdate() || slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
+	if slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
 		return checkLast()
 	}
 	allRecords := slices.Concat(records, slices.DeleteFunc(reads.listRecords(ValidateIfEarlier), func(record *ReadRecord) bool { return record.timestamp < firstTimestamp }))

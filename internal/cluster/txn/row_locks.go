@@ -227,6 +227,11 @@ func (transaction *Transaction) UnlockUnusedRows(rowKeys [][]byte) {
 	}
 }
 
+// DowngradeUnusedRows is UnlockUnusedRows for exclusive locks only, which the caller then requests in shared mode.
+func (transaction *Transaction) DowngradeUnusedRows(rowKeys [][]byte) {
+	transaction.UnlockUnusedRows(slices.DeleteFunc(slices.Clone(rowKeys), func(key []byte) bool { return !transaction.locks.holdsRow(key, pb.LockMode_LOCK_MODE_EXCLUSIVE) }))
+}
+
 func hasEqualPairs(left, right []*pb.KeyValue) bool {
 	return slices.EqualFunc(left, right, (*pb.KeyValue).EqualVT)
 }

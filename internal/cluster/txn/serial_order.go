@@ -138,14 +138,13 @@ func (commit *committer) claimPosition(ctx context.Context, commitTimestamp uint
 		}
 		return err
 	}
-	canBackdate := commit.transaction.latestReads.canBackdate()
-	if canBackdate && countComparedRows(order.records, commitTimestamp) > minBackdatedRowCount+comparedRowsPerKey*len(commit.keys) {
+	if countComparedRows(order.records, commitTimestamp) > minBackdatedRowCount+comparedRowsPerKey*len(commit.keys) {
 		return commit.markPrefixes(ctx, order.commonTimestamp, commitTimestamp)
 	}
 	switch err := commit.compareAtCommit(ctx, commitTimestamp); {
 	case err == nil:
 		return commit.markPrefixes(ctx, commitTimestamp, commitTimestamp)
-	case canBackdate && errors.Is(err, errNoSerialOrder):
+	case errors.Is(err, errNoSerialOrder):
 		// After a conflict, the next attempt may find that a pending write was rolled back.
 		return commit.markPrefixes(ctx, order.commonTimestamp, commitTimestamp)
 	default:

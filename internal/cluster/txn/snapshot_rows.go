@@ -77,9 +77,10 @@ func (transaction *Transaction) RecordSnapshotKeyspace(keyspaceID uint32) {
 	}
 }
 
-// RecordLockedRow follows a locking read that has returned the latest version of a row to the client.
-func (transaction *Transaction) RecordLockedRow(rowKey []byte) {
-	if state := transaction.interactive; state != nil && state.snapshotRows.byKey != nil {
+// RecordLockedRow follows a locking read that has returned the latest version of a row to the client. Unless isUniqueLookup,
+// that counts only for a row that the snapshot has not shown under this key.
+func (transaction *Transaction) RecordLockedRow(rowKey []byte, isUniqueLookup bool) {
+	if state := transaction.interactive; state != nil && state.snapshotRows.byKey != nil && (isUniqueLookup || state.findSnapshotRead(rowKey) == 0) {
 		state.snapshotRows.setTimestamp(rowKey, 0)
 	}
 }

@@ -14,6 +14,8 @@ const rollbackTimeout = 10 * time.Second
 // abortedTransaction is a transaction that the gateway has rolled back, and that its client has not yet ended.
 type abortedTransaction struct {
 	needsRollback bool
+	// prepareError is set by RecordRejectedPrepare, and makes the next write of the open transaction roll it back.
+	prepareError error
 	// firstRejectionTime is zero until a write is rejected.
 	firstRejectionTime time.Time
 	// savepointName is that of the last ROLLBACK TO SAVEPOINT. hasRepeatedRollback is set if the previous one had the same.

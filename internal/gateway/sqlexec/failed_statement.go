@@ -21,11 +21,24 @@ func hasErrorCode(err error, codes ...sqlerror.Code) bool {
 	return isSQLError && slices.Contains(codes, sqlerror.Code(sqlError.Num))
 }
 
-// FinishRejectedText follows a text that was rejected by the parser or at prepare, and returns the error for the client.
+// RecordRejectedPrepare follows a failed prepare, which ends no transaction. A driver may now send the same statement as text. If
+// its client writes instead, it may expect autocommit, since MySQL may have accepted the statement. That write then fails.
+func (session *Session) RecordRejectedPrepare(text string, cause error) {
+	if session.IsAutocommit() && session.mayHaveCommitted(text, cause) {
+		session.aborted.prepareError = cause
+	}
+}
+
+// mayHaveCommitted reports whether MySQL may accept a rejected text, and then ends the open transaction.
+func (session *Session) mayHaveCommitted(text string, cause error) bool {
+	return session.transaction != nil && hasErrorCode(cause, sqlerror.Syntax, sqlerror.NotSupported) && sqlparse.CommitsImplicitly(text, session.GetParserOptions())
+}
+
+// finishRejectedText follows a text that the parser has rejected, and returns the error for the client.
 // If MySQL accepts a text that commits implicitly, the client's transaction ends there, and otherwise it stays open. The
 // gateway cannot tell which, so it rolls back, and accepts no write until the client has ended the transaction.
-func (session *Session) FinishRejectedText(text string, cause error) error {
-	if session.transaction == nil || !hasErrorCode(cause, sqlerror.Syntax, sqlerror.NotSupported) || !sqlparse.CommitsImplicitly(text, session.GetParserOptions()) {
+func (session *Session) finishRejectedText(text string, cause error) error {
+	if !session.mayHaveCommitted(text, cause) {
 		return cause
 	}
 	hasWrites := session.transaction.HasWrites()
@@ -47,7 +60,7 @@ func (session *Session) finishFailedStatement(parent context.Context, statement 
 	case session.aborted.hasRepeatedRollback:
 		return errRollbackMissing
 	case hasErrorCode(cause, sqlerror.Syntax):
-		return session.FinishRejectedText(statement.Text, cause)
+		return session.finishRejectedText(statement.Text, cause)
 	case hasErrorCode(cause, sqlerror.WrongArguments):
 		// MySQL too reports this before it ends the transaction.
 		return cause

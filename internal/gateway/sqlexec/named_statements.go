@@ -62,7 +62,8 @@ func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) err
 	if errors.Is(err, sqlparse.ErrEmpty) || !sqlparse.IsBlank(remainder) {
 		return sqlerror.Syntax.New("PREPARE needs exactly one statement")
 	} else if err != nil {
-		return session.FinishRejectedText(text, err)
+		session.RecordRejectedPrepare(text, err)
+		return err
 	}
 	if _, isExecute := statement.Tree.(*ast.Execute); isExecute {
 		return sqlerror.NewNotSupported("preparing EXECUTE")

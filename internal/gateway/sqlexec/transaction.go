@@ -269,6 +269,11 @@ func (session *Session) chargeTransaction() error {
 var errReadOnly = sqlerror.ReadOnlyTransaction.New("Cannot execute statement in a READ ONLY transaction")
 
 func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.StatementKind, writer ResultWriter, run statementFunction) (result types.OkResult, err error) {
+	if cause := session.aborted.prepareError; cause != nil && kind.IsWrite {
+		session.rollBackTransaction()
+		session.requireRollback()
+		return types.OkResult{}, makeRolledBackError(cause)
+	}
 	if kind.IsWrite && session.isReadOnly {
 		return types.OkResult{}, errReadOnly
 	}

@@ -1,7 +1,7 @@
 package sqltable
 
-// The outcome of a statement depends on the duplicates, missing parents and child rows that its constraint checks find. It locks none
-// of them until the commit. Instead it waits for their current writers before it reports that outcome, and the commit validates them.
+// The outcome of a statement depends on the duplicates, missing parents and child rows that its constraint checks find. It waits for their
+// current writers before it reports that outcome, and the commit validates them. READ COMMITTED validates nothing, and shares the rows instead.
 
 import (
 	"context"
@@ -17,9 +17,9 @@ import (
 // constraintReads are those of one statement. mutex guards the other fields.
 type constraintReads struct {
 	mutex sync.Mutex
-	// awaitedKeys are the rows and unique guards whose writers could lift a violation.
-	awaitedKeys [][]byte
-	records     map[constraintSource]*txn.ReadRecord
+	// The writers of rowKeys, and those of the absent rows or unique guards in absentKeys, could lift a violation.
+	rowKeys, absentKeys [][]byte
+	records             map[constraintSource]*txn.ReadRecord
 }
 
 // constraintSource identifies the reads of one table by one kind of check. lookup is nil for the unique keys.
@@ -29,7 +29,11 @@ type constraintSource struct {
 	validation txn.Validation
 }
 
-// getConstraintRecord requires checks.mutex. It returns nil under SERIALIZABLE, which records all reads.
+func (transaction *Transaction) sharesViolations() bool {
+	return transaction.Isolation == ReadCommitted && !transaction.isAutocommit
+}
+
+// getConstraintRecord requires checks.mutex. It returns nil under SERIALIZABLE, which records all reads, and if sharesViolations.
 func (statement *Statement) getConstraintRecord(source constraintSource, listFields func() []int) *txn.ReadRecord {
 	transaction := statement.transaction
 	if transaction.Isolation == Serializable {
@@ -38,12 +42,12 @@ func (statement *Statement) getConstraintRecord(source constraintSource, listFie
 		}
 		return nil
 	}
+	if transaction.sharesViolations() {
+		return nil
+	}
 	record := statement.checks.records[source]
 	if record == nil {
 		record = &txn.ReadRecord{Validation: source.validation, TableKeyspaceID: source.table.Descriptor.KeyspaceId, FieldIndexes: listFields()}
-		if transaction.Isolation == ReadCommitted && !transaction.isAutocommit {
-			record.Validation = txn.ValidateAtCommit
-		}
 		if source.lookup != nil {
 			record.MinTimestamp = max(source.lookup.Index.GetPublicTimestamp(), source.lookup.Index.GetVerifiedTimestamp())
 		}
@@ -58,7 +62,7 @@ func (editor *editor) recordDuplicate(rowKey []byte) {
 	statement := editor.statement
 	statement.checks.mutex.Lock()
 	defer statement.checks.mutex.Unlock()
-	statement.checks.awaitedKeys = append(statement.checks.awaitedKeys, rowKey)
+	statement.checks.rowKeys = append(statement.checks.rowKeys, rowKey)
 	statement.getConstraintRecord(constraintSource{table: editor.schema.Codec}, editor.schema.listUniqueFields).AddRowKeys(rowKey)
 }
 
@@ -104,7 +108,7 @@ func (statement *Statement) recordMissingParent(lookup *rowcodec.Lookup, prefix 
 	defer statement.checks.mutex.Unlock()
 	spans := lookup.ListSpans(prefix)
 	for _, span := range spans {
-		statement.checks.awaitedKeys = append(statement.checks.awaitedKeys, span.StartKey)
+		statement.checks.absentKeys = append(statement.checks.absentKeys, span.StartKey)
 	}
 	addLookupSpans(statement.getLookupRecord(lookup, txn.ValidateAtSerialTimestamp), spans)
 }
@@ -113,7 +117,7 @@ func (statement *Statement) recordMissingParent(lookup *rowcodec.Lookup, prefix 
 func (statement *Statement) recordRestrictingChild(lookup *rowcodec.Lookup, rowKey []byte) {
 	statement.checks.mutex.Lock()
 	defer statement.checks.mutex.Unlock()
-	statement.checks.awaitedKeys = append(statement.checks.awaitedKeys, rowKey)
+	statement.checks.rowKeys = append(statement.checks.rowKeys, rowKey)
 	statement.getLookupRecord(lookup, txn.ValidateAtSerialTimestamp).AddRowKeys(rowKey)
 }
 
@@ -130,18 +134,27 @@ func (statement *Statement) recordChildSearch(lookup *rowcodec.Lookup, prefix st
 // WaitForViolationWriters precedes the report or the omission of a row that violates a constraint. It
 // returns ErrStatementOutdated if a transaction that could have lifted the violation has committed.
 func (statement *Statement) WaitForViolationWriters(ctx context.Context) error {
-	transaction, awaitedKeys := statement.transaction, statement.checks.awaitedKeys
-	if statement.checks.awaitedKeys = nil; len(awaitedKeys) == 0 {
+	transaction, checks := statement.transaction, &statement.checks
+	rowKeys, awaitedKeys := checks.rowKeys, slices.Concat(checks.rowKeys, checks.absentKeys)
+	if checks.rowKeys, checks.absentKeys = nil, nil; len(awaitedKeys) == 0 {
 		return nil
 	}
-	awaitedKeys = transaction.started.ListUnlockedRows(awaitedKeys)
+	started := transaction.started
+	if transaction.sharesViolations() {
+		// An insert has locked the key of its duplicate exclusively, which would delay others that only find it too.
+		started.DowngradeUnusedRows(rowKeys)
+	}
+	awaitedKeys = started.ListUnlockedRows(awaitedKeys)
 	transaction.addReleasableKeys(awaitedKeys...)
-	return transaction.started.WaitForWriters(ctx, awaitedKeys, transaction.checkLeases)
+	if err := started.WaitForWriters(ctx, awaitedKeys, transaction.checkLeases); err != nil || !transaction.sharesViolations() {
+		return err
+	}
+	return started.ShareRows(ctx, rowKeys)
 }
 
 // dropChangedViolations precedes the application of the statement's changes, whose rows have a stronger lock.
 func (statement *Statement) dropChangedViolations() {
-	statement.checks.awaitedKeys = slices.DeleteFunc(statement.checks.awaitedKeys, func(key []byte) bool {
+	statement.checks.rowKeys = slices.DeleteFunc(statement.checks.rowKeys, func(key []byte) bool {
 		return slices.ContainsFunc(statement.editors, func(editor *editor) bool { return editor.byRowKey[string(key)] != nil })
 	})
 }

@@ -31,7 +31,7 @@ func (transaction *Transaction) BeginStatement(ctx context.Context) error {
 	case transaction.started == nil:
 	case transaction.Isolation != ReadCommitted:
 		transaction.started.BeginStatement()
-	case transaction.HasWrites() || transaction.started.HasReadRecords():
+	case transaction.HasWrites():
 		if err := transaction.recordUniqueValues(ctx); err != nil {
 			return err
 		}

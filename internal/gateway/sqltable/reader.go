@@ -151,7 +151,7 @@ func (reader *Reader) ReadRow(ctx context.Context, values sql.Row) (stored Store
 	if err == nil && reader.isLocking && (reader.mayMatch == nil || reader.mayMatch(values)) {
 		rowKey := slices.Clone(stored.key)
 		reader.statement.addLockedRow(rowKey, reader.lockOptions)
-		reader.recordLookedUpRow(rowKey)
+		reader.recordLookedUpRow(rowKey, values)
 	}
 	return stored, err
 }

@@ -5,6 +5,8 @@ package sqltable
 import (
 	"bytes"
 	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // snapshotReads is what the plain reads of an open transaction have used of one table.
@@ -40,28 +42,33 @@ func (reader *Reader) recordSnapshotRow(rowKey []byte) {
 	reader.recordsSnapshotRows = reader.recordsSnapshotRows && reader.statement.transaction.started.RecordSnapshotRow(rowKey)
 }
 
-// lookedUpRows are the rows that a query has locked through one reference. They are dropped once it has used another path than a unique key.
+// lookedUpRows are the rows that a query has locked through one reference, except some that its conditions reject.
 type lookedUpRows struct {
 	rowKeys [][]byte
-	hasScan bool
+	// hasScan is set once it has used another path than a unique key.
+	hasScan  bool
+	mayMatch func(values sql.Row) bool
 }
 
 // recordLookedUpRow follows the read of a row by a locking reader.
-func (reader *Reader) recordLookedUpRow(rowKey []byte) {
+func (reader *Reader) recordLookedUpRow(rowKey []byte, values sql.Row) {
 	statement := reader.statement
-	if statement.IsWrite || len(statement.transaction.snapshotReads) == 0 {
+	if _, isTableRead := statement.transaction.snapshotReads[reader.table.schema.Descriptor.TableId]; statement.IsWrite || !isTableRead {
 		return
 	}
 	rows := statement.lookedUpRows[reader.table]
-	if rows.hasScan = rows.hasScan || !reader.path.IsUniqueLookup && !reader.path.IsRowKeyList; rows.hasScan {
-		rows.rowKeys = nil
-	} else if len(rows.rowKeys) == 0 || !bytes.Equal(rows.rowKeys[len(rows.rowKeys)-1], rowKey) {
+	if !rows.hasScan && !reader.path.IsUniqueLookup && !reader.path.IsRowKeyList {
+		if rows.hasScan = true; reader.options.IsOnlyRead {
+			rows.mayMatch = reader.options.Condition.CopyFilter()
+		}
+	}
+	if (rows.mayMatch == nil || rows.mayMatch(values)) && (len(rows.rowKeys) == 0 || !bytes.Equal(rows.rowKeys[len(rows.rowKeys)-1], rowKey)) {
 		rows.rowKeys = append(rows.rowKeys, rowKey)
 	}
 	setEntry(&statement.lookedUpRows, reader.table, rows)
 }
 
-// GetLookedUpRowCount returns the number of rows that the statement has locked through this reference, if it has found all of them by unique keys.
+// GetLookedUpRowCount returns the number of rows that the statement has locked through this reference and may have returned.
 func (table *Table) GetLookedUpRowCount() int {
 	return len(table.session.GetStatement().lookedUpRows[table].rowKeys)
 }
@@ -77,7 +84,7 @@ func (table *Table) RecordReturnedColumns(columnIndexes []int) {
 	}
 	reads := statement.transaction.snapshotReads[table.schema.Descriptor.TableId]
 	if !slices.ContainsFunc(reads.columnIndexes, func(index int) bool { return !slices.Contains(columnIndexes, index) }) {
-		statement.rereadRowKeys = append(statement.rereadRowKeys, statement.lookedUpRows[table].rowKeys...)
+		statement.rereadRows = append(statement.rereadRows, statement.lookedUpRows[table])
 	}
 }
 

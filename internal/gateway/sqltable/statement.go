@@ -67,10 +67,10 @@ type Statement struct {
 	firstRow        StoredRow
 	readRecords     []readRecord
 	lookedUpRows    map[*Table]lookedUpRows
-	// rereadRowKeys are the rows that RecordReturnedColumns has accepted.
-	rereadRowKeys [][]byte
-	completeRead  completeRead
-	checks        constraintReads
+	// rereadRows are the rows that RecordReturnedColumns has accepted.
+	rereadRows   []lookedUpRows
+	completeRead completeRead
+	checks       constraintReads
 	// reusedView is set by ReuseEarlierRead.
 	reusedView txn.View
 	// hasSetInsertID is set once LAST_INSERT_ID has been evaluated with an argument.
@@ -179,8 +179,10 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 			statement.ignoreTargetGaps(editor.schema)
 		}
 	}
-	for _, rowKey := range statement.rereadRowKeys {
-		started.RecordLockedRow(rowKey)
+	for _, rows := range statement.rereadRows {
+		for _, rowKey := range rows.rowKeys {
+			started.RecordLockedRow(rowKey, !rows.hasScan)
+		}
 	}
 	before := started.CreateSavepoint()
 	defer func() {

@@ -71,7 +71,8 @@ CREATE TABLE rejected (id INT invalid) ~> error 1213.*syntax
 INSERT INTO t VALUES (2) => error 1213
 BEGIN
 INSERT INTO t VALUES (3)
-PREPARE rejected FROM 'CREATE TABLE rejected (id INT invalid)' => error 1213
+PREPARE rejected FROM 'CREATE TABLE rejected (id INT invalid)' => error 1064
+INSERT INTO t VALUES (4) => error 1213
 INSERT INTO t VALUES (4) => error 1213
 BEGIN
 CREATE TABLE rejected (id INT invalid) => error 1064

@@ -85,7 +85,6 @@ ROLLBACK
 b> WAIT => error 1062
 
 -- A duplicate delays no later writer, and fails the commit only if it is gone.
-SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED
 CREATE TABLE counters (id INT PRIMARY KEY, name INT UNIQUE, v INT)
 INSERT INTO counters VALUES (1, 1, 0)
 BEGIN
@@ -98,6 +97,21 @@ INSERT INTO counters VALUES (1, 1, 0) => error 1062
 b> DELETE FROM counters
 UPDATE counters SET v = v + 1 WHERE name = 1
 COMMIT => error 1213
+
+-- Under READ COMMITTED it is shared instead.
+SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED
+INSERT INTO counters VALUES (1, 1, 0)
+BEGIN
+INSERT INTO counters VALUES (1, 1, 0) => error 1062
+c> SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+c> BEGIN
+c> INSERT IGNORE INTO counters VALUES (1, 1, 0)
+c> COMMIT
+b> DELETE FROM counters &
+UPDATE counters SET v = v + 1 WHERE name = 1
+SELECT v FROM counters => 1
+COMMIT
+b> WAIT
 
 -- SET shares the rows of its subqueries.
 INSERT INTO counters VALUES (1, 1, 0), (2, 2, 0)
@@ -151,4 +165,20 @@ SELECT v FROM counters WHERE id = 5 => 0
 b> UPDATE counters SET v = v + 1
 SELECT v INTO @v FROM counters JOIN savings ON savings.id = 1 WHERE counters.id = 5 FOR UPDATE
 UPDATE counters SET v = @v + 1 WHERE id = 5
+COMMIT
+
+-- Without a unique value, a row counts as moved if one commit has taken a value from a read row to a written one.
+CREATE TABLE items (id INT PRIMARY KEY, name CHAR(1), v INT)
+INSERT INTO items VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0)
+BEGIN
+SELECT v FROM items WHERE id = 2 => 0
+b> UPDATE items SET id = id - 1 ORDER BY id
+b> UPDATE items SET v = v + 50 WHERE name = 'b'
+UPDATE items SET v = 1 WHERE name = 'b'
+SELECT COUNT(*) FROM items => error 1213
+BEGIN
+SELECT name FROM items WHERE id = 2 => c
+b> UPDATE items SET name = 'd' WHERE id = 2
+b> INSERT INTO items VALUES (3, 'c', 0)
+UPDATE items SET v = 1 WHERE name = 'c'
 COMMIT
