@@ -222,7 +222,7 @@ func (editor *editor) findConflictingRow(ctx context.Context, key *accesspath.Ke
 		if stored, isPrefetched := editor.prefetched[string(newKey)]; isPrefetched {
 			return stored, nil
 		}
-		if err := editor.statement.lockRows(ctx, [][]byte{newKey}, txn.LockOptions{}); err != nil {
+		if err := editor.statement.lockNewRows(ctx, [][]byte{newKey}); err != nil {
 			return nil, err
 		}
 		return editor.readRow(ctx, newKey)

@@ -43,6 +43,32 @@ func (statement *Statement) lockRows(ctx context.Context, rowKeys [][]byte, opti
 	return transaction.started.LockRows(ctx, rowKeys, options, transaction.checkLeases)
 }
 
+// lockNewRows locks the keys of rows that the statement inserts. If another transaction holds
+// one, it omits those that exist: both may then share that duplicate, as in InnoDB.
+func (statement *Statement) lockNewRows(ctx context.Context, rowKeys [][]byte) error {
+	transaction := statement.transaction
+	if !transaction.sharesViolations() || statement.HandlesDuplicates && !statement.IsIgnoring {
+		return statement.lockRows(ctx, rowKeys, txn.LockOptions{})
+	}
+	if err := statement.lockRows(ctx, rowKeys, txn.LockOptions{IsNonblocking: true}); !errors.Is(err, txn.ErrRowLocked) {
+		return err
+	}
+	var absentKeys [][]byte
+	for len(rowKeys) > 0 {
+		tuples, err := readLeadingTuples(ctx, transaction.started.View, rowKeys)
+		if err != nil {
+			return err
+		}
+		for index, tuple := range tuples {
+			if tuple == nil {
+				absentKeys = append(absentKeys, rowKeys[index])
+			}
+		}
+		rowKeys = rowKeys[len(tuples):]
+	}
+	return statement.lockRows(ctx, absentKeys, txn.LockOptions{})
+}
+
 // addReleasableKeys lists keys that stay locked only while the transaction's buffer has them. As in InnoDB,
 // those are the keys of inserts, and under READ COMMITTED all keys.
 func (transaction *Transaction) addReleasableKeys(lockedKeys ...[]byte) {
@@ -66,6 +92,7 @@ func (transaction *Transaction) FinishStatement() {
 func (statement *Statement) lockMatchedRows(ctx context.Context) error {
 	isAutocommit := statement.transaction.isAutocommit
 	var exclusiveKeys [][]byte
+	hasExistingRow := slices.ContainsFunc(statement.lockedRows, func(rows lockedRows) bool { return !rows.options.IsShared })
 	for _, rows := range statement.lockedRows {
 		switch {
 		case isAutocommit && !rows.options.IsNonblocking && (statement.IsWrite || len(rows.rowKeys) > maxAwaitedQueryRowCount):
@@ -83,10 +110,13 @@ func (statement *Statement) lockMatchedRows(ctx context.Context) error {
 			if change.before != nil || change.after != nil && !editor.schema.hasRowID {
 				exclusiveKeys = append(exclusiveKeys, change.rowKey)
 			}
-			if change.before == nil {
+			if hasExistingRow = hasExistingRow || change.before != nil; change.before == nil {
 				statement.transaction.addReleasableKeys(change.rowKey)
 			}
 		}
+	}
+	if !hasExistingRow {
+		return statement.lockNewRows(ctx, exclusiveKeys)
 	}
 	return statement.lockRows(ctx, exclusiveKeys, txn.LockOptions{})
 }

@@ -106,6 +106,7 @@ INSERT INTO counters VALUES (1, 1, 0) => error 1062
 c> SET TRANSACTION ISOLATION LEVEL READ COMMITTED
 c> BEGIN
 c> INSERT IGNORE INTO counters VALUES (1, 1, 0)
+c> INSERT INTO counters VALUES (1, 1, 0) => error 1062
 c> COMMIT
 b> DELETE FROM counters &
 UPDATE counters SET v = v + 1 WHERE name = 1
