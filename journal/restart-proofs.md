@@ -106,6 +106,6 @@ A record that is written periodically would be cheaper, but a copy from within i
 
 ## What is still assumed
 
-- Shared memory is trusted without the check on meta. That is wrong only if the disk served on another machine, a
-  copy of it returns to the first without a reboot, and all meta nodes are restored to the same moment.
+- Shared memory is trusted unless meta has [resumed without a proof](bugs/restored-machine-votes-with-old-disk.md). That is wrong only if the disks of
+  the store and of the meta nodes served on other machines, and copies of one moment return to the first without a reboot.
 - A snapshot of a virtual machine with its memory is no restart, and no proof applies.

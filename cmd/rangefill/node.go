@@ -54,6 +54,9 @@ func makeNodeCommand(command *cobra.Command, defaultListenAddress string, runRol
 			environment.RecordRemoval(true)
 			// Any other exit status would make a service manager start the node again.
 			environment.Logger.Warn(node.ErrRemoved.Error())
+		} else if errors.Is(err, node.ErrMustRestart) && ctx.Err() == nil {
+			environment.Logger.Warn("restarting", "cause", err)
+			return errors.Join(err, node.RestartProcess())
 		} else if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 			return err
 		}

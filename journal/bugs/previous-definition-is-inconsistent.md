@@ -1,4 +1,4 @@
-# A table's previous definition conflicts with the catalog (open)
+# A table's previous definition conflicts with the catalog
 
 Found by the independent model tester of meta's acceptance. Several bits flip in a table's current definition on the only surviving meta node, before its previous version is compacted.
 After `accept-old-meta`, a renamed table can be listed under a name that another table has taken, and cannot be read or dropped. After a `DROP INDEX`, writes hang until that statement is repeated.
@@ -10,4 +10,6 @@ After `accept-old-meta`, a renamed table can be listed under a name that another
 
 **Rejected by reading.** Counting the definition as lost makes the rows of every such table unreadable, also where the previous version works.
 
-**Test.** `previous_definition_is_inconsistent`, expected to fail.
+**Fix.** The [reconciliation](../old-meta-reconciliation.md) removes every index that is not public, and takes a later definition from the stores if they have one. A table whose name is taken becomes `recovered_ID`.
+
+**Test.** `previous_definition_is_inconsistent`.

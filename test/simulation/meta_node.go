@@ -57,6 +57,8 @@ func (metaMember) ReadAsLeader(context.Context, string) ([]byte, error) {
 
 func (metaMember) GetRecoveryCount() uint64 { return 0 }
 
+func (metaMember) HasResumedWithoutProof() bool { return false }
+
 func (metaMember) GetLeaderAddress() string { return "" }
 
 func (world *world) runMeta(_ int, node *nodeProcess) {

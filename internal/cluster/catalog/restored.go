@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -70,14 +71,25 @@ func (catalog *Catalog) RepairNames(ctx context.Context) error {
 	return nil
 }
 
-// restoreName omits a table that is offline for a drop, and one whose name belongs to another table.
+// restoreName omits a table that is offline for a drop. One whose name belongs to another table becomes recovered_ID.
 func (catalog *Catalog) restoreName(ctx context.Context, table Table) error {
 	if table.IsOffline && !isHeldOffline(table.Table) {
 		if marker, err := catalog.store.Get(ctx, makeIDKey(replacingPrefix, table.TableId)); err != nil || !marker.Exists() {
 			return err
 		}
 	}
-	nameKey := makeNameKey(table.Database, table.Name)
-	_, _, err := catalog.commitOperations(ctx, []metakv.Condition{table.RequireCurrent(), metakv.RequireAbsent(nameKey)}, metakv.Put(nameKey, metakv.EncodeNumber(table.TableId)))
+	ownerID, err := catalog.findTableID(ctx, table.Database, table.Name)
+	if err != nil {
+		return err
+	}
+	next := table.CloneVT()
+	var operations []metakv.Operation
+	if ownerID != 0 && ownerID != table.TableId {
+		next.Name = fmt.Sprint("recovered_", table.TableId)
+		value, _ := next.MarshalVT() // A Table always encodes.
+		operations = append(operations, metakv.Put(makeIDKey(tablePrefix, table.TableId), value))
+	}
+	nameKey := makeNameKey(next.Database, next.Name)
+	_, _, err = catalog.commitOperations(ctx, []metakv.Condition{table.RequireCurrent(), metakv.RequireAbsent(nameKey)}, append(operations, metakv.Put(nameKey, metakv.EncodeNumber(table.TableId)))...)
 	return err
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"syscall"
@@ -15,6 +16,9 @@ func (environment *Environment) ListMissingJoinFlags() (flags []string) {
 	}
 	return flags
 }
+
+// ErrMustRestart makes a role's process start again instead of exiting.
+var ErrMustRestart = errors.New("the node restarts")
 
 // RestartProcess starts the program again under the same pid, with extraArguments appended. It returns only if that fails.
 func RestartProcess(extraArguments ...string) error {

@@ -38,6 +38,9 @@ func (member *Member) checkSender(request *http.Request) error {
 		if peer.Identity.hasResumedAfter(local.Identity) || local.Identity.ResumptionTime != 0 {
 			return errRecoveryAbandoned // etcd would answer that the sender was removed, which stops it.
 		}
+		if err := peer.Identity.checkRecoveries([]peerStatus{local}); err != nil {
+			return err // The same, while the sender's clients can still call it.
+		}
 		if problem := recorded.describeDivergence(peers) + peer.Identity.describeDivergence([]peerStatus{local}); problem != "" {
 			return errors.New(problem)
 		}

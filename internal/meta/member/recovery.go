@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.uber.org/zap"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -42,7 +43,7 @@ func (member *Member) GetRecoveryCount() uint64 { return member.identity.getIden
 func (identity identity) checkRecoveries(peers []peerStatus) error {
 	for _, peer := range peers {
 		if peer.Identity.FoundationID == identity.FoundationID && peer.Identity.RecoveryCount > identity.RecoveryCount {
-			return fmt.Errorf("the cluster was recovered from %s without this node; start this node again to rejoin", peer.Name)
+			return fmt.Errorf("the cluster was recovered from %s without this node, so %w to rejoin", peer.Name, node.ErrMustRestart)
 		}
 	}
 	return nil

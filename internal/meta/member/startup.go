@@ -57,6 +57,9 @@ func (member *Member) loadLocalState(progress progressRecord) (local localState,
 	return local, nil
 }
 
+// HasResumedWithoutProof reports whether this process has started without a leader on a disk that may be a copy.
+func (member *Member) HasResumedWithoutProof() bool { return member.hasResumedWithoutProof.Load() }
+
 // retireDisk sets etcd's files aside, in case they are the last copy of something. Only an operator deletes them.
 func (member *Member) retireDisk() error {
 	if err := member.identity.updateIdentity(func(next *identity) {
@@ -111,6 +114,8 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 		local.MustRejoin = findReasonToRejoin(local, selectCurrentPeers(local, peers)) != ""
 		member.start.Store(new(local.startState))
 		next, reason := decideAdmission(local, peers, len(peers)+len(failures))
+		hasLeader := slices.ContainsFunc(selectCurrentPeers(local, peers), func(peer peerStatus) bool { return peer.IsConfirmedLeader })
+		member.hasResumedWithoutProof.Store(!local.IsProvedCurrent && (next == actionRecover || next == actionRestart && !hasLeader))
 		switch next {
 		case actionRestart:
 			return member.openEtcd(nil, false, 0)

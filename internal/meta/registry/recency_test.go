@@ -82,3 +82,28 @@ func TestOnlyOneOfTwoCopiesTakesOver(t *testing.T) {
 	require.True(t, registerDisk(4, 4, 7, 6).IsSuperseded, "a delayed request")
 	require.Equal(t, uint64(8), registerDisk(5, 5, 8, 6).StartSequences[1])
 }
+
+func TestUnprovedStartMarksStoreUntilItsNextTakeover(t *testing.T) {
+	store := metakvtest.NewMemory(concurrency.System)
+	registry := loadRegistry(t, store)
+	registerDisk := func(processID, diskProcessID, diskSequence uint64) (mayLackLaterProcess bool) {
+		request := makeEmptyRequest(processID)
+		request.StoreId, request.ClusterId, request.DiskProcessId, request.DiskSequence = 1, registry.clusterID, diskProcessID, diskSequence
+		request.PreviousStartSequence = registry.ListStores()[0].StartSequence
+		return registerStore(t, registry, request).MayLackLaterProcess
+	}
+	registerStore(t, registry, makeEmptyRequest(1))
+	registerDisk(1, 1, 1)
+	registry = loadRegistry(t, store)
+	require.False(t, registry.mayLackLaterProcess(registry.stores[1].record), "meta has restarted with a proof")
+
+	config := registry.config
+	config.Baseline, config.HasResumedWithoutProof = new(Baseline), true
+	_, err := Load(t.Context(), config)
+	require.NoError(t, err)
+	registry = loadRegistry(t, store)
+	require.True(t, registerDisk(2, 1, 5), "a later restart with a proof keeps the mark")
+	require.True(t, registerDisk(3, 1, 5), "process 2 has crashed during its start")
+	registerDisk(3, 3, 6)
+	require.False(t, registerDisk(4, 3, 7))
+}

@@ -146,6 +146,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 		return nil, err
 	}
 	next := state.record
+	response.MayLackLaterProcess = registry.mayLackLaterProcess(next)
 	if request.DiskProcessId == request.ProcessId {
 		if response.IsSuperseded = !next.takeOver(request); response.IsSuperseded {
 			return nil, nil

@@ -124,6 +124,8 @@ type Config struct {
 	CheckScrubbedRedundancy func(storeID uint64, minScrubTime time.Time) error
 	// Baseline belongs to the meta process, and outlives a registry.
 	Baseline *Baseline
+	// HasResumedWithoutProof is meta.Member.HasResumedWithoutProof.
+	HasResumedWithoutProof bool
 }
 
 type storeState struct {
@@ -176,6 +178,8 @@ type Registry struct {
 	hasPersistProgress concurrency.Event
 	// Liveness has been checked without a gap from observationStartTime to lastCheckTime.
 	observationStartTime, lastCheckTime time.Time
+	// unprovedMarks does not change after Load.
+	unprovedMarks map[uint64]unprovedMark
 }
 
 // Load fences every earlier registry and reads the stores. The registry works until ctx ends; the
@@ -202,7 +206,11 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 		return nil, fmt.Errorf("load the store registry: %w", err)
 	}
 	registry.reserveLostStoreIDs()
-	operations := []metakv.Operation{metakv.Put(votersKey, encodeJSON(registry.voters))}
+	operations, err := registry.loadUnprovedMarks(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("load the store registry: %w", err)
+	}
+	operations = append(operations, metakv.Put(votersKey, encodeJSON(registry.voters)))
 	if isNewCluster := registry.clusterID == "" && len(registry.stores) == 0; isNewCluster {
 		operations = append(operations, clusterversion.PutInitialVersion()...)
 	}

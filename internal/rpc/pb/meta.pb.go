@@ -1492,8 +1492,10 @@ type RegisterStoreResponse struct {
 	IsSuperseded bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	// With is_retired: an operator has removed the node, which joins again only on request.
 	IsNodeRemoved bool `protobuf:"varint,11,opt,name=is_node_removed,json=isNodeRemoved,proto3" json:"is_node_removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Meta has resumed from disks without a proof since the store last reported, so it may have forgotten a process on another machine.
+	MayLackLaterProcess bool `protobuf:"varint,12,opt,name=may_lack_later_process,json=mayLackLaterProcess,proto3" json:"may_lack_later_process,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
@@ -1599,6 +1601,13 @@ func (x *RegisterStoreResponse) GetIsSuperseded() bool {
 func (x *RegisterStoreResponse) GetIsNodeRemoved() bool {
 	if x != nil {
 		return x.IsNodeRemoved
+	}
+	return false
+}
+
+func (x *RegisterStoreResponse) GetMayLackLaterProcess() bool {
+	if x != nil {
+		return x.MayLackLaterProcess
 	}
 	return false
 }
@@ -3542,7 +3551,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x1eDeleteOrphanedKeyspacesRequest\x121\n" +
 	"\x15is_data_loss_accepted\x18\x01 \x01(\bR\x12isDataLossAccepted\"D\n" +
 	"\x1fDeleteOrphanedKeyspacesResponse\x12!\n" +
-	"\fkeyspace_ids\x18\x01 \x03(\rR\vkeyspaceIds\"\xe5\x04\n" +
+	"\fkeyspace_ids\x18\x01 \x03(\rR\vkeyspaceIds\"\x9a\x05\n" +
 	"\x15RegisterStoreResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -3557,7 +3566,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fstart_sequences\x18\t \x03(\v24.rangefill.RegisterStoreResponse.StartSequencesEntryR\x0estartSequences\x12#\n" +
 	"\ris_superseded\x18\n" +
 	" \x01(\bR\fisSuperseded\x12&\n" +
-	"\x0fis_node_removed\x18\v \x01(\bR\risNodeRemoved\x1aA\n" +
+	"\x0fis_node_removed\x18\v \x01(\bR\risNodeRemoved\x123\n" +
+	"\x16may_lack_later_process\x18\f \x01(\bR\x13mayLackLaterProcess\x1aA\n" +
 	"\x13StartSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8a\x01\n" +

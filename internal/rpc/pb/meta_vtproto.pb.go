@@ -535,6 +535,7 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.MinDiskSequence = m.MinDiskSequence
 	r.IsSuperseded = m.IsSuperseded
 	r.IsNodeRemoved = m.IsNodeRemoved
+	r.MayLackLaterProcess = m.MayLackLaterProcess
 	if rhs := m.MinFenceVersions; rhs != nil {
 		tmpContainer := make([]*FenceVersion, len(rhs))
 		for k, v := range rhs {
@@ -1981,6 +1982,9 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 		return false
 	}
 	if this.IsNodeRemoved != that.IsNodeRemoved {
+		return false
+	}
+	if this.MayLackLaterProcess != that.MayLackLaterProcess {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4319,6 +4323,16 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackLaterProcess {
+		i--
+		if m.MayLackLaterProcess {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsNodeRemoved {
 		i--
@@ -6784,6 +6798,9 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsNodeRemoved {
+		n += 2
+	}
+	if m.MayLackLaterProcess {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -11248,6 +11265,26 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNodeRemoved = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackLaterProcess", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackLaterProcess = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

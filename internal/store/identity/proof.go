@@ -14,7 +14,8 @@ type Proof struct {
 	Reason string
 }
 
-func findProof(stored *pb.StoreIdentity, recency pb.DiskRecency, wal *raftlog.WAL, record *SyncRecord) Proof {
+func findProof(stored *pb.StoreIdentity, registration *pb.RegisterStoreResponse, wal *raftlog.WAL, record *SyncRecord) Proof {
+	recency := registration.DiskRecency
 	recordProcessID, recordCounts := record.load()
 	counts, hasRecord := wal.GetSyncCounts(), recordProcessID != 0
 	if faults.IsDisabled(faults.LogDamageCheck) {
@@ -32,6 +33,8 @@ func findProof(stored *pb.StoreIdentity, recency pb.DiskRecency, wal *raftlog.WA
 		proof.FencedStoreIDs, proof.Reason = nil, "meta has restarted since the store last ran, so both may be copies"
 	case hasRecord && (counts.FrameCount < recordCounts.FrameCount || counts.DatabaseSyncCount < recordCounts.DatabaseSyncCount):
 		proof.HasNoSignOfLoss, proof.Reason = false, "the disk lacks writes that the last process has synced"
+	case recency == pb.DiskRecency_DISK_RECENCY_LAST_RECORDED && registration.MayLackLaterProcess:
+		proof.FencedStoreIDs, proof.Reason = nil, "the meta nodes have been rebooted or restored since the store last ran, so it may have served on another machine"
 	case hasRecord:
 		proof.IsStateComplete, proof.Reason = true, "the disk holds every sync that shared memory has counted"
 	case stored.IsCleanStop:
