@@ -13,7 +13,7 @@ since a page may hold any part of the catalog.
 
 **Cost.** About 90 lines depend on bbolt's page layout. `TestSalvageDoesNotChangeIntactDatabase` compares them with bbolt's cursor.
 
-**Limit.** A destroyed page, a damaged page id in a branch, and a damaged header outside the records' bucket, which has no checksums, still need another meta node or a copy
-(`TestKnownBugDamagedRootPagePreventsRecovery`).
+**Limit.** A destroyed page, a damaged page id in a branch, and a damaged element outside the records' bucket, which has no checksums, still need another meta node or a copy.
+The header of a page outside that bucket, such as the root's, is derived from its position and its elements (`TestSalvageCorrectsEveryBitFlipInHeaderOfRootPage`).
 
 **Tests.** `TestSalvageCorrectsEveryBitFlipInHeadersAndRecords`, `TestSalvageRejectsLostPageWithoutChange`.

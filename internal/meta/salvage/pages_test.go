@@ -100,12 +100,32 @@ func TestSalvageRejectsLostPageWithoutChange(t *testing.T) {
 	require.True(t, bytes.Equal(expected, actual))
 }
 
-func TestKnownBugDamagedRootPagePreventsRecovery(t *testing.T) {
-	path := writeDatabase(t, 30, true)
-	databasetest.ChangePageHeaders(t, path, string(recordstore.DigestKey), func(header []byte) { header[0] ^= 1 })
-	err := RepairDatabase(path, filepath.Join(t.TempDir(), "retired"), discardLogger)
-	require.ErrorIs(t, err, errUnreadablePage)
-	t.Skipf("expected failure: %v", err)
+func TestSalvageCorrectsEveryBitFlipInHeaderOfRootPage(t *testing.T) {
+	intactPath := writeDatabase(t, 30, true)
+	expectedPath := databasetest.CopyDatabase(t, intactPath)
+	require.NoError(t, RepairDatabase(expectedPath, filepath.Join(t.TempDir(), "retired"), discardLogger))
+	for bit := range 8 * pageHeaderBytes {
+		path := databasetest.CopyDatabase(t, intactPath)
+		databasetest.ChangePageHeaders(t, path, string(recordstore.DigestKey), func(header []byte) { header[bit/8] ^= 1 << (bit % 8) })
+		require.NoError(t, RepairDatabase(path, filepath.Join(t.TempDir(), "retired"), discardLogger), "bit=%d", bit)
+		require.Equal(t, readAllBuckets(t, expectedPath), readAllBuckets(t, path), "bit=%d", bit)
+	}
+}
+
+func readAllBuckets(t *testing.T, path string) map[string][]string {
+	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer database.Close()
+	pairsByBucket := map[string][]string{}
+	require.NoError(t, database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			for _, entry := range listEntries(bucket) {
+				pairsByBucket[string(name)] = append(pairsByBucket[string(name)], string(entry.key), string(entry.value))
+			}
+			return nil
+		})
+	}))
+	return pairsByBucket
 }
 
 func TestFailedCopyReportsDamage(t *testing.T) {

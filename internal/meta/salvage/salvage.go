@@ -63,7 +63,18 @@ func RepairDatabase(path, retiredPath string, logger *slog.Logger) error {
 		return err
 	}
 	defer os.Remove(copyPath)
-	isChanged, err := copyDatabase(path, copyPath, logger)
+	sourcePath := path
+	// copyDatabase reports a file that does not open.
+	if headersByOffset, _ := findDamagedHeaders(path); len(headersByOffset) > 0 {
+		logger.Error("the recovery has found damaged headers outside the records", "page_count", len(headersByOffset))
+		sourcePath = path + ".tmp.headers"
+		defer os.Remove(sourcePath)
+		if err := copyWithHeaders(path, sourcePath, headersByOffset); err != nil {
+			return err
+		}
+	}
+	isChanged, err := copyDatabase(sourcePath, copyPath, logger)
+	isChanged = isChanged || sourcePath != path
 	if err != nil && !isChanged && !errors.Is(err, errUnreadablePage) {
 		// A disk without space for the copy must not prevent the recovery of an intact file.
 		logger.Warn("cannot copy the database; the recovery continues with the original", "path", path, "error", err)
