@@ -148,7 +148,12 @@ func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name str
 		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: readRows}
 	case listing.TableName == information_schema.ReferentialConstraintsTableName:
 		readRows := func(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error) {
-			return listing.Reader(ctx, parentCatalog{engineCatalog, database.Databases})
+			catalog := parentCatalog{engineCatalog, database.Databases}
+			iterator, err := listing.Reader(ctx, catalog)
+			if err != nil {
+				return nil, err
+			}
+			return correctParentKeys(ctx, catalog, iterator, listing.TableSchema)
 		}
 		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: readRows}
 	}

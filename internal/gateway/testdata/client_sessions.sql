@@ -56,3 +56,7 @@ CREATE TABLE rates (price FLOAT(9,2), built YEAR, flags BIT(8))
 INSERT INTO rates VALUES (19.99, 2000.7e0, 2.7e0), (-731271.51, 2000.7, 255.7e0)
 SELECT built, flags + 0 FROM rates WHERE price = '19.99' AND price = 19.99e0 => 2000,2
 SELECT built, flags + 0 FROM rates WHERE price = -731271.51 => 2001,255
+
+CREATE TABLE parents (a INT, b INT, c INT, PRIMARY KEY (a, b), UNIQUE by_c_b (c, b), UNIQUE by_b_a (b, a), UNIQUE by_a_b (a, b), UNIQUE by_c (c))
+CREATE TABLE children (a INT, b INT, FOREIGN KEY (a, b) REFERENCES parents (a, b), FOREIGN KEY (a, b) REFERENCES parents (B, a), FOREIGN KEY (a) REFERENCES parents (c))
+SELECT unique_constraint_name FROM information_schema.referential_constraints WHERE constraint_schema = DATABASE() ORDER BY constraint_name => PRIMARY | by_b_a | by_c
