@@ -32,7 +32,13 @@ type spanDigest struct {
 	span *pb.Span
 }
 
-func newComparison(kv *kvclient.Client, table *pb.Table, index *pb.Index) (*comparison, error) {
+// newComparison takes the index of any version of the table. It uses that of table, whose columns may have other positions.
+func newComparison(kv *kvclient.Client, table *pb.Table, submitted *pb.Index) (*comparison, error) {
+	position := slices.IndexFunc(table.Indexes, submitted.HasSameKeyspace)
+	if position < 0 {
+		return nil, makeDroppedFailure(submitted)
+	}
+	index := table.Indexes[position]
 	encoder, err := rowcodec.NewIndexEncoder(table, index)
 	if err != nil {
 		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "index %q: %v", index.Name, err)

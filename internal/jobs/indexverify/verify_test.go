@@ -170,7 +170,8 @@ func TestPlantedMismatchesAreNamed(t *testing.T) {
 
 func TestDuplicateAcrossSubtasksIsReported(t *testing.T) {
 	table := &pb.Table{KeyspaceId: 1, PrimaryKey: []*pb.KeyPart{{}}, Columns: makeColumns(t)}
-	comparison, err := newComparison(nil, table, &pb.Index{KeyspaceId: 2, IsUnique: true, Parts: []*pb.KeyPart{{ColumnIndex: 1}}})
+	table.Indexes = []*pb.Index{{KeyspaceId: 2, IsUnique: true, Parts: []*pb.KeyPart{{ColumnIndex: 1}}}}
+	comparison, err := newComparison(nil, table, table.Indexes[0])
 	require.NoError(t, err)
 	pass := makeFirstPass(1)
 	total := newDigest(pass)
