@@ -717,9 +717,11 @@ type PeerRequest struct {
 	//	*PeerRequest_WaitForIndex
 	//	*PeerRequest_ChangeReplicas
 	//	*PeerRequest_DescribeLog
-	Request       isPeerRequest_Request `protobuf_oneof:"request"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Request isPeerRequest_Request `protobuf_oneof:"request"`
+	// Lets an earlier sync satisfy wait_for_index. Otherwise the answer also shows that the disk works now.
+	AcceptsEarlierSync bool `protobuf:"varint,7,opt,name=accepts_earlier_sync,json=acceptsEarlierSync,proto3" json:"accepts_earlier_sync,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PeerRequest) Reset() {
@@ -807,6 +809,13 @@ func (x *PeerRequest) GetDescribeLog() *Span {
 		}
 	}
 	return nil
+}
+
+func (x *PeerRequest) GetAcceptsEarlierSync() bool {
+	if x != nil {
+		return x.AcceptsEarlierSync
+	}
+	return false
 }
 
 type isPeerRequest_Request interface {
@@ -2261,7 +2270,7 @@ const file_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xb1\x02\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xe3\x02\n" +
 	"\vPeerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x19\n" +
@@ -2269,7 +2278,8 @@ const file_replication_proto_rawDesc = "" +
 	"\apropose\x18\x03 \x01(\v2\x16.rangefill.RaftCommandH\x00R\apropose\x12&\n" +
 	"\x0ewait_for_index\x18\x04 \x01(\x04H\x00R\fwaitForIndex\x12K\n" +
 	"\x0fchange_replicas\x18\x05 \x01(\v2 .rangefill.ChangeReplicasRequestH\x00R\x0echangeReplicas\x124\n" +
-	"\fdescribe_log\x18\x06 \x01(\v2\x0f.rangefill.SpanH\x00R\vdescribeLogB\t\n" +
+	"\fdescribe_log\x18\x06 \x01(\v2\x0f.rangefill.SpanH\x00R\vdescribeLog\x120\n" +
+	"\x14accepts_earlier_sync\x18\a \x01(\bR\x12acceptsEarlierSyncB\t\n" +
 	"\arequest\"\xae\x01\n" +
 	"\fPeerResponse\x12\x1d\n" +
 	"\n" +

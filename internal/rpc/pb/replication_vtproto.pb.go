@@ -203,6 +203,7 @@ func (m *PeerRequest) CloneVT() *PeerRequest {
 	r := new(PeerRequest)
 	r.RequestId = m.RequestId
 	r.RangeId = m.RangeId
+	r.AcceptsEarlierSync = m.AcceptsEarlierSync
 	if m.Request != nil {
 		r.Request = m.Request.(interface{ CloneVT() isPeerRequest_Request }).CloneVT()
 	}
@@ -1057,6 +1058,9 @@ func (this *PeerRequest) EqualVT(that *PeerRequest) bool {
 		return false
 	}
 	if this.RangeId != that.RangeId {
+		return false
+	}
+	if this.AcceptsEarlierSync != that.AcceptsEarlierSync {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2507,6 +2511,16 @@ func (m *PeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AcceptsEarlierSync {
+		i--
+		if m.AcceptsEarlierSync {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.RangeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeId))
@@ -4061,6 +4075,9 @@ func (m *PeerRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Request.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.AcceptsEarlierSync {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6244,6 +6261,26 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 				m.Request = &PeerRequest_DescribeLog{DescribeLog: v}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsEarlierSync", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsEarlierSync = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

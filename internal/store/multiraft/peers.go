@@ -320,7 +320,7 @@ func (core *Core) CallPeer(storeID uint64, request *pb.PeerRequest, isCancelled 
 	peers.calls[requestID] = &peerCall{storeID: storeID, isCancelled: isCancelled, finish: finish}
 	peers.expectReply(target)
 	batch := peers.getOutgoingBatch(target)
-	batch.Requests = append(batch.Requests, &pb.PeerRequest{RequestId: requestID, RangeId: request.RangeId, Request: request.Request})
+	batch.Requests = append(batch.Requests, &pb.PeerRequest{RequestId: requestID, RangeId: request.RangeId, Request: request.Request, AcceptsEarlierSync: request.AcceptsEarlierSync})
 }
 
 // SendPeerResponse answers a request that Driver.ServePeerRequest has executed.

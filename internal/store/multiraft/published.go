@@ -58,6 +58,8 @@ type publication struct {
 	// IsReported has the same owner.
 	IsReported bool
 	isLeader   atomic.Bool
+	// SyncedIndex was applied before a finished sync of the database. Only the event loop writes it.
+	SyncedIndex atomic.Uint64
 
 	// viewMutex makes a commit to Pebble and the change of published atomic for views.
 	viewMutex sync.Mutex

@@ -112,7 +112,7 @@ func (manager *Manager) executePeerRequest(ctx context.Context, request *pb.Peer
 		result := manager.proposeCommand(ctx, request.RangeId, call.Propose)
 		return &pb.PeerResponse{Error: result.Rejection, Index: result.Index}
 	case *pb.PeerRequest_WaitForIndex:
-		return &pb.PeerResponse{Error: manager.waitUntilSynced(ctx, request.RangeId, call.WaitForIndex)}
+		return &pb.PeerResponse{Error: manager.waitUntilSynced(ctx, request.RangeId, call.WaitForIndex, request.AcceptsEarlierSync)}
 	case *pb.PeerRequest_ChangeReplicas:
 		routes, rejection := AdminServer{Manager: manager}.changeReplicas(ctx, call.ChangeReplicas)
 		return &pb.PeerResponse{Error: rejection, Routes: routes}

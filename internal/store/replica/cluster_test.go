@@ -44,6 +44,8 @@ type testStore struct {
 	process atomic.Pointer[testProcess]
 	// diskGate blocks syncs while it is write-locked.
 	diskGate sync.RWMutex
+	// syncDelay is the time.Duration of each sync.
+	syncDelay atomic.Int64
 }
 
 type testProcess struct {
@@ -136,6 +138,7 @@ func (cluster *testCluster) startStore(storeID uint64) {
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			store.diskGate.RLock()
 			defer store.diskGate.RUnlock()
+			time.Sleep(time.Duration(store.syncDelay.Load()))
 		}
 		return nil
 	}))

@@ -68,7 +68,7 @@ func (server AdminServer) transferLeader(ctx context.Context, replica *multiraft
 	// Proposals wait during a transfer, and a target with an unapplied membership change would not campaign.
 	index := replica.GetPublishedState().Index
 	manager.events.postEvents(replica.AnnounceCommitIndex)
-	if rejection := manager.waitOnStore(ctx, target.StoreId, replica.RangeID, index); rejection != nil {
+	if rejection := manager.waitOnStore(ctx, target.StoreId, replica.RangeID, index, false); rejection != nil {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "store_id=%d cannot take over range_id=%d: %v", target.StoreId, replica.RangeID, rejection)
 	}
 	ctx, cancel := manager.withTickTimeout(ctx, multiraft.RequestTimeoutTicks)

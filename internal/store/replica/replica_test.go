@@ -284,6 +284,26 @@ func TestSealCompletesAlthoughFollowerFallsBehindWrites(t *testing.T) {
 	require.True(t, cluster.getProcess(3).manager.registry.FindReplica(header.RangeId).GetPublishedState().State.IsSealed)
 }
 
+func TestSealCompletesAlthoughEachSyncOutlastsAnAttempt(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	header, leader := cluster.findRange(key).MakeHeader(), cluster.getProcess(1).manager
+	_, err := leader.Propose(t.Context(), header, &pb.DataCommand{Command: &pb.DataCommand_Seal{Seal: &pb.Empty{}}})
+	require.NoError(t, err)
+	index := leader.registry.FindReplica(header.RangeId).GetPublishedState().Index
+	cluster.waitUntilQuiescent()
+	cluster.getStore(3).syncDelay.Store(int64(4 * peerCallTicks * testTickInterval))
+	defer cluster.getStore(3).syncDelay.Store(0)
+	waitOnHungDisk := func(acceptsEarlierSync bool) *pb.Error {
+		cluster.getStore(3).diskGate.Lock()
+		defer cluster.getStore(3).diskGate.Unlock()
+		return leader.waitOnStore(t.Context(), 3, header.RangeId, index, acceptsEarlierSync)
+	}
+	require.NotNil(t, waitOnHungDisk(true), "an answer before the sync")
+	cluster.waitUntil("the slow store confirms the seal", func() error { return leader.waitOnStore(t.Context(), 3, header.RangeId, index, true).AsError() })
+	require.NotNil(t, waitOnHungDisk(false), "the hung store may take over the range")
+}
+
 func TestDroppedKeyspaceStaysDropped(t *testing.T) {
 	cluster, key := startWithRanges(t, 3, 10), makeKey(0)
 	cluster.incrementCounter(key)

@@ -24,11 +24,12 @@ func (manager *Manager) syncDatabase(ctx context.Context) *pb.Error {
 }
 
 // waitOnStore makes one attempt to wait until a store has applied and synced an index of a range.
-func (manager *Manager) waitOnStore(ctx context.Context, storeID, rangeID, index uint64) *pb.Error {
-	return manager.callPeer(ctx, storeID, &pb.PeerRequest{RangeId: rangeID, Request: &pb.PeerRequest_WaitForIndex{WaitForIndex: index}}, peerCallTicks).Error
+func (manager *Manager) waitOnStore(ctx context.Context, storeID, rangeID, index uint64, acceptsEarlierSync bool) *pb.Error {
+	request := &pb.PeerRequest{RangeId: rangeID, Request: &pb.PeerRequest_WaitForIndex{WaitForIndex: index}, AcceptsEarlierSync: acceptsEarlierSync}
+	return manager.callPeer(ctx, storeID, request, peerCallTicks).Error
 }
 
-func (manager *Manager) waitUntilSynced(ctx context.Context, rangeID, index uint64) *pb.Error {
+func (manager *Manager) waitUntilSynced(ctx context.Context, rangeID, index uint64, acceptsEarlierSync bool) *pb.Error {
 	replica := manager.registry.FindReplica(rangeID)
 	if replica == nil {
 		return manager.registry.MakeMissingRangeError(rangeID)
@@ -36,7 +37,16 @@ func (manager *Manager) waitUntilSynced(ctx context.Context, rangeID, index uint
 	if rejection := manager.waitForCondition(ctx, replica, replica.MakeAppliedCondition(index)); rejection != nil {
 		return rejection
 	}
-	return manager.syncDatabase(ctx)
+	// A sync may outlast the attempt that requested it, so the next attempt must not need another.
+	if acceptsEarlierSync && replica.SyncedIndex.Load() >= index {
+		return nil
+	}
+	return manager.waitInLoop(ctx, func(finish func(*pb.Error)) {
+		manager.core.RunAfterDatabaseSync(true, func() {
+			replica.SyncedIndex.Store(max(replica.SyncedIndex.Load(), index))
+			finish(nil)
+		})
+	})
 }
 
 type voterFailure struct {
@@ -50,7 +60,7 @@ func (manager *Manager) waitOnVoters(ctx context.Context, descriptor *pb.RangeDe
 	for position, member := range descriptor.Replicas {
 		if member.Role != membership.Learner {
 			group.Go(func() {
-				failures[position] = voterFailure{member.StoreId, manager.waitOnStore(ctx, member.StoreId, descriptor.RangeId, index)}
+				failures[position] = voterFailure{member.StoreId, manager.waitOnStore(ctx, member.StoreId, descriptor.RangeId, index, true)}
 			})
 		}
 	}
