@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
@@ -64,7 +63,7 @@ func validateEntries(ctx context.Context, task *worker.Execution, conversion *ro
 	for {
 		validator, err := newValidator(ctx, task, conversion)
 		if err == nil {
-			err = commitNextRows(ctx, task, kvclient.ScanOptions{Timestamp: validator.Timestamp}, func(rows *block.Rows) error { return validator.CheckEntries(ctx, &rows.Keys) })
+			err = commitNextRows(ctx, task, validator, nil, func(rows *block.Rows) error { return validator.CheckEntries(ctx, &rows.Keys) })
 		}
 		if err != nil {
 			return err

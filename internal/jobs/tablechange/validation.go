@@ -171,7 +171,7 @@ func validateRows(ctx context.Context, task *worker.Execution, conversion *rowco
 		if err != nil {
 			return err
 		}
-		err = commitNextRows(ctx, task, kvclient.ScanOptions{Timestamp: validator.Timestamp, FieldIndexes: converter.GetFieldIndexes()}, func(rows *block.Rows) error {
+		err = commitNextRows(ctx, task, validator, converter.GetFieldIndexes(), func(rows *block.Rows) error {
 			for batch := range splitRows(converter, rows, 1) {
 				columns, err := converter.ConvertRows(batch)
 				if err = schemachange.MakeRowFailure(err); err == nil {
@@ -191,26 +191,20 @@ func validateRows(ctx context.Context, task *worker.Execution, conversion *rowco
 
 func countRows(ctx context.Context, task *worker.Execution) (err error) {
 	for err == nil {
-		err = commitNextRows(ctx, task, kvclient.ScanOptions{Timestamp: task.Job.ValidationTimestamp}, func(*block.Rows) error { return nil })
+		err = commitNextRows(ctx, task, &schemachange.ForeignKeyValidator{Timestamp: task.Job.ValidationTimestamp}, nil, func(*block.Rows) error { return nil })
 	}
 	return err
 }
 
 // commitNextRows visits and counts the rows of one checkpoint.
-func commitNextRows(ctx context.Context, task *worker.Execution, options kvclient.ScanOptions, visitRows func(*block.Rows) error) error {
+func commitNextRows(ctx context.Context, task *worker.Execution, validator *schemachange.ForeignKeyValidator, fieldIndexes []uint32, visitRows func(*block.Rows) error) error {
 	if err := faults.Reach(ctx, "worker.validate.before_read"); err != nil {
 		return err
 	}
-	options.Span, options.RowLimit, options.Duration = task.Subtask.GetRemainingSpan(), task.Job.Plan.CheckpointRowLimit, task.GetTimeUntilCheckpoint()
-	rows, rowCount := worker.GetSlotBuffers[block.Rows](task), uint64(0)
-	nextKey, err := task.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) (err error) {
-		for position := 0; position < len(chunk.Blocks) && err == nil; position++ {
-			if err = entries.DecodeRowBlock(rows, chunk.Blocks[position]); err == nil {
-				rowCount, err = rowCount+uint64(rows.Len()), visitRows(rows)
-			}
-		}
-		return err
-	})
+	options := kvclient.ScanOptions{
+		Span: task.Subtask.GetRemainingSpan(), FieldIndexes: fieldIndexes, RowLimit: task.Job.Plan.CheckpointRowLimit, Duration: task.GetTimeUntilCheckpoint(),
+	}
+	nextKey, rowCount, err := validator.ScanRows(ctx, task.KV, options, worker.GetSlotBuffers[block.Rows](task), task.IsCheckpointDue, visitRows)
 	if err != nil {
 		return err
 	}

@@ -7,22 +7,18 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/schemachange"
 	"rangefill/internal/rpc/pb"
 )
 
-// checkForeignKeys reads the imported rows of target. The table is offline, so no parent row can be removed until it is published.
+// checkForeignKeys reads the imported rows of target. The table is offline, so no parent row can be removed until it is published,
+// and each part of the rows may be checked at its own timestamp.
 func checkForeignKeys(ctx context.Context, driver *owner.Driver, target *pb.Table) error {
 	if len(target.ForeignKeys) == 0 {
 		return nil
 	}
 	codec, err := rowcodec.NewTable(target)
-	if err != nil {
-		return err
-	}
-	validator, err := schemachange.NewForeignKeyValidator(ctx, driver.Metadata, driver.KV, codec, codec, target.ForeignKeys)
 	if err != nil {
 		return err
 	}
@@ -33,12 +29,9 @@ func checkForeignKeys(ctx context.Context, driver *owner.Driver, target *pb.Tabl
 		}
 	}
 	projection, columns := codec.NewProjection(columnIndexes), make([]*block.Vector, len(target.Columns))
-	var stored block.Rows
-	checkBlock := func(data *pb.RowBlock) error {
-		if err := entries.DecodeRowBlock(&stored, data); err != nil || stored.Len() == 0 {
-			return err
-		}
-		rows, err := projection.DecodeColumns(&stored)
+	var validator *schemachange.ForeignKeyValidator
+	checkRows := func(stored *block.Rows) error {
+		rows, err := projection.DecodeColumns(stored)
 		if err != nil {
 			return err
 		}
@@ -47,12 +40,13 @@ func checkForeignKeys(ctx context.Context, driver *owner.Driver, target *pb.Tabl
 		}
 		return validator.CheckRows(ctx, &rows.Keys, columns)
 	}
-	options := kvclient.ScanOptions{Span: keys.MakeKeyspaceSpan(target.KeyspaceId), Timestamp: validator.Timestamp, FieldIndexes: projection.FieldIndexes}
-	_, err = driver.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) (err error) {
-		for position := 0; position < len(chunk.Blocks) && err == nil; position++ {
-			err = checkBlock(chunk.Blocks[position])
+	options := kvclient.ScanOptions{Span: keys.MakeKeyspaceSpan(target.KeyspaceId), FieldIndexes: projection.FieldIndexes}
+	for err == nil && !options.Span.IsEmpty() {
+		if validator, err = schemachange.NewForeignKeyValidator(ctx, driver.Metadata, driver.KV, codec, codec, target.ForeignKeys); err == nil {
+			var nextKey []byte
+			nextKey, _, err = validator.ScanRows(ctx, driver.KV, options, new(block.Rows), func() bool { return false }, checkRows)
+			options.Span = &pb.Span{StartKey: nextKey, EndKey: options.Span.EndKey}
 		}
-		return err
-	})
+	}
 	return err
 }
