@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/segment"
@@ -92,6 +93,9 @@ type fileSource struct {
 	// rowCount counts the rows of the current ReadRows, and uncheckedBytes their records since the last flushBatches.
 	rowCount, rowLimit uint64
 	uncheckedBytes     int
+	// readUptime is the start of the current ReadRows. Before its first row, an attempt decodes a compressed file from the beginning.
+	readUptime time.Duration
+	hasReadRow bool
 }
 
 // ReadRows implements pipeline.Source.
@@ -101,7 +105,7 @@ func (source *fileSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit 
 	if err := cmp.Or(startErr, endErr); err != nil {
 		return nil, fmt.Errorf("%w: span %s: %w", worker.ErrDefect, span.FormatHex(), err)
 	}
-	source.run, source.rowCount, source.rowLimit = run, 0, rowLimit
+	source.run, source.rowCount, source.rowLimit, source.readUptime = run, 0, rowLimit, source.task.Runtime.GetUptime()
 	reached, err := source.encoder.EncodeRows(ctx, start, end, source)
 	if err != nil {
 		return nil, err
@@ -123,7 +127,10 @@ func (source *fileSource) GetRecords(targetIndex int) *block.Vector {
 // FinishRow implements csvinput.Output.
 func (source *fileSource) FinishRow(sizeBytes int) (isFull bool) {
 	const checkIntervalBytes = 32 << 10
-	source.rowCount++
+	if source.rowCount++; !source.hasReadRow {
+		source.hasReadRow = true
+		source.task.RecordResumption(source.task.Runtime.GetUptime() - source.readUptime)
+	}
 	if source.uncheckedBytes += sizeBytes; source.uncheckedBytes >= checkIntervalBytes {
 		source.flushBatches(min(maxBatchBytes, int(source.task.SlotBytes)/8/len(source.batches)))
 		isFull = source.run.IsFull() || source.task.IsCheckpointDue()

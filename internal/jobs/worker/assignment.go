@@ -22,6 +22,9 @@ const (
 	// A subtask's record holds up to five keys, and a request must fit in metakv.MaxTransactionBytes.
 	maxClaimRequestBytes = 1 << 20
 
+	// minWorkPerResumption limits the share of a slot's time that subtasks which take turns spend on reaching their next_key.
+	minWorkPerResumption = 4
+
 	// The checkpoint interval grows with the number of claims, which bounds the write rate in etcd.
 	checkpointIntervalPerClaim = 100 * time.Millisecond
 	minCheckpointInterval      = time.Second
@@ -251,7 +254,8 @@ func (worker *worker) shouldYield(task *Execution, hasProgress bool) bool {
 		return other != own && len(other.claimable) > 0 && !worker.isJobDelayed(other.job.Record.Id) && (other.claimCount == 0 || other.claimCount+1 < own.claimCount)
 	})
 	isInputWaiting := queue.GetScheduling(task.kind).NeedsFinalRuns && len(own.claimable) > 0 && own.claimable[0].Record.Kind != task.kind
-	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && hasProgress && (isOtherJobStarved || isInputWaiting))
+	hasWorked := hasProgress && worker.Runtime.GetUptime() >= task.minYieldUptime
+	task.isYielding = usedSlotCount > slotCount || (usedSlotCount == slotCount && hasWorked && (isOtherJobStarved || isInputWaiting))
 	return task.isYielding
 }
 

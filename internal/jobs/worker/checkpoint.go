@@ -41,6 +41,13 @@ func (task *Execution) GetTimeUntilCheckpoint() time.Duration {
 // PostponeCheckpoint makes the next checkpoint due later by delay.
 func (task *Execution) PostponeCheckpoint(delay time.Duration) { task.checkpointInterval += delay }
 
+// RecordResumption reports the time that an attempt took to reach its next_key, which the next claim would repeat. That does not
+// count towards the checkpoint, and the claim yields to no other subtask before it has worked for a multiple of it.
+func (task *Execution) RecordResumption(duration time.Duration) {
+	task.PostponeCheckpoint(duration)
+	task.minYieldUptime = task.Runtime.GetUptime() + minWorkPerResumption*duration
+}
+
 // FinishStage attributes the time since the previous stage to this one.
 func (task *Execution) FinishStage(stage string) {
 	now := task.worker.Runtime.Now()

@@ -51,7 +51,9 @@ type Execution struct {
 	Subtask     *pb.Subtask
 	modRevision int64
 	// isYielding is guarded by the mirror's mutex.
-	isYielding         bool
+	isYielding bool
+	// minYieldUptime is set by RecordResumption.
+	minYieldUptime     time.Duration
 	checkpointStart    time.Time
 	checkpointInterval time.Duration
 	stageStart         time.Time
