@@ -34,7 +34,7 @@ func (failover *Failover) getMember(address string) *monitoredMember {
 		}
 	}
 	member.monitor.OnPathFailure = func() {
-		if socket := failover.pool.findSocket(address); socket != nil && socket.hasUnansweredCall.Load() {
+		if socket := failover.pool.findSocket(address, Foreground); socket != nil && socket.hasUnansweredCall.Load() {
 			_ = socket.NetConn().Close()
 		}
 	}
@@ -45,7 +45,7 @@ func (failover *Failover) getMember(address string) *monitoredMember {
 // ProbeMember pings a member that is slow to answer. If it stays silent, the calls move to another one.
 func (failover *Failover) ProbeMember(address string) {
 	// The pool must keep monitoring its own connection after the calls have left it.
-	if socket := failover.pool.findSocket(address); socket != nil {
+	if socket := failover.pool.findSocket(address, Foreground); socket != nil {
 		socket.hasUnansweredCall.Store(true)
 	}
 	failover.getMember(address).monitor.SendProbe()

@@ -81,6 +81,7 @@ type pooledConnection struct {
 type monitoredSocket struct {
 	*SecureConn
 	silentTickCount atomic.Int32
+	readCount       atomic.Uint64
 	// hasUnansweredCall keeps the socket monitored after a caller has timed out.
 	hasUnansweredCall atomic.Bool
 }
@@ -88,6 +89,7 @@ type monitoredSocket struct {
 func (socket *monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := socket.SecureConn.Read(buffer)
 	if count > 0 {
+		socket.readCount.Add(1)
 		socket.silentTickCount.Store(0)
 		socket.hasUnansweredCall.Store(false)
 	}
@@ -134,11 +136,11 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 	return connection.client, nil
 }
 
-// findSocket returns the latest foreground socket to address, or nil.
-func (pool *Pool) findSocket(address string) *monitoredSocket {
+// findSocket returns the latest socket to address, or nil.
+func (pool *Pool) findSocket(address string, class TrafficClass) *monitoredSocket {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
-	if connection := pool.connections[connectionKey{address, Foreground}]; connection != nil {
+	if connection := pool.connections[connectionKey{address, class}]; connection != nil {
 		return connection.socket.Load()
 	}
 	return nil

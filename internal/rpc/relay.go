@@ -81,6 +81,7 @@ func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *Se
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	closeSilentConnections := pool.watchBulkConnections(address)
 	results, pendingCount := make(chan dialResult, 1+maxRelayCount), 1
 	defer func() { go closeSurplusConnections(results, pendingCount) }()
 	go func() {
@@ -102,6 +103,9 @@ func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *Se
 			}
 		case result := <-results:
 			if pendingCount--; result.err == nil {
+				if !result.isDirect {
+					closeSilentConnections()
+				}
 				return result.connection, nil
 			}
 			if result.isDirect {
@@ -118,6 +122,24 @@ func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *Se
 		}
 	}
 	return nil, directError
+}
+
+// watchBulkConnections returns the function to call if only a relay reaches address. That closes the upload connections, and
+// a direct Bulk connection that has received nothing meanwhile. Their calls would otherwise wait for timeouts of seconds,
+// because the peer answers its pings through the relay and is not suspected.
+func (pool *Pool) watchBulkConnections(address string) (closeSilentConnections func()) {
+	socket, readCount := pool.findSocket(address, Bulk), uint64(0)
+	if socket != nil {
+		readCount = socket.readCount.Load()
+	}
+	return func() {
+		if pool.uploads.closeConnections(address); socket == nil || socket.readCount.Load() != readCount {
+			return
+		}
+		if _, isRelayed := socket.NetConn().(relayTunnel); !isRelayed {
+			_ = socket.NetConn().Close()
+		}
+	}
 }
 
 func closeSurplusConnections(results <-chan dialResult, count int) {

@@ -187,6 +187,20 @@ func ServeUploads(frames *FrameConn, discarded UploadMessage, answer func(*Uploa
 type idleUploads struct {
 	mutex       sync.Mutex
 	connections map[string][]*UploadConn
+	// activeAddresses maps each *UploadConn that is in use to its address.
+	activeAddresses sync.Map
+}
+
+// closeConnections closes the idle and the active connections to address.
+func (idle *idleUploads) closeConnections(address string) {
+	for connection := idle.removeIdle(address, nil); connection != nil; connection = idle.removeIdle(address, nil) {
+		connection.close()
+	}
+	for connection, activeAddress := range idle.activeAddresses.Range {
+		if activeAddress == address {
+			connection.(*UploadConn).close()
+		}
+	}
 }
 
 // removeIdle removes connection, or the newest one to address if it is nil. It returns nil if there is none.
@@ -230,9 +244,13 @@ func (pool *Pool) StartUpload(ctx context.Context, address string) (*UploadConn,
 		limitUploadBuffers(secure)
 		connection = &UploadConn{secure: secure}
 	}
-	stopClosing := context.AfterFunc(ctx, connection.close)
+	pool.uploads.activeAddresses.Store(connection, address)
+	stopClosing := context.AfterFunc(ctx, func() {
+		pool.uploads.activeAddresses.Delete(connection)
+		connection.close()
+	})
 	connection.release = func() {
-		if stopClosing() {
+		if pool.uploads.activeAddresses.Delete(connection); stopClosing() {
 			pool.uploads.addIdle(address, connection.secure)
 		}
 	}

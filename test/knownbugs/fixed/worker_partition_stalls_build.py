@@ -1,5 +1,5 @@
 """A build stalls for 7 s if its worker loses the path to one store. --control starts the partition before the worker."""
-# requires: timing root unshare ip nft
+# requires: slow root unshare ip nft
 import pathlib
 import signal
 import subprocess
