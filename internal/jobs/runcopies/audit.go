@@ -20,8 +20,8 @@ const (
 // runLocation is the directory of one job's runs on one store.
 type runLocation struct{ jobID, storeID uint64 }
 
-// findMissingCopies returns by file name the healthy stores that records list, but that report the file as absent.
-func (repair *runRepair) findMissingCopies(ctx context.Context, records []runRecord) map[string][]uint64 {
+// auditCopies returns by file name the healthy stores that records list: those that report the file as absent, and those that have read it.
+func (repair *runRepair) auditCopies(ctx context.Context, records []runRecord) (missingCopies, confirmedCopies map[string][]uint64) {
 	var locations []runLocation
 	fileNames := map[runLocation][]string{}
 	for _, record := range records {
@@ -36,26 +36,29 @@ func (repair *runRepair) findMissingCopies(ctx context.Context, records []runRec
 	}
 	ctx, cancel := repair.Runtime.WithTimeout(ctx, runAuditTimeout)
 	defer cancel()
-	missingNames := make([][]string, len(locations))
+	missingNames, confirmedNames := make([][]string, len(locations)), make([][]string, len(locations))
 	group, _ := concurrency.NewGroup(ctx, repair.Runtime, 0)
 	for index, location := range locations {
 		group.Go(func() error {
-			missingNames[index] = repair.listMissingFiles(ctx, location, fileNames[location])
+			missingNames[index], confirmedNames[index] = repair.probeFiles(ctx, location, fileNames[location])
 			return nil
 		})
 	}
 	_ = group.Wait()
-	storeIDs := map[string][]uint64{}
+	missingCopies, confirmedCopies = map[string][]uint64{}, map[string][]uint64{}
 	for index, location := range locations {
 		for _, name := range missingNames[index] {
-			storeIDs[name] = append(storeIDs[name], location.storeID)
+			missingCopies[name] = append(missingCopies[name], location.storeID)
+		}
+		for _, name := range confirmedNames[index] {
+			confirmedCopies[name] = append(confirmedCopies[name], location.storeID)
 		}
 	}
-	return storeIDs
+	return missingCopies, confirmedCopies
 }
 
-// listMissingFiles reads the first byte of each file, until the store fails.
-func (repair *runRepair) listMissingFiles(ctx context.Context, location runLocation, names []string) (missingNames []string) {
+// probeFiles reads the first byte of each file, until the store fails.
+func (repair *runRepair) probeFiles(ctx context.Context, location runLocation, names []string) (missingNames, confirmedNames []string) {
 	for len(names) > 0 {
 		request := &pb.ReadFilesRequest{Kind: pb.FileKind_FILE_KIND_RUN, JobId: location.jobID}
 		count := min(len(names), maxAuditedExtentCount)
@@ -68,13 +71,16 @@ func (repair *runRepair) listMissingFiles(ctx context.Context, location runLocat
 			return next
 		})
 		if rejection, isRejection := errors.AsType[*kvclient.ExtentError](err); isRejection && rejection.ExtentIndex < count {
+			confirmedNames = append(confirmedNames, names[:rejection.ExtentIndex]...)
 			if count = rejection.ExtentIndex + 1; pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND {
 				missingNames = append(missingNames, names[rejection.ExtentIndex])
 			}
 		} else if err != nil {
 			break
+		} else {
+			confirmedNames = append(confirmedNames, names[:count]...)
 		}
 		names = names[count:]
 	}
-	return missingNames
+	return missingNames, confirmedNames
 }

@@ -49,8 +49,8 @@ type runRepair struct {
 	isHealthy map[uint64]bool
 	// isIdle is true if the last round found only healthy stores and no record to change.
 	isIdle bool
-	// missingCopies and moves belong to one round, and are keyed by file name.
-	missingCopies                   map[string][]uint64
+	// missingCopies, confirmedCopies and moves belong to one round, and are keyed by file name.
+	missingCopies, confirmedCopies  map[string][]uint64
 	moves                           map[string]runMove
 	nextAuditUptime, nextMoveUptime time.Duration
 }
@@ -95,9 +95,13 @@ func (repair *runRepair) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	repair.isIdle, repair.missingCopies, repair.moves = areAllHealthy, nil, nil
+	repair.isIdle, repair.moves = areAllHealthy, nil
+	// A store that returns may have lost its files, so each deletion follows an audit.
+	repair.missingCopies, repair.confirmedCopies = repair.auditCopies(ctx, slices.DeleteFunc(slices.Clone(records), func(record runRecord) bool {
+		return !isAuditDue && !slices.ContainsFunc(record.parts, func(part *pb.RunPart) bool { return len(repair.listSurplusStores(part, record.plan)) > 0 })
+	}))
 	if isAuditDue {
-		repair.missingCopies, repair.nextAuditUptime = repair.findMissingCopies(ctx, records), uptime+runAuditInterval
+		repair.nextAuditUptime = uptime + runAuditInterval
 	}
 	if isMoveDue {
 		repair.moves = planRunMoves(records, stores, repair.isHealthy)

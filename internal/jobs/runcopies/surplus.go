@@ -16,10 +16,17 @@ func (repair *runRepair) listSurplusStores(part *pb.RunPart, plan *pb.JobPlan) [
 }
 
 // deleteSurplusCopies deletes the files that a store's return has made redundant, and removes their stores
-// from parts. The deletion precedes the write of the record, so that the next round repeats an interrupted one.
+// from parts, if this round's audit has read the copies that remain. The deletion precedes the write of the record, so that
+// the next round repeats an interrupted one.
 func (repair *runRepair) deleteSurplusCopies(ctx context.Context, record runRecord, parts []*pb.RunPart) (isChanged bool, err error) {
 	partsByStore := map[uint64][]*pb.RunPart{}
 	for _, part := range parts {
+		holders := selectStores(part, repair.isHealthy)
+		if slices.ContainsFunc(holders[:min(record.plan.GetRunCopyCount(), len(holders))], func(storeID uint64) bool {
+			return !slices.Contains(repair.confirmedCopies[part.FileName], storeID)
+		}) {
+			continue
+		}
 		for _, storeID := range repair.listSurplusStores(part, record.plan) {
 			partsByStore[storeID] = append(partsByStore[storeID], part)
 		}
