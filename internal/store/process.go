@@ -61,8 +61,6 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		Options: options, Node: environment.Config, Logger: environment.Logger, Meta: environment.Meta, KV: kvclient.Connect(environment.Meta),
 		FS: faults.WrapFS(vfs.Default), Host: host,
 	}
-	// Linux starts to write dirty pages once they take a tenth of the memory.
-	config.MaxUnsyncedRunBytes = uint64(min(availableBytes/16, 1<<30))
 	if diskLock, err := disklock.Open(environment.Config.DataDirectory); err != nil {
 		environment.Logger.Info("the disk's lock is unavailable; bulk work ignores other stores on the same disk", slog.Any("error", err))
 	} else {

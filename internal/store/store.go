@@ -75,8 +75,6 @@ type Thresholds struct {
 	MaxSnapshotBatchBytes int
 	// MinCompactedVersionCount is as in mvcc.Engine.
 	MinCompactedVersionCount uint64
-	// MaxUnsyncedRunBytes is as in dataservice.Config.
-	MaxUnsyncedRunBytes uint64
 }
 
 // Host is the part of a store that depends on a real process and network.
@@ -221,7 +219,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.damage.isFatal.Store(true)
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
-		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget, DiskLock: store.DiskLock, MaxUnsyncedRunBytes: store.MaxUnsyncedRunBytes,
+		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget, DiskLock: store.DiskLock,
 		Gate:        store.Meta.Gate,
 		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, Logger: store.Logger,
 	})

@@ -20,10 +20,10 @@ const (
 	// are left out. A change of either phase's speed may need a new fit (journal/build-forecast.md).
 	narrowReadShare   = 0.53
 	minIndexSizeRatio = 0.4
-	// A scan whose runs do not reach the disks measures only the CPU, of which an ingest needs less. Stores
-	// defer their syncs for at least unsyncedScanSeconds.
-	ingestCPUFactor     = 0.75
-	unsyncedScanSeconds = 15
+	// A scan whose runs do not reach the disks measures only the CPU, of which an ingest needs less. So does
+	// one below shortScanSeconds, unless predictWriteCost is the greater term.
+	ingestCPUFactor  = 0.75
+	shortScanSeconds = 15
 	// validateCostFactor is relative to an ingest.
 	validateCostFactor = 0.45
 	// predictionWeight is the share of a phase's rows at which its own measurement weighs as much as
@@ -121,7 +121,7 @@ func (phase phaseMeasurement) getRemainingSeconds(uncommittedRowCount, cost floa
 // predictIngestCostFactor returns the cost of an ingest relative to that of the scan.
 func predictIngestCostFactor(plan *pb.JobPlan, scanSeconds, readShare float64) float64 {
 	factor := max(float64(cmp.Or(plan.GetIndexSizeRatio(), 1)), minIndexSizeRatio) * min((1-readShare)/(1-narrowReadShare), 1)
-	if plan.GetHasVolatileRuns() || scanSeconds < unsyncedScanSeconds {
+	if plan.GetHasVolatileRuns() || scanSeconds < shortScanSeconds {
 		return factor * ingestCPUFactor
 	}
 	return factor

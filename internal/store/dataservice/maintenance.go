@@ -63,10 +63,6 @@ func (service *Service) sweepRuns(ctx context.Context) error {
 	return nil
 }
 
-func (service *Service) syncOldRuns(context.Context) error {
-	return service.files.SyncOldRuns(concurrency.GetMonotonicTime(service.runtime))
-}
-
 type garbageEstimate struct {
 	header      *pb.RangeHeader
 	recordCount uint64

@@ -57,8 +57,6 @@ type Config struct {
 	Gate *clusterversion.Gate
 	// DiskLock may be nil.
 	DiskLock admission.DiskLock
-	// MaxUnsyncedRunBytes limits the runs whose sync is deferred.
-	MaxUnsyncedRunBytes uint64
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
 	// MinCompactedVersionCount is as in mvcc.Engine. 0 = its default.
@@ -156,7 +154,6 @@ func (service *Service) Run(ctx context.Context) error {
 	service.files.RunDeletion = makeUnitRunner(ctx, service.admission.Deletions)
 	group.Go(func() { service.runPeriodically(ctx, "sweep of segments failed", service.sweepSegments) })
 	group.Go(func() { service.runPeriodically(ctx, "sweep of runs failed", service.sweepRuns) })
-	group.Go(func() { service.runPeriodically(ctx, "sync of runs failed", service.syncOldRuns) })
 	group.Go(func() { service.runPeriodically(ctx, "garbage collection failed", service.collectGarbage) })
 	group.Go(func() {
 		service.runPeriodically(ctx, "reclamation of space failed", (&spaceReclaimer{Service: service}).reclaimSpace)

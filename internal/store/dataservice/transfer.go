@@ -66,9 +66,6 @@ func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc
 	defer writer.Close()
 	if request.IsVolatile {
 		writer.SkipSync()
-	} else if request.RowCount > 0 {
-		// Only a file of sorted entries can be recomputed. An import's uploaded input has no other source.
-		writer.DeferSync(service.config.MaxUnsyncedRunBytes)
 	}
 	if request.IsReadSoon {
 		writer.UsePageCache()

@@ -126,9 +126,6 @@ type Store struct {
 	writerCounts map[ID]int
 	deleting     map[ID]chan struct{}
 	cache        handleCache
-	// deferredRuns have a total size of deferredBytes. Some may have been deleted.
-	deferredRuns  []*entry
-	deferredBytes uint64
 }
 
 // Open lists the files in directory and in database, and deletes incomplete ones.
