@@ -5,4 +5,4 @@
 - **Cause.** The reader counted the rows and columns that it fetched.
 - **Fix.** The plan reports them after the query: the selected columns and those that equal a constant, and only if every locked row of that table is in the result.
 - **Test.** The script, `TestGateway/serial_order` and `TestSerialOrder`.
-- **Cost.** A reread through an expression, a derived table or the inner side of an outer join no longer avoids 1213.
+- **Cost.** A reread through an expression, a joined derived table or the inner side of an outer join no longer avoids 1213.

@@ -3,9 +3,12 @@ package query
 import "slices"
 
 // RecordReturnedRows follows a query whose client has received rowCount rows. It tells each locked table of the outermost
-// block which of its columns the client now knows, provided that every row which was read of it is part of the result.
+// block, or of a derived table that is its only source, which of its columns the client now knows, provided that every row which was read of it is part of the result.
 func (plan *Plan) RecordReturnedRows(rowCount int64) {
 	body, isBlock := plan.query.body.(*block)
+	for isBlock && !body.isGrouped() && len(body.from.sources) == 1 && body.from.sources[0].derived != nil {
+		body, isBlock = body.from.sources[0].derived.body.(*block)
+	}
 	if !isBlock || body.isGrouped() || rowCount == 0 {
 		return
 	}

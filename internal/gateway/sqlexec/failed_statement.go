@@ -31,7 +31,14 @@ func (session *Session) RecordRejectedPrepare(text string, cause error) {
 
 // mayHaveCommitted reports whether MySQL may accept a rejected text, and then ends the open transaction.
 func (session *Session) mayHaveCommitted(text string, cause error) bool {
-	return session.transaction != nil && hasErrorCode(cause, sqlerror.Syntax, sqlerror.NotSupported) && sqlparse.CommitsImplicitly(text, session.GetParserOptions())
+	if session.transaction == nil || !hasErrorCode(cause, sqlerror.Syntax, sqlerror.NotSupported) {
+		return false
+	}
+	// The parser has every valid form of BEGIN.
+	for token := range sqlparse.ScanTokens(text, session.GetParserOptions()) {
+		return token != ast.BEGIN && sqlparse.CommitsImplicitly(text, session.GetParserOptions())
+	}
+	return false
 }
 
 // finishRejectedText follows a text that the parser has rejected, and returns the error for the client.

@@ -55,6 +55,7 @@ DELETE FROM t
 -- These leave the transaction open.
 BEGIN
 INSERT INTO t VALUES (1)
+BEGIN invalid => error 1064
 COMMIT invalid => error 1064
 CREATE TEMPORARY TABLE scratch (id INT) => error 1235
 DROP PREPARE absent ~> error

@@ -167,6 +167,18 @@ b> UPDATE counters SET v = v + 1
 SELECT v INTO @v FROM counters JOIN savings ON savings.id = 1 WHERE counters.id = 5 FOR UPDATE
 UPDATE counters SET v = @v + 1 WHERE id = 5
 COMMIT
+BEGIN
+SELECT v FROM counters WHERE id = 5 => 2
+b> UPDATE counters SET v = v + 1
+SELECT * FROM (SELECT v FROM counters WHERE id = 5 FOR UPDATE) AS locked => 3
+UPDATE counters SET v = 4 WHERE id = 5
+COMMIT
+BEGIN
+SELECT v FROM counters WHERE id = 5 => 4
+b> UPDATE counters SET v = v + 1
+SELECT id FROM (SELECT id, v FROM counters WHERE id = 5 FOR UPDATE) AS locked => 5
+UPDATE counters SET v = 0 WHERE id = 5
+COMMIT => error 1213
 
 -- Without a unique value, a row counts as moved if one commit has taken a value from a read row to a written one.
 CREATE TABLE items (id INT PRIMARY KEY, name CHAR(1), v INT)
