@@ -13,6 +13,7 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -48,8 +49,24 @@ func (catalog *Catalog) addHistory(ctx context.Context, pending *change, current
 	if isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.RetainedSnapshots); !isEnabled {
 		return err
 	}
+	if next == nil {
+		if err := catalog.releaseFormerKeyspaces(ctx, pending, current); err != nil {
+			return err
+		}
+	}
 	value, err := (&pb.FormerTable{Table: current, EndTimestamp: endTimestamp}).MarshalVT()
 	pending.operations = append(pending.operations, metakv.Put(makeHistoryKey(current), value))
+	return err
+}
+
+// releaseFormerKeyspaces lets a drop also free the copies that the table's rewrites have left. Any beyond the limit end with the retention.
+func (catalog *Catalog) releaseFormerKeyspaces(ctx context.Context, pending *change, dropped *pb.Table) error {
+	const maxReleaseCount = 64
+	history, err := catalog.listHistoryWithPrefix(ctx, makeIDKey(historyPrefix, dropped.TableId)+"/")
+	history = slices.DeleteFunc(history, func(former formerTable) bool { return former.Table.KeyspaceId == dropped.KeyspaceId })
+	for _, former := range history[max(len(history)-maxReleaseCount, 0):] {
+		pending.operations = append(pending.operations, metakv.Delete(txn.KeepRetiredForReaders(former.EndTimestamp).Key))
+	}
 	return err
 }
 
@@ -64,8 +81,12 @@ type formerTable struct {
 }
 
 // listHistory returns the records ordered by table id and version.
-func (catalog *Catalog) listHistory(ctx context.Context) (history []formerTable, err error) {
-	entries, _, err := catalog.store.List(ctx, historyPrefix)
+func (catalog *Catalog) listHistory(ctx context.Context) ([]formerTable, error) {
+	return catalog.listHistoryWithPrefix(ctx, historyPrefix)
+}
+
+func (catalog *Catalog) listHistoryWithPrefix(ctx context.Context, prefix string) (history []formerTable, err error) {
+	entries, _, err := catalog.store.List(ctx, prefix)
 	for _, entry := range entries {
 		former := formerTable{new(pb.FormerTable), entry.ModRevision}
 		if err := former.UnmarshalVT(entry.Value); err != nil || former.Table == nil {

@@ -130,6 +130,16 @@ func (history *History) AddAnchor(anchor Anchor) {
 	history.Anchors = anchors
 }
 
+// ShortenStalls records that a forgotten oracle has run until timestamp. The time since the copy of this history was thus no stall,
+// and is converted as if that oracle had added no anchor.
+func (history *History) ShortenStalls(timestamp uint64) {
+	for index, anchor := range history.Anchors {
+		if anchor.StallTimestamp > 1 && anchor.getTimestamp() >= timestamp {
+			history.Anchors[index].StallTimestamp = max(anchor.StallTimestamp, timestamp)
+		}
+	}
+}
+
 // StallError means that the timestamps do not tell which commits precede a wall time between StartTime and EndTime.
 type StallError struct{ StartTime, EndTime time.Time }
 

@@ -20,18 +20,21 @@ func TestDumpHasNoForeignKeyThatItsSnapshotLacks(t *testing.T) {
 		expectedChild, expectedParent string
 	}{
 		{[]string{"SET foreign_key_checks = 0", "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent (id)"}, changed, ""},
+		{[]string{"DELETE FROM child", "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent (id)"}, changed, ""},
 		{[]string{"ALTER TABLE parent RENAME COLUMN code TO number"}, changed, changed},
 		{[]string{unlink, "ALTER TABLE parent RENAME COLUMN code TO number"}, "", changed},
 		{[]string{"ALTER TABLE parent ADD note INT", "ALTER TABLE child ADD note INT"}, "", ""},
 		{[]string{unlink}, "", ""},
 	} {
 		harness.resetData(t, setup.MydbData)
-		dump, migration := harness.NewSession(), harness.NewSession()
+		dump, migration, application := harness.NewSession(), harness.NewSession(), harness.NewSession()
 		require.Empty(t, harness.run(dump, "USE mydb")+harness.run(migration, "USE mydb"))
 		require.Empty(t, harness.run(migration, "CREATE TABLE parent (id INT PRIMARY KEY, code INT UNIQUE)",
 			"CREATE TABLE child (id INT PRIMARY KEY, code INT, CONSTRAINT by_code FOREIGN KEY (code) REFERENCES parent (code))", "INSERT INTO child VALUES (1, NULL)"))
 		require.Empty(t, harness.run(dump, "START TRANSACTION WITH CONSISTENT SNAPSHOT"))
+		require.Equal(t, "[]", harness.run(application, "CREATE TABLE mydb.other (id INT)", "BEGIN", "SELECT * FROM mydb.other"))
 		require.Empty(t, harness.run(migration, testCase.statements...))
+		require.Empty(t, harness.run(application, "SHOW CREATE TABLE mydb.child", "SHOW CREATE TABLE mydb.parent", "ROLLBACK"), testCase.statements)
 		require.Equal(t, testCase.expectedChild, harness.run(dump, "SHOW CREATE TABLE child"), testCase.statements)
 		require.Equal(t, testCase.expectedParent, harness.run(dump, "SHOW CREATE TABLE parent"), testCase.statements)
 		require.Empty(t, harness.run(dump, "ROLLBACK", "START TRANSACTION WITH CONSISTENT SNAPSHOT", "SHOW CREATE TABLE child", "SHOW CREATE TABLE parent", "ROLLBACK"))
@@ -57,5 +60,6 @@ func TestDumpWithoutTimeZoneRestoresGeneratedColumn(t *testing.T) {
 	harness.resetData(t, setup.MydbData)
 	ctx := harness.NewContext()
 	require.Equal(t, "error 3105", harness.run(ctx, "CREATE TABLE t (id INT PRIMARY KEY, twice INT AS (2 * id))", "INSERT INTO t VALUES (1, 2)"))
-	require.Equal(t, "[[1 2]]", harness.run(ctx, "SET @OLD_SQL_MODE = @@SQL_MODE, SQL_MODE = 'NO_AUTO_VALUE_ON_ZERO'", "INSERT INTO t VALUES (1, 2)", "SELECT * FROM t"))
+	require.Equal(t, "error 3105", harness.run(ctx, "SET @OLD_SQL_MODE = @@SQL_MODE, SQL_MODE = 'NO_AUTO_VALUE_ON_ZERO'", "INSERT INTO t VALUES (1, 2)"))
+	require.Equal(t, "[[1 2]]", harness.run(ctx, "SET @OLD_UNIQUE_CHECKS = @@UNIQUE_CHECKS, @OLD_SQL_NOTES = @@SQL_NOTES", "INSERT INTO t VALUES (1, 2)", "SELECT * FROM t"))
 }

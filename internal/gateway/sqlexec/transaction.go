@@ -48,6 +48,7 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, sta
 		if token != ast.SNAPSHOT {
 			continue
 		}
+		session.transaction.MayBeDump = true
 		started, err := session.transaction.Start(ctx)
 		if err == nil {
 			err = started.RefreshSnapshot(ctx)

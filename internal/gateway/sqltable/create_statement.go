@@ -37,6 +37,7 @@ func (table *Table) FormatCreateTable(ctx *sql.Context, usesSnapshot bool) (stri
 	}
 	// The transaction cannot read the rows of a table that is itself newer.
 	readableTimestamp := cmp.Or(table.schema.Descriptor.ReadableTimestamp, table.schema.Descriptor.ActivationTimestamp)
+	isDump := usesSnapshot && started != nil && transaction.MayBeDump
 	usesSnapshot = usesSnapshot && started != nil && started.GetMinTimestamp() >= readableTimestamp
 	var indexes []*pb.Index
 	for _, index := range table.schema.Descriptor.Indexes {
@@ -51,7 +52,8 @@ func (table *Table) FormatCreateTable(ctx *sql.Context, usesSnapshot bool) (stri
 		}
 		indexes = append(indexes, index)
 	}
-	if usesSnapshot {
+	// With --no-data, a dump reads no rows of a newer table.
+	if isDump && (usesSnapshot || len(table.schema.Descriptor.ForeignKeys) > 0) {
 		if err := table.checkForeignKeysAt(ctx, transaction.cluster.Catalog, started.GetMinTimestamp(), indexes); err != nil {
 			return "", err
 		}

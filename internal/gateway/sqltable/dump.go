@@ -97,13 +97,14 @@ func (statement *Statement) CheckDumpedRow(ctx *sql.Context, columns sql.Schema,
 	for _, column := range codec.Columns {
 		var field []byte
 		var err error
-		if position := columns.IndexOfColName(column.Descriptor.Name); column.Descriptor.IsHidden {
+		if position := columns.IndexOf(column.Descriptor.Name, codec.Descriptor.Name); column.Descriptor.IsHidden {
 			field = rowcodec.AppendUnsigned(nil, 0)
 		} else if position >= 0 && row[position] != nil && !column.Descriptor.IsVirtual {
 			field, err = column.AppendField(ctx, []byte{}, row[position])
 		}
 		if err != nil {
-			return err
+			// The query is no dump of the table: an alias has the name of a column.
+			return nil
 		}
 		tuple = keys.AppendField(tuple, field)
 	}

@@ -76,6 +76,8 @@ type Transaction struct {
 	// The first checkedKeyCount of releasableKeys belong to earlier statements.
 	releasableKeys  [][]byte
 	checkedKeyCount int
+	// MayBeDump means that the transaction has started WITH CONSISTENT SNAPSHOT.
+	MayBeDump bool
 	// described is the version of the last SHOW CREATE TABLE, or nil.
 	described *pb.Table
 	// statement is the most recent statement.

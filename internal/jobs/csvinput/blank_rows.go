@@ -3,6 +3,7 @@ package csvinput
 import (
 	"cmp"
 	"errors"
+	"slices"
 )
 
 // The values of Format.BlankRows.
@@ -14,7 +15,8 @@ const (
 // isBlankRowKept decides about a record whose fields are all blank. A spreadsheet writes one for an unused row, and a database
 // for a row of empty strings or NULLs, each with or without quotes. It is therefore ambiguous if the table can store it.
 func (reader *Reader) isBlankRowKept(record []string, isQuoted []bool) (bool, error) {
-	if len(record) < reader.layout.requiredFieldCount || reader.layout.BlankRows == blankRowsSkip {
+	lacksDelimiters := len(record) == 1 && slices.Contains(reader.layout.columnIndexes, ignoredField)
+	if len(record) < reader.layout.requiredFieldCount || lacksDelimiters || reader.layout.BlankRows == blankRowsSkip {
 		return false, nil
 	}
 	if reader.layout.BlankRows == BlankRowsKeep {

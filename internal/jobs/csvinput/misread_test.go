@@ -18,6 +18,7 @@ func TestBlankRowThatTableCanStoreNeedsFlag(t *testing.T) {
 		"NULLs":            {[]string{"a int?", "b date?"}, "a,b\n,\n\n7,\n", Format{}, []string{"1|NULL|NULL", "2|7|NULL"}, []string{"1|7|NULL"}},
 		"empty line":       {[]string{"a text"}, "a\r\n\r\nx\r\n", Format{}, []string{"1|", "2|x"}, []string{"1|x"}},
 		"after line break": {[]string{"a text"}, "a\n\"p\nq\"\n\n\r\nx", Format{}, []string{"1|p\nq", "2|", "3|", "4|x"}, []string{"1|p\nq", "2|x"}},
+		"ignored column":   {[]string{"a text"}, "a,other\n\n,\nx,y\n", Format{IgnoresUnknownColumns: true}, []string{"1|", "2|x"}, []string{"1|x"}},
 		"escaped":          {[]string{"a text"}, "a\n\nx\n", Format{Backslash: backslashEscape}, []string{"1|", "2|x"}, []string{"1|x"}},
 	} {
 		t.Run(name, func(t *testing.T) {

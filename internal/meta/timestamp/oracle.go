@@ -209,6 +209,8 @@ func (oracle *Oracle) GetHighWaterMark() uint64 {
 func (oracle *Oracle) SkipPast(highWaterMark uint64) {
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()
+	oracle.history.ShortenStalls(keys.AddDuration(highWaterMark, -reservationDuration))
+	oracle.hasNewAnchor = true
 	if next := keys.AddDuration(highWaterMark, reservationDuration); next > max(oracle.nextTimestamp, oracle.readClock()) {
 		oracle.nextTimestamp, oracle.physicalTime = next, clockhistory.GetPrecisePhysicalTime(next)
 	}

@@ -25,7 +25,7 @@ const (
 )
 
 // s3IdleTimeout ends a connection on which a read or a write transfers nothing.
-var s3IdleTimeout = 30 * time.Second
+var s3IdleTimeout = time.Minute
 
 // s3Client is replaced after s3ClientLifetime, so that a running process finds rotated credentials.
 var s3Client struct {

@@ -16,10 +16,12 @@ import (
 
 // IsRestoringDump recognizes the settings at the start of a dump.
 func IsRestoringDump(ctx *sql.Context) bool {
-	_, savedZone, _ := ctx.GetUserVariable(ctx, "old_time_zone")
-	// --skip-tz-utc omits the zone.
-	_, savedMode, _ := ctx.GetUserVariable(ctx, "old_sql_mode")
-	return hasDumpMode(ctx) && (savedZone != nil || savedMode != nil)
+	isSaved := func(name string) bool {
+		_, value, _ := ctx.GetUserVariable(ctx, name)
+		return value != nil
+	}
+	// --skip-tz-utc omits the zone. An ordinary script may save sql_mode, but not the other settings too.
+	return hasDumpMode(ctx) && (isSaved("old_time_zone") || isSaved("old_unique_checks") && (isSaved("old_sql_notes") || isSaved("old_collation_connection")))
 }
 
 func hasDumpMode(ctx *sql.Context) bool {

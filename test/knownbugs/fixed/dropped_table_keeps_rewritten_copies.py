@@ -1,0 +1,32 @@
+"""DROP TABLE frees none of the old copies of a rewritten table until --gc-retention has passed. --control runs no rewrite."""
+import contextlib
+import os
+
+from harness import wait_until
+from reproduction import run_reproduction
+
+DELETION_TIMEOUT_SECONDS = 30
+
+
+def measure_segment_mebibytes(cluster):
+    size_bytes = 0
+    for path in cluster.list_segment_files("store-1"):
+        with contextlib.suppress(FileNotFoundError):
+            size_bytes += path.stat().st_size
+    return size_bytes >> 20
+
+
+def reproduce_bug(cluster, is_control):
+    root = cluster.start_with_database()
+    root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, note TEXT)")
+    path = cluster.temporary_directory / "rows.csv"
+    path.write_text("id,note\n" + "".join(f"{row_id},{os.urandom(60).hex()}\n" for row_id in range(200_000)))
+    cluster.run_command("import", "--table", "d.t", str(path))
+    if not is_control:
+        root.run_sql("ALTER TABLE t FORCE", "ALTER TABLE t FORCE")
+    root.run_sql("DROP TABLE t")
+    is_deleted = wait_until(lambda: measure_segment_mebibytes(cluster) == 0, DELETION_TIMEOUT_SECONDS)
+    yield f"no segments {DELETION_TIMEOUT_SECONDS} s after DROP TABLE", f"{measure_segment_mebibytes(cluster)} MiB", not is_deleted
+
+
+run_reproduction(reproduce_bug)
