@@ -92,8 +92,8 @@ func TestAllowanceNeedsUniformDelayWithoutTimeouts(t *testing.T) {
 		canRaise, isExpected bool
 	}{"uniform": {time.Millisecond, true, true}, "queued": {20 * time.Millisecond, true, false}, "timeouts": {time.Millisecond, false, false}} {
 		var allowance latencyAllowance
-		for index := range time.Duration(latencyWindowLength) {
-			allowance.recordLatency(0, 200*time.Millisecond+index*window.step, minSlotCount, true, window.canRaise)
+		for index := range latencyWindowLength {
+			allowance.recordLatency(0, 200*time.Millisecond+time.Duration(index)*window.step, minSlotCount, true, window.canRaise)
 		}
 		require.Equal(t, window.isExpected, allowance.allowedLatency > 0, name)
 	}
