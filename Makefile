@@ -30,7 +30,7 @@ UNIT_TESTS = $(filter-out $(PROCESS_TESTS) rangefill/test/simulation,$(shell go 
 # Compiling the SQL engine a second time takes minutes, so only `make test-race` does.
 SQL_ENGINE_USERS = $(shell go list -tags $(TAGS) -test -f '{{.ImportPath}} {{.Deps}}' ./... | awk '/go-mysql-server/ {sub(/\.test$$/, "", $$1); print $$1}')
 # These tests have one goroutine, and the race detector would only slow them.
-MODEL_TEST := EngineMatchesReference
+MODEL_TEST := 'EngineMatchesReference|DamageToAnyByteOrBlock'
 
 .PHONY: build release demo test lint test-unit test-process test-commands test-deterministic test-models test-race chaos frameworks simulate bench-peers bench-plans generate clean
 
@@ -74,7 +74,7 @@ test-deterministic:
 	@nice -n 19 $(MAKE) --no-print-directory lint test-models
 
 test-models:
-	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc
+	CGO_ENABLED=0 $(TEST) -tags $(TAGS) -run $(MODEL_TEST) ./internal/store/mvcc ./internal/store/raftlog
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS) ./test/simulation
 	CGO_ENABLED=0 $(TEST) -tags $(TAGS),faultinject -parallel 8 -run Safeguard ./test/simulation
 

@@ -31,7 +31,7 @@ func TestDamageToAnyByteOrBlockOfLastFramesLosesNoEntry(t *testing.T) {
 	path := wal.makePath(wal.files[0].sequence)
 	var intact []byte
 	editFile(t, config.FS, path, func(contents []byte) []byte {
-		intact = contents
+		intact = bytes.Clone(contents) // With the race detector, a MemFS overwrites the buffer of a write.
 		return contents
 	})
 	require.EqualValues(t, bytes.Count(intact, intact[:8]), wal.GetSyncCounts().FrameCount, "23a1ea9f counts each valid header")
