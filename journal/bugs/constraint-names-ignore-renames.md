@@ -7,7 +7,7 @@ Found by an independent model tester: `rename_duplicates_constraint_name` and `c
 **Cause.** Only the gateway checked names, and only for an added foreign key.
 
 **Fix.** `addVersions` checks each newly taken name against the database's tables, conditional on one key that every such publication rewrites. Stored claims for each name would have needed a migration.
-`setTableName` renames generated names, also in the target of a running change. A `CHECK` keeps its name if the new one is taken: MySQL's error 3822 failed the exchange of a table with its `LIKE` copy of an earlier release (`upgraded_tables_reject_rename_and_instant_change`). Equal `CHECK` names in two tables stay allowed, because existing schemas and their dumps have them.
+`setTableName` renames generated names, also in the target of a running change. A `CHECK` keeps its name if the new one is taken: MySQL's error 3822 failed the exchange of a table with its `LIKE` copy of an earlier release (`upgraded_tables_reject_rename_and_instant_change`). Such a stored name cannot be told from a declared one, so no rule rejects only the latter. Equal `CHECK` names in two tables stay allowed, because existing schemas and their dumps have them.
 
 **Cost.** Concurrent statements that add foreign keys to one database repeat their last step.
 

@@ -3,12 +3,18 @@ package query
 // The input of a DELETE does not see the statement's own cascades, whereas that of MySQL does unless it sorts the rows.
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqltable"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -16,33 +22,70 @@ var errCascadeChangesMatch = sqlerror.NewNotSupported("a DELETE whose ON DELETE 
 
 // cascadeGuard handles the cascades of a DELETE from one table into that table. A nil guard does nothing.
 type cascadeGuard struct {
-	table     *target
-	matches   *block
+	table   *target
+	matches *block
+	// conjuncts are those of WHERE, or none if no cascade can change MySQL's match.
 	conjuncts []*predicate
+	// firstRow and lastRow are the first and the last deleted row of this run, if there are conjuncts.
+	firstRow, lastRow *sqltable.StoredRow
 }
 
-// newCascadeGuard is given the bound WHERE, before planning moves its conjuncts. MySQL reads all rows of a join first.
-func newCascadeGuard(names scope, targets deletion) *cascadeGuard {
+// bindCascadeGuard follows bindMatches. MySQL reads all rows of a join first.
+func (binder *binder) bindCascadeGuard(names scope, table *target, where *ast.Where) *cascadeGuard {
 	if len(names.tables) > 1 {
 		return nil
 	}
-	return &cascadeGuard{table: targets[0], matches: names.block, conjuncts: slices.Clone(names.block.from.conjuncts)}
+	guard := &cascadeGuard{table: table, matches: names.block}
+	if where != nil && mayUpdateItself(table.table.GetSchema().Descriptor) && !guard.isAlwaysSorted() {
+		// Planning turns the subqueries of the first binding into joins.
+		guard.conjuncts = binder.appendConjuncts(nil, names.enterClause(whereClause), where.Expr)
+	}
+	return guard
 }
 
-func (guard *cascadeGuard) isEvaluable(conjunct *predicate) bool {
-	return !conjunct.hasSubquery && !conjunct.isVolatile && conjunct.slots.SubsetOf(guard.table.slots)
+// mayUpdateItself reports false only if no deletion from table can cascade to an update of it.
+func mayUpdateItself(table *pb.Table) bool {
+	return slices.ContainsFunc(table.ForeignKeys, func(key *pb.ForeignKey) bool {
+		isSelfReference := catalog.IsSameTable(key.Parent, table.GetTableName())
+		return key.OnDelete == pb.ReferentialAction_REFERENTIAL_ACTION_SET_NULL && (isSelfReference || len(table.ChildTables) > 0) ||
+			key.OnUpdate.ChangesChildren() && len(table.ChildTables) > 0
+	})
 }
 
-// mayMatch evaluates the conjuncts for which isEvaluable holds.
-func (guard *cascadeGuard) mayMatch(ctx *sql.Context, row, values sql.Row) bool {
+// isAlwaysSorted reports whether ORDER BY begins with a column that no key has, and that WHERE cannot make constant.
+func (guard *cascadeGuard) isAlwaysSorted() bool {
+	if len(guard.matches.order) == 0 {
+		return false
+	}
+	sortSlot := getFieldSlot(scalar.RemoveLocalTime(guard.matches.order[0].value))
+	columnIndex := slices.IndexFunc(guard.table.columns, func(candidate *column) bool { return candidate.slot == sortSlot })
+	hasColumn := func(part *pb.KeyPart) bool { return part.Expression == "" && int(part.ColumnIndex) == columnIndex }
+	return columnIndex >= 0 && !guard.matches.from.getReferences().Contains(sortSlot) &&
+		!slices.ContainsFunc(guard.table.table.GetSchema().GetDeclaredKeys(), func(key *accesspath.Key) bool { return slices.ContainsFunc(key.Descriptor.Parts, hasColumn) })
+}
+
+// makeRow returns a copy of row with values in the slots of the table.
+func (guard *cascadeGuard) makeRow(row, values sql.Row) sql.Row {
 	row = slices.Clone(row)
 	copy(guard.table.getValues(row), values)
+	return row
+}
+
+// mayMatch omits the volatile conjuncts, and those that fail.
+func (guard *cascadeGuard) mayMatch(ctx *sql.Context, row, values sql.Row) bool {
+	row = guard.makeRow(row, values)
 	return !slices.ContainsFunc(guard.conjuncts, func(conjunct *predicate) bool {
-		if !guard.isEvaluable(conjunct) {
+		if conjunct.isVolatile {
 			return false
 		}
 		result, err := sql.EvaluateCondition(ctx, conjunct.Expression, row)
 		return err == nil && result != true
+	})
+}
+
+func (guard *cascadeGuard) changesVolatileInput(cascaded sqltable.CascadedRow) bool {
+	return slices.ContainsFunc(guard.conjuncts, func(conjunct *predicate) bool {
+		return conjunct.isVolatile && slices.ContainsFunc(cascaded.ChangedColumns, func(columnIndex int) bool { return conjunct.slots.Contains(guard.table.columns[columnIndex].slot) })
 	})
 }
 
@@ -51,33 +94,65 @@ func (guard *cascadeGuard) checkMatchedRow(ctx *sql.Context, row sql.Row, stored
 	if guard == nil || len(guard.conjuncts) == 0 {
 		return nil
 	}
+	if guard.lastRow = new(*stored); guard.firstRow == nil {
+		guard.firstRow = guard.lastRow
+	}
 	return guard.table.table.VisitCascadedRows(stored, func(cascaded sqltable.CascadedRow) error {
-		if !guard.mayMatch(ctx, row, cascaded.After) || slices.ContainsFunc(guard.conjuncts, func(conjunct *predicate) bool {
-			isRead := func(columnIndex int) bool { return conjunct.slots.Contains(guard.table.columns[columnIndex].slot) }
-			return !guard.isEvaluable(conjunct) && slices.ContainsFunc(cascaded.ChangedColumns, isRead)
-		}) {
+		if guard.changesVolatileInput(cascaded) || !guard.mayMatch(ctx, row, cascaded.After) {
 			return errCascadeChangesMatch
 		}
 		return nil
 	})
 }
 
-// checkRemainingRows follows the last deletion, and fails if a cascade may have made a row match.
-func (guard *cascadeGuard) checkRemainingRows(ctx *sql.Context, row sql.Row) error {
+// checkRemainingRows follows the last of deletedCount deletions, and fails if a cascade may have made a row match that MySQL would still read.
+func (guard *cascadeGuard) checkRemainingRows(ctx *sql.Context, row sql.Row, deletedCount uint64) error {
 	if guard == nil || len(guard.conjuncts) == 0 {
 		return nil
 	}
+	hasReachedLimit := guard.matches.hasLimit && deletedCount >= uint64(guard.matches.limit)
 	return guard.table.table.VisitCascadedRows(nil, func(cascaded sqltable.CascadedRow) error {
-		if guard.mayMatch(ctx, row, cascaded.After) && !guard.mayMatch(ctx, row, cascaded.Before) {
+		if hasReachedLimit && !guard.mayPrecedeLastRow(ctx, row, cascaded.After) || !guard.mayMatch(ctx, row, cascaded.After) {
+			return nil
+		}
+		if guard.changesVolatileInput(cascaded) || !guard.mayMatch(ctx, row, cascaded.Before) {
 			return errCascadeChangesMatch
 		}
 		return nil
 	})
+}
+
+// mayPrecedeLastRow reports false only if ORDER BY does not put values strictly between the first and the last deleted row.
+func (guard *cascadeGuard) mayPrecedeLastRow(ctx *sql.Context, row, values sql.Row) bool {
+	if guard.matches.limit <= 1 {
+		return false
+	}
+	first, firstErr := guard.table.table.DecodeStoredRow(guard.firstRow)
+	last, lastErr := guard.table.table.DecodeStoredRow(guard.lastRow)
+	if firstErr != nil || lastErr != nil || !findKeySlots(guard.matches.order).SubsetOf(guard.table.slots) {
+		return true
+	}
+	var keys [][]byte
+	for _, sorted := range []sql.Row{first, values, last} {
+		key, _, err := appendKeys(ctx, nil, guard.matches.order, guard.makeRow(row, sorted))
+		if err != nil {
+			return true
+		}
+		keys = append(keys, key)
+	}
+	return bytes.Compare(keys[0], keys[1]) < 0 && bytes.Compare(keys[1], keys[2]) < 0
 }
 
 // extendLimit keeps rowCount rows that cascades have deleted from counting towards the LIMIT. A sort has already chosen its rows, as in MySQL.
 func (guard *cascadeGuard) extendLimit(rowCount int64) {
 	if guard != nil && guard.matches.limiter != nil {
 		guard.matches.limiter.count = guard.matches.limit + min(rowCount, math.MaxInt64-guard.matches.limit)
+	}
+}
+
+// resetRun prepares the plan's next run.
+func (guard *cascadeGuard) resetRun() {
+	if guard.extendLimit(0); guard != nil {
+		guard.firstRow, guard.lastRow = nil, nil
 	}
 }

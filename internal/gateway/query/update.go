@@ -357,14 +357,13 @@ func (binder *binder) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
 		targets = deletion{newTarget(names.tables[0], sql.PrivilegeType_Delete)}
 	}
 	matches := binder.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit})
-	targets[0].cascades = newCascadeGuard(names, targets)
+	targets[0].cascades = binder.bindCascadeGuard(names, targets[0], syntax.Where)
 	return matches, targets
 }
 
 func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row) (result types.OkResult, err error) {
 	cascades, cascadedRowCount := targets[0].cascades, int64(0)
-	// The plan may run again.
-	defer cascades.extendLimit(0)
+	defer cascades.resetRun()
 	err = input.produceRows(ctx, row, func() error {
 		for _, changed := range targets {
 			if stored, exists := row[changed.storedRow].(*sqltable.StoredRow); exists {
@@ -384,7 +383,7 @@ func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row
 		return ctx.Err()
 	})
 	if err == nil {
-		err = cascades.checkRemainingRows(ctx, row)
+		err = cascades.checkRemainingRows(ctx, row, result.RowsAffected)
 	}
 	return result, err
 }

@@ -44,3 +44,12 @@ func (table *Table) VisitCascadedRows(stored *StoredRow, visit func(CascadedRow)
 	}
 	return nil
 }
+
+// DecodeStoredRow returns the values that a row had before the statement, indexed by column.
+func (table *Table) DecodeStoredRow(stored *StoredRow) (sql.Row, error) {
+	fields, err := table.schema.Codec.SplitTuple(nil, stored.key, stored.tuple)
+	if err != nil {
+		return nil, err
+	}
+	return table.schema.decodeRow(fields, table.schema.columnIndexes)
+}

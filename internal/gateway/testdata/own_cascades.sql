@@ -16,3 +16,14 @@ EXECUTE deletion
 SELECT id FROM forest ORDER BY id => 6 | 7 | 8
 DELETE FROM forest ORDER BY weight, id LIMIT 2
 SELECT id FROM forest => 8
+CREATE TABLE nodes (id INT PRIMARY KEY, parent_id INT, weight INT, FOREIGN KEY (parent_id) REFERENCES nodes (id) ON DELETE SET NULL)
+INSERT INTO nodes VALUES (1, NULL, 0), (2, NULL, 0), (3, 1, 0), (4, 3, 0), (5, NULL, 0), (6, 5, 0), (7, 6, 0)
+DELETE FROM nodes WHERE parent_id IS NULL OR id IN (SELECT id + 100 FROM forest) => error 1235
+DELETE FROM nodes WHERE parent_id IS NULL OR RAND() < 0 => error 1235
+DELETE FROM nodes WHERE parent_id IS NULL ORDER BY id LIMIT 3 => error 1235
+DELETE FROM nodes WHERE parent_id IS NULL AND weight = 0 ORDER BY weight => error 1235
+DELETE FROM nodes WHERE parent_id IS NULL ORDER BY id LIMIT 2
+DELETE FROM nodes WHERE parent_id IS NULL AND EXISTS (SELECT 1 FROM forest WHERE forest.id = nodes.id + 5)
+SELECT id FROM nodes ORDER BY id => 4 | 5 | 6 | 7
+DELETE FROM nodes WHERE parent_id IS NOT NULL ORDER BY weight, id
+SELECT id FROM nodes ORDER BY id => 4 | 5
