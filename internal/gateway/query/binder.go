@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/accesspath"
@@ -137,7 +138,8 @@ func (binder *binder) resolveNode(names *scope, node ast.Expr) sql.Expression {
 		} else if name == "last_insert_id" && len(node.Exprs) == 1 {
 			binder.insertIDWriteCount++
 			binder.volatileCount++
-			argument := sqltable.InsertIDArgument{Expression: binder.bindExpression(names, getArguments(node.Exprs)[0])}
+			// The conversion must see a literal such as 0x10 itself.
+			argument := sqltable.InsertIDArgument{Expression: scalar.NewConversion(binder.ctx, binder.bindExpression(names, getArguments(node.Exprs)[0]), types.Uint64)}
 			return requireValue(scalar.NewCall(binder.ctx, name, argument))
 		} else if name == "current_user" && len(node.Exprs) == 0 && len(binder.views) > 0 {
 			// This is the account whose privileges the view has.
@@ -252,7 +254,11 @@ func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, cond
 		}
 	}
 	if created.Expression == nil {
-		created.Expression = requireValue(scalar.NewCondition(binder.ctx, binder.bindExpression(names, binder.includeZeroDate(names, condition))))
+		newCondition := scalar.NewCondition
+		if names != nil && names.clause == onClause && names.isInOuterJoin {
+			newCondition = scalar.NewOuterJoinCondition
+		}
+		created.Expression = requireValue(newCondition(binder.ctx, binder.bindExpression(names, binder.includeZeroDate(names, condition))))
 	}
 	if created.slots = findSlots(created.Expression); binder.spansTables(created.slots) {
 		if scalar.MarkJoinEquality(binder.ctx, created.Expression); created.isEquality {

@@ -60,3 +60,10 @@ SELECT built, flags + 0 FROM rates WHERE price = -731271.51 => 2001,255
 CREATE TABLE parents (a INT, b INT, c INT, PRIMARY KEY (a, b), UNIQUE by_c_b (c, b), UNIQUE by_b_a (b, a), UNIQUE by_a_b (a, b), UNIQUE by_c (c))
 CREATE TABLE children (a INT, b INT, FOREIGN KEY (a, b) REFERENCES parents (a, b), FOREIGN KEY (a, b) REFERENCES parents (B, a), FOREIGN KEY (a) REFERENCES parents (c))
 SELECT unique_constraint_name FROM information_schema.referential_constraints WHERE constraint_schema = DATABASE() ORDER BY constraint_name => PRIMARY | by_b_a | by_c
+
+SELECT LAST_INSERT_ID(0x10), LAST_INSERT_ID(b'10001'), LAST_INSERT_ID(NULL), LAST_INSERT_ID() => 16,17,NULL,0
+INSERT INTO rates (built) VALUES (2155.5e0) => error 1264
+SELECT COUNT(*) FROM (SELECT MAX(price) AS highest FROM rates GROUP BY built) q WHERE highest = '19.99' => 0
+SELECT COUNT(b.price) FROM rates a LEFT JOIN rates b ON b.price = '19.99' => 0
+SELECT COUNT(b.price) FROM rates a LEFT JOIN rates b ON b.price = 19.99e0 => 2
+SELECT COUNT(b.price) FROM rates a JOIN rates b ON b.price = '19.99' => 2

@@ -196,14 +196,20 @@ func (state *assigner) assignFloat() any {
 
 // truncateDouble drops the fraction of a floating-point value, as MySQL does for a YEAR or a BIT. The expressions
 // of a table round it, because stored values and index entries hold their results.
-func (state *assigner) truncateDouble() {
-	if (state.from.kind == kindFloat || state.from.kind == kindDouble) && !state.from.isInTable {
-		state.value = math.Trunc(state.convertToDouble(state.value, &state.from))
+func (state *assigner) truncateDouble() (original float64, isTruncated bool) {
+	if isTruncated = state.from.kind.isApproximate() && !state.from.isInTable; isTruncated {
+		original = state.convertToDouble(state.value, &state.from)
+		state.value = math.Trunc(original)
 	}
+	return original, isTruncated
 }
 
 func (state *assigner) assignYear() any {
-	state.truncateDouble()
+	// MySQL checks the range before it truncates.
+	if number, isTruncated := state.truncateDouble(); isTruncated && (number < 0 || number > 2155) {
+		state.checkRange(false)
+		return int16(0)
+	}
 	if text, _ := state.value.(string); strings.HasSuffix(text, " ") {
 		// MySQL accepts such a literal, but not such a parameter.
 		return state.rejectValue("assigning %.64q to the YEAR column %s; remove the trailing space", text, state.columnName)

@@ -120,7 +120,7 @@ func NewCall(ctx *sql.Context, name string, arguments ...sql.Expression) (sql.Ex
 // NewCondition returns the truth value of source, as WHERE uses it.
 func NewCondition(ctx *sql.Context, source sql.Expression) (sql.Expression, error) {
 	if !isDefinition(ctx) {
-		convertFloatConstants(ctx, source)
+		convertFloatConstants(ctx, source, true)
 	}
 	return newBinder(ctx).bindCondition(source)
 }

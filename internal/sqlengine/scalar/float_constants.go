@@ -11,6 +11,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
+// NewOuterJoinCondition is NewCondition for the ON of an outer join, where MySQL converts no string literal.
+func NewOuterJoinCondition(ctx *sql.Context, source sql.Expression) (sql.Expression, error) {
+	convertFloatConstants(ctx, source, false)
+	return newBinder(ctx).bindCondition(source)
+}
+
 // markConvertibleComparisons takes the result of bindComparison for an operator whose constants MySQL converts.
 func markConvertibleComparisons(bound sql.Expression) {
 	switch node := bound.(type) {
@@ -22,29 +28,30 @@ func markConvertibleComparisons(bound sql.Expression) {
 	}
 }
 
-// convertFloatConstants changes the marked comparisons of a newly bound condition in place.
-func convertFloatConstants(ctx *sql.Context, condition sql.Expression) {
+// convertFloatConstants changes the marked comparisons of a newly bound condition in place. Without convertsText, it skips string literals.
+func convertFloatConstants(ctx *sql.Context, condition sql.Expression, convertsText bool) {
 	switch node := condition.(type) {
 	case *comparison:
 		if node.convertsFloatConstant && len(node.operands) == 2 && node.rules[0].domain == kindDouble {
-			node.convertFloatConstant(ctx)
+			node.convertFloatConstant(ctx, convertsText)
 		}
 	case *expression.And, *expression.Or, *expression.Not, *expression.IsNull, *call:
 		for _, child := range node.Children() {
-			convertFloatConstants(ctx, child)
+			convertFloatConstants(ctx, child, convertsText)
 		}
 	}
 }
 
-func (bound *comparison) convertFloatConstant(ctx *sql.Context) {
+func (bound *comparison) convertFloatConstant(ctx *sql.Context, convertsText bool) {
 	for index, column := range bound.operands {
 		other := &bound.operands[1-index]
-		scale, isFixed := GetFixedScale(column.valueType)
-		if !isFixed || !column.isColumn || column.kind != kindFloat || other.kind == kindNull || !isWrittenConstant(other.source) {
+		columnType, _ := column.valueType.(fixedDouble)
+		if !columnType.isDeclared || !column.isColumn || column.kind != kindFloat || other.kind == kindNull || !isWrittenConstant(other.source) ||
+			!convertsText && other.isTextLiteral() {
 			continue
 		}
 		function := defineFunction("x", nil, func(in *invocation) any {
-			return findStoredFloat(in.convertToDouble(in.values[0], &in.operands[0]), scale)
+			return findStoredFloat(in.convertToDouble(in.values[0], &in.operands[0]), columnType.scale)
 		})
 		converted := newInternalCall(ctx, "stored float", function.setSyntax("%s"), types.Float64, other.source)
 		converted.result.isConstant = true

@@ -93,7 +93,7 @@ func GetValueType(columnType sql.Type) sql.Type {
 		if declared.modifiers.DigitCount == 0 {
 			return declared.NumberType
 		}
-		return fixedDouble{NumberType: declared.NumberType, scale: declared.modifiers.FractionDigitCount}
+		return fixedDouble{NumberType: declared.NumberType, scale: declared.modifiers.FractionDigitCount, isDeclared: true}
 	case unsignedDecimal:
 		return declared.DecimalType
 	}

@@ -23,6 +23,8 @@ type fixedDouble struct {
 	scale int
 	// isSum is set for SUM and AVG, whose digits in a string depend on MySQL's plan.
 	isSum bool
+	// isDeclared is set for the type of a column of a table.
+	isDeclared bool
 }
 
 // computedYear is the type of a YEAR that is no column. MySQL prints its zero as 0.
@@ -62,7 +64,7 @@ func derivePrintedType(ctx *sql.Context, bound *call, inferred sql.Type) sql.Typ
 	case inferred == types.Year:
 		return computedYear{types.Year, isStoredDefinition(ctx)}
 	case bound.name == "pi":
-		return fixedDouble{types.Float64, piScale, false}
+		return fixedDouble{NumberType: types.Float64, scale: piScale}
 	case (bound.name == "abs" || bound.name == "negate") && bound.operands[0].kind.isTemporal():
 	case !slices.Contains(fixedScaleFunctions, bound.name) || !containsKind(bound.listOperands(classAny), kind.isApproximate):
 		return inferred
@@ -71,7 +73,7 @@ func derivePrintedType(ctx *sql.Context, bound *call, inferred sql.Type) sql.Typ
 	if scale += selectValue(bound.name == "/" || bound.name == "avg", divisionExtraScale, 0); !isFixed || scale > maxScale {
 		return inferred
 	}
-	return fixedDouble{inferred.(sql.NumberType), scale, bound.name == "sum" || bound.name == "avg"}
+	return fixedDouble{NumberType: inferred.(sql.NumberType), scale: scale, isSum: bound.name == "sum" || bound.name == "avg"}
 }
 
 // checkFixedTimes rejects a FLOAT(M,D) or a DOUBLE(M,D) as a time, which MySQL rounds or truncates to D digits, depending on the function.
