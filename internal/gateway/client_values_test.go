@@ -33,6 +33,8 @@ func testFloatParameters(fixture *fixture) {
 	fixture.execute("UPDATE t SET price = 19.99")
 	assert.Equal(fixture, "0", fixture.query("SELECT COUNT(*) FROM t WHERE price = ?", 19.992))
 	assert.Equal(fixture, "0", fixture.query("SELECT price = ? FROM t", 19.99))
+	assert.Equal(fixture, "0", fixture.query("SELECT COUNT(*) FROM (SELECT MAX(price) AS highest FROM t HAVING highest = ?) selected", 19.99))
+	assert.Equal(fixture, "1", fixture.query("SELECT COUNT(b.price) FROM t a LEFT JOIN t b ON b.price = ?", "19.99"))
 }
 
 func testOffsetParameters(fixture *fixture) {

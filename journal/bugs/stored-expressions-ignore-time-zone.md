@@ -10,7 +10,7 @@
 
 **Rejected.** Storing the session's value, as MySQL does: a key would then differ from its verification, and a dump, which restores in UTC, would fail its own `CHECK`. Rejecting every write outside UTC: `CHECK (a < b)` and `IF(deleted_at IS NULL, 1, NULL)` are common, and have one value in both zones.
 
-**What failed.** An independent model tester found that the first fix rejected every deletion under a key on `COALESCE(deleted_at, constant)` (`zoned_unique_key_rejects_soft_delete`), and that an upsert still read a virtual column in UTC (`upsert_reads_virtual_column_in_utc`). A key may now differ by the zone's offset, and an upsert computes both of its rows again.
+**What failed.** An independent model tester found that the first fix rejected every deletion under a key on `COALESCE(deleted_at, constant)` (`zoned_unique_key_rejects_soft_delete`), and that an upsert still read a virtual column in UTC (`upsert_reads_virtual_column_in_utc`). An upsert now computes both of its rows again. The first exemption for keys was too wide (zone-exemptions-accept-wrong-rows.md).
 
 **Not repaired.** Rows that 23a1ea9f wrote outside UTC keep the values of UTC. Nothing records the writer's zone.
 

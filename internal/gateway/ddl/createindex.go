@@ -133,7 +133,7 @@ func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clau
 		definition.Indexes = append(definition.Indexes, index)
 	}
 	added := definition.Indexes[len(table.Indexes):]
-	if err := cmp.Or(checkDefinition(definition), scalar.CheckZonedAdditions(ctx, current.Table, definition)); err != nil {
+	if err := cmp.Or(checkDefinition(definition), scalar.CheckZonedAdditions(ctx, current.Table, definition, nil)); err != nil {
 		return err
 	}
 	if err := change.Catalog.PrepareForeignKeys(ctx, current.Table, definition); err != nil {

@@ -255,7 +255,8 @@ func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, cond
 	}
 	if created.Expression == nil {
 		newCondition := scalar.NewCondition
-		if names != nil && names.clause == onClause && names.isInOuterJoin {
+		if names != nil && names.clause == onClause {
+			// bindBlock completes the conversion of FLOAT constants for the joins that turn out to be inner ones.
 			newCondition = scalar.NewOuterJoinCondition
 		}
 		created.Expression = requireValue(newCondition(binder.ctx, binder.bindExpression(names, binder.includeZeroDate(names, condition))))

@@ -253,9 +253,7 @@ func (binder *binder) bindJoin(preceding scope, group *joinGroup, join *ast.Join
 	if isRightJoin {
 		left, right = right, left
 	}
-	conditionNames := preceding.enterClause(onClause)
-	conditionNames.isInOuterJoin = conditionGroup != group
-	conditionGroup.conjuncts = binder.appendConjuncts(conditionGroup.conjuncts, conditionNames, join.Condition.On)
+	conditionGroup.conjuncts = binder.appendConjuncts(conditionGroup.conjuncts, preceding.enterClause(onClause), join.Condition.On)
 	if isNatural := strings.HasPrefix(join.Join, "natural"); isNatural || len(join.Condition.Using) > 0 {
 		preceding.columns = binder.bindCommonColumns(conditionGroup, left, right, join.Condition.Using, isNatural)
 	}

@@ -36,7 +36,7 @@ type scope struct {
 	tableNames
 	clause clause
 
-	isInAggregate, isInWindow, isInOuterJoin bool
+	isInAggregate, isInWindow bool
 	// isUnchecked exempts columns from ONLY_FULL_GROUP_BY.
 	isUnchecked bool
 	// isPushedDown is set for a condition that MySQL evaluates inside a derived table.

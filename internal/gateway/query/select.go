@@ -170,6 +170,11 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 		block.from.conjuncts = binder.appendConjuncts(block.from.conjuncts, names.enterClause(whereClause), syntax.Where.Expr)
 	}
 	block.from.simplifyOuterJoins()
+	if len(names.tables) > 1 {
+		for _, conjunct := range block.from.conjuncts {
+			scalar.ConvertFloatConstants(binder.ctx, conjunct.Expression)
+		}
+	}
 	syntax = binder.bindRollup(names, syntax)
 	bound := &boundQuery{body: block, outputs: binder.bindItems(names.enterClause(selectClause), syntax)}
 	for _, key := range syntax.GroupBy {

@@ -94,10 +94,16 @@ func (check *zoneCheck) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			if values[index] = scratch[0] == nil || sql.IsTrue(scratch[0]); values[0] == false {
 				return false, nil
 			}
+		} else if check.definition.IsInstantKey {
+			// The zone decides only whether the key equals its constant, which is its value for a row of NULLs.
+			clear(scratch)
+			if err := applyAssignments(ctx, assignments, scratch); err != nil {
+				return nil, err
+			}
+			values[index] = reflect.DeepEqual(values[index], scratch[0])
 		}
 	}
-	// Keys that all shift with the zone have the same duplicates.
-	if !reflect.DeepEqual(values[0], values[1]) && (!check.definition.IsKeyPart || !scalar.DifferByZoneOffset(ctx, values[0], values[1])) {
+	if !reflect.DeepEqual(values[0], values[1]) {
 		return nil, sqlerror.NewNotSupported("this row under time_zone=%s, because %s has another value for it than in UTC, in which it is stored; SET time_zone = '+00:00' or use a DATETIME column",
 			requireValue(ctx.GetSessionVariable(ctx, "time_zone")), check.definition.Description)
 	}

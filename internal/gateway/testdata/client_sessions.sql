@@ -44,6 +44,7 @@ SELECT @id, LAST_INSERT_ID() => 18446744073709551613,18446744073709551613
 SET @@identity = 18446744073709551614
 SELECT LAST_INSERT_ID() => 18446744073709551614
 SELECT LAST_INSERT_ID(DATE '2020-01-02'), LAST_INSERT_ID(2.5), LAST_INSERT_ID(-1) => 20200102,3,18446744073709551615
+SELECT LAST_INSERT_ID(0x10), LAST_INSERT_ID(b'10000'), LAST_INSERT_ID(_binary'16'), LAST_INSERT_ID(0xFFFFFFFFFFFFFFFF) => 16,16,16,18446744073709551615
 SELECT LAST_INSERT_ID(5) - 6 => error 1690
 SELECT LAST_INSERT_ID(5)
 SELECT LAST_INSERT_ID() - 6 => error 1690
@@ -56,6 +57,18 @@ CREATE TABLE rates (price FLOAT(9,2), built YEAR, flags BIT(8))
 INSERT INTO rates VALUES (19.99, 2000.7e0, 2.7e0), (-731271.51, 2000.7, 255.7e0)
 SELECT built, flags + 0 FROM rates WHERE price = '19.99' AND price = 19.99e0 => 2000,2
 SELECT built, flags + 0 FROM rates WHERE price = -731271.51 => 2001,255
+INSERT INTO rates (built) VALUES (2155.5e0) => error 1264
+INSERT INTO rates (built) VALUES (-0.7e0) => error 1264
+SELECT COUNT(*) FROM (SELECT MAX(price) AS highest FROM rates HAVING highest = '19.99') selected => 0
+SELECT COUNT(*) FROM (SELECT MAX(price) AS highest FROM rates) selected WHERE highest = 19.99e0 => 0
+SELECT COUNT(*) FROM (SELECT price FROM rates GROUP BY price HAVING price = '19.99') selected => 1
+SELECT COUNT(b.price) FROM rates a LEFT JOIN rates b ON b.price = '19.99' => 0
+SELECT COUNT(b.price) FROM rates a LEFT JOIN rates b ON b.price >= 19.99e0 => 0
+SELECT COUNT(b.price) FROM rates a LEFT JOIN rates b ON b.price = 19.99e0 => 2
+SELECT COUNT(b.price) FROM rates a LEFT JOIN rates b ON b.price = '19.99' WHERE b.built > 0 => 2
+SELECT COUNT(b.price) FROM rates a JOIN rates b ON b.price = '19.99' => 2
+UPDATE rates a JOIN rates b ON a.price = '19.99' AND b.built = 2001 SET a.flags = 9
+SELECT flags + 0 FROM rates WHERE built = 2000 => 9
 
 CREATE TABLE parents (a INT, b INT, c INT, PRIMARY KEY (a, b), UNIQUE by_c_b (c, b), UNIQUE by_b_a (b, a), UNIQUE by_a_b (a, b), UNIQUE by_c (c))
 CREATE TABLE children (a INT, b INT, FOREIGN KEY (a, b) REFERENCES parents (a, b), FOREIGN KEY (a, b) REFERENCES parents (B, a), FOREIGN KEY (a) REFERENCES parents (c))

@@ -74,4 +74,13 @@ b> SELECT stored_hour, virtual_hour FROM computed FORCE INDEX (by_hour) WHERE HO
 SELECT COUNT(*) FROM computed FORCE INDEX (by_date) WHERE FROM_UNIXTIME(seconds) = '1970-01-01 19:00:00' => 1
 b> SELECT COUNT(*) FROM computed FORCE INDEX (by_date) WHERE FROM_UNIXTIME(seconds) = '1970-01-02 00:00:00' => 1
 SELECT COUNT(*) FROM computed FORCE INDEX (by_note) WHERE CAST(note AS DATETIME) = '2024-01-01 07:00:00' => 1
+-- An insert outside UTC writes the entries that a query in UTC reads.
+CREATE TABLE indexed (at TIMESTAMP, seconds INT, note CHAR(30), virtual_hour INT AS (HOUR(at)), KEY by_column (virtual_hour), KEY by_hour ((HOUR(at))), KEY by_date ((FROM_UNIXTIME(seconds))), KEY by_note ((CAST(note AS DATETIME))))
+INSERT INTO indexed (at, seconds, note) VALUES ('2024-01-01 12:00:00', 86400, '2024-01-01 12:00:00+00:00')
+SELECT virtual_hour FROM indexed FORCE INDEX (by_hour) WHERE HOUR(at) = 12 => 12
+b> EXPLAIN SELECT at FROM indexed FORCE INDEX (by_hour) WHERE HOUR(at) = 17 ~> by_hour, 1 key spans
+b> SELECT virtual_hour FROM indexed FORCE INDEX (by_hour) WHERE HOUR(at) = 17 => 17
+b> SELECT COUNT(*) FROM indexed FORCE INDEX (by_column) WHERE virtual_hour = 17 => 1
+b> SELECT COUNT(*) FROM indexed FORCE INDEX (by_date) WHERE FROM_UNIXTIME(seconds) = '1970-01-02 00:00:00' => 1
+b> SELECT COUNT(*) FROM indexed FORCE INDEX (by_note) WHERE CAST(note AS DATETIME) = '2024-01-01 12:00:00' => 1
 ALTER TABLE t MODIFY at DATETIME ~> ^error 1235 .*outside UTC

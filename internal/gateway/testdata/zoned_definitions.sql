@@ -24,7 +24,7 @@ INSERT INTO s (id) VALUES (1) ON DUPLICATE KEY UPDATE b = '2027-01-04 01:00:00' 
 SET time_zone = '-11:00'
 UPDATE s SET n = 1
 SELECT id, day FROM s ORDER BY id => 1,2027-01-02 | 2,NULL
--- A key that only shifts with the zone has the same duplicates.
+-- A key on a TIMESTAMP with a constant for NULL has the same duplicates in each zone.
 CREATE TABLE users (id INT PRIMARY KEY, email VARCHAR(9), created TIMESTAMP NULL, deleted TIMESTAMP NULL, marker TIMESTAMP AS (COALESCE(deleted, '2000-01-01')), day DATE AS (DATE(created)), saved DATE)
 ALTER TABLE users ADD UNIQUE (email, marker), ADD UNIQUE (email, (COALESCE(deleted, '2000-01-01 00:00:00'))), ADD UNIQUE (id, (ISNULL(deleted))), ADD CHECK (created < deleted)
 INSERT INTO users (id, email, created) VALUES (1, 'a', '2024-01-01 20:00:00')
@@ -36,3 +36,22 @@ SELECT saved, email FROM users WHERE id = 1 => 2024-01-01,20240105
 INSERT INTO users (id) VALUES (1) ON DUPLICATE KEY UPDATE saved = day
 SELECT ROW_COUNT() => 0
 ALTER TABLE s RENAME COLUMN day TO renamed
+-- The key equals its constant in only one of the zones.
+UPDATE users SET deleted = '1999-12-31 13:00:00', created = NULL WHERE id = 1 => error 1235
+UPDATE users SET deleted = '2000-01-01 00:00:00', created = NULL WHERE id = 1 => error 1235
+ALTER TABLE users RENAME COLUMN email TO address, MODIFY saved DATE FIRST
+-- Other keys shift for some rows only, or lose a part of the instant.
+CREATE TABLE slots (id INT PRIMARY KEY, actual TIMESTAMP NULL, planned DATETIME, day DATE AS (COALESCE(actual, '2000-01-01')), UNIQUE by_time ((COALESCE(actual, planned))))
+INSERT INTO slots (id, planned) VALUES (1, '2024-01-01 10:00:00')
+INSERT INTO slots (id, actual) VALUES (2, '2024-01-01 10:00:00') => error 1235
+ALTER TABLE slots ADD UNIQUE (day) => error 1235
+-- A definition is new also if another has its expression or had its name.
+ALTER TABLE s ADD copied DATE AS (DATE(b)) STORED => error 1235
+ALTER TABLE s DROP renamed, ADD renamed DATE AS (DATE(b)) STORED => error 1235
+ALTER TABLE s ADD CHECK (HOUR(a) BETWEEN 9 AND 20) => error 1235
+ALTER TABLE s ADD is_ordered INT AS (a < b) STORED => error 1235
+CREATE TABLE visits (id INT PRIMARY KEY, at TIMESTAMP NULL, hour INT AS (HOUR(at)), twice INT AS (hour * 2) STORED, UNIQUE by_day (id, (DATE(at))))
+CREATE UNIQUE INDEX other ON visits ((DATE(at))) => error 1235
+ALTER TABLE visits DROP INDEX by_day, ADD UNIQUE by_day ((DATE(at))) => error 1235
+ALTER TABLE visits MODIFY hour INT AS (HOUR(at) + 1) => error 1235
+ALTER TABLE visits ADD note INT FIRST

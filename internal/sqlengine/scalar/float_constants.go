@@ -11,10 +11,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// NewOuterJoinCondition is NewCondition for the ON of an outer join, where MySQL converts no string literal.
+// NewOuterJoinCondition is NewCondition for the ON of an outer join, where MySQL converts only in an equality, and no string literal.
 func NewOuterJoinCondition(ctx *sql.Context, source sql.Expression) (sql.Expression, error) {
 	convertFloatConstants(ctx, source, false)
 	return newBinder(ctx).bindCondition(source)
+}
+
+// ConvertFloatConstants converts the constants that NewOuterJoinCondition has skipped in condition.
+func ConvertFloatConstants(ctx *sql.Context, condition sql.Expression) {
+	convertFloatConstants(ctx, condition, true)
 }
 
 // markConvertibleComparisons takes the result of bindComparison for an operator whose constants MySQL converts.
@@ -28,26 +33,26 @@ func markConvertibleComparisons(bound sql.Expression) {
 	}
 }
 
-// convertFloatConstants changes the marked comparisons of a newly bound condition in place. Without convertsText, it skips string literals.
-func convertFloatConstants(ctx *sql.Context, condition sql.Expression, convertsText bool) {
+// convertFloatConstants changes the marked comparisons of a newly bound condition in place. Without convertsAll, it skips string literals and inequalities.
+func convertFloatConstants(ctx *sql.Context, condition sql.Expression, convertsAll bool) {
 	switch node := condition.(type) {
 	case *comparison:
 		if node.convertsFloatConstant && len(node.operands) == 2 && node.rules[0].domain == kindDouble {
-			node.convertFloatConstant(ctx, convertsText)
+			node.convertFloatConstant(ctx, convertsAll)
 		}
 	case *expression.And, *expression.Or, *expression.Not, *expression.IsNull, *call:
 		for _, child := range node.Children() {
-			convertFloatConstants(ctx, child, convertsText)
+			convertFloatConstants(ctx, child, convertsAll)
 		}
 	}
 }
 
-func (bound *comparison) convertFloatConstant(ctx *sql.Context, convertsText bool) {
+func (bound *comparison) convertFloatConstant(ctx *sql.Context, convertsAll bool) {
 	for index, column := range bound.operands {
 		other := &bound.operands[1-index]
 		columnType, _ := column.valueType.(fixedDouble)
 		if !columnType.isDeclared || !column.isColumn || column.kind != kindFloat || other.kind == kindNull || !isWrittenConstant(other.source) ||
-			!convertsText && other.isTextLiteral() {
+			!convertsAll && (other.isTextLiteral() || bound.operator != "=" && bound.operator != "in") {
 			continue
 		}
 		function := defineFunction("x", nil, func(in *invocation) any {

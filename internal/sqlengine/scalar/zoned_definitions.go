@@ -1,9 +1,9 @@
 package scalar
 
 import (
+	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -56,13 +56,17 @@ func dependsOnZone(table *pb.Table, zonedNames []string, text string) (mayDepend
 
 // CheckZonedAdditions rejects, outside UTC, a change of source to target for which a job would compute a stored value,
 // a CHECK constraint or a unique key that may depend on the time zone. The job does that in UTC.
-func CheckZonedAdditions(ctx *sql.Context, source, target *pb.Table) error {
+// origins has an element for each column of target, or is nil if the columns are those of source.
+func CheckZonedAdditions(ctx *sql.Context, source, target *pb.Table, origins []*pb.ColumnOrigin) error {
 	if GetTimeZone(ctx) == nil {
 		return nil
 	}
-	existing := ListZonedDefinitions(source)
+	var existing []string
+	for _, definition := range ListZonedDefinitions(source) {
+		existing = append(existing, definition.formatIdentity(source, nil))
+	}
 	for _, added := range ListZonedDefinitions(target) {
-		if !slices.ContainsFunc(existing, added.hasSameValues) && !added.readsOnlyOrder(target) {
+		if !slices.Contains(existing, added.formatIdentity(target, origins)) && !added.IsInstantKey && !added.checksOrder(target) {
 			return sqlerror.NewNotSupported("adding or changing %s outside UTC, because it depends on the time zone; SET time_zone = '+00:00'", added.Description)
 		}
 	}
@@ -73,28 +77,70 @@ func CheckZonedAdditions(ctx *sql.Context, source, target *pb.Table) error {
 type ZonedDefinition struct {
 	// Name is that of a column, an index or, with IsCheck, a constraint.
 	Name, Description, Text string
-	IsCheck, IsKeyPart      bool
-	// source is the expression of a generated column, whose Text is only its name.
-	source string
+	IsCheck                 bool
+	// IsInstantKey is the result of isInstantKey.
+	IsInstantKey bool
+	// index is nil unless the definition is a key part.
+	index *pb.Index
 }
 
-func (definition ZonedDefinition) hasSameValues(other ZonedDefinition) bool {
-	return other.IsCheck == definition.IsCheck && other.IsKeyPart == definition.IsKeyPart && other.source == definition.source
-}
-
-// readsOnlyOrder reports whether the definition is a comparison of two TIMESTAMP columns, or a key part that
-// is one with a constant for NULL. A job may evaluate those by the instants.
-func (definition ZonedDefinition) readsOnlyOrder(table *pb.Table) bool {
-	tree, _ := sqlparse.ParseStoredExpression(definition.source)
-	switch node := sqlparse.RemoveParentheses(tree).(type) {
-	case *ast.ComparisonExpr:
-		return isTimestampName(table, node.Left) && isTimestampName(table, node.Right)
-	case *ast.FuncExpr:
-		if definition.IsKeyPart && len(node.Exprs) == 2 && (node.Name.EqualString("coalesce") || node.Name.EqualString("ifnull")) {
-			return isTimestampName(table, getArgument(node, 0)) && len(sqlparse.ListColumnNames(node.Exprs[1])) == 0
+// formatIdentity returns a text that a schema change preserves only if it keeps the definition. Columns may be renamed or moved.
+func (definition ZonedDefinition) formatIdentity(table *pb.Table, origins []*pb.ColumnOrigin) string {
+	var identity strings.Builder
+	inputs := []string{definition.Text}
+	isInput := make([]bool, len(table.Columns))
+	// A column is numbered by its index before the change.
+	writeColumn := func(index int) {
+		origin := index
+		if origins != nil {
+			origin = int(origins[index].ColumnIndex)
+		}
+		column := table.Columns[index]
+		fmt.Fprintf(&identity, " column %d", origin)
+		if column.IsGenerated() && !isInput[index] {
+			isInput[index] = true
+			fmt.Fprintf(&identity, " %s %q", column.SqlType, column.GenerationExpression)
+			inputs = append(inputs, column.GenerationExpression)
 		}
 	}
-	return false
+	if definition.IsCheck {
+		fmt.Fprintf(&identity, "check %q %q", definition.Name, definition.Text)
+	}
+	for _, part := range definition.index.GetParts() {
+		fmt.Fprintf(&identity, " part %q %q %d", definition.Name, part.Expression, part.PrefixLength)
+		if part.Expression == "" {
+			writeColumn(int(part.ColumnIndex))
+		}
+	}
+	for next := 0; next < len(inputs); next++ {
+		tree, _ := sqlparse.ParseStoredExpression(inputs[next])
+		for _, name := range sqlparse.ListColumnNames(tree) {
+			if index := slices.IndexFunc(table.Columns, func(column *pb.Column) bool { return name.Name.EqualString(column.Name) }); index >= 0 {
+				writeColumn(index)
+			}
+		}
+	}
+	return identity.String()
+}
+
+// checksOrder reports whether the definition is a CHECK that compares two TIMESTAMP columns. A job may evaluate that by the instants.
+func (definition ZonedDefinition) checksOrder(table *pb.Table) bool {
+	tree, _ := sqlparse.ParseStoredExpression(definition.Text)
+	node, isComparison := sqlparse.RemoveParentheses(tree).(*ast.ComparisonExpr)
+	return definition.IsCheck && isComparison && isTimestampName(table, node.Left) && isTimestampName(table, node.Right)
+}
+
+// isInstantKey reports whether part is a whole TIMESTAMP column with a constant for NULL. Such a key
+// has the duplicates of a key on the column in every zone, except for an instant that equals the constant.
+func isInstantKey(table *pb.Table, part *pb.KeyPart) bool {
+	text := part.Expression
+	if column := table.Columns[part.ColumnIndex]; text == "" && (isTimestampColumn(column) || strings.HasPrefix(strings.ToLower(column.SqlType), "datetime")) {
+		text = column.GenerationExpression
+	}
+	tree, _ := sqlparse.ParseStoredExpression(text)
+	node, isCall := sqlparse.RemoveParentheses(tree).(*ast.FuncExpr)
+	return isCall && len(node.Exprs) == 2 && (node.Name.EqualString("coalesce") || node.Name.EqualString("ifnull")) &&
+		isTimestampName(table, getArgument(node, 0)) && len(sqlparse.ListColumnNames(node.Exprs[1])) == 0
 }
 
 // getArgument returns nil for *.
@@ -113,44 +159,27 @@ func isTimestampName(table *pb.Table, syntax ast.Expr) bool {
 	})
 }
 
-// DifferByZoneOffset reports whether two values are times, or their texts, of which one is the other's local time in the zone of ctx.
-func DifferByZoneOffset(ctx *sql.Context, left, right any) bool {
-	var instants [2]time.Time
-	for index, value := range []any{left, right} {
-		instant, isTime := value.(time.Time)
-		if text, isText := value.(string); isText {
-			parsed, err := time.Parse(time.DateTime, text)
-			instant, isTime = parsed, err == nil
-		}
-		if instants[index] = instant; !isTime {
-			return false
-		}
-	}
-	zone := GetTimeZone(ctx)
-	return ConvertToLocal(instants[0], zone).Equal(instants[1]) || ConvertToLocal(instants[1], zone).Equal(instants[0])
-}
-
 // ListZonedDefinitions returns such CHECK constraints, stored generated columns and parts of unique indexes.
 func ListZonedDefinitions(table *pb.Table) (definitions []ZonedDefinition) {
 	zonedNames := ListZonedColumns(table)
 	for _, check := range table.Checks {
 		if check.IsEnforced {
-			definitions = append(definitions, ZonedDefinition{check.Name, "the CHECK constraint " + check.Name, check.Expression, true, false, check.Expression})
+			definitions = append(definitions, ZonedDefinition{check.Name, "the CHECK constraint " + check.Name, check.Expression, true, false, nil})
 		}
 	}
 	for _, column := range table.Columns {
 		if column.IsGenerated() && !column.IsVirtual {
-			definitions = append(definitions, ZonedDefinition{column.Name, "the generated column " + column.Name, sqlparse.QuoteIdentifier(column.Name), false, false, column.GenerationExpression})
+			definitions = append(definitions, ZonedDefinition{column.Name, "the generated column " + column.Name, sqlparse.QuoteIdentifier(column.Name), false, false, nil})
 		}
 	}
 	for _, index := range table.Indexes {
 		for _, part := range index.Parts {
-			text, source := part.Expression, part.Expression
+			text := part.Expression
 			if column := table.Columns[part.ColumnIndex]; text == "" && column.IsVirtual {
-				text, source = sqlparse.QuoteIdentifier(column.Name), column.GenerationExpression
+				text = sqlparse.QuoteIdentifier(column.Name)
 			}
 			if index.IsUnique && text != "" {
-				definitions = append(definitions, ZonedDefinition{index.Name, "a part of the unique index " + index.Name, text, false, true, source})
+				definitions = append(definitions, ZonedDefinition{index.Name, "a part of the unique index " + index.Name, text, false, isInstantKey(table, part), index})
 			}
 		}
 	}
