@@ -154,6 +154,7 @@ it, and every resolve and redo passes it on. A snapshot below f therefore sees n
 
 **Garbage collection.** Its sweep resolves every staged lock below the new safe point, and a forced commit is listed before that. The collector then redoes and removes all listed commits before
 it publishes the safe point (`forced_commit_sweep`). One with a key in a dropped table instead holds the safe point until that is deleted. A delayed redo below the safe point is rejected.
+Without that step, a comparison of the indexes showed a lost entry in so few seeds that unrelated changes hid it. The simulation therefore checks the order itself (`checkFirstRedo`).
 
 **An absent lock proves nothing after an accepted loss.** Every command that accepts one records a timestamp in meta. An older transaction with a missing lock is forced and not rolled back,
 which also restores the entry. `TestParallelCommit` covers this, since the simulation accepts no loss.

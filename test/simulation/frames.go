@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -117,9 +118,11 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 		return &pb.KVResponse{}, nil
 	}
 	if request.GetPrewrite().GetRedoneOutcome() != nil {
+		world.checkFirstRedo(ctx, request.GetPrewrite())
 		if transport.isRedoRefused(request.GetPrewrite().StartTimestamp) {
 			return &pb.KVResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "injected")}, nil
 		}
+		world.redoneEntries[makeRedoneEntry(request.GetPrewrite())] = true
 		world.statistics.RedoCount++
 	}
 	data := encodeMessage(request)
@@ -167,6 +170,28 @@ func (transport *kvTransport) isOrphanedRequest(request *pb.KVRequest) bool {
 		resolve := request.GetResolve()
 		startTimestamp := max(resolve.GetStartTimestamp(), request.GetExtendLock().GetStartTimestamp())
 		return world.orphanGateways[startTimestamp] == transport && world.forceTimes[startTimestamp] == 0 && !request.IsLazy
+	}
+}
+
+// redoneEntry identifies an entry of a forced commit.
+type redoneEntry struct {
+	startTimestamp uint64
+	key            string
+}
+
+func makeRedoneEntry(redo *pb.PrewriteRequest) redoneEntry {
+	return redoneEntry{redo.StartTimestamp, string(redo.Mutations[0].Key)}
+}
+
+// checkFirstRedo requires that an orphan's entry is redone before the published safe point passes its commit. From then on, its range
+// may reject the redo and so lose the entry. A range takes up that safe point too rarely for the comparison of the indexes to show it.
+func (world *world) checkFirstRedo(ctx context.Context, redo *pb.PrewriteRequest) {
+	if world.orphanGateways[redo.StartTimestamp] == nil || world.redoneEntries[makeRedoneEntry(redo)] {
+		return
+	}
+	points, _, err := txn.ReadSafePoints(ctx, world.metadata)
+	if commitTimestamp := redo.RedoneOutcome.CommitTimestamp; err == nil && points.ClusterSafePoint > commitTimestamp && !world.redoneEntries[makeRedoneEntry(redo)] {
+		world.reportViolation("G1: safe_point=%d has passed commit_timestamp=%d before any redo of entry %x", points.ClusterSafePoint, commitTimestamp, redo.Mutations[0].Key)
 	}
 }
 

@@ -65,7 +65,9 @@ type world struct {
 	listeners                          map[string]*listener
 	blockedLinks                       map[link]int
 	// orphanGateways and forceTimes are indexed by start timestamp.
-	forceTimes     map[uint64]time.Duration
+	forceTimes map[uint64]time.Duration
+	// redoneEntries holds those for which a redo has been sent.
+	redoneEntries  map[redoneEntry]bool
 	orphanGateways map[uint64]*kvTransport
 
 	areFaultsActive, isSequenceActive, isReadOnly bool
@@ -123,7 +125,7 @@ func (world *world) reportViolation(format string, arguments ...any) {
 func newWorld(config Config) *world {
 	world := &world{
 		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler), appliedEntries: map[uint64][]*pb.AppliedRecord{},
-		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, forceTimes: map[uint64]time.Duration{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
+		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, redoneEntries: map[redoneEntry]bool{}, forceTimes: map[uint64]time.Duration{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
 	}
 	if config.LogOutput != nil {
 		world.logger = slog.New(slog.NewTextHandler(config.LogOutput, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
