@@ -73,8 +73,9 @@ All counts are measured.
 
 | Binary | Interleavings | Without a serial order | Transactions that commit |
 |---|---|---|---|
-| Now | 3,000 | 0 | 92% |
-| Now, on stores that lose every row lock | 8,000 | 0 | 81% |
+| 23a1ea9f | 800 | 45 | 94% |
+| fe7abcb2 | 32,000 | 0 | 93% |
+| 1996def4, on stores that lose every row lock | 8,000 | 0 | 81% |
 
 It also found two mistakes of mine: a write that changed nothing escaped the check for [moved rows](bugs/moved-row-loses-update.md), and a retry locked a nil key.
 
@@ -95,3 +96,13 @@ These are the measured commits in 8 s of `validated_reads_starve_no_writer`, wit
 | A bulk transaction beside small writers | 95; 101 | 22; 58; 69 |
 | The same beside readers of its rows | 111; 96 | 67 (7) |
 | The same as an autocommit statement | 136; 119 | 25; 22; 29 |
+
+sysbench ran with `--threads=16 --time=6 --table-size=10000 --rand-type=special --auto_inc=off`, in three alternating runs. The figures are the measured commits and errors 1213.
+
+| Test | 23a1ea9f | fe7abcb2 |
+|---|---|---|
+| `oltp_read_write` | 950 (501); 1,167 (618); 1,465 (697) | 825 (475); 1,105 (518); 1,202 (622) |
+| `oltp_write_only` | 3,040 (8); 3,970 (11); 5,278 (18) | 3,629 (18); 4,982 (14); 3,649 (12) |
+
+An independent model tester measured single runs of 712fcd1f. Beside small writers, 9 to 17% of the transactions with a scanning write or a copy got 1213, against none before and at most 0.5% on MySQL.
+Autocommit `INSERT IGNORE` of hot duplicates was six times slower, and `UPDATE ... LIMIT 1` on a queue four times. TPC-C was not run.
