@@ -27,7 +27,7 @@ const (
 	slotStep = 0.25
 	// The target latency is targetRoundTripCount recent round trips to the meta leader, and at least minTargetLatency.
 	minTargetLatency     = 250 * time.Millisecond
-	targetRoundTripCount = 15
+	targetRoundTripCount = 30
 	// A statement is overdue after slotLifetimeFactor times the target latency, or once it waits for an unavailable
 	// range. It runs on, and a credit frees its slot. Under overload nearly all statements would become overdue, so
 	// credits come from those that meet the target latency. The credits of a tick find out whether any does.

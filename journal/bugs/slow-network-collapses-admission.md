@@ -9,7 +9,7 @@ Timeouts lowered it further, below the latency of an idle cluster, so the queue 
 
 **Fix.**
 
-- The target follows the shortest round trip to meta of the last one to two seconds. Overloaded stores do not raise that. Its factor is 15 instead of 30, because a recent minimum includes some of the gateway's own scheduling delay.
+- The target follows the shortest round trip to meta of the last one to two seconds. Overloaded stores do not raise that.
 - A queue that has nearly reached its fewest slots allows twice its median latency, at most 750 ms and half of the clients' timeout. It does so only if no client has timed out for 2 s, and the fastest tenth of its statements take half the median or more. It withdraws that for 5 s if the latency rises by half before the throughput does.
 - A statement that has waited for another client is no evidence of timeouts.
 
@@ -32,7 +32,10 @@ Measured in alternating runs of `test/statements/scenarios.sh` on an idle 32-cor
 
 The final version is inside the spread of the release, which is too wide to show a loss of 10%.
 
-**Limit.** A median above 750 ms that neither the network to meta nor the load causes, as with very slow disks, still leaves 32 slots.
+**A second regression.** Those versions also halved the target's factor to 15 round trips, for fear that a recent minimum includes the gateway's own scheduling delay. On saturated cores that minimum was mostly
+under 2 ms. An independent model tester showed that statements of 20 round trips then collapsed (`distant_gateway_collapses_admission`), so the factor is 30 again.
+
+**Limit.** A median above both 750 ms and 30 round trips still leaves 32 slots, as with very slow disks or only long statements.
 
 **Tests.** The scripts serve 1,248 writes/s and 100%. `TestLatencyThatSlotsDoNotCauseCostsNoThroughput` and `TestOverloadByManyGatewaysKeepsLatencyBounded` run the queue against a model.
 In that model, real overload by 16 gateways has a median latency of 304 ms, where 32 slots each give 256 ms. With 32 gateways it is 744 ms, where they give 512 ms.
