@@ -35,6 +35,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [format-versions](format-versions.md): opening older data, and keeping versions apart.
 - [meta-membership](meta-membership.md): meta members with empty or old disks.
 - [last-copy](last-copy.md): what a timer may give up, and detecting an old copy of meta.
+- [old-meta-reconciliation](old-meta-reconciliation.md): what `accept-old-meta` learns from the stores.
+- [fault-model-exceptions](fault-model-exceptions.md): why each case outside the fault model has no fix.
 - [partial-partitions](partial-partitions.md): relays for unreachable nodes, and disk faults on meta nodes.
 - [timestamp-oracle](timestamp-oracle.md): serving timestamps from the meta leader.
 - [directory-and-scheduler](directory-and-scheduler.md): the directory and the scheduler at 400,000 ranges.
@@ -48,6 +50,9 @@ it was written; [docs/](../docs/) describes the current product.
 
 ## Transactions and SQL
 
+- [serial-order](serial-order.md): validating what writes and locking reads have read.
+- [canonical-view-text](canonical-view-text.md): one stored text that always binds the same columns.
+- [publication-checks](publication-checks.md): the checks that every new table version passes.
 - [index-changes-and-transactions](index-changes-and-transactions.md): why `CREATE INDEX` and `DROP INDEX` fail no transaction.
 - [replacing-indexes](replacing-indexes.md): `DROP INDEX` and `ADD INDEX` in one table version.
 - [foreign-keys](foreign-keys.md): a constraint in the child alone, checks in InnoDB's order with batched reads, and their cost.

@@ -224,8 +224,8 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A damaged record length prevented the recovery of meta](damaged-record-length-prevents-recovery.md)
 - [The recovery of meta dropped a counter, and ids were issued again](dropped-counter-reissues-range-ids.md)
 - [The recovery of meta missed damage, or kept damaged records](recovery-of-meta-misses-damage.md)
-- [The peers of a recovered meta node exit or panic (open)](former-meta-members-exit-after-recovery.md)
-- [A table's previous definition conflicts with the catalog (open)](previous-definition-is-inconsistent.md)
+- [The peers of a recovered meta node exit or panic](former-meta-members-exit-after-recovery.md)
+- [A table's previous definition conflicts with the catalog](previous-definition-is-inconsistent.md)
 - [A run of an earlier build made all meta nodes seem damaged](rollback-invalidates-key-digest.md)
 - [Stores were presumed lost as they reconnected](reconnecting-stores-are-presumed-lost.md)
 - [`cluster status` advised dropping tables whose ranges were not reported yet](status-advises-dropping-unreported-ranges.md)
@@ -304,3 +304,79 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A second `DROP TABLE IF EXISTS` returned while the table could still be written](second-drop-returns-early.md)
 - [DDL on an unrelated table failed a dump](unrelated-ddl-fails-dump.md)
 - [A read after DROP DATABASE returned rows](read-after-drop-database-returns-rows.md)
+- [An accepted loss deleted the rows of a rewritten table](accepted-loss-deletes-rewritten-rows.md)
+- [An added unsigned primary key was NULL in every row](added-unsigned-id-is-null.md)
+- [Aggregates differed from MySQL, or between rows and blocks](aggregates-differ-from-mysql.md)
+- [`ALTER TABLE` checked the wrong privilege, and listed duplicates](alter-table-privileges.md)
+- [AS OF missed commits after a meta failover](as-of-misses-commits-after-failover.md)
+- [A `DELETE` with cascades removed other rows than MySQL](cascade-changes-other-rows.md)
+- [A power loss repeated checkpointed rows](checkpoint-refers-to-unsynced-runs.md)
+- [Values, names and definitions changed between the client and the gateway](client-values-and-metadata.md)
+- [Two references to one common table saw different rows](common-table-references-disagree.md)
+- [Concurrent imports of compressed files nearly stopped](compressed-imports-take-turns.md)
+- [Constraint checks neither waited for writers nor kept their result](constraint-checks-ignore-other-writers.md)
+- [Constraint names were duplicated, or ignored a rename](constraint-names-ignore-renames.md)
+- [A copied condition ignored sql_mode](copied-condition-ignores-sql-mode.md)
+- [A copy of a cluster destroyed a finished backup](copy-destroys-finished-backup.md)
+- [A damaged last log frame passed for a torn write](damaged-last-frame-loses-write.md)
+- [AS OF could not read a table of a dropped database](dropped-database-hides-retained-table.md)
+- [A dump succeeded and did not restore](dump-succeeds-and-does-not-restore.md)
+- [Errors named tables and values that the account could not see](errors-name-hidden-tables.md)
+- [A command's final error printed a row's control characters](errors-print-control-characters.md)
+- [A quick restart lost its proof](fast-restart-loses-proof.md)
+- [A `FLOAT(M,D)` did not equal the parameter that was stored in it](float-constant-misses-row.md)
+- [A forced commit failed a backup and every earlier AS OF](forced-commit-ends-past-snapshots.md)
+- [A forced commit with a locked parent left an orphan](forced-commit-leaves-orphan.md)
+- [Foreign key checks that outlasted the retention never ended](foreign-key-check-outlasts-retention.md)
+- [A forwarded write ran under the rules of another release](forwarded-write-ignores-sql-mode.md)
+- [`FOUND_ROWS()` and two listings were wrong](found-rows-and-listings-are-wrong.md)
+- [An import reset the counter, or failed after `backup retain`](import-loses-table-state.md)
+- [An import accepted files that it misread](import-misreads-files.md)
+- [An import mixed two versions of a file](import-mixes-file-versions.md)
+- [An import skipped rows of blank values](import-skips-blank-rows.md)
+- [An import took an error for the end of its input](import-takes-error-for-end.md)
+- [An incremental backup succeeded and did not restore](incremental-backup-does-not-restore.md)
+- [Index drops never ended, and a build failed after its backfill](index-drops-never-end.md)
+- [Keys lost a column, or kept a prefix](keys-lose-or-keep-parts.md)
+- [`LAST_INSERT_ID(id)` changed a key of 2^63 or more](large-insert-id-is-clamped.md)
+- [A late renewal of a schema lease failed a transaction](late-renewal-fails-transaction.md)
+- [A locking read returned an outdated row after a lost lock](lost-lock-returns-outdated-row.md)
+- [An update was lost after a change of the primary key](moved-row-loses-update.md)
+- [Nested views crashed the gateway, and hung or failed listings](nested-views-exhaust-gateway.md)
+- [A new stored expression passed the version gate](new-expression-passes-version-gate.md)
+- [A nullable `ENUM` rejected an `INSERT` after `DROP DEFAULT`](nullable-enum-needs-default.md)
+- [Rows of an old disk violate a later `ALTER TABLE`](old-disk-violates-later-definition.md)
+- [`accept-old-meta` hung running commands, and repeated job ids](old-meta-hangs-commands-and-repeats-job-ids.md)
+- [`accept-old-meta` deleted rows and indexes, and showed a forgotten column](old-meta-loses-later-changes.md)
+- [A deletion that waited for a rewrite left an orphan](parent-rewrite-leaves-orphan.md)
+- [A locking read counted as a reread of columns that it did not return](partial-reread-loses-update.md)
+- [Gateways and workers outlived `recover-meta` with forgotten state](recovered-meta-keeps-clients.md)
+- [A partition between a worker and one store stalled a build for 7 s](relay-leaves-bulk-connections.md)
+- [In the hour that a zone repeats, joins, windows and `MAX` took other rows](repeated-hour-selects-other-rows.md)
+- [A repeated statement missed a committed row](repeated-statement-misses-row.md)
+- [A restart after a forced commit left an index without its entries](restart-loses-forced-index-entries.md)
+- [A restore published unusable tables, or discarded its work](restore-publishes-unusable-tables.md)
+- [Resumed watches stalled a meta failover](resumed-watches-delay-meta-failover.md)
+- [A retired keyspace was deleted before its snapshots ended](retired-keyspace-is-deleted-early.md)
+- [Brief faults of S3 ended or hung jobs](s3-faults-end-jobs.md)
+- [`ALTER TABLE` and `DROP TABLE` left orphans](schema-changes-leave-orphans.md)
+- [The subquery of SET locked nothing](set-subquery-loses-update.md)
+- [Admission took any latency for its own overload](slow-network-collapses-admission.md)
+- [A slow store blocked repairs, and a lossy one was not found](slow-store-detection.md)
+- [One slow disk blocked the seal of a build](slow-sync-blocks-seal.md)
+- [The staging timeout repeated every slow commit](staging-timeout-repeats-slow-commits.md)
+- [Three statements escaped the limits on time and memory](statements-outlast-limits.md)
+- [Generated columns, `CHECK` and unique expressions ignored the session's zone](stored-expressions-ignore-time-zone.md)
+- [The owner deleted the run copies that it had just restored](surplus-deletion-trusts-returned-store.md)
+- [A table switched under `LOCK TABLES`](switch-ignores-table-locks.md)
+- [`CREATE TABLE ... SELECT` took its columns from another definition](table-copy-binds-twice.md)
+- [A `TIMESTAMP` near its limits could not be read outside UTC](timestamp-near-limit-is-unreadable.md)
+- [Four statements had the wrong transaction boundary or mode](transaction-boundaries-in-set-and-start.md)
+- [`FOR UPDATE` in some subqueries took no lock](traversal-omits-subqueries.md)
+- [`ALTER TABLE` stored other values than MySQL](type-changes-store-other-values.md)
+- [Reads that no special case selected were not validated](unvalidated-reads-commit-write-skew.md)
+- [`index verify` marked a correct index as mismatched](verification-pairs-two-table-versions.md)
+- [The names of a view were resolved again, to other columns and databases](view-names-are-resolved-again.md)
+- [A nested view had the wrong `CURRENT_USER()`, and `EXPLAIN` showed a view's text](views-expose-account-and-text.md)
+- [A write landed in another transaction than its client believed](write-lands-in-other-transaction.md)
+- [Exemptions from the time zone checks accepted wrong rows](zone-exemptions-accept-wrong-rows.md)
