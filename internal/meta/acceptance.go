@@ -23,11 +23,11 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 	}
 	keyspaceIDs, replacedTables := leader.registry.DescribeOldDisk(request.Name)
 	tables, listError := leader.catalog.ListTables(ctx, "")
-	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs)
+	response, knownByID := &pb.AcceptOldDiskResponse{}, replacedTables.MapByID()
+	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs, knownByID)
 	if err = errors.Join(listError, err); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	response, knownByID := &pb.AcceptOldDiskResponse{}, replacedTables.MapByID()
 	for _, table := range tables {
 		if isRewrittenByTableID[table.TableId] {
 			response.RewrittenTables = append(response.RewrittenTables, table.GetQualifiedName())

@@ -1,6 +1,7 @@
 package meta_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/meta"
+	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -42,20 +44,34 @@ func TestAcceptanceRestoresLostTableName(t *testing.T) {
 func TestEachRecoveryReplacesHistoryOfClientsOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, meta.Options{})
-	restartAndReadID := func(isRecovery bool) uint64 {
+	cluster.startFakeStores(3)
+	// restartNode reports whether a client of the previous process may continue.
+	restartNode := func(isRecovery bool) (isContained bool) {
+		require.NoError(t, cluster.connectClient().PersistPosition(cluster.ctx, &pb.PersistPositionRequest{Revision: 1}))
+		var position *pb.MetaPosition
+		ctx, cancel := context.WithCancel(cluster.ctx)
+		defer cancel()
+		cluster.client.FollowPosition(ctx, func(latest *pb.MetaPosition) {
+			position = latest
+			cancel()
+		})
 		if cluster.stopNode(0); isRecovery {
 			require.NoError(t, meta.RecoverFromSurvivor(cluster.directories[0]))
 		}
 		cluster.startNode(0)
 		_, err := cluster.client.ListStores(cluster.ctx)
 		require.NoError(t, err)
-		acceptanceID, err := metakv.GetNumber(cluster.ctx, cluster.client.KV, "meta/acceptance-id")
+		entries, _, err := cluster.client.KV.List(cluster.ctx, "meta/acceptance-id")
 		require.NoError(t, err)
-		return acceptanceID
+		require.Empty(t, entries, "a new acceptance id would restart the stores")
+		isContained, err = registry.ContainsClientPosition(cluster.ctx, cluster.client.KV, position)
+		require.NoError(t, err)
+		return isContained
 	}
-	require.Zero(t, restartAndReadID(false))
-	firstID := restartAndReadID(true)
-	require.NotZero(t, firstID)
-	require.Equal(t, firstID, restartAndReadID(false))
-	require.NotEqual(t, firstID, restartAndReadID(true))
+	require.True(t, restartNode(false))
+	require.False(t, restartNode(true))
+	require.True(t, restartNode(false))
+	require.False(t, restartNode(true))
+	cluster.commitOperations(metakv.DeletePrefix("meta/recovery-"))
+	require.True(t, restartNode(false), "an earlier release has recovered the cluster")
 }

@@ -148,7 +148,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}
 	// Every statement needs a timestamp, and the rest of the takeover takes several syncs.
 	server.timestamps.Store(&leader.timestampSource)
-	if err := registry.RecordRecovery(ctx, server.runtime, server.meta.KV, server.member.GetRecoveryCount()); err != nil {
+	if err := registry.RecordRecovery(ctx, server.meta.KV, server.member.GetRecoveryCount(), server.member.HasStartedAsSurvivor()); err != nil {
 		return nil, err
 	}
 	if leader.registry, err = registry.Load(ctx, registry.Config{

@@ -61,8 +61,9 @@ func (leader *leader) hasLiveQuorums(keyspaceID uint32) bool {
 	return len(snapshot.ListHoles(keyspaceID)) == 0
 }
 
-// orphanRewrittenKeyspaces precedes the acceptance of an old disk with keyspaceIDs. It returns the ids of their tables.
-func (leader *leader) orphanRewrittenKeyspaces(ctx context.Context, keyspaceIDs []uint32) (isRewrittenByTableID map[uint64]bool, _ error) {
+// orphanRewrittenKeyspaces precedes the acceptance of an old disk with keyspaceIDs, and returns the ids of their tables.
+// It skips a keyspace whose successor the disk lists in knownByID, which a retention may be keeping.
+func (leader *leader) orphanRewrittenKeyspaces(ctx context.Context, keyspaceIDs []uint32, knownByID map[uint64]*pb.ReplacedTable) (isRewrittenByTableID map[uint64]bool, _ error) {
 	tombstones, _, err := leader.meta.KV.List(ctx, metakv.TombstonePrefix)
 	tableIDsByKey, isRewrittenByTableID := map[string]uint64{}, map[uint64]bool{}
 	for _, tombstone := range tombstones {
@@ -70,7 +71,7 @@ func (leader *leader) orphanRewrittenKeyspaces(ctx context.Context, keyspaceIDs 
 	}
 	for _, keyspaceID := range keyspaceIDs {
 		tombstoneKey := metakv.MakeTombstoneKey(keyspaceID)
-		if tableID := tableIDsByKey[tombstoneKey]; tableID != 0 && err == nil {
+		if tableID := tableIDsByKey[tombstoneKey]; tableID != 0 && knownByID[tableID].GetKeyspaceId() <= keyspaceID && err == nil {
 			isRewrittenByTableID[tableID] = true
 			_, err = leader.meta.KV.Commit(ctx, nil, metakv.Delete(tombstoneKey), metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(txn.RetireKeyspace(keyspaceID, 0).Key))
 			leader.droppedKeyspaces.Delete(keyspaceID)

@@ -31,6 +31,8 @@ type Member interface {
 	GetLeaderAddress() string
 	// GetRecoveryCount rises whenever the cluster continues from a sole survivor, and is 0 before.
 	GetRecoveryCount() uint64
+	// HasStartedAsSurvivor reports whether this process has performed a recovery.
+	HasStartedAsSurvivor() bool
 	// HasResumedWithoutProof reports whether this process has started without a leader on a disk that may be a copy.
 	HasResumedWithoutProof() bool
 }

@@ -13,9 +13,10 @@ and the intact store none. On disks of 400 MiB, writes failed with `disk_full`. 
 | The same, after excising dropped keyspaces | 273, 269 |
 | It does so in every round, with the bounds from Pebble's corruption event | 192, 189 |
 | The same, after excising dropped keyspaces | 260, 18 |
+| `reclaimSpace` stops waiting when any compaction fails, and then excises dropped keyspaces; four runs, against 185, 209 and 262, 264 without it | 41, 29; 0, 0; 317, 8; 56, 56 |
 
 **Wrong guess.** These assumed that the compaction of `reclaimSpace` fails and returns. The first store's log had no trace line of the new code in any of the four runs,
-so that call apparently waits for ever behind the repeated compaction. A timeout on that call was not tried.
+so that call apparently waits for ever behind the repeated compaction. Ending that wait helped seven of eight stores, but the eighth kept everything for an unknown reason, and it cannot help if the damaged table is live.
 
 The earlier exit at every start took quorums, so it was not restored. `cluster status` now mentions the disks, and no longer advises a check of the network
 (`TestDamagedDatabasesServeButAreNotRedundant`).

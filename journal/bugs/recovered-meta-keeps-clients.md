@@ -10,11 +10,14 @@ Found by an independent model tester.
 
 **Cause.** Only meta's position shows that a survivor is behind. It advances once per second and with each schema change, but not with these writes.
 
-**Fix.** The first leader after a recovery changes the acceptance id, as `accept-old-meta` does, before it serves a client. Every gateway, worker and command that has used the earlier history then restarts or fails.
+**Fix.** The first leader after a recovery writes a fence before it serves a client. Meta refuses every client whose position is of a period of leadership from before the fence. Every gateway, worker and command that has used the earlier history then restarts or fails.
 
-**Argument.** A client names the id in each call, and on each connection for timestamps. A gateway with a forgotten lease, however long it is paused, thus gets no commit timestamp from the survivor.
-The id and the recovery's count are written in one transaction, so a crash repeats the change. Persisting a position for every lease and job would have cost a sync of the stores each.
+**Argument.** A client names its position in each call, and on each connection for timestamps. A gateway with a forgotten lease, however long it is paused, thus gets no commit timestamp from the survivor.
+The fence and the recovery's count are written in one transaction, so a crash repeats the change. Persisting a position for every lease and job would have cost a sync of the stores each.
 
-**Cost.** A recovery closes all SQL connections. So does the first leader of this release, once, in a cluster that has ever been recovered.
+**Cost.** A recovery closes all SQL connections.
+
+**The first version** changed the acceptance id, as `accept-old-meta` does. A second independent model tester found that the stores restart on that too, which cost one without shared memory its proof
+(`recovered_meta_stops_stores_beside_dead_peer`), and that it also happened during the upgrade of a cluster that 23a1ea9f had once recovered (`upgrade_restarts_recovered_cluster`).
 
 **Tests.** The scripts, which now expect the closed connections, and `TestEachRecoveryReplacesHistoryOfClientsOnce`. The simulation never recovers etcd.

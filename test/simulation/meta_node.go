@@ -59,6 +59,8 @@ func (metaMember) GetRecoveryCount() uint64 { return 0 }
 
 func (metaMember) HasResumedWithoutProof() bool { return false }
 
+func (metaMember) HasStartedAsSurvivor() bool { return false }
+
 func (metaMember) GetLeaderAddress() string { return "" }
 
 func (world *world) runMeta(_ int, node *nodeProcess) {

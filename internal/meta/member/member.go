@@ -96,12 +96,12 @@ type Member struct {
 
 	start      atomic.Pointer[startState]
 	isAdmitted atomic.Bool
-	// hasResumedWithoutProof is set before etcd starts.
-	hasResumedWithoutProof atomic.Bool
-	peerClient             *http.Client
-	running                atomic.Pointer[runningEtcd]
-	disk                   diskMonitor
-	checksums              *checksumSet
+	// These are set before etcd starts.
+	hasResumedWithoutProof, hasStartedAsSurvivor atomic.Bool
+	peerClient                                   *http.Client
+	running                                      atomic.Pointer[runningEtcd]
+	disk                                         diskMonitor
+	checksums                                    *checksumSet
 }
 
 type runningEtcd struct {

@@ -39,6 +39,9 @@ func MarkAsSoleSurvivor(directory string) error {
 // GetRecoveryCount rises whenever the cluster continues from a sole survivor, and is 0 before.
 func (member *Member) GetRecoveryCount() uint64 { return member.identity.getIdentity().RecoveryCount }
 
+// HasStartedAsSurvivor reports whether this process has performed a recovery.
+func (member *Member) HasStartedAsSurvivor() bool { return member.hasStartedAsSurvivor.Load() }
+
 // checkRecoveries returns an error if one of peers has continued this member's cluster without it.
 func (identity identity) checkRecoveries(peers []peerStatus) error {
 	for _, peer := range peers {

@@ -122,6 +122,7 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 		case actionExit:
 			return nil, node.ErrRemoved
 		case actionRecover:
+			member.hasStartedAsSurvivor.Store(true)
 			if err := member.commitWholeLog(); err != nil {
 				return nil, fmt.Errorf("recover from the log in %s: %w", member.getEtcdDirectory(), err)
 			}

@@ -27,8 +27,9 @@ import (
 const (
 	historyPrefix   = "meta/history/"
 	acceptanceIDKey = "meta/acceptance-id"
-	// recoveryCountKey holds the count of the last recovery that has changed the acceptance id.
+	// recoveryCountKey holds the highest recovery count of a leader. recoveryFenceKey is written with each rise that a recovery has caused.
 	recoveryCountKey = "meta/recovery-count"
+	recoveryFenceKey = "meta/recovery-fence"
 	// forgottenStoreName reserves the id of a store that registered after an accepted copy was taken.
 	forgottenStoreName = "unknown-store"
 )
@@ -73,18 +74,19 @@ func (history *history) readWriteCounts(ctx context.Context, runtime concurrency
 	return err
 }
 
-// RecordRecovery changes the acceptance id once for each recoveryCount, which restarts the gateways and workers. The survivor may lack
-// their latest leases, jobs and revisions, since those advance no position. It must precede Load.
-func RecordRecovery(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, recoveryCount uint64) error {
-	if recoveryCount == 0 {
-		return nil
-	}
+// RecordRecovery closes all earlier periods of leadership to gateways and workers, once for each recoveryCount. The survivor may lack their
+// latest leases, jobs and revisions, since those advance no position. It must precede Load.
+func RecordRecovery(ctx context.Context, store metakv.Store, recoveryCount uint64, hasStartedAsSurvivor bool) error {
 	entry, err := store.Get(ctx, recoveryCountKey)
-	if recordedCount, _ := metakv.DecodeNumber(entry); err != nil || recordedCount >= recoveryCount {
+	if recordedCount, _ := metakv.DecodeNumber(entry); err != nil || entry.Exists() && recordedCount >= recoveryCount {
 		return err
 	}
-	result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(recoveryCountKey, entry.ModRevision)},
-		metakv.Put(recoveryCountKey, metakv.EncodeNumber(recoveryCount)), metakv.Put(acceptanceIDKey, metakv.EncodeNumber(runtime.Uint64())))
+	operations := []metakv.Operation{metakv.Put(recoveryCountKey, metakv.EncodeNumber(recoveryCount))}
+	// Otherwise the cluster is new, or the count is that of a recovery under an earlier release.
+	if entry.Exists() || hasStartedAsSurvivor {
+		operations = append(operations, metakv.Put(recoveryFenceKey, nil))
+	}
+	result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(recoveryCountKey, entry.ModRevision)}, operations...)
 	if err == nil && !result.IsApplied {
 		return fmt.Errorf("another leader has written etcd key %q", recoveryCountKey)
 	}
@@ -111,12 +113,15 @@ func (history *history) containsPosition(position *pb.MetaPosition) bool {
 }
 
 // ContainsClientPosition reports whether the history in store continues that of a gateway or worker. The
-// acceptance of an old copy admits only stores.
+// acceptance of an old copy, and a recovery, admit only stores.
 func ContainsClientPosition(ctx context.Context, store metakv.Store, position *pb.MetaPosition) (bool, error) {
 	// An acceptance writes its id before the counts.
-	writeCount, countError := metakv.GetNumber(ctx, store, makeHistoryKey(position))
+	period, periodError := store.Get(ctx, makeHistoryKey(position))
+	writeCount, countError := metakv.DecodeNumber(period)
 	acceptanceID, acceptanceError := metakv.GetNumber(ctx, store, acceptanceIDKey)
-	return position.WriteCount <= writeCount && position.AcceptanceId == acceptanceID, errors.Join(countError, acceptanceError)
+	fence, fenceError := store.Get(ctx, recoveryFenceKey)
+	return position.WriteCount <= writeCount && position.AcceptanceId == acceptanceID && period.ModRevision >= fence.ModRevision,
+		errors.Join(periodError, countError, acceptanceError, fenceError)
 }
 
 // checkKeyspaceID replaces the request's position by an unknown one if the disk has a keyspace that etcd has

@@ -105,7 +105,7 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	}
 	identity.StoreID, identity.clusterID = response.StoreId, response.ClusterId
 	identity.syncRecord = config.MapSyncRecord(response.ClusterId, response.StoreId)
-	identity.Proof = findProof(stored, response, identity.WAL, identity.syncRecord.ignoreIfOutdated(stored.ProcessId, identity.takeovers))
+	identity.Proof = findProof(stored, response, identity.WAL, identity.syncRecord.ignoreIfOutdated(stored, identity.takeovers))
 	// Delete with clusterversion.Oldest. The gate may not have learned the cluster version yet.
 	identity.isLossFieldEnabled = stored.HasNoSignOfLoss
 	if config.IsDiskConfirmed {

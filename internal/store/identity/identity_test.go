@@ -196,3 +196,12 @@ func TestMappingWaitsForMemoryOfDeadProcess(t *testing.T) {
 	_, err = MapSyncRecord(recordDirectory, t.TempDir(), "cluster", 1)
 	require.NoError(t, err)
 }
+
+func TestInterruptedStartKeepsSignOfLossInRecord(t *testing.T) {
+	first := startNewStore(t)
+	oldDisk := first.copyDisk()
+	first.advanceSequence(t)
+	second := startProcess(t, oldDisk, first.syncRecord, lastObserved)
+	require.False(t, second.Proof.HasNoSignOfLoss)
+	require.False(t, startProcess(t, second.copyDisk(), first.syncRecord, lastObserved).Proof.HasNoSignOfLoss)
+}

@@ -33,10 +33,10 @@ func (record *SyncRecord) matchesProcess(processID uint64) bool {
 	return processID != 0 && (record.processID.Load() == processID || record.previousProcessID.Load() == processID)
 }
 
-// ignoreIfOutdated returns an empty record, as after a reboot, if the disk continues after the recorded process. Its
-// last process has then run without the record.
-func (record *SyncRecord) ignoreIfOutdated(diskProcessID uint64, takeovers *pb.Takeovers) *SyncRecord {
-	if !record.matchesProcess(diskProcessID) && slices.Contains(takeovers.ProcessIds, record.processID.Load()) {
+// ignoreIfOutdated returns an empty record, as after a reboot, if the disk continues after the recorded process. Its last process has
+// then run without the record, or ended before EnableProofs. In that case the record may be the only sign of a loss, so stored must deny any.
+func (record *SyncRecord) ignoreIfOutdated(stored *pb.StoreIdentity, takeovers *pb.Takeovers) *SyncRecord {
+	if stored.HasNoSignOfLoss && !record.matchesProcess(stored.ProcessId) && slices.Contains(takeovers.ProcessIds, record.processID.Load()) {
 		return new(SyncRecord)
 	}
 	return record
