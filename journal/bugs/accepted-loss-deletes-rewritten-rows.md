@@ -18,5 +18,5 @@ Found by an independent model tester: `range_recover_empties_rewritten_table` an
 
 **Not built.** No command reads the kept rows. Returning to the former definition would need that definition after the history is pruned, and a rebuild of each index.
 
-**Tests.** The scripts, and `TestRewrittenKeyspaceStaysWhileItsTableHasNoQuorum`. The first script required exit status 0; it now accepts a refusal that names the table, and then requires all rows.
+**Tests.** The scripts, and `TestRewrittenKeyspaceStaysWhileItsTableHasNoQuorum`. The first script required exit status 0; it now accepts a refusal that names the table, and then requires that the survivor has kept its replicas, and all rows.
 The simulation accepts no loss, so no scenario covers these rules.
