@@ -38,11 +38,15 @@ func ReplaceBytes(t *testing.T, path, oldText, newText string) {
 	require.NoError(t, err)
 	matches := regexp.MustCompile(oldText).FindAllIndex(contents, -1)
 	require.NotEmpty(t, matches)
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer file.Close()
 	for _, match := range matches {
-		_, err = file.WriteAt([]byte(newText), int64(match[0]))
+		// During the search, a running member can reuse a free page that had a match.
+		current := make([]byte, match[1]-match[0])
+		if _, err = file.ReadAt(current, int64(match[0])); bytes.Equal(current, contents[match[0]:match[1]]) {
+			_, err = file.WriteAt([]byte(newText), int64(match[0]))
+		}
 		require.NoError(t, err)
 	}
 }
