@@ -380,3 +380,6 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A nested view had the wrong `CURRENT_USER()`, and `EXPLAIN` showed a view's text](views-expose-account-and-text.md)
 - [A write landed in another transaction than its client believed](write-lands-in-other-transaction.md)
 - [Exemptions from the time zone checks accepted wrong rows](zone-exemptions-accept-wrong-rows.md)
+- [A parent's index drop rolls back a child's import (open)](parent-index-change-fails-child-import.md)
+- [`ADD FOREIGN KEY` skipped rows, and accepted an orphan](sliced-validation-skips-rows.md)
+- [A truncated run passes the audit (open)](truncated-run-copy-passes-audit.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"path"
@@ -14,6 +15,7 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/backupformat"
+	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/worker"
 	"rangefill/internal/rpc/pb"
@@ -28,7 +30,7 @@ const (
 
 // slotBuffers is the memory of one slot.
 type slotBuffers struct {
-	merger chunkMerger
+	merger entries.ChunkMerger
 	writer backupformat.ExtentWriter
 	// file holds the new extents since the last checkpoint.
 	file []byte
@@ -93,7 +95,10 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 	for fieldIndex := range copied.table.Definition.CountFields() {
 		options.FieldIndexes = append(options.FieldIndexes, uint32(fieldIndex))
 	}
-	addRows := func(rows *block.Rows, firstRow, endRow int) { copied.addRows(ctx, rows, firstRow, endRow) }
+	addRows := func(rows *block.Rows, firstRow, endRow int) error {
+		copied.addRows(ctx, rows, firstRow, endRow)
+		return nil
+	}
 	for remainingRowCount := task.Job.Plan.CheckpointRowLimit - copied.writer.GetRowCount(); remainingRowCount > 0 && len(copied.file) < fullFileBytes; {
 		grant, err := task.AcquireRows(ctx, remainingRowCount)
 		if grant == 0 || err != nil {
@@ -102,7 +107,9 @@ func (copied *spanCopy) scanUntilCheckpoint(ctx context.Context) error {
 		options.Span, options.RowLimit, options.Duration = &pb.Span{StartKey: copied.scannedKey, EndKey: task.Subtask.Span.EndKey}, grant, task.GetTimeUntilCheckpoint()
 		copied.scannedKey, err = task.KV.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) error {
 			grant, remainingRowCount = grant-chunk.RowCount, remainingRowCount-chunk.RowCount
-			if err := copied.merger.visitRows(chunk, addRows); err != nil || len(copied.file) < fullFileBytes {
+			if err := copied.merger.VisitRows(chunk, addRows); errors.Is(err, entries.ErrChunkRowCount) {
+				return fmt.Errorf("%w: %w", worker.ErrDefect, err)
+			} else if err != nil || len(copied.file) < fullFileBytes {
 				return err
 			}
 			return kvclient.ErrStopScan

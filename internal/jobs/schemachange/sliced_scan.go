@@ -22,31 +22,42 @@ var errSliceDue = errors.New("the scan ends before this slice")
 func (validator *ForeignKeyValidator) ScanRows(ctx context.Context, kv *kvclient.Client, options kvclient.ScanOptions, rows *block.Rows,
 	isDue func() bool, visitRows func(*block.Rows) error,
 ) (nextKey []byte, rowCount uint64, err error) {
-	var slice block.Rows
+	var merger entries.ChunkMerger
 	var unvisitedKey []byte
-	visitBlock := func() error {
-		if len(validator.checks) == 0 {
-			rowCount += uint64(rows.Len())
-			return visitRows(rows)
+	visitSlice := func() error {
+		if unvisitedKey = bytes.Clone(rows.Keys.At(0)); rowCount > 0 && isDue() {
+			return errSliceDue
+		} else if err := visitRows(rows); err != nil {
+			return err
 		}
-		for start := 0; start < rows.Len(); start += maxSliceRowCount {
-			slice.Reset()
-			slice.AppendRange(rows, start, min(start+maxSliceRowCount, rows.Len()))
-			if unvisitedKey = bytes.Clone(slice.Keys.At(0)); rowCount > 0 && isDue() {
-				return errSliceDue
-			} else if err := visitRows(&slice); err != nil {
-				return err
-			}
-			unvisitedKey, rowCount = nil, rowCount+uint64(slice.Len())
-			kvclient.CountTransfer(ctx)
-		}
+		unvisitedKey, rowCount = nil, rowCount+uint64(rows.Len())
+		rows.Reset()
+		kvclient.CountTransfer(ctx)
 		return nil
+	}
+	addRows := func(source *block.Rows, firstRow, endRow int) (err error) {
+		for firstRow < endRow && err == nil {
+			sliceEndRow := min(endRow, firstRow+maxSliceRowCount-rows.Len())
+			rows.AppendRange(source, firstRow, sliceEndRow)
+			if firstRow = sliceEndRow; rows.Len() == maxSliceRowCount {
+				err = visitSlice()
+			}
+		}
+		return err
 	}
 	options.Timestamp = validator.Timestamp
 	nextKey, err = kv.ScanBlocks(ctx, options, func(chunk *pb.ScanChunk) (err error) {
+		if len(validator.checks) > 0 {
+			// The scan can end within a chunk, whose first block is not ordered with the others.
+			rows.Reset()
+			if err = merger.VisitRows(chunk, addRows); err == nil && rows.Len() > 0 {
+				err = visitSlice()
+			}
+			return err
+		}
 		for position := 0; position < len(chunk.Blocks) && err == nil; position++ {
 			if err = entries.DecodeRowBlock(rows, chunk.Blocks[position]); err == nil {
-				err = visitBlock()
+				rowCount, err = rowCount+uint64(rows.Len()), visitRows(rows)
 			}
 		}
 		return err

@@ -2,6 +2,8 @@ package schemachange
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,20 +20,27 @@ import (
 
 func TestInterruptedScansVisitEachRowOnce(t *testing.T) {
 	const tableRowCount = 5*maxSliceRowCount + 7
-	meta := clustertest.ConnectMeta(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
+	meta := clustertest.ConnectMeta(t, cluster)
 	require.NoError(t, meta.LoadVersion(t.Context()))
 	column, err := rowcodec.MakeColumn("id", "bigint", false)
 	require.NoError(t, err)
-	var expectedKeys []string
+	var expectedKeys, deltaRows []string
 	table, err := bulkload.CreateTable(t.Context(), meta, &pb.Table{Database: "shop", Name: "items", Columns: []*pb.Column{column}, PrimaryKey: []*pb.KeyPart{{}}},
 		bulkload.Partitions{WritePartition: func(ctx context.Context, _ int, writer *bulkload.Writer) (err error) {
 			for id := int64(0); id < tableRowCount && err == nil; id++ {
 				key := rowcodec.AppendInteger(keys.AppendPrefix(nil, writer.GetKeyspaceID()), id)
 				expectedKeys = append(expectedKeys, string(key))
-				err = writer.AddRow(ctx, key, [][]byte{rowcodec.AppendInteger(nil, id)})
+				if id%3 == 0 {
+					err = writer.AddRow(ctx, key, [][]byte{rowcodec.AppendInteger(nil, id)})
+				} else {
+					deltaRows = append(deltaRows, fmt.Sprintf("(%d)", id))
+				}
 			}
 			return err
 		}})
+	require.NoError(t, err)
+	_, err = clustertest.OpenDatabase(t, cluster).ExecContext(t.Context(), "INSERT INTO shop.items VALUES "+strings.Join(deltaRows, ","))
 	require.NoError(t, err)
 	kv := kvclient.Connect(meta)
 	timestamp, err := kv.GetTimestamp(t.Context())
