@@ -139,6 +139,7 @@ it was written; [docs/](../docs/) describes the current product.
 
 ## Tests, reviews and measurements
 
+- [checks-of-version-7](checks-of-version-7.md): the history, the fault suite and the tests that failed.
 - [source-structure](source-structure.md): the split of the planner and of offline repair, and why the readers of old formats remain.
 - [baseline](baseline.md): the first complete version, against which later ones are measured.
 - [figures-of-3bddb47](figures-of-3bddb47.md): that release against PostgreSQL, and its roofline, wide rows, overload and outages.

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/meta"
 )
 
@@ -82,6 +83,11 @@ func TestMajorityRestartsAfterTotalOutage(t *testing.T) {
 	cluster := startCluster(t, 3, meta.Options{})
 	cluster.putValue("key", "saved")
 	timestamp := cluster.getTimestamp()
+	// Two members suffice for those calls, and a new member has no restart proof until it is ready.
+	cluster.waitUntil("all members have registered", func() bool {
+		records, _ := node.ListRecords(cluster.ctx, cluster.client.KV)
+		return len(records) == 3
+	})
 	for index := range 3 {
 		cluster.stopNode(index)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
@@ -142,7 +143,15 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	require.NoError(t, previous.StartAll(t.Context()))
 	restartNodes(previous, "")
 	restartNodes(current, "meta-1 meta-2 meta-3 store-1 store-2 worker-1")
-	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: gateway-1, store-3;")
+	// A node registers after it is ready, which a change of the meta leader can delay by seconds.
+	for deadline := time.Now().Add(progressTimeout); ; time.Sleep(pollInterval) {
+		output, err := current.makeCommand(t, "cluster finalize-upgrade").CombinedOutput()
+		require.Error(t, err, "%s", output)
+		if strings.Contains(string(output), "without cluster_version=7: gateway-1, store-3;") {
+			break
+		}
+		require.True(t, time.Now().Before(deadline), "%s", output)
+	}
 	restartNodes(current, "store-3 gateway-1")
 	for index, err := range current.createGatedObjects(t) {
 		assert.ErrorContains(t, err, "finalize-upgrade", "statement_index=%d", index)

@@ -23,7 +23,7 @@ const (
 	GapsIgnored GapRule = iota
 	// GapsOfOwnInserts selects the spans into which the transaction inserts a key.
 	GapsOfOwnInserts
-	// GapsOfEmptyResult also selects all spans if the reads have found nothing. Delete with clusterversion.Previous.
+	// GapsOfEmptyResult also selects all spans if the reads have found nothing. Delete with clusterversion.Oldest.
 	GapsOfEmptyResult
 )
 

@@ -40,7 +40,7 @@ var (
 	errMarkerConflict = errors.New("a prefix marker conflicts with the serial timestamp")
 )
 
-// HasPrefixMarkers is false while only the common timestamp and the GapRule protect recorded reads. Delete with clusterversion.Previous.
+// HasPrefixMarkers is false while only the common timestamp and the GapRule protect recorded reads. Delete once clusterversion.Oldest is 7.
 func (client *Client) HasPrefixMarkers() bool {
 	return client.kv.Gate.IsEnabled(clusterversion.PrefixMarkers)
 }
