@@ -815,8 +815,10 @@ type MetaPosition struct {
 	AcceptanceId uint64 `protobuf:"fixed64,8,opt,name=acceptance_id,json=acceptanceId,proto3" json:"acceptance_id,omitempty"`
 	// The stores whose loss was accepted.
 	RemovedStoreIds []uint64 `protobuf:"varint,9,rep,packed,name=removed_store_ids,json=removedStoreIds,proto3" json:"removed_store_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// clockhistory.History.EncodeRecentAnchors of the oracle.
+	ClockAnchors  []byte `protobuf:"bytes,10,opt,name=clock_anchors,json=clockAnchors,proto3" json:"clock_anchors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaPosition) Reset() {
@@ -908,6 +910,13 @@ func (x *MetaPosition) GetAcceptanceId() uint64 {
 func (x *MetaPosition) GetRemovedStoreIds() []uint64 {
 	if x != nil {
 		return x.RemovedStoreIds
+	}
+	return nil
+}
+
+func (x *MetaPosition) GetClockAnchors() []byte {
+	if x != nil {
+		return x.ClockAnchors
 	}
 	return nil
 }
@@ -1062,7 +1071,7 @@ const file_common_proto_rawDesc = "" +
 	"\vis_replaced\x18\t \x01(\bR\n" +
 	"isReplaced\x12%\n" +
 	"\x0estart_sequence\x18\n" +
-	" \x01(\x04R\rstartSequence\"\xce\x02\n" +
+	" \x01(\x04R\rstartSequence\"\xf3\x02\n" +
 	"\fMetaPosition\x12#\n" +
 	"\rleadership_id\x18\x01 \x01(\x06R\fleadershipId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1074,7 +1083,9 @@ const file_common_proto_rawDesc = "" +
 	"\rlast_range_id\x18\x06 \x01(\x04R\vlastRangeId\x12\x1a\n" +
 	"\brevision\x18\a \x01(\x03R\brevision\x12#\n" +
 	"\racceptance_id\x18\b \x01(\x06R\facceptanceId\x12*\n" +
-	"\x11removed_store_ids\x18\t \x03(\x04R\x0fremovedStoreIds\"\a\n" +
+	"\x11removed_store_ids\x18\t \x03(\x04R\x0fremovedStoreIds\x12#\n" +
+	"\rclock_anchors\x18\n" +
+	" \x01(\fR\fclockAnchors\"\a\n" +
 	"\x05Empty\"m\n" +
 	"\fFenceVersion\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +

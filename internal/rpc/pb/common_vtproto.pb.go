@@ -236,6 +236,11 @@ func (m *MetaPosition) CloneVT() *MetaPosition {
 		copy(tmpContainer, rhs)
 		r.RemovedStoreIds = tmpContainer
 	}
+	if rhs := m.ClockAnchors; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ClockAnchors = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -594,6 +599,9 @@ func (this *MetaPosition) EqualVT(that *MetaPosition) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.ClockAnchors) != string(that.ClockAnchors) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1209,6 +1217,13 @@ func (m *MetaPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ClockAnchors) > 0 {
+		i -= len(m.ClockAnchors)
+		copy(dAtA[i:], m.ClockAnchors)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClockAnchors)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.RemovedStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.RemovedStoreIds {
@@ -1599,6 +1614,10 @@ func (m *MetaPosition) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.ClockAnchors)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3145,6 +3164,40 @@ func (m *MetaPosition) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedStoreIds", wireType)
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockAnchors", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockAnchors = append(m.ClockAnchors[:0], dAtA[iNdEx:postIndex]...)
+			if m.ClockAnchors == nil {
+				m.ClockAnchors = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

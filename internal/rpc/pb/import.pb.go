@@ -38,7 +38,9 @@ type ImportDetails struct {
 	SourcePageCount uint32 `protobuf:"varint,6,opt,name=source_page_count,json=sourcePageCount,proto3" json:"source_page_count,omitempty"`
 	FilePageCount   uint32 `protobuf:"varint,7,opt,name=file_page_count,json=filePageCount,proto3" json:"file_page_count,omitempty"`
 	// The new keyspaces of the rows and then of each index. Set together with the plan.
-	KeyspaceIds   []uint32 `protobuf:"varint,8,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
+	KeyspaceIds []uint32 `protobuf:"varint,8,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
+	// The survey also takes the checksums of the local files, and later reads compare them.
+	HasChecksums  bool `protobuf:"varint,9,opt,name=has_checksums,json=hasChecksums,proto3" json:"has_checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *ImportDetails) GetKeyspaceIds() []uint32 {
 		return x.KeyspaceIds
 	}
 	return nil
+}
+
+func (x *ImportDetails) GetHasChecksums() bool {
+	if x != nil {
+		return x.HasChecksums
+	}
+	return false
 }
 
 // ImportDefault is the field of a column that a file lacks, or the reason why it has none.
@@ -385,7 +394,9 @@ type ImportResult struct {
 	// For a count: the rows with a generated value, from each boundary of its span to the next.
 	GeneratedRowCounts []uint64 `protobuf:"varint,2,rep,packed,name=generated_row_counts,json=generatedRowCounts,proto3" json:"generated_row_counts,omitempty"`
 	// For a scan.
-	Findings      *ImportFindings `protobuf:"bytes,3,opt,name=findings,proto3" json:"findings,omitempty"`
+	Findings *ImportFindings `protobuf:"bytes,3,opt,name=findings,proto3" json:"findings,omitempty"`
+	// For a survey: the CRC-32C of each checksummed range of its span.
+	Checksums     []uint32 `protobuf:"fixed32,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +448,13 @@ func (x *ImportResult) GetGeneratedRowCounts() []uint64 {
 func (x *ImportResult) GetFindings() *ImportFindings {
 	if x != nil {
 		return x.Findings
+	}
+	return nil
+}
+
+func (x *ImportResult) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
 	}
 	return nil
 }
@@ -743,7 +761,7 @@ var File_import_proto protoreflect.FileDescriptor
 
 const file_import_proto_rawDesc = "" +
 	"\n" +
-	"\fimport.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"\xe3\x02\n" +
+	"\fimport.proto\x12\trangefill\x1a\fcommon.proto\x1a\fschema.proto\"\x88\x03\n" +
 	"\rImportDetails\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\fR\x06format\x124\n" +
@@ -752,7 +770,8 @@ const file_import_proto_rawDesc = "" +
 	"\fclient_claim\x18\x05 \x01(\v2\x10.rangefill.ClaimR\vclientClaim\x12*\n" +
 	"\x11source_page_count\x18\x06 \x01(\rR\x0fsourcePageCount\x12&\n" +
 	"\x0ffile_page_count\x18\a \x01(\rR\rfilePageCount\x12!\n" +
-	"\fkeyspace_ids\x18\b \x03(\rR\vkeyspaceIds\"J\n" +
+	"\fkeyspace_ids\x18\b \x03(\rR\vkeyspaceIds\x12#\n" +
+	"\rhas_checksums\x18\t \x01(\bR\fhasChecksums\"J\n" +
 	"\rImportDefault\x12\x19\n" +
 	"\x05field\x18\x01 \x01(\fH\x00R\x05field\x88\x01\x01\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05errorB\b\n" +
@@ -772,11 +791,12 @@ const file_import_proto_rawDesc = "" +
 	"changeTime\"Z\n" +
 	"\rUploadedBlock\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12\x1b\n" +
-	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\"\xa7\x01\n" +
+	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\"\xc5\x01\n" +
 	"\fImportResult\x12.\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x16.rangefill.PieceSurveyR\x06pieces\x120\n" +
 	"\x14generated_row_counts\x18\x02 \x03(\x04R\x12generatedRowCounts\x125\n" +
-	"\bfindings\x18\x03 \x01(\v2\x19.rangefill.ImportFindingsR\bfindings\"\xee\x01\n" +
+	"\bfindings\x18\x03 \x01(\v2\x19.rangefill.ImportFindingsR\bfindings\x12\x1c\n" +
+	"\tchecksums\x18\x04 \x03(\aR\tchecksums\"\xee\x01\n" +
 	"\vPieceSurvey\x12\x1d\n" +
 	"\n" +
 	"line_count\x18\x01 \x01(\x04R\tlineCount\x12-\n" +
