@@ -24,7 +24,8 @@ func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Start, inspect and change a cluster",
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterEventsCommand(), newClusterStopCommand(), newAddNodeCommand(),
 		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newUpgradeCommand(), newWaitUntilStoppableCommand(),
-		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newDeleteOrphanedDataCommand(), newConfirmDiskCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
+		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newVerifyRowsCommand(), newDeleteOrphanedDataCommand(),
+		newConfirmDiskCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
 }
 
 // addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.
@@ -120,6 +121,8 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 		printRangeProblem(output, problem)
 	}
 	printUnverifiedIndexes(output, status.UnverifiedIndexes)
+	printUnverifiedTables(output, status.UnverifiedTables)
+	printSuspectTables(output, status.SuspectTables)
 	for _, snapshot := range status.ProtectedSnapshots {
 		fmt.Fprintf(output, "\nProtected snapshot: job %d keeps all row versions since %s until it ends\n", snapshot.JobID, snapshot.SnapshotTime.Format(time.RFC3339))
 	}

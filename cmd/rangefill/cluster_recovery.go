@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	verificationAdvice        = "No query reads an index, and a unique one admits no new value, until a worker has verified it; `rangefill cluster status` lists those that wait or have failed."
+	verificationAdvice        = "No query reads an index, and a unique one admits no new value, until a worker has verified it; `rangefill cluster status` lists those that wait or have failed, and the rows that violate their table's definition."
 	partialTransactionWarning = "A transaction that made a lost write may remain in part, also in other tables."
 )
 

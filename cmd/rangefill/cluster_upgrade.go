@@ -23,9 +23,14 @@ This cannot be undone: binaries of the previous release can then neither open a 
 	return makeClientCommand(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		if err := client.FinalizeUpgrade(ctx); err != nil {
+		suspectTables, err := client.ListSuspectTables(ctx)
+		if err == nil {
+			err = client.FinalizeUpgrade(ctx)
+		}
+		if err != nil {
 			return err
 		}
+		printSuspectTables(command.ErrOrStderr(), suspectTables)
 		fmt.Fprintf(command.OutOrStdout(), "The cluster version is %d.\n", client.Meta.Gate.GetVersion())
 		return nil
 	})

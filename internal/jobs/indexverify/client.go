@@ -128,7 +128,7 @@ func checkIndexInSlot(ctx context.Context, meta *metaclient.Client, table catalo
 	}
 	for _, mismatch := range result.Mismatches {
 		report.Mismatches = append(report.Mismatches,
-			Mismatch{Kind: MismatchKind(mismatch.Kind), Entry: comparison.encoder.FormatEntry(mismatch.Entry), Key: hex.EncodeToString(mismatch.Entry)})
+			Mismatch{Kind: MismatchKind(mismatch.Kind), Entry: comparison.formatEntry(mismatch.Entry), Key: hex.EncodeToString(mismatch.Entry)})
 	}
 	return report, nil
 }

@@ -3,6 +3,7 @@ package indexverify
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"rangefill/internal/cluster/catalog"
@@ -146,6 +147,14 @@ func (comparison *comparison) classifyEntries(ctx context.Context, result *pb.Ve
 		}
 	}
 	return nil
+}
+
+// formatEntry also takes the key of a row without a valid entry.
+func (comparison *comparison) formatEntry(entry []byte) string {
+	if table, err := rowcodec.NewTable(comparison.table); err == nil && bytes.HasPrefix(entry, keys.AppendPrefix(nil, comparison.table.KeyspaceId)) {
+		return fmt.Sprintf("(invalid values) -> primary key (%s)", table.FormatRowKey(entry))
+	}
+	return comparison.encoder.FormatEntry(entry)
 }
 
 func addMismatch(result *pb.VerificationResult, kind MismatchKind, entry []byte) {

@@ -19,6 +19,7 @@ const maxListedBytes = 256 << 10
 
 // spanDigester adds scanned chunks to a digest.
 type spanDigester struct {
+	ctx     context.Context
 	pass    *pb.VerificationPass
 	encoder *rowcodec.IndexEncoder
 	digest  *pb.EntryDigest
@@ -42,7 +43,7 @@ func (comparison *comparison) digestSpan(ctx context.Context, pass *pb.Verificat
 	if err != nil {
 		return nil, err
 	}
-	digester := &spanDigester{pass: pass, encoder: encoder.WithContext(ctx), digest: digest, fields: make([][]byte, len(comparison.table.Columns))}
+	digester := &spanDigester{ctx: ctx, pass: pass, encoder: encoder.WithContext(ctx), digest: digest, fields: make([][]byte, len(comparison.table.Columns))}
 	addChunk := digester.addIndexChunk
 	if options.Timestamp = pass.Timestamp; comparison.isTableSpan(options.Span) {
 		digester.projection = encoder.NewProjection()
@@ -94,20 +95,39 @@ func (digester *spanDigester) addTableChunk(chunk *pb.ScanChunk) error {
 		if err := entries.DecodeRowBlock(&digester.rows, rowBlock); err != nil {
 			return err
 		}
-		rows, err := digester.projection.DecodeColumns(&digester.rows)
-		if err != nil {
-			return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ENTRY, "%v", err)
-		}
-		for row := range rows.Len() {
-			for position, columnIndex := range digester.encoder.GetColumnIndexes() {
-				digester.fields[columnIndex] = rows.Fields[position].At(row)
-			}
-			if digester.entry, err = digester.encoder.AppendEntry(digester.entry[:0], rows.Keys.At(row), digester.fields); err != nil {
-				return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INVALID_ENTRY, "row key %x: %v", rows.Keys.At(row), err)
-			}
-			digester.addEntry(digester.entry)
+		if err := digester.addRows(&digester.rows); err != nil {
+			return err
 		}
 		digester.finishBlock()
+	}
+	return nil
+}
+
+// addRows adds the key of a row that has no valid entry, such as one with NULL in a NOT NULL column. No index holds a row key.
+func (digester *spanDigester) addRows(stored *block.Rows) error {
+	rows, err := digester.projection.DecodeColumns(stored)
+	if err != nil && stored.Len() == 1 {
+		digester.addEntry(stored.Keys.At(0))
+		return nil
+	} else if err != nil {
+		for single := range entries.SplitSingleRows(stored) {
+			if err := digester.addRows(single); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for row := range rows.Len() {
+		for position, columnIndex := range digester.encoder.GetColumnIndexes() {
+			digester.fields[columnIndex] = rows.Fields[position].At(row)
+		}
+		if digester.entry, err = digester.encoder.AppendEntry(digester.entry[:0], rows.Keys.At(row), digester.fields); err != nil {
+			if err := digester.ctx.Err(); err != nil {
+				return err
+			}
+			digester.entry = append(digester.entry, rows.Keys.At(row)...)
+		}
+		digester.addEntry(digester.entry)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/verify"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/rowverify"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -29,7 +30,7 @@ const (
 	retryInterval       = 2 * time.Second
 )
 
-// RunPendingVerifications verifies the indexes that wait for it while the worker with workerName is the owner,
+// RunPendingVerifications verifies the indexes and rows that wait for it while the worker with workerName is the owner,
 // until ctx ends. Two workers that verify one index only repeat work.
 func RunPendingVerifications(ctx context.Context, meta *metaclient.Client, workerName string, logger *slog.Logger) {
 	var pendingTables atomic.Value
@@ -42,6 +43,7 @@ func RunPendingVerifications(ctx context.Context, meta *metaclient.Client, worke
 	slotsByUniqueness := map[bool]*semaphore.Weighted{true: semaphore.NewWeighted(maxConcurrentIndexCount), false: semaphore.NewWeighted(maxConcurrentIndexCount)}
 	queueLengths := map[bool]*atomic.Int64{true: {}, false: {}}
 	isOwner := func() bool { return string(election.Get(metakv.OwnerKey).Value) == workerName }
+	group.Go(func() error { return rowverify.RunPendingVerifications(ctx, meta, isOwner, logger) })
 	for concurrency.Sleep(ctx, concurrency.System, pendingPollInterval) == nil {
 		tables, _ := pendingTables.Load().([]catalog.Table)
 		if len(tables) == 0 || !isOwner() {

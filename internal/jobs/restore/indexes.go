@@ -8,7 +8,6 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/segment"
-	"rangefill/internal/jobs/entries"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
 	"rangefill/internal/jobs/queue"
@@ -52,7 +51,11 @@ func (kind IndexKind) AdvanceJob(ctx context.Context, driver *owner.Driver) erro
 func (kind IndexKind) planIndexes(ctx context.Context, driver *owner.Driver) error {
 	next := driver.Job.CloneVT()
 	details := next.GetRestoreIndexes()
-	layout, err := kind.Planner.ChooseLayout(ctx, driver, &sizing.TableSampler{KV: driver.KV, Table: details.Table, Indexes: next.Indexes})
+	encoder, err := newIndexEncoder(ctx, details.Table, next.Indexes)
+	if err != nil {
+		return err
+	}
+	layout, err := kind.Planner.ChooseLayout(ctx, driver, &sizing.TableSampler{KV: driver.KV, Table: details.Table, Indexes: next.Indexes, Encoder: encoder})
 	if failure, _ := errors.AsType[*pb.JobFailure](err); failure.GetKind() == pb.FailureKind_FAILURE_KIND_INSUFFICIENT_SPACE {
 		// A refusal would discard the rows that the restore has loaded.
 		return errors.Join(driver.SetWaitReason(ctx, failure.Message), concurrency.Sleep(ctx, driver.Runtime, spaceCheckInterval))
@@ -101,7 +104,7 @@ func finishIndexJob(ctx context.Context, driver *owner.Driver, finalState pb.Job
 
 // RunSubtask implements worker.Kind.
 func (IndexKind) RunSubtask(ctx context.Context, task *worker.Execution) error {
-	encoder, err := entries.NewEncoder(ctx, task.Job.GetRestoreIndexes().Table, task.Job.Indexes)
+	encoder, err := newIndexEncoder(ctx, task.Job.GetRestoreIndexes().Table, task.Job.Indexes)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/rowverify"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -36,6 +37,10 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) error {
 		return err
 	}
 	if err := client.waitForAdoption(ctx); err != nil {
+		return err
+	}
+	// No node of an earlier release can write any more. The request precedes the activation, after which a repeated call does nothing.
+	if err := rowverify.RequestAllTables(ctx, meta); err != nil {
 		return err
 	}
 	if err := clusterversion.ActivateVersion(ctx, meta.Runtime, meta.KV); err != nil {

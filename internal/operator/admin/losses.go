@@ -12,6 +12,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/rowverify"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/operator/bulkload"
 	"rangefill/internal/platform/concurrency"
@@ -42,7 +43,7 @@ func (client *Client) MarkAllIndexesUnverified(ctx context.Context) error {
 	if err := catalog.New(concurrency.System, client.Meta.KV, catalog.AcceptingCluster{Cluster: client.Meta}).MarkAllIndexesUnverified(ctx); err != nil {
 		return fmt.Errorf("mark the indexes as unverified: %w", err)
 	}
-	return nil
+	return rowverify.RequestAllTables(ctx, client.Meta)
 }
 
 // isAwaited reports whether a restarted replica waits for the dead store, which may hold a write that it has forgotten.

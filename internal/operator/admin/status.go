@@ -15,6 +15,7 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/jobs/rowverify"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/rpc/pb"
 )
@@ -41,6 +42,10 @@ type Status struct {
 	UnverifiedIndexes  []UnverifiedIndex   `json:"unverified_indexes"`
 	AppendLimits       []AppendLimit       `json:"append_limits"`
 	ProtectedSnapshots []ProtectedSnapshot `json:"protected_snapshots"`
+	// UnverifiedTables wait for a verification of their rows, or have failed one.
+	UnverifiedTables []UnverifiedTable `json:"unverified_tables"`
+	// SuspectTables is empty once the upgrade from format 6 is finalized.
+	SuspectTables []SuspectTable `json:"suspect_tables"`
 	// MajorityProblem says why schema and account changes wait, or is empty.
 	MajorityProblem string `json:"majority_problem,omitempty"`
 	// Warning says why the fields that come from the meta nodes are missing, or is empty.
@@ -116,6 +121,7 @@ type metaView struct {
 	tables      []catalog.Table
 	version     clusterversion.Version
 	protections []*pb.Protection
+	rowRecords  map[uint64]rowverify.Record
 }
 
 func (client *Client) readMetaView(ctx context.Context) (view metaView, err error) {
@@ -154,6 +160,10 @@ func (client *Client) readMetaView(ctx context.Context) (view metaView, err erro
 		view.version, err = clusterversion.ReadVersion(requestContext, client.Meta.KV)
 		return err
 	})
+	group.Go(func() (err error) {
+		view.rowRecords, err = rowverify.ListRecords(requestContext, client.Meta.KV)
+		return err
+	})
 	if err := group.Wait(); err != nil {
 		return view, client.explainConnectionError(ctx, err)
 	}
@@ -186,6 +196,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	})
 	status.RangeCount, status.MajorityProblem = view.stores.GetRangeCount(), view.stores.GetMajorityProblem()
 	status.ClusterVersion, status.UnverifiedIndexes = view.version, listUnverifiedIndexes(view.tables)
+	status.UnverifiedTables, status.SuspectTables = listUnverifiedTables(view.tables, view.rowRecords), listSuspectTables(view.tables, view.version)
 	status.AppendLimits = listAppendLimits(view.tables, view.stores.GetStores())
 	status.ProtectedSnapshots = listProtectedSnapshots(view.protections)
 	status.addRangeHealth(view.stores.GetHealth())
