@@ -57,6 +57,8 @@ type Workload struct {
 	RunsRewrites bool
 	// AddsForeignKeys creates and constrains a child table continuously, while package sqltable writes it and its parent.
 	AddsForeignKeys bool
+	// MovesRows changes the primary keys of a second table's rows, beside transactions that increment them.
+	MovesRows bool
 	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
 	SwitchStallProbability float64
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.
@@ -206,6 +208,7 @@ type Statistics struct {
 	RewriteCount, RewriteRollbackCount, CopiedWriteCount                              int
 	AbandonedForwardCount, ResolvedForwardCount                                       int
 	BackupCount, DroppedTableBackupCount, RestoreCount                                int
+	IncrementCount, MovedWriteCount                                                   int
 	StepCount, SimulatedSeconds                                                       int
 }
 

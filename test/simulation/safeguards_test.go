@@ -72,6 +72,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.PendingWriteCheck:        "serial_order",
 		faults.ReadMarkerCheck:          "serial_order",
 		faults.BackdatedMarkerCheck:     "serial_order",
+		faults.MovedRowCheck:            "moved_rows",
+		faults.MovedRowSearch:           "moved_rows",
 		faults.DeadlockDetection:        "lock_waits",
 		faults.LockedRowRejection:       "lock_waits",
 		faults.SharedRowCheck:           "lost_row_locks",

@@ -230,6 +230,14 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.SerialCommitCount} },
 	},
+	"moved_rows": {
+		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.MovesRows, config.SessionCount, config.RowCount = true, 0, 4
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
+	},
 	"lock_waits": {
 		adjust: func(config *Config) {
 			config.LockingProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 0.6, 6, 4, 0

@@ -243,6 +243,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.AddsForeignKeys {
 		world.startClient(checker.cycleChildTables)
 	}
+	if world.config.MovesRows {
+		world.startClient(checker.runMovedRows)
+	}
 	if world.config.RunsBackups {
 		world.startClient(checker.runBackups)
 	}

@@ -71,7 +71,7 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if err != nil {
 		return err
 	}
-	if err := transaction.checkMovedRows(ctx); err != nil {
+	if err := transaction.checkMovedRows(ctx, writes); err != nil {
 		return err
 	}
 	commit, err := newCommitter(transaction, writes)

@@ -26,7 +26,9 @@ type indexOverlays struct {
 	// changedRowKeys has an element for each write of a row, and for each rollback of one.
 	changedRowKeys [][]byte
 	byKeyspaceID   map[uint32]*indexOverlay
-	sizeBytes      int
+	// visitedCounts has, by keyspace id, the number of changedRowKeys that VisitRowsAheadOfSnapshot has passed.
+	visitedCounts map[uint32]int
+	sizeBytes     int
 }
 
 // indexOverlay holds the entries of the written rows as of the first appliedCount of changedRowKeys.

@@ -1,7 +1,8 @@
 package txn
 
-// snapshot_rows.go identifies a row by its key, which another transaction may change. A row that has arrived at its key
-// since the snapshot therefore counts as read if a row that was read has left its own key, or if one commit has moved a value between the two.
+// snapshot_rows.go identifies a row by its key, which another transaction may change. A written row that has changed since the snapshot
+// therefore counts as read if a row that was read has changed too, and one search matches both. It also does if it has arrived at its
+// key and a row that was read has left its own, or if one commit has moved a value between the two.
 
 import (
 	"bytes"
@@ -9,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/encoding/keys"
@@ -28,6 +30,39 @@ func (transaction *Transaction) SetUniqueFields(keyspaceID uint32, fieldIndexes 
 	}
 }
 
+// maxSearchCount conditions are kept for each table, and are the bits of a uint64. The last one matches every row.
+const maxSearchCount = 64
+
+// RecordSearch precedes a write or a locking read that can find a row of a keyspace without naming its primary key.
+// mayMatch is as in ReadRecord. It has no effect before SetUniqueFields.
+func (transaction *Transaction) RecordSearch(keyspaceID uint32, mayMatch func(tuple []byte) bool) {
+	if transaction.interactive == nil || faults.IsDisabled(faults.MovedRowSearch) {
+		return
+	}
+	rows := &transaction.interactive.snapshotRows
+	searches := rows.searches[keyspaceID]
+	if _, isTableRead := rows.uniqueFields[keyspaceID]; !isTableRead || len(searches) == maxSearchCount {
+		return
+	}
+	if len(searches) == maxSearchCount-1 {
+		mayMatch = nil
+	}
+	if rows.searches == nil {
+		rows.searches = map[uint32][]ReadRecord{}
+	}
+	rows.searches[keyspaceID] = append(searches, ReadRecord{MayMatch: mayMatch})
+}
+
+// matchSearches returns the bits of the searches that match tuple, among those in mask.
+func matchSearches(searches []ReadRecord, mask uint64, tuple []byte) (matches uint64) {
+	for index := range searches {
+		if bit := uint64(1) << index; mask&bit != 0 && searches[index].isMatch(tuple) {
+			matches |= bit
+		}
+	}
+	return matches
+}
+
 // recordUnreadWrite follows a write of an existing row, even one that changes nothing.
 func (rows *snapshotRows) recordUnreadWrite(rowKey []byte) {
 	keyspaceID := keys.GetKeyspaceID(rowKey)
@@ -42,7 +77,7 @@ func (rows *snapshotRows) recordUnreadWrite(rowKey []byte) {
 }
 
 // checkMovedRows returns errRowMoved if a write may replace a row that the snapshot has shown under another key.
-func (transaction *Transaction) checkMovedRows(ctx context.Context) error {
+func (transaction *Transaction) checkMovedRows(ctx context.Context, writes *btree.BTreeG[write]) error {
 	state := transaction.interactive
 	if state == nil || len(state.snapshotRows.unreadKeys) == 0 || faults.IsDisabled(faults.MovedRowCheck) {
 		return nil
@@ -55,7 +90,7 @@ func (transaction *Transaction) checkMovedRows(ctx context.Context) error {
 				readKeys[timestamp] = append(readKeys[timestamp], rowKey)
 			}
 		}
-		if err := transaction.findMovedRow(ctx, sortDistinctKeys(unreadKeys[keyspaceID]), readKeys, rows.uniqueFields[keyspaceID]); err != nil {
+		if err := transaction.findMovedRow(ctx, keyspaceID, readKeys, writes); err != nil {
 			return err
 		}
 	}
@@ -63,8 +98,11 @@ func (transaction *Transaction) checkMovedRows(ctx context.Context) error {
 	return nil
 }
 
-// findMovedRow takes the rows of one table: sorted writtenKeys, and readKeys by the timestamp of their snapshot.
-func (transaction *Transaction) findMovedRow(ctx context.Context, writtenKeys [][]byte, readKeys map[uint64][][]byte, uniqueFields []int) error {
+// findMovedRow takes the read rows of one table by the timestamp of their snapshot.
+func (transaction *Transaction) findMovedRow(ctx context.Context, keyspaceID uint32, readKeys map[uint64][][]byte, writes *btree.BTreeG[write]) error {
+	rows := &transaction.interactive.snapshotRows
+	rows.unreadKeys[keyspaceID] = sortDistinctKeys(rows.unreadKeys[keyspaceID])
+	writtenKeys, uniqueFields, searches := rows.unreadKeys[keyspaceID], rows.uniqueFields[keyspaceID], rows.searches[keyspaceID]
 	timestamps, lastTimestamp := slices.Sorted(maps.Keys(readKeys)), transaction.identity.timestamp
 	if len(timestamps) == 0 {
 		return nil
@@ -75,8 +113,10 @@ func (transaction *Transaction) findMovedRow(ctx context.Context, writtenKeys []
 	identity, hasArrived := ReadRecord{FieldIndexes: append([]int{}, uniqueFields...)}, false
 	// keysByValue has the written rows that have gained a value.
 	keysByValue := map[uint64][][]byte{}
+	var matchedSearches uint64
 	err := transaction.visitChangedRows(ctx, writtenKeys, lastTimestamp, timestamps[0], func(row *pb.KeyValue, earlier []byte) error {
 		hasArrived = hasArrived || earlier == nil || !identity.hasEqualFields(row.Value, earlier)
+		matchedSearches |= matchSearches(searches, ^matchedSearches, row.Value)
 		for _, hash := range hashDifferingFields(row.Value, earlier) {
 			keysByValue[hash] = append(keysByValue[hash], row.Key)
 		}
@@ -89,6 +129,10 @@ func (transaction *Transaction) findMovedRow(ctx context.Context, writtenKeys []
 			if hasArrived && (later == nil || !identity.hasEqualFields(row.Value, later)) {
 				return errRowMoved
 			}
+			// A read after a write has not shown the snapshot's version, and a write after a read conflicts by itself.
+			if matchSearches(searches, matchedSearches, row.Value) != 0 && !isWritten(writes, row.Key) {
+				return errRowMoved
+			}
 			for _, hash := range hashDifferingFields(row.Value, later) {
 				if err := commits.checkSeparateCommits(ctx, row.Key, keysByValue[hash]); err != nil {
 					return err
@@ -98,6 +142,15 @@ func (transaction *Transaction) findMovedRow(ctx context.Context, writtenKeys []
 		})
 	}
 	return err
+}
+
+// isWritten accepts nil for writes.
+func isWritten(writes *btree.BTreeG[write], key []byte) bool {
+	if writes == nil {
+		return false
+	}
+	buffered, isPresent := writes.Get(write{key: key})
+	return isPresent && buffered.operation != pb.Operation_OPERATION_LOCK
 }
 
 // hashDifferingFields returns a hash of the index and the value of each field of tuple that otherTuple, which may be nil, lacks.
@@ -160,6 +213,45 @@ func (finder *commitFinder) listCommits(ctx context.Context, key []byte) ([]uint
 		timestamps, readTimestamp = append(timestamps, successor-1), successor-2
 	}
 	return nil, errRowMoved
+}
+
+// VisitRowsAheadOfSnapshot calls visit with the stored version of each row of a keyspace that the transaction
+// has written since the last successful call, and of which its snapshot has another version or none.
+func (transaction *Transaction) VisitRowsAheadOfSnapshot(ctx context.Context, keyspaceID uint32, visit func(rowKey, tuple []byte) error) error {
+	state, overlays := transaction.interactive, &transaction.overlays
+	if state == nil || state.snapshotTimestamp == 0 || len(overlays.changedRowKeys) == overlays.visitedCounts[keyspaceID] {
+		return nil
+	}
+	var rowKeys [][]byte
+	for _, rowKey := range overlays.changedRowKeys[overlays.visitedCounts[keyspaceID]:] {
+		if keys.GetKeyspaceID(rowKey) != keyspaceID {
+			continue
+		}
+		if buffered, isPresent := transaction.findWrite(rowKey); isPresent && !buffered.isNewRow && buffered.exclusiveTimestamp > state.snapshotTimestamp {
+			rowKeys = append(rowKeys, rowKey)
+		}
+	}
+	rowKeys = sortDistinctKeys(rowKeys)
+	isUnchanged, err := transaction.hasNoCommitSince(ctx, state.snapshotTimestamp, rowKeys, false)
+	if err == nil && !isUnchanged {
+		err = transaction.visitChangedRows(ctx, rowKeys, transaction.identity.timestamp, state.snapshotTimestamp, func(row *pb.KeyValue, _ []byte) error {
+			return visit(row.Key, row.Value)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if overlays.visitedCounts == nil {
+		overlays.visitedCounts = map[uint32]int{}
+	}
+	overlays.visitedCounts[keyspaceID] = len(overlays.changedRowKeys)
+	return nil
+}
+
+// HasWritten reports whether the transaction has put or deleted key.
+func (transaction *Transaction) HasWritten(key []byte) bool {
+	_, isPresent := transaction.findWrite(key)
+	return isPresent
 }
 
 // visitChangedRows calls visit for each of sortedKeys that has a row at timestamp, and another one or none, which is nil, at otherTimestamp.

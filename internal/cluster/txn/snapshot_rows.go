@@ -28,7 +28,9 @@ type snapshotRows struct {
 	uniqueFields map[uint32][]int
 	// unreadKeys has the arguments of recordUnreadWrite by keyspace id.
 	unreadKeys map[uint32][][]byte
-	sizeBytes  int
+	// searches has the arguments of RecordSearch by keyspace id.
+	searches  map[uint32][]ReadRecord
+	sizeBytes int
 }
 
 func (rows *snapshotRows) setTimestamp(rowKey []byte, timestamp uint64) {

@@ -130,8 +130,12 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 			return nil, err
 		}
 	}
-	if !statement.transaction.isAutocommit && reader.view == statement.transaction.started.GetSnapshot() {
-		reader.startSnapshotRead()
+	if transaction := statement.transaction; !transaction.isAutocommit && transaction.Isolation == RepeatableRead {
+		if reader.view != transaction.started.GetSnapshot() {
+			reader.recordSearch()
+		} else if err := reader.startSnapshotRead(ctx); err != nil {
+			return nil, statement.recordError(err)
+		}
 	}
 	if path.RowLimit > 0 {
 		reader.batchSize = int(min(path.RowLimit, maxBatchSize))

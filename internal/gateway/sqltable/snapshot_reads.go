@@ -4,9 +4,16 @@ package sqltable
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rpc/pb"
 )
 
 // snapshotReads is what the plain reads of an open transaction have used of one table.
@@ -19,7 +26,7 @@ type snapshotReads struct {
 }
 
 // startSnapshotRead is called for a new reader of the snapshot.
-func (reader *Reader) startSnapshotRead() {
+func (reader *Reader) startSnapshotRead(ctx context.Context) error {
 	transaction, tableID := reader.statement.transaction, reader.table.schema.Descriptor.TableId
 	if transaction.snapshotReads == nil {
 		transaction.snapshotReads = map[uint64]snapshotReads{}
@@ -36,6 +43,68 @@ func (reader *Reader) startSnapshotRead() {
 	}
 	reads.hasScan = reads.hasScan || !reader.path.IsRowKeyList
 	transaction.snapshotReads[tableID], reader.recordsSnapshotRows = reads, true
+	if reader.isSingleLookup() && reader.path.IsRowKeyList {
+		return nil
+	}
+	return transaction.checkMovedValues(ctx, reader.table.schema)
+}
+
+// isSingleLookup reports whether the statement reads at most one row, by constant values of a unique key.
+func (reader *Reader) isSingleLookup() bool {
+	return reader.options.IsOnlyRead && len(reader.path.Spans) <= 1 && (reader.path.IsRowKeyList || reader.path.IsUniqueLookup)
+}
+
+// checkMovedValues precedes a plain read. It fails if the snapshot has a unique value of a written row under another
+// primary key, because that read would show the row twice.
+func (transaction *Transaction) checkMovedValues(ctx context.Context, schema *Schema) error {
+	started := transaction.started
+	if !slices.ContainsFunc(schema.publicKeys[1:], func(key *accesspath.Key) bool { return key.Descriptor.IsUnique }) {
+		return nil
+	}
+	return started.VisitRowsAheadOfSnapshot(ctx, schema.Descriptor.KeyspaceId, func(rowKey, tuple []byte) error {
+		fields, err := schema.Codec.SplitTuple(nil, rowKey, tuple)
+		if err != nil {
+			return err
+		}
+		return schema.visitUniquePrefixes(ctx, rowKey, fields, func(key *accesspath.Key, prefix []byte) error {
+			return transaction.checkMovedValue(ctx, key, prefix)
+		})
+	})
+}
+
+// checkMovedValue fails if a row that the transaction has not written has the unique value prefix in the snapshot.
+func (transaction *Transaction) checkMovedValue(ctx context.Context, key *accesspath.Key, prefix []byte) error {
+	snapshot := transaction.started.GetSnapshot()
+	if timestamp, err := snapshot.GetTimestamp(ctx); err != nil || !catalog.IsIndexReadable(key.Descriptor, timestamp) {
+		return err
+	}
+	for entries := snapshot.Scan(&pb.Span{StartKey: prefix, EndKey: keys.MakeSpanEnd(prefix)}, txn.ScanOptions{IsKeysOnly: true}); ; {
+		entry, _, err := entries.Next(ctx)
+		if err != nil || entry == nil {
+			return err
+		}
+		rowKey, err := key.Encoder.AppendRowKey(nil, entry)
+		if err != nil {
+			return err
+		}
+		if !transaction.started.HasWritten(rowKey) {
+			return &txn.ConflictError{Reason: "this transaction has written a row whose value of key " + key.Descriptor.Name + " its snapshot has under another primary key"}
+		}
+	}
+}
+
+// recordSearch is called for a new reader of the latest commits. Its condition may find a row that the snapshot has shown under
+// another primary key. A unique value cannot follow such a row without a trace, for which the commit looks in any case.
+func (reader *Reader) recordSearch() {
+	statement, schema := reader.statement, reader.table.schema
+	transaction, condition := statement.transaction, reader.options.Condition
+	if _, isTableRead := transaction.snapshotReads[schema.Descriptor.TableId]; !isTableRead || condition == nil || reader.table.IsPast() || reader.isSingleLookup() {
+		return
+	}
+	if !slices.Contains(statement.searchConditions, condition) {
+		statement.searchConditions = append(statement.searchConditions, condition)
+		transaction.started.RecordSearch(schema.Descriptor.KeyspaceId, transaction.makeTupleTest(schema, reader.options.ColumnIndexes, condition.CopyFilter()))
+	}
 }
 
 func (reader *Reader) recordSnapshotRow(rowKey []byte) {

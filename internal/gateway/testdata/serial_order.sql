@@ -193,5 +193,66 @@ BEGIN
 SELECT name FROM items WHERE id = 2 => c
 b> UPDATE items SET name = 'd' WHERE id = 2
 b> INSERT INTO items VALUES (3, 'c', 0)
-UPDATE items SET v = 1 WHERE name = 'c'
+UPDATE items SET v = 1 WHERE id = 3
 COMMIT
+
+-- It also does if one condition matches both: after two commits, after a swap that changes all values, and through a locking read.
+BEGIN
+SELECT v FROM items WHERE id = 3 => 1
+b> DELETE FROM items WHERE id = 3
+b> INSERT INTO items VALUES (4, 'c', 51)
+b> INSERT INTO items VALUES (3, 'e', 0)
+UPDATE items SET v = 2 WHERE name = 'c'
+COMMIT => error 1213
+BEGIN
+SELECT v FROM items WHERE id = 4 => 51
+b> REPLACE INTO items VALUES (3, 'C', 101), (4, 'f', 7)
+UPDATE items SET v = 52 WHERE id IN (3, 4) AND name = 'c'
+COMMIT => error 1213
+BEGIN
+SELECT v FROM items WHERE id = 3 => 101
+b> REPLACE INTO items VALUES (3, 'g', 0)
+b> REPLACE INTO items VALUES (4, 'c', 151)
+SELECT id FROM items WHERE name = 'c' FOR UPDATE => 4
+UPDATE items SET v = 102 WHERE id = 4
+COMMIT => error 1213
+
+-- Conditions that match only one of the two changed rows cause no conflict.
+BEGIN
+SELECT v FROM items WHERE id = 3 => 0
+b> UPDATE items SET v = v + 1
+UPDATE items SET v = v + 1 WHERE name = 'c'
+UPDATE items SET v = v + 1 WHERE name = 'g' AND v = 0
+COMMIT
+
+-- A plain read shows no row under two primary keys, whether it is the table's first or covers no unique key.
+CREATE TABLE cards (position INT PRIMARY KEY, code INT UNIQUE, v INT, KEY (v))
+INSERT INTO cards VALUES (1, 1, 0), (2, 2, 0)
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> UPDATE cards SET position = 3 WHERE code = 1
+UPDATE cards SET v = 1 WHERE code = 1
+SELECT COUNT(*) FROM cards FORCE INDEX (v) WHERE v >= 0 => error 1213
+BEGIN
+SELECT v FROM cards WHERE code = 1 => 0
+b> UPDATE cards SET position = 4 WHERE code = 1
+INSERT INTO cards VALUES (9, 1, 0) ON DUPLICATE KEY UPDATE position = 5
+SELECT position FROM cards WHERE code = 1 => error 1213
+
+-- Without a move, it shows a deleted row beside a newer one that the transaction has written.
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> DELETE FROM cards WHERE code = 1
+b> INSERT INTO cards VALUES (6, 6, 0)
+b> UPDATE cards SET v = 5 WHERE code = 2
+UPDATE cards SET v = v + 1
+SELECT code, v FROM cards ORDER BY code => 1,0 | 2,6 | 6,1
+COMMIT
+
+-- Under READ COMMITTED a plain read causes no conflict, also after a write.
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+BEGIN
+UPDATE cards SET v = 0 WHERE code = 2
+SELECT v FROM cards WHERE code = 6 => 1
+b> UPDATE cards SET v = v + 1 WHERE code = 6
+UPDATE cards SET v = v + 1 WHERE code = 6
+COMMIT
+SELECT v FROM cards WHERE code = 6 => 3

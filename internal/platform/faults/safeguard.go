@@ -133,6 +133,8 @@ const (
 const (
 	// Without MovedRowCheck, a write ignores that the snapshot has shown its row under another primary key.
 	MovedRowCheck Safeguard = "moved_row_check"
+	// Without MovedRowSearch, that check needs evidence of the move in the versions of the two rows.
+	MovedRowSearch Safeguard = "moved_row_search"
 	// Without CommitValidation, recorded reads count as unchanged at the commit timestamp.
 	CommitValidation Safeguard = "commit_validation"
 	// Without PendingWriteCheck, that validation ignores the writes that are still locks.

@@ -1,0 +1,147 @@
+package simulation
+
+// Clients increment the rows of a second table, which they read by primary key and write by name, while others move those rows between keys.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/platform/concurrency"
+)
+
+const (
+	movedTableName                    = "items"
+	movedRowCount, movingSessionCount = 3, 4
+	maxMovingStatementGap, moveChance = 100 * time.Millisecond, 0.4
+)
+
+// item is a version of a row. Its name identifies the row, and each change adds 1 to its value.
+type item struct{ name, value int }
+
+type movedTable struct {
+	*gateway
+	codec    *rowcodec.Table
+	lastName int
+	// isCommitted has the acknowledged versions.
+	isCommitted map[item]bool
+}
+
+func (gateway *gateway) runMovedRows(ctx context.Context) {
+	world, definition := gateway.world, makeRelatedTable(movedTableName)
+	definition.Indexes = nil
+	created, err := world.tables.CreateTable(ctx, definition)
+	if err == nil {
+		table, sessions := &movedTable{gateway: gateway, codec: mustSucceed(rowcodec.NewTable(created.Table)), isCommitted: map[item]bool{}}, concurrency.NewWaitGroup(gateway)
+		for range movingSessionCount {
+			sessions.Go(func() { table.runSession(ctx) })
+		}
+		sessions.Wait()
+		err = world.tables.DropTable(ctx, databaseName, movedTableName)
+	}
+	if err != nil && ctx.Err() == nil {
+		world.reportViolation("moved rows: %v", err)
+	}
+}
+
+func (table *movedTable) runSession(ctx context.Context) {
+	for world := table.world; table.sleep(ctx, world.drawDuration(0, maxMovingStatementGap)) == nil && world.areFaultsActive; {
+		if world.drawChance(moveChance) {
+			table.moveRow(ctx)
+		} else if err := table.incrementRow(ctx); err == nil {
+			world.statistics.IncrementCount++
+		}
+	}
+}
+
+func (table *movedTable) drawRowKey() []byte {
+	return append(keys.AppendPrefix(nil, table.codec.Descriptor.KeyspaceId), encodeInteger(table.world.random.IntN(movedRowCount))...)
+}
+
+func (table *movedTable) encodeItem(rowKey []byte, stored item) []byte {
+	return mustSucceed(table.codec.MakeTuple(row{encodeInteger(getRowID(rowKey)), encodeInteger(stored.name), encodeInteger(stored.value)}))
+}
+
+func (table *movedTable) decodeItem(tuple []byte) item {
+	fields := row(mustSucceed(table.codec.SplitTuple(nil, nil, tuple)))
+	return item{name: fields.getInteger(rewrittenCode), value: fields.getInteger(rewrittenValue)}
+}
+
+func (table *movedTable) recordCommit(stored item) {
+	if table.isCommitted[stored] {
+		table.world.reportViolation("T4: two commits have given the row with name=%d value=%d", stored.name, stored.value)
+	}
+	table.isCommitted[stored] = true
+}
+
+// replaceRow commits stored under a random key, and returns the tuple that it has replaced, which may be nil.
+func (table *movedTable) replaceRow(ctx context.Context, stored item) (replaced []byte, err error) {
+	transaction, err := table.transactions.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer transaction.Rollback()
+	rowKey := table.drawRowKey()
+	if replaced, _, err = transaction.Get(ctx, rowKey); err != nil {
+		return nil, err
+	}
+	requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, stored)))
+	if err = transaction.Commit(ctx, nil); err == nil {
+		table.recordCommit(stored)
+	}
+	return replaced, err
+}
+
+// moveRow gives a row's key to a new one, and then stores the row again. No key is ever absent, and no commit writes both.
+func (table *movedTable) moveRow(ctx context.Context) {
+	table.lastName++
+	if replaced, err := table.replaceRow(ctx, item{name: table.lastName}); err == nil && replaced != nil {
+		moved := table.decodeItem(replaced)
+		_, _ = table.replaceRow(ctx, item{moved.name, moved.value + 1})
+	}
+}
+
+var errRowAbsent = errors.New("the row does not exist")
+
+func (table *movedTable) incrementRow(ctx context.Context) error {
+	transaction, err := table.transactions.BeginInteractive(ctx, func(uint64) error { return nil })
+	if err != nil {
+		return err
+	}
+	defer transaction.Rollback()
+	keyspaceID, readKey := table.codec.Descriptor.KeyspaceId, table.drawRowKey()
+	shown, isFound, err := transaction.GetSnapshot().Get(ctx, readKey)
+	if !isFound {
+		return cmp.Or(err, errRowAbsent)
+	}
+	transaction.SetUniqueFields(keyspaceID, nil)
+	transaction.RecordSnapshotRow(readKey)
+	next := table.decodeItem(shown)
+	next.value++
+	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
+
+	transaction.BeginStatement()
+	hasName := func(tuple []byte) bool { return table.decodeItem(tuple).name == next.name }
+	transaction.RecordSearch(keyspaceID, hasName)
+	err = visitPairs(ctx, transaction.Scan(keys.MakeKeyspaceSpan(keyspaceID), txn.ScanOptions{}), func(rowKey, tuple []byte) error {
+		if !hasName(tuple) {
+			return nil
+		}
+		if !slices.Equal(rowKey, readKey) {
+			table.world.statistics.MovedWriteCount++
+		}
+		return transaction.Put(rowKey, table.encodeItem(rowKey, next))
+	})
+	if err != nil || !transaction.HasWrites() {
+		return cmp.Or(err, errRowAbsent)
+	}
+	if err = transaction.Commit(ctx, nil); err == nil {
+		table.recordCommit(next)
+	}
+	return err
+}
