@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -68,6 +69,8 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 		return response, nil
 	}
 	leader.oracle.SkipPast(latest.Timestamp)
+	lastPosition := slices.MaxFunc(positions, func(left, right *pb.MetaPosition) int { return cmp.Compare(left.Timestamp, right.Timestamp) })
+	leader.oracle.RestoreAnchors(lastPosition.Timestamp, lastPosition.ClockAnchors)
 	if err = leader.meta.SkipForgottenIDs(ctx, latest); err == nil {
 		// Without its counter, a sequence continues after the greatest value in its table.
 		_, err = leader.meta.KV.Commit(ctx, nil, metakv.DeletePrefix(metakv.SequencePrefix))

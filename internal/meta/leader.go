@@ -153,8 +153,8 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}
 	if leader.registry, err = registry.Load(ctx, registry.Config{
 		Store: server.meta.KV, Logger: server.logger, GetHighWaterMark: leader.oracle.GetHighWaterMark, CheckRedundancy: leader.checkRedundancy,
-		CheckScrubbedRedundancy: leader.checkScrubbedRedundancy,
-		Runtime:                 server.runtime, Baseline: &server.baseline, HasResumedWithoutProof: server.member.HasResumedWithoutProof(),
+		CheckScrubbedRedundancy: leader.checkScrubbedRedundancy, EncodeClockAnchors: leader.oracle.EncodeRecentAnchors,
+		Runtime: server.runtime, Baseline: &server.baseline, HasResumedWithoutProof: server.member.HasResumedWithoutProof(),
 	}); err != nil {
 		return nil, err
 	}

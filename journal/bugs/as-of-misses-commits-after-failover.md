@@ -22,8 +22,7 @@ While the offset is not 0, the counter starts at the fraction of the millisecond
 - A predecessor may have stalled at any timestamp above its last bound, so the successor's anchor marks that interval. A time in a marked interval is error 1210, which names its ends.
 - An earlier release stores no bound. The reader sees that from the revisions, and does not wait.
 
-**Limits.** An anchor for a step of the wall clock is stored up to 0.5 s late, and a read in between converts without it. After a step back, a repeated time means its later instant.
-An old copy of meta lacks the later anchors, so a time just after a forgotten failover is off by seconds. The first fix took all time since the copy for a stall, which an independent model tester showed to end the retention (`old_meta_refuses_retained_times`).
+**Limits.** After a step back, a repeated time means its later instant. [Steps and old copies of meta](as-of-lacks-anchors.md) needed a second fix.
 The last 4,096 anchors of 31 days are kept, and earlier times are rejected.
 
 **Cost.** One more etcd read per `AS OF`, and one more key in each write of the mark. A time during a stop of the cluster cannot be read; the error names the time before it.

@@ -5,6 +5,7 @@
 package clockhistory
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -19,6 +20,9 @@ import (
 const (
 	// SlewDivisor limits the correction towards the wall clock to a tenth of the elapsed time.
 	SlewDivisor = 10
+	// ReservationDuration is the distance of the oracle's high-water mark from its clock, and so the largest jump of
+	// the physical part at a failover.
+	ReservationDuration = 2 * time.Second
 
 	// oraclePrefix holds all keys of the oracle.
 	oraclePrefix = "meta/timestamp-"
@@ -26,6 +30,8 @@ const (
 	boundKey     = oraclePrefix + "clock-bound"
 
 	maxAnchorCount = 4096
+	// recentAnchorCount limits the anchors in each heartbeat of a store.
+	recentAnchorCount = 16
 	// maxAnchorAge exceeds the longest retention of a table.
 	maxAnchorAge = 31 * 24 * time.Hour
 )
@@ -78,8 +84,7 @@ func Read(ctx context.Context, metadata metakv.Store) (history History, err erro
 	for _, entry := range entries {
 		switch lastRevision = max(lastRevision, entry.ModRevision); entry.Key {
 		case anchorsKey:
-			history.Anchors = make([]Anchor, len(entry.Value)/binary.Size(Anchor{}))
-			_, err = binary.Decode(entry.Value, binary.BigEndian, history.Anchors)
+			history.Anchors = decodeAnchors(entry.Value)
 		case boundKey:
 			history.Bound, err = metakv.DecodeNumber(entry)
 			boundRevision = entry.ModRevision
@@ -110,8 +115,23 @@ func (history *History) PutBound() metakv.Operation {
 
 // PutAnchors returns the operation that stores Anchors.
 func (history *History) PutAnchors() metakv.Operation {
-	value, _ := binary.Append(nil, binary.BigEndian, history.Anchors) // The type has a fixed size.
-	return metakv.Put(anchorsKey, value)
+	return metakv.Put(anchorsKey, encodeAnchors(history.Anchors))
+}
+
+// EncodeRecentAnchors returns the argument of RestoreAnchors.
+func (history *History) EncodeRecentAnchors() []byte {
+	return encodeAnchors(history.Anchors[max(len(history.Anchors)-recentAnchorCount, 0):])
+}
+
+func encodeAnchors(anchors []Anchor) []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, anchors) // The type has a fixed size.
+	return encoded
+}
+
+func decodeAnchors(encoded []byte) []Anchor {
+	anchors := make([]Anchor, len(encoded)/binary.Size(Anchor{}))
+	_, _ = binary.Decode(encoded, binary.BigEndian, anchors) // encoded is long enough.
+	return anchors
 }
 
 // AddAnchor joins adjacent stalls, and drops the oldest anchors. The time before the remaining ones then counts as a stall.
@@ -130,14 +150,58 @@ func (history *History) AddAnchor(anchor Anchor) {
 	history.Anchors = anchors
 }
 
-// ShortenStalls records that a forgotten oracle has run until timestamp. The time since the copy of this history was thus no stall,
-// and is converted as if that oracle had added no anchor.
-func (history *History) ShortenStalls(timestamp uint64) {
-	for index, anchor := range history.Anchors {
-		if anchor.StallTimestamp > 1 && anchor.getTimestamp() >= timestamp {
-			history.Anchors[index].StallTimestamp = max(anchor.StallTimestamp, timestamp)
+// RestoreAnchors adds what a forgotten oracle has recorded since this history was copied. encodedAnchors is complete from its first
+// anchor until knownTimestamp, and that oracle has granted nothing from endTimestamp on. What remains unknown becomes a stall.
+func (history *History) RestoreAnchors(encodedAnchors []byte, knownTimestamp, endTimestamp uint64) {
+	endTime := history.GetWallTime(endTimestamp)
+	end := Anchor{WallNanoseconds: endTime.UnixNano(), Offset: GetPrecisePhysicalTime(endTimestamp).Sub(endTime), StallTimestamp: knownTimestamp}
+	later := slices.Clone(history.Anchors[history.countAnchorsBelow(endTimestamp+1):])
+	if forgotten := decodeAnchors(encodedAnchors); len(forgotten) > 0 {
+		// An oracle that has started on the copy can be behind the forgotten timestamps, but not behind their wall times.
+		_, replaced := history.findLastAnchor(func(anchor Anchor) bool {
+			return anchor.getTimestamp() < forgotten[0].getTimestamp() && anchor.WallNanoseconds < forgotten[0].WallNanoseconds
+		})
+		earlierCount := len(history.Anchors) - len(replaced)
+		forgotten[0] = history.connectAnchor(forgotten[0], earlierCount)
+		history.Anchors = append(history.Anchors[:earlierCount], forgotten...)
+		// The stall must not absorb the last anchor, whose timestamp may have jumped ahead of the previous one's.
+		end.StallTimestamp = max(knownTimestamp, min(forgotten[len(forgotten)-1].getTimestamp()+1, endTimestamp))
+	} else {
+		history.Anchors = history.Anchors[:history.countAnchorsBelow(knownTimestamp)]
+	}
+	history.AddAnchor(end)
+	for _, anchor := range later {
+		if anchor.StallTimestamp > 1 {
+			anchor.StallTimestamp = max(anchor.StallTimestamp, end.getTimestamp())
+		}
+		history.AddAnchor(anchor)
+	}
+}
+
+func (history *History) countAnchorsBelow(timestamp uint64) int {
+	_, later := history.findLastAnchor(func(anchor Anchor) bool { return anchor.getTimestamp() < timestamp })
+	return len(history.Anchors) - len(later)
+}
+
+// connectAnchor returns the anchor that is to follow the first earlierCount. Unless this history has it, any number of others may
+// precede it, so its stall starts where the copy has ended.
+func (history *History) connectAnchor(anchor Anchor, earlierCount int) Anchor {
+	stallTimestamp := uint64(1)
+	if earlierCount > 0 {
+		stallTimestamp = history.Anchors[earlierCount-1].getTimestamp()
+	}
+	if earlierCount < len(history.Anchors) {
+		next := history.Anchors[earlierCount]
+		if next.WallNanoseconds == anchor.WallNanoseconds && next.Offset == anchor.Offset {
+			return next
+		}
+		if next.StallTimestamp > 1 {
+			// The bound of the copy is ahead of its last write.
+			stallTimestamp = max(stallTimestamp, keys.AddDuration(next.StallTimestamp, -ReservationDuration))
 		}
 	}
+	anchor.StallTimestamp = min(stallTimestamp, cmp.Or(anchor.StallTimestamp, anchor.getTimestamp()))
+	return anchor
 }
 
 // StallError means that the timestamps do not tell which commits precede a wall time between StartTime and EndTime.

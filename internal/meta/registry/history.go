@@ -163,6 +163,9 @@ func (registry *Registry) commitOperations(operations ...metakv.Operation) error
 	next := registry.history.position.Load().CloneVT()
 	next.WriteCount++
 	next.StoreCount, next.Timestamp = max(uint64(len(registry.stores)), registry.lastWrittenID), registry.config.GetHighWaterMark()
+	if registry.config.EncodeClockAnchors != nil {
+		next.ClockAnchors = registry.config.EncodeClockAnchors()
+	}
 	next.RemovedStoreIds = nil
 	for storeID, state := range registry.stores {
 		if state.record.IsLossAccepted {

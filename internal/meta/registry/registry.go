@@ -118,6 +118,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// GetHighWaterMark returns a bound on the timestamps granted so far.
 	GetHighWaterMark func() uint64
+	// EncodeClockAnchors, if set, returns pb.MetaPosition.ClockAnchors.
+	EncodeClockAnchors func() []byte
 	// CheckRedundancy returns an error unless every range has a serving quorum without the store.
 	CheckRedundancy func(storeID uint64) error
 	// CheckScrubbedRedundancy counts only the stores that have verified all their files since minScrubTime.

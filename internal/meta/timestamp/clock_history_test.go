@@ -148,3 +148,126 @@ func TestPrunedHistoryRejectsEarlierTimes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, keys.MakeTimestamp(startTime.Add(4000*time.Minute+time.Second)), timestamp)
 }
+
+// A reader takes a timestamp and then the stored history, which must already have the step.
+func TestReadJustAfterClockStepSeparatesCommits(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, -3 * time.Second, -20 * time.Millisecond, 20 * time.Millisecond, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			store, runtime := &slowStore{Store: metakvtest.NewMemory(concurrency.System)}, &steppedRuntime{Runtime: concurrency.System}
+			oracle, err := Start(t.Context(), Config{Runtime: runtime, Store: store})
+			require.NoError(t, err)
+			go func() { _ = oracle.Run(t.Context()) }()
+			waitForGrant := func() uint64 {
+				for {
+					time.Sleep(2 * time.Millisecond)
+					if timestamp, err := oracle.GrantTentatively(1); err == nil {
+						return timestamp
+					}
+				}
+			}
+			time.Sleep(5*time.Second + time.Millisecond)
+			store.delay.Store(int64(30 * time.Millisecond))
+			runtime.offset.Add(int64(step))
+			stepTime := time.Now()
+			earlier := waitForGrant()
+			require.Less(t, time.Since(stepTime), 70*time.Millisecond, "step=%s: the grant has waited for more than one write", step)
+			time.Sleep(2 * time.Millisecond)
+			wallTime := runtime.Now()
+			later := waitForGrant()
+			history, err := clockhistory.Read(t.Context(), store)
+			require.NoError(t, err)
+			timestamp, err := history.GetTimestamp(wallTime)
+			require.NoError(t, err)
+			require.Less(t, earlier, timestamp, "step=%s", step)
+			require.LessOrEqual(t, timestamp, later, "step=%s", step)
+		})
+	}
+}
+
+// Each seed copies the oracle's keys, continues with failovers and steps, and then restores the copy with a store's last position.
+func TestRestoredHistorySeparatesForgottenTimestamps(t *testing.T) {
+	for seed := range uint64(200) {
+		synctest.Test(t, func(t *testing.T) {
+			random, runtime := rand.New(rand.NewPCG(seed, 0)), &steppedRuntime{Runtime: concurrency.System}
+			store, copied := metakvtest.NewMemory(concurrency.System), metakvtest.NewMemory(concurrency.System)
+			var oracle *Oracle
+			stopOracle := func() {}
+			replaceOracle := func(store metakv.Store) {
+				stopOracle()
+				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+				ctx, cancel := context.WithCancel(t.Context())
+				started, err := Start(ctx, Config{Runtime: runtime, Store: store})
+				require.NoError(t, err)
+				oracle, stopOracle = started, cancel
+				go func() { _ = started.Run(ctx) }()
+			}
+			// wallTime lies between the grants of earlier and later.
+			type sample struct {
+				wallTime       time.Time
+				earlier, later uint64
+			}
+			var samples []sample
+			addSamples := func(count int) {
+				for range count {
+					time.Sleep(50 * time.Millisecond)
+					earlier, earlierErr := oracle.GrantTentatively(1)
+					time.Sleep(3 * time.Millisecond)
+					wallTime := runtime.Now().Truncate(time.Millisecond)
+					time.Sleep(3 * time.Millisecond)
+					if later, laterErr := oracle.GrantTentatively(1); earlierErr == nil && laterErr == nil {
+						samples = append(samples, sample{wallTime, earlier, later})
+					}
+				}
+			}
+			addEvents := func(count int) {
+				for range count {
+					if random.IntN(4) == 0 {
+						runtime.offset.Add(int64(random.IntN(3000)) * int64(time.Millisecond))
+					} else {
+						replaceOracle(store)
+					}
+					addSamples(5 + random.IntN(40))
+				}
+			}
+			replaceOracle(store)
+			addEvents(random.IntN(25))
+			copyTime := runtime.Now()
+			entries, _, err := store.List(t.Context(), "")
+			require.NoError(t, err)
+			var operations []metakv.Operation
+			for _, entry := range entries {
+				operations = append(operations, metakv.Put(entry.Key, entry.Value))
+			}
+			_, err = copied.Commit(t.Context(), nil, operations...)
+			require.NoError(t, err)
+			eventCount := random.IntN(25)
+			addEvents(eventCount)
+			highWaterMark, anchors, positionTime := oracle.GetHighWaterMark(), oracle.EncodeRecentAnchors(), runtime.Now()
+			addSamples(random.IntN(15))
+			for range 1 + random.IntN(2) {
+				replaceOracle(copied)
+				time.Sleep(time.Duration(random.IntN(6000)) * time.Millisecond)
+			}
+			acceptanceTime := runtime.Now()
+			// The second acceptance is that of a store that returns later.
+			for range 1 + seed%2 {
+				oracle.SkipPast(highWaterMark)
+				oracle.RestoreAnchors(highWaterMark, anchors)
+				addSamples(40)
+			}
+			stopOracle()
+			history, err := clockhistory.Read(t.Context(), copied)
+			require.NoError(t, err)
+			for _, sample := range samples {
+				timestamp, err := history.GetTimestamp(sample.wallTime)
+				if err != nil {
+					isLost := eventCount >= 16 && sample.wallTime.After(copyTime.Add(-5*time.Second)) || sample.wallTime.After(positionTime.Add(-4*time.Second))
+					require.True(t, isLost && sample.wallTime.Before(acceptanceTime), "seed=%d wall_time=%s: %v", seed, sample.wallTime, err)
+					continue
+				}
+				require.Less(t, sample.earlier, timestamp, "seed=%d wall_time=%s", seed, sample.wallTime)
+				require.LessOrEqual(t, timestamp, sample.later, "seed=%d wall_time=%s", seed, sample.wallTime)
+			}
+		})
+	}
+}

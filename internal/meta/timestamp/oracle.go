@@ -6,11 +6,13 @@
 //     other leader has been elected or that no other oracle has started. No clock is involved.
 //   - The physical part advances at 90% to 110% of real time, whatever the wall clock does.
 //   - The clockhistory.History gives the physical part at each wall time, within maxAnchorError.
+//   - Nothing is granted between a step of the wall clock and the write of its anchor.
 package timestamp
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -25,17 +27,17 @@ import (
 )
 
 const (
-	writerKey        = "meta/timestamp-writer"
-	highWaterMarkKey = "meta/timestamp-high-water-mark"
-	// reservationDuration is the distance of the mark from the clock, and so the largest jump of
-	// the physical part at a failover.
-	reservationDuration = 2 * time.Second
+	writerKey           = "meta/timestamp-writer"
+	highWaterMarkKey    = "meta/timestamp-high-water-mark"
+	reservationDuration = clockhistory.ReservationDuration
 	extensionInterval   = 500 * time.Millisecond
 	// counterReserve is the part of a reservation that only the counter uses: 26 million timestamps.
 	counterReserve = 100 * time.Millisecond
 	// maxAnchorError is less than a commit takes from its timestamp to its acknowledgement.
 	maxAnchorError = 200 * time.Microsecond
 )
+
+var errUnstoredStep = errors.New("grant timestamps: the clock has stepped, and the write of its anchor is pending")
 
 var (
 	grantedCount = promauto.NewCounter(prometheus.CounterOpts{
@@ -68,6 +70,8 @@ type Oracle struct {
 	writer *metakv.ExclusiveWriter
 	// inheritedMark is the high-water mark of the previous oracle, or 0.
 	inheritedMark uint64
+	// isWriteDue ends the wait of Run.
+	isWriteDue concurrency.Signal
 
 	mutex         sync.Mutex
 	physicalTime  time.Time
@@ -79,6 +83,8 @@ type Oracle struct {
 	hasNewAnchor bool
 	// stallTimestamp is the first timestamp that the mark has held back since the last anchor, or 0.
 	stallTimestamp uint64
+	// stepCount counts the anchors for steps of either clock, and storedStepCount those that etcd has.
+	stepCount, storedStepCount uint64
 }
 
 // Start fences every earlier oracle and returns a new one. The caller then calls Run.
@@ -105,7 +111,7 @@ func Start(ctx context.Context, config Config) (*Oracle, error) {
 	}
 	firstTimestamp := max(highWaterMark, keys.MakeTimestamp(config.Runtime.Now()))
 	oracle := &Oracle{
-		config: config, writer: writer, inheritedMark: highWaterMark, nextTimestamp: firstTimestamp,
+		config: config, writer: writer, inheritedMark: highWaterMark, isWriteDue: config.Runtime.NewSignal(), nextTimestamp: firstTimestamp,
 		physicalTime: clockhistory.GetPrecisePhysicalTime(firstTimestamp), lastReadTime: concurrency.GetMonotonicTime(config.Runtime), history: history,
 		// The predecessor may have stalled after its last write. An outdated bound is from before an oracle that stored none.
 		stallTimestamp: max(previousBound, keys.AddDuration(highWaterMark, -reservationDuration)),
@@ -117,8 +123,10 @@ func Start(ctx context.Context, config Config) (*Oracle, error) {
 // Run keeps the high-water mark ahead. It returns when ctx ends or another oracle has started.
 func (oracle *Oracle) Run(ctx context.Context) error {
 	for {
-		if err := concurrency.Sleep(ctx, oracle.config.Runtime, extensionInterval); err != nil {
-			return err
+		waitContext, cancel := oracle.config.Runtime.WithTimeout(ctx, extensionInterval)
+		_ = oracle.isWriteDue.Wait(waitContext)
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
 		}
 		if err := oracle.extendHighWaterMark(ctx); err != nil {
 			return err
@@ -133,18 +141,23 @@ func (oracle *Oracle) readClock() uint64 {
 	expectedTime := oracle.physicalTime.Add(elapsed)
 	correction := min(max(wallTime.Sub(expectedTime), -elapsed/clockhistory.SlewDivisor), elapsed/clockhistory.SlewDivisor)
 	oracle.physicalTime, oracle.lastReadTime = expectedTime.Add(correction), now
-	recordedOffset := oracle.history.Anchors[len(oracle.history.Anchors)-1].GetOffset(wallTime)
 	// A preemption between the two reads of the clocks is no step of the wall clock.
-	if deviation := (oracle.physicalTime.Sub(wallTime) - recordedOffset).Abs(); deviation > maxAnchorError &&
+	if deviation := (oracle.physicalTime.Sub(wallTime) - oracle.getRecordedOffset(wallTime)).Abs(); deviation > maxAnchorError &&
 		deviation > maxAnchorError+2*concurrency.GetElapsedTime(oracle.config.Runtime, now) {
 		oracle.addAnchor(wallTime)
-		recordedOffset = oracle.physicalTime.Sub(wallTime)
+		oracle.stepCount++
+		oracle.isWriteDue.Notify()
 	}
-	if recordedOffset != 0 {
+	if oracle.getRecordedOffset(wallTime.Truncate(time.Millisecond)) != 0 {
 		// A millisecond of the wall clock then starts within one of the physical time.
 		return clockhistory.MakePreciseTimestamp(oracle.physicalTime)
 	}
 	return keys.MakeTimestamp(oracle.physicalTime)
+}
+
+// getRecordedOffset requires mutex.
+func (oracle *Oracle) getRecordedOffset(wallTime time.Time) time.Duration {
+	return oracle.history.Anchors[len(oracle.history.Anchors)-1].GetOffset(wallTime)
 }
 
 // addAnchor records physicalTime, which belongs to wallTime, and ends any stall. The caller holds mutex.
@@ -178,6 +191,7 @@ func (oracle *Oracle) extendHighWaterMark(ctx context.Context) error {
 	if oracle.hasNewAnchor {
 		operations, oracle.hasNewAnchor = append(operations, oracle.history.PutAnchors()), false
 	}
+	stepCount := oracle.stepCount
 	oracle.mutex.Unlock()
 	if err := oracle.writer.Commit(ctx, operations...); err != nil {
 		return fmt.Errorf("extend the timestamp high-water mark: %w", err)
@@ -185,7 +199,7 @@ func (oracle *Oracle) extendHighWaterMark(ctx context.Context) error {
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()
 	oracle.recordStall()
-	oracle.highWaterMark = highWaterMark
+	oracle.highWaterMark, oracle.storedStepCount = highWaterMark, stepCount
 	return nil
 }
 
@@ -209,11 +223,31 @@ func (oracle *Oracle) GetHighWaterMark() uint64 {
 func (oracle *Oracle) SkipPast(highWaterMark uint64) {
 	oracle.mutex.Lock()
 	defer oracle.mutex.Unlock()
-	oracle.history.ShortenStalls(keys.AddDuration(highWaterMark, -reservationDuration))
-	oracle.hasNewAnchor = true
 	if next := keys.AddDuration(highWaterMark, reservationDuration); next > max(oracle.nextTimestamp, oracle.readClock()) {
 		oracle.nextTimestamp, oracle.physicalTime = next, clockhistory.GetPrecisePhysicalTime(next)
+		oracle.readClock()
 	}
+}
+
+// EncodeRecentAnchors covers the time until the last write of a high-water mark that was read before the call.
+func (oracle *Oracle) EncodeRecentAnchors() []byte {
+	oracle.mutex.Lock()
+	defer oracle.mutex.Unlock()
+	return oracle.history.EncodeRecentAnchors()
+}
+
+// RestoreAnchors follows SkipPast, and takes the results of GetHighWaterMark and EncodeRecentAnchors of the forgotten oracle.
+// Grant fails until Run has stored them.
+func (oracle *Oracle) RestoreAnchors(highWaterMark uint64, encodedAnchors []byte) {
+	if highWaterMark == 0 {
+		return
+	}
+	oracle.mutex.Lock()
+	defer oracle.mutex.Unlock()
+	oracle.history.RestoreAnchors(encodedAnchors, keys.AddDuration(highWaterMark, -reservationDuration), keys.AddDuration(highWaterMark, reservationDuration))
+	oracle.hasNewAnchor = true
+	oracle.stepCount++
+	oracle.isWriteDue.Notify()
 }
 
 // Grant calls finish, on any goroutine, with the first of count consecutive timestamps. Neither of them blocks.
@@ -250,6 +284,9 @@ func (oracle *Oracle) allocateTimestamps(count uint32, startUptime time.Duration
 	clockTimestamp, limit := oracle.readClock(), getStallLimit(oracle.highWaterMark)
 	if clockTimestamp > limit && oracle.stallTimestamp == 0 {
 		oracle.stallTimestamp = limit
+	}
+	if oracle.storedStepCount != oracle.stepCount {
+		return 0, errUnstoredStep
 	}
 	firstTimestamp := max(oracle.nextTimestamp, min(clockTimestamp, limit))
 	if firstTimestamp+uint64(count) > oracle.highWaterMark {
