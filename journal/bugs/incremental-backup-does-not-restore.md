@@ -9,6 +9,6 @@ Refusing the second backup would have skipped scheduled ones.
 **An earlier file had a flipped bit.** Only sizes were compared. Now a worker reads each extent that it would reuse and checks its CRC-32C. After any failure it writes the rows, which it has in memory.
 
 **Cost.** An incremental backup reads the bytes that it reuses, and the manifests since the last full backup. For 200,000 unchanged rows on a local S3 server, it took 0.40, 0.39 and 0.37 s instead of 0.15, 0.14 and 0.15 s, on a busy host. A paused backup delays the later ones, which show its id.
-Two clusters, or two paths to one directory, are not ordered; their next incremental backup repairs the sequence.
+Two clusters, or two paths to one directory, are [ordered by markers](clusters-share-backup-url.md).
 
 **Tests.** `incremental_depends_on_backup_before_last_full`, `incremental_reuses_damaged_extent`, `TestIncrementalBackupReusesNothingBeforeLastFullOne`.

@@ -6,7 +6,8 @@
 // Invariants:
 //   - The snapshot's timestamp is issued after all keyspaces are protected, and the protection lasts until the last checkpoint.
 //   - No two writes of a file use the same name, also in copies of a cluster. A data file counts only if a checkpoint names it.
-//   - The backups of a cluster to one URL run in the order of their jobs, and none refers to a file from before the last full one.
+//   - The backups of a cluster to one URL run in the order of their jobs.
+//   - No backup refers to a file from before a full one that precedes it by name, of whichever cluster.
 //   - The manifest is written last, and only if the checkpoints cover every key of every table exactly once.
 //   - No file is deleted that a manifest names, or that a deposed owner could still name in one.
 package backup

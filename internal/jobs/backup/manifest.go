@@ -157,22 +157,24 @@ func hasDataFile(sizesByPath map[string]uint64) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(sizesByPath)), func(filePath string) bool { return path.Ext(filePath) == dataSuffix })
 }
 
-// deleteFiles deletes the files of the job's directory that removeNeeded leaves, the plans last. A failure costs only space.
+// deleteFiles deletes the files of the job's directory that removeNeeded leaves, the plans and the marker last. A failure costs only space.
 func deleteFiles(ctx context.Context, driver *owner.Driver, removeNeeded func(ctx context.Context, sizesByPath map[string]uint64) error) {
 	ctx, cancel := driver.Runtime.WithTimeout(ctx, deletionTimeout)
 	defer cancel()
 	collection := getCollection(driver.Job)
 	sizesByPath, err := collection.ListFiles(ctx, driver.Job.GetBackup().Name+"/*")
+	markerPath := backupformat.MakeMarkerPath(driver.Job.GetBackup().Name)
 	if err == nil {
+		sizesByPath[markerPath] = 0
 		err = removeNeeded(ctx, sizesByPath)
 	}
-	for _, isPlan := range []bool{false, true} {
+	for _, isLast := range []bool{false, true} {
 		if err != nil {
 			break
 		}
 		group, ctx := concurrency.NewGroup(ctx, driver.Runtime, deletionParallelism)
 		for _, filePath := range slices.Sorted(maps.Keys(sizesByPath)) {
-			if (path.Ext(filePath) == planSuffix) == isPlan {
+			if (path.Ext(filePath) == planSuffix || filePath == markerPath) == isLast {
 				group.Go(func() error { return objectstore.DeleteObject(ctx, collection.MakeURL(filePath)) })
 			}
 		}

@@ -33,13 +33,17 @@ func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error 
 		return driver.RunWithWaitReason(ctx, "accessing "+collection.URL, func() error { return backupformat.RunFirstRequests(ctx, driver.Runtime, requests) })
 	}
 	var isNameTaken bool
+	var others sequence
 	var previous previousBackup
 	err := runRequests(func() (err error) {
-		if isNameTaken, err = isBackupStarted(ctx, collection, details.Name); err != nil {
+		if isNameTaken, err = isBackupStarted(ctx, collection, details.Name); err == nil && !isNameTaken {
+			others, err = joinSequence(ctx, collection, details.Name)
+		}
+		if err != nil {
 			return fmt.Errorf("%s cannot %w", driver.Name, err)
 		}
 		if details.IsIncremental {
-			if previous, err = readPreviousBackup(ctx, collection); err != nil {
+			if previous, err = readPreviousBackup(ctx, collection, others); err != nil {
 				return fmt.Errorf("read the previous backup: %w", err)
 			}
 		}
@@ -49,7 +53,10 @@ func (kind *Kind) planSnapshot(ctx context.Context, driver *owner.Driver) error 
 		return err
 	}
 	if isNameTaken {
-		return renameBackup(ctx, driver)
+		return renameBackup(ctx, driver, details.Name)
+	}
+	if others.lastName > details.Name {
+		return moveToEnd(ctx, driver, others.lastName)
 	}
 	plan, err := readDefinitions(ctx, driver)
 	if err != nil {

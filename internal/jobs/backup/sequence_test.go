@@ -26,7 +26,9 @@ func TestIncrementalBackupReusesNothingBeforeLastFullOne(t *testing.T) {
 		require.NoError(t, collection.WriteManifest(ctx, backupformat.MakeManifestPath(name), manifest))
 	}
 	listReusableFiles := func() (filePaths []string) {
-		previous, err := readPreviousBackup(ctx, collection)
+		others, err := joinSequence(ctx, collection, "5")
+		require.NoError(t, err)
+		previous, err := readPreviousBackup(ctx, collection, others)
 		require.NoError(t, err)
 		plan := makeManifest("")
 		previous.addExtents(plan)

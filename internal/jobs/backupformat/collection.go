@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/objectstore"
@@ -27,6 +28,8 @@ const (
 	// manifestHeader ends with the version of the format.
 	manifestHeader = "rangefill backup 1\n"
 	manifestSuffix = ".manifest"
+	markerSuffix   = ".started"
+	nameTimeLayout = "20060102T150405.000Z"
 )
 
 var (
@@ -61,7 +64,29 @@ func (collection Collection) HasSameURL(other Collection) bool {
 
 // MakeName returns the name of a backup that starts at timestamp. Names are ordered by time.
 func MakeName(timestamp uint64, randomID uint32) string {
-	return fmt.Sprintf("%s-%08x", keys.GetWallTime(timestamp).UTC().Format("20060102T150405.000Z"), randomID)
+	return fmt.Sprintf("%s-%08x", keys.GetWallTime(timestamp).UTC().Format(nameTimeLayout), randomID)
+}
+
+// ParseName returns the timestamp of a result of MakeName, or 0 for any other name.
+func ParseName(name string) uint64 {
+	timeText, _, _ := strings.Cut(name, "-")
+	startTime, err := time.Parse(nameTimeLayout, timeText)
+	if err != nil {
+		return 0
+	}
+	return keys.MakeTimestamp(startTime)
+}
+
+// MakeMarkerPath returns the path of the file that shows an unfinished backup to other clusters.
+func MakeMarkerPath(name string) string { return name + markerSuffix }
+
+// ListMarkedNames returns the names that have a marker, in no order.
+func (collection Collection) ListMarkedNames(ctx context.Context) (names []string, err error) {
+	sizesByPath, err := collection.ListFiles(ctx, MakeMarkerPath("*"))
+	for filePath := range sizesByPath {
+		names = append(names, strings.TrimSuffix(filePath, markerSuffix))
+	}
+	return names, err
 }
 
 // MakeManifestPath returns the path of a backup's manifest. Its data files are in the directory name.
