@@ -9,6 +9,6 @@ When a store was lost too, the rescan gave the index other rows than the table.
 
 Checksums per chunk were the alternative. They prove that two reads of a chunk agree, but not that two chunks belong to one version, unless the whole file is read twice.
 
-**Cost and limits.** `chmod`, `chown` or a new hard link now rolls the import back. A write that updates no time is still unseen: one through a shared mapping to a page that is already dirty, or one behind the attribute cache of a network file system.
+**Cost and limits.** `chmod`, `chown` or a new hard link now rolls the import back. A write that updates no time needed [checksums after all](import-misses-untimed-change.md).
 
 **Tests.** `TestRestoredModificationTimeHidesNoChange`, `import_mixes_versions_of_changed_file`, `import_rescan_makes_index_differ`.

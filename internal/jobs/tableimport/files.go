@@ -117,6 +117,10 @@ type jobInput struct {
 	*csvinput.Input
 	pieceBytes int64
 	pieces     []csvinput.Piece
+	records    []*pb.ImportFile
+	// extents is empty unless the job has checksums.
+	extents     []extent
+	extentBytes int64
 }
 
 // cluster is what the owner and a worker both need to read a job's files.
@@ -141,9 +145,14 @@ func newJobInput(job *pb.Job, records []*pb.ImportFile, cluster cluster) (*jobIn
 		return nil, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_INTERNAL, "table %s: %v", job.TableName, err)
 	}
 	pieceBytes := max(input.GetSizeBytes()/maxPieceCount, minPieceBytes)
-	return &jobInput{input, pieceBytes, input.ListPieces(pieceBytes)}, nil
+	result := &jobInput{Input: input, pieceBytes: pieceBytes, pieces: input.ListPieces(pieceBytes), records: records}
+	if job.GetImport().HasChecksums {
+		result.extents, result.extentBytes = listExtents(records)
+	}
+	return result, nil
 }
 
+// getInput returns an input that compares no checksums. It serves the survey and the sample, on which no stored value depends.
 func (kind *Kind) getInput(ctx context.Context, job *pb.Job, cluster cluster) (*jobInput, error) {
 	kind.initialization.Do(func() { kind.largeRowSlots = concurrency.NewSemaphore(cluster.runtime, 1) })
 	return kind.inputs.GetValue(ctx, cluster.runtime, cluster.mirror, job.Id, func() (*jobInput, error) {
@@ -152,6 +161,28 @@ func (kind *Kind) getInput(ctx context.Context, job *pb.Job, cluster cluster) (*
 			return nil, err
 		}
 		return newJobInput(job, records, cluster)
+	})
+}
+
+// getCheckedInput requires that the mirror shows the whole survey. It shares no detected layout with unchecked.
+func (kind *Kind) getCheckedInput(ctx context.Context, job *pb.Job, cluster cluster, unchecked *jobInput) (*jobInput, error) {
+	if len(unchecked.extents) == 0 {
+		return unchecked, nil
+	}
+	return kind.checkedInputs.GetValue(ctx, cluster.runtime, cluster.mirror, job.Id, func() (*jobInput, error) {
+		surveys, isActive := copySubtasks(cluster.mirror, job.Id, pb.SubtaskKind_SUBTASK_KIND_SURVEY)
+		if !isActive {
+			return nil, worker.ErrClaimEnded
+		}
+		var checksums []uint32
+		for _, survey := range surveys {
+			checksums = append(checksums, survey.Record.ImportResult.GetChecksums()...)
+		}
+		input, err := newJobInput(job, unchecked.records, cluster)
+		if err != nil {
+			return nil, err
+		}
+		return input, input.useChecksums(checksums)
 	})
 }
 

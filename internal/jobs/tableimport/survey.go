@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/jobs/csvinput"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
@@ -16,9 +17,11 @@ const (
 	// Below minSurveyPieceCount, a subtask's round trips would cost more than its pieces.
 	minSurveyPieceCount   = 32
 	maxSurveySubtaskCount = 1024
+	// maxSurveyIndexCount limits the results in the record of one subtask.
+	maxSurveyIndexCount = 16 << 10
 )
 
-// encodeIndex returns the key of a piece for a survey subtask, or of a boundary for a count subtask.
+// encodeIndex returns the key of a boundary for a count subtask. The indexes of a survey are the pieces and then the extents.
 func encodeIndex(index int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(index)) }
 
 func decodeIndex(key []byte) int { return int(binary.BigEndian.Uint32(key)) }
@@ -36,26 +39,32 @@ func startSurvey(ctx context.Context, driver *owner.Driver) error {
 	if err != nil {
 		return err
 	}
-	input, err := newJobInput(driver.Job, files, cluster{runtime: driver.Runtime})
+	version, err := clusterversion.ReadVersion(ctx, driver.Metadata)
+	if err != nil {
+		return err
+	}
+	job := driver.Job.CloneVT()
+	job.GetImport().HasChecksums = version >= clusterversion.ImportChecksums.MinVersion
+	input, err := newJobInput(job, files, cluster{runtime: driver.Runtime})
 	if err != nil {
 		return err
 	}
 	pages := makePages(driver.JobID, fileList, files)
 	lastPage, err := driver.WritePages(ctx, pages)
 	if err == nil {
-		err = driver.WriteJob(ctx, driver.Job.CloneVT(), nil, lastPage...)
+		err = driver.WriteJob(ctx, job, nil, lastPage...)
 	}
 	if err != nil {
 		return err
 	}
-	return addSurveySubtasks(ctx, driver, pb.SubtaskKind_SUBTASK_KIND_SURVEY, len(input.pieces), func(next *pb.Job) {
+	return addSurveySubtasks(ctx, driver, pb.SubtaskKind_SUBTASK_KIND_SURVEY, []int{len(input.pieces), len(input.extents)}, func(next *pb.Job) {
 		next.Step, next.GetImport().FilePageCount = pb.JobStep_JOB_STEP_SURVEY, uint32(len(pages))
 		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "found %d files with %d bytes", len(files), input.GetSizeBytes())
 	})
 }
 
-// addSurveySubtasks divides the indexes below indexCount among the workers' slots.
-func addSurveySubtasks(ctx context.Context, driver *owner.Driver, kind pb.SubtaskKind, indexCount int, update func(next *pb.Job)) error {
+// addSurveySubtasks divides each of several consecutive intervals of indexes among the workers' slots.
+func addSurveySubtasks(ctx context.Context, driver *owner.Driver, kind pb.SubtaskKind, indexCounts []int, update func(next *pb.Job)) error {
 	workers, err := driver.WaitForWorkers(ctx)
 	if err != nil {
 		return err
@@ -64,11 +73,18 @@ func addSurveySubtasks(ctx context.Context, driver *owner.Driver, kind pb.Subtas
 	for _, registration := range workers {
 		slotCount += int(registration.SlotCount)
 	}
-	var cutKeys [][]byte
-	for part, partCount := 1, min(indexCount/minSurveyPieceCount, slotCount, maxSurveySubtaskCount); part < partCount; part++ {
-		cutKeys = append(cutKeys, encodeIndex(part*indexCount/partCount))
+	var subtasks []*pb.Subtask
+	startIndex := 0
+	for _, indexCount := range indexCounts {
+		var cutKeys [][]byte
+		partCount := max(min(indexCount/minSurveyPieceCount, slotCount, maxSurveySubtaskCount), indexCount/maxSurveyIndexCount+1)
+		for part := 1; part < partCount; part++ {
+			cutKeys = append(cutKeys, encodeIndex(startIndex+part*indexCount/partCount))
+		}
+		span := &pb.Span{StartKey: encodeIndex(startIndex), EndKey: encodeIndex(startIndex + indexCount)}
+		subtasks, startIndex = append(subtasks, owner.MakeSubtasks(kind, span, cutKeys, 1)...), startIndex+indexCount
 	}
-	return driver.AddSubtasks(ctx, owner.MakeSubtasks(kind, &pb.Span{StartKey: encodeIndex(0), EndKey: encodeIndex(indexCount)}, cutKeys, 1), update)
+	return driver.AddSubtasks(ctx, subtasks, update)
 }
 
 // superviseSurvey is JOB_STEP_SURVEY and JOB_STEP_COUNT.
@@ -84,7 +100,7 @@ func (kind *Kind) superviseSurvey(ctx context.Context, driver *owner.Driver, inp
 	mayGenerate := slices.ContainsFunc(driver.Job.GetImport().Table.Columns, func(column *pb.Column) bool { return column.IsAutoIncrement || column.IsHidden })
 	// No generated value depends on the count of the last span.
 	if spanCount := len(boundaries) - 2; mayGenerate && spanCount > 0 && driver.Job.Step == pb.JobStep_JOB_STEP_SURVEY {
-		return addSurveySubtasks(ctx, driver, pb.SubtaskKind_SUBTASK_KIND_COUNT, spanCount, func(next *pb.Job) { next.Step = pb.JobStep_JOB_STEP_COUNT })
+		return addSurveySubtasks(ctx, driver, pb.SubtaskKind_SUBTASK_KIND_COUNT, []int{spanCount}, func(next *pb.Job) { next.Step = pb.JobStep_JOB_STEP_COUNT })
 	}
 	return kind.planPipeline(ctx, driver, input, boundaries)
 }
@@ -117,6 +133,9 @@ func copySubtasks(mirror *queue.Mirror, jobID uint64, kind pb.SubtaskKind) (subt
 
 // runSurvey executes a survey or a count subtask.
 func runSurvey(ctx context.Context, task *worker.Execution, input *jobInput, permit *largeRowPermit) error {
+	if task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_SURVEY && decodeIndex(task.Subtask.Span.StartKey) >= len(input.pieces) {
+		return takeChecksums(ctx, task, input)
+	}
 	reader := input.NewReader()
 	defer reader.Close()
 	reader.OnLargeRecord = permit.acquireSlot
@@ -135,6 +154,17 @@ func runSurvey(ctx context.Context, task *worker.Execution, input *jobInput, per
 	return appendResults(ctx, task, func(result *pb.ImportResult, index int) error {
 		rowCount, err := reader.CountGeneratedRows(ctx, boundaries[index].Position, boundaries[index+1].Position)
 		result.GeneratedRowCounts = append(result.GeneratedRowCounts, rowCount)
+		return err
+	})
+}
+
+func takeChecksums(ctx context.Context, task *worker.Execution, input *jobInput) error {
+	buffer := make([]byte, checksumBlockBytes)
+	return appendResults(ctx, task, func(result *pb.ImportResult, index int) error {
+		checksums, err := input.extents[index-len(input.pieces)].readChecksums(ctx, buffer)
+		if err == nil {
+			result.Checksums = append(result.Checksums, checksums[len(checksums)-1])
+		}
 		return err
 	})
 }

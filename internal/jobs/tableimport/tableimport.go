@@ -4,7 +4,7 @@
 // pipeline into new keyspaces, which replace the table's.
 //
 // Invariants:
-//   - Every read returns the listed version of its file, so repeated work yields the same records.
+//   - Every read after the survey returns the same version of its file, so repeated work yields the same records.
 //   - A checkpoint of a scan commits together with the findings of its rows, and all findings are checked before the seal.
 //   - One transaction switches the table to the new keyspaces and finishes the job, while no transaction can write the empty table.
 //   - A rollback drops no keyspace to which the table refers.
@@ -29,7 +29,8 @@ type Kind struct {
 	initialization sync.Once
 	// largeRowSlots limits the tasks of the process that hold rows above csvinput.LargeRecordBytes.
 	largeRowSlots *concurrency.Semaphore
-	inputs        queue.JobCache[*jobInput]
+
+	inputs, checkedInputs queue.JobCache[*jobInput]
 }
 
 // NewKind returns the kind for one node.
@@ -62,7 +63,11 @@ func (kind *Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 
 // RunSubtask implements worker.Kind.
 func (kind *Kind) RunSubtask(ctx context.Context, task *worker.Execution) error {
-	input, err := kind.getInput(ctx, task.Job, cluster{task.Runtime, task.Metadata, task.Mirror, task.KV, task.Stores})
+	cluster := cluster{task.Runtime, task.Metadata, task.Mirror, task.KV, task.Stores}
+	input, err := kind.getInput(ctx, task.Job, cluster)
+	if err == nil && task.Subtask.Kind != pb.SubtaskKind_SUBTASK_KIND_SURVEY {
+		input, err = kind.getCheckedInput(ctx, task.Job, cluster, input)
+	}
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -109,22 +112,39 @@ func addPath(ctx context.Context, submission *tableimport.Submission, path strin
 		submission.AddURL(path, objectstore.MakeFileURL(realPath))
 		return nil
 	}
-	openedVersion, err := objectstore.StatOpenFile(file)
-	if err != nil {
+	options.Progress.IsUploading.Store(true)
+	upload := func(source io.Reader) error {
+		// Workers can divide only the decompressed text at will.
+		text, err := csvinput.DecompressStream(bufio.NewReader(source))
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return submission.UploadFile(ctx, path, text, func(byteCount int) { options.Progress.UploadedBytes.Add(int64(byteCount)) })
+	}
+	if !opened.Mode().IsRegular() {
+		return upload(file)
+	}
+	return readOneVersion(file, upload)
+}
+
+// readOneVersion fails if a regular file changes while consume reads it to its end. A change need not update the file's
+// times, so it also reads the file again.
+func readOneVersion(file *os.File, consume func(io.Reader) error) error {
+	openedVersion, statErr := objectstore.StatOpenFile(file)
+	startOffset, err := file.Seek(0, io.SeekCurrent)
+	if err = cmp.Or(statErr, err); err != nil {
 		return err
 	}
-	options.Progress.IsUploading.Store(true)
-	// Workers can divide only the decompressed text at will.
-	text, err := csvinput.DecompressStream(bufio.NewReader(file))
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	consumed, current := crc32.NewIEEE(), crc32.NewIEEE()
+	if err := consume(io.TeeReader(file, consumed)); err != nil {
+		return err
 	}
-	if err := submission.UploadFile(ctx, path, text, func(byteCount int) { options.Progress.UploadedBytes.Add(int64(byteCount)) }); err != nil {
+	if _, err := io.Copy(current, io.NewSectionReader(file, startOffset, math.MaxInt64-startOffset)); err != nil {
 		return err
 	}
 	currentVersion, err := objectstore.StatOpenFile(file)
-	if err == nil && opened.Mode().IsRegular() && currentVersion != openedVersion {
-		return fmt.Errorf("%s has changed during its upload", path)
+	if err == nil && (currentVersion != openedVersion || current.Sum32() != consumed.Sum32()) {
+		return fmt.Errorf("%s has changed during its upload", file.Name())
 	}
 	return err
 }
