@@ -25,7 +25,17 @@ No clock or pause matters.
 23a1ea9f reads both copies as frames, and ignores the repeated entries, so going back needs no step.
 The first version counted a pair as one frame. 23a1ea9f then found twice the recorded count, and accepted a log that had lost its end; an independent model tester showed that with `downgrade_hides_truncated_log`. Every count now includes the copies.
 
-**Still open.** Damage to both copies of the last frame, after a power loss and with `confirm-disk`, passes for a torn write. So does a truncation before that frame.
+**Both copies** (`damaged_frame_copies_lose_write`). A flipped bit in each copy still passed for a torn write. A torn write leaves each 512-byte sector old or new, so the log now counts as damaged
+if, after its last valid frame, a header starts an invalid frame within one sector, or a frame of any size is one bit away from a valid one. The rule only adds reports of damage, so it can cost a wait, and never a write.
+A torn frame is misjudged if its old sector differs from the new one in one bit, or with a probability of 2^-29 per byte. Correcting the bit was rejected, because such a match would then put wrong bytes into Raft's log.
 
-**Tests.** `TestDamageToAnyByteOrBlockOfLastFramesLosesNoEntry`, `TestDamageToAnyByteOfDatabaseLogIsReportedOrLosesNothing`, and the scenario `damaged_last_frame`, which fails without `frame_copy`.
+**What cannot be detected.** Damage that leaves, in both copies, what a torn write can leave: erased blocks, a truncation, or several wrong bits in a frame of several sectors, whose old contents are unknown.
+That disk also results from a power loss during a write that was never acknowledged, where a confirmed disk must serve. A further copy or sync only moves the same case to the last block written (`erased_frame_copies_lose_write`).
+
+**etcd's log.** Reading etcd's decoder showed the same bug, and a wider one: a damaged length or a zeroed sector anywhere in the last file passes for a torn write, and etcd drops all later records.
+A confirmed meta node then formed a majority without them. It now ignores the confirmation unless only zeros follow the last valid record. etcd has one copy, so a really torn record is refused too, and needs all peers or `recover-meta`.
+Flipping each bit showed that no checksum covers a record's type, so one bit makes an entry a hard state; such a record is refused too. Erasure of the whole end is not detected, but the stores then refuse a history that lacks an acknowledged change.
+
+**Tests.** `TestFlippedBitInEachCopyOfLastFrameIsDamageAndTornWriteIsNot`, `TestConfirmedDiskWithDamageToAnyByteOfLogLosesNothingOrHasNoProof`, the scenario `damaged_frame_copies`, which fails without `damaged_tail`,
+`TestDamageToAnyByteOrBlockOfLastFramesLosesNoEntry`, `TestDamageToAnyByteOfDatabaseLogIsReportedOrLosesNothing`, and the scenario `damaged_last_frame`, which fails without `frame_copy`.
 The simulation damages no file of Pebble. Its older faults, and `TestDamageIsReported`, now flip a bit in both copies, because one flip no longer loses anything.

@@ -125,6 +125,8 @@ type Faults struct {
 	ConfirmsDisks bool
 	// DamagesOneFrameCopy makes each loss of a disk a power loss with a flipped bit in one copy of the last frame of the write-ahead log.
 	DamagesOneFrameCopy bool
+	// DamagesBothFrameCopies is the same with that bit in both copies.
+	DamagesBothFrameCopies bool
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.

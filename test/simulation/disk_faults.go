@@ -29,9 +29,9 @@ func (world *world) restoreDiskCopy(target *storeMachine) {
 func (world *world) damageDisk(target *storeMachine) {
 	kind := "flipped bit in the log"
 	switch choice := world.random.IntN(20); {
-	case world.config.DamagesOneFrameCopy:
+	case world.config.DamagesOneFrameCopy || world.config.DamagesBothFrameCopies:
 		target.crashProcess(true)
-		world.damageLog(target, false)
+		world.damageLog(target, world.config.DamagesBothFrameCopies)
 	case choice < 1:
 		kind, target.disk = "empty disk", newDisk()
 		world.statistics.EmptyDiskCount++
@@ -65,7 +65,7 @@ func (world *world) damageLog(target *storeMachine, damagesBothCopies bool) {
 		// The last frames matter most, since no other file holds their entries yet.
 		file := directory.children[name]
 		end, windowBytes, intact := min(file.lastWriteEnd, len(file.data)), 2*blockBytes, slices.Clone(file.data)
-		if damagesBothCopies {
+		if damagesBothCopies && !world.config.DamagesBothFrameCopies {
 			windowBytes <<= world.random.IntN(6)
 		}
 		world.flipBit(file.data[max(end-windowBytes, 0):end])

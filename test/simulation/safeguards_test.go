@@ -106,6 +106,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SuspectedOwnerRollback:   "suspected_gateways",
 		faults.FrozenReplicaRetention:   "merges_with_late_replicas",
 		faults.FrameCopy:                "damaged_last_frame",
+		faults.DamagedTail:              "damaged_frame_copies",
 		faults.SyncRecordFlush:          "second_device",
 		faults.OldDiskCheck:             "disk_loss",
 		faults.LogDamageCheck:           "disk_loss",

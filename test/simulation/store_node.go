@@ -123,7 +123,7 @@ func copySyncRecords(records map[uint64]*identity.SyncRecord) map[uint64]*identi
 	return copies
 }
 
-// drawConfirmation models an operator who knows of restores but not of damage. It leaves out damage
+// drawConfirmation models an operator who knows of restores but not of damage. It leaves out repeated damage
 // to both copies of a frame together with a power loss, which can pass for a torn write.
 func (machine *storeMachine) drawConfirmation() bool {
 	world := machine.world

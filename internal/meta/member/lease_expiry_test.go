@@ -24,11 +24,16 @@ type leaseCluster struct {
 	pool    *rpc.Pool
 }
 
-func startLeaseCluster(t *testing.T) (cluster leaseCluster) {
+func createCredentials(t *testing.T) *rpc.Credentials {
 	directory := t.TempDir()
 	require.NoError(t, rpc.CreateCertificates(directory))
 	credentials, err := rpc.LoadCredentials(directory)
 	require.NoError(t, err)
+	return credentials
+}
+
+func startLeaseCluster(t *testing.T) (cluster leaseCluster) {
+	credentials := createCredentials(t)
 	// The port stays reserved on 127.0.0.1, so no other test gets it.
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -108,6 +108,12 @@ func (member *Member) openLog(open func(*zap.Logger, string, *walpb.Snapshot) (*
 
 // readLogEnd returns the position of the last entry or snapshot in etcd's log, and the result of encodeVote for its hard state.
 func (member *Member) readLogEnd() (end logPosition, vote uint64, err error) {
+	defer func() {
+		// etcd panics at a record whose type is damaged.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("decode a record: %v", cause)
+		}
+	}()
 	log, snapshot, err := member.openLog(wal.OpenForRead)
 	if err != nil {
 		return logPosition{}, 0, err

@@ -44,10 +44,15 @@ func (member *Member) loadLocalState(progress progressRecord) (local localState,
 	} else {
 		local.LogEnd, local.lastLogIndex = logEnd, logEnd.Index
 		current := member.identity.getIdentity()
-		local.IsProvedCurrent = !member.identity.isCopy() &&
-			(progress.isReachedBy(current, logEnd, vote) || member.config.IsDiskConfirmed && !progress.isAheadOf(current, logEnd, vote))
+		local.IsProvedCurrent = !member.identity.isCopy() && progress.isReachedBy(current, logEnd, vote)
 		if member.config.IsDiskConfirmed && !local.IsProvedCurrent {
-			member.config.Logger.Warn("the data directory is a copy, so its confirmation is ignored")
+			objection := errors.New("the data directory is a copy")
+			if !member.identity.isCopy() && !progress.isAheadOf(current, logEnd, vote) {
+				objection = checkLogTail(datadir.ToWALDir(member.getEtcdDirectory()))
+			}
+			if local.IsProvedCurrent = objection == nil; objection != nil {
+				member.config.Logger.Warn("the confirmation of the disk is ignored", "reason", objection)
+			}
 		}
 		if local.IsProvedCurrent {
 			// The previous process may have died between a write and its record.

@@ -60,6 +60,8 @@ const (
 	EarlierSignOfLoss Safeguard = "earlier_sign_of_loss"
 	// Without FrameCopy, a restart ignores the second copy of a frame of the write-ahead log.
 	FrameCopy Safeguard = "frame_copy"
+	// Without DamagedTail, a last frame with damage to both copies passes for a torn write.
+	DamagedTail Safeguard = "damaged_tail"
 	// Without EarlyApprovalCheck, a commit relies on the approval of another start timestamp.
 	EarlyApprovalCheck Safeguard = "early_approval_check"
 	// These four belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.

@@ -71,8 +71,8 @@ func TestDamageIsReported(t *testing.T) {
 		"last frame":                           {flipBit(2*frameBytes + frameHeaderLength), true, "frame_count=4 (expected at least 6)", 3},
 		"truncated file":                       {truncateFile, true, "frame_count=2 (expected at least 6)", 2},
 		"missing file":                         {func([]byte) []byte { return nil }, true, "is missing", 1},
-		// The disk alone cannot tell these from a torn write.
-		"unrecorded last frame":     {flipBit(2*frameBytes + frameHeaderLength), false, "", 3},
+		"unrecorded last frame":                {flipBit(2*frameBytes + frameHeaderLength), false, "the last frame has no valid copy", 3},
+		// The disk alone cannot tell this from a power loss before the write.
 		"unrecorded truncated file": {truncateFile, false, "", 2},
 	} {
 		t.Run(name, func(t *testing.T) {

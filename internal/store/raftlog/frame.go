@@ -20,7 +20,7 @@ package raftlog
 //
 // A file is overwritten in place under a new name, so its last frame is followed by at most one torn
 // frame, and then by the frames of its earlier uses, which have other sequence numbers. Damage to a last
-// frame cannot be distinguished from a torn write, which is the reason for the second copy.
+// frame cannot always be distinguished from a torn write, which is the reason for the second copy.
 
 import (
 	"bytes"

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -53,6 +54,43 @@ func TestDamageToAnyByteOrBlockOfLastFramesLosesNoEntry(t *testing.T) {
 		if offset == files.AlignUp(offset) {
 			checkDamage(offset, make([]byte, files.AlignUp(1)))
 			checkDamage(offset, bytes.Repeat([]byte{0xa5}, files.AlignUp(1)))
+		}
+	}
+}
+
+func TestFlippedBitInEachCopyOfLastFrameIsDamageAndTornWriteIsNot(t *testing.T) {
+	const sequence = 0x1234_5678_9abc
+	random := rand.New(rand.NewPCG(1, 1))
+	encodeFrame := func(sequence uint64, dataLength int, precedingFrameCount uint64) []byte {
+		data := make([]byte, dataLength)
+		for index := range data {
+			data[index] = byte(random.Uint32())
+		}
+		frame := appendToFrame(nil, testRangeID, 1, []*raftpb.Entry{{Data: data}})
+		copies := reserveFrameCopy(appendToFrame(frame, linkRangeID, frameCopyCount, []*raftpb.Entry{{Index: &precedingFrameCount}}))
+		writeFrameCopies(copies, sequence)
+		return append(copies, make([]byte, files.AlignUp(len(copies))-len(copies))...)
+	}
+	first := encodeFrame(sequence, 100, 0)
+	for _, dataLength := range []int{1, 480, 600, 5000} {
+		last, old := encodeFrame(sequence, dataLength, frameCopyCount), encodeFrame(sequence-0x7654_3210, dataLength, frameCopyCount)
+		frameBytes := frameHeaderLength + len(parseFrame(last, sequence))
+		for offset := range frameBytes {
+			for _, otherOffset := range []int{offset, frameBytes - 1 - offset} {
+				damaged := bytes.Clone(last)
+				damaged[offset] ^= 1 << (offset % 8)
+				damaged[len(last)/2+otherOffset] ^= 1 << (offset % 8)
+				require.Error(t, findDamagedTail(slices.Concat(first, damaged), sequence), "data_length=%d offset=%d other_offset=%d", dataLength, offset, otherOffset)
+			}
+		}
+		for attempt := range 500 {
+			torn := [][]byte{bytes.Clone(old), make([]byte, len(last))}[attempt%2]
+			for offset := 0; offset < len(torn); offset += sectorBytes {
+				if random.IntN(4) > 0 {
+					copy(torn[offset:], last[offset:][:sectorBytes])
+				}
+			}
+			require.NoError(t, findDamagedTail(slices.Concat(first, torn), sequence), "data_length=%d attempt=%d", dataLength, attempt)
 		}
 	}
 }

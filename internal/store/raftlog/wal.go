@@ -115,13 +115,19 @@ func OpenWAL(config WALConfig) (*WAL, error) {
 	}
 	record := wal.record
 	wal.syncCounts, wal.lastSequence = SyncCounts{record.DiscardedFrameCount, record.DatabaseSyncCount}, record.FirstFileSequence
+	var tailDamage error
 	for _, sequence := range sequences {
 		wal.files, wal.lastSequence = append(wal.files, &walFile{sequence: sequence}), max(wal.lastSequence, sequence)
 		if sequence < record.FirstFileSequence {
 			continue
 		}
-		if err := wal.readFile(sequence); err != nil {
+		data, err := wal.readFile(sequence)
+		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", wal.makePath(sequence), err)
+		}
+		wal.addFrames(data, sequence)
+		if damage := findDamagedTail(data, sequence); damage != nil {
+			tailDamage = fmt.Errorf("%s: %w", wal.makePath(sequence), damage)
 		}
 	}
 	if record.FrameCount > record.DiscardedFrameCount && !slices.Contains(sequences, record.FirstFileSequence) {
@@ -137,7 +143,7 @@ func OpenWAL(config WALConfig) (*WAL, error) {
 	if wal.damage == nil && record.DatabaseSyncCount < markedCount {
 		wal.damage = fmt.Errorf("the log of the database ends at database_sync_count=%d (expected at least %d)", record.DatabaseSyncCount, markedCount)
 	}
-	if wal.damage != nil {
+	if wal.damage = cmp.Or(wal.damage, tailDamage); wal.damage != nil {
 		// The syncs of the database before Start must not erase the evidence.
 		record.FrameCount = max(record.FrameCount, wal.syncCounts.FrameCount+1)
 	}
@@ -164,15 +170,16 @@ func (wal *WAL) makePath(sequence uint64) string {
 	return wal.config.FS.PathJoin(wal.config.Directory, strconv.FormatUint(sequence, 10))
 }
 
-func (wal *WAL) readFile(sequence uint64) error {
+func (wal *WAL) readFile(sequence uint64) ([]byte, error) {
 	file, err := wal.config.FS.Open(wal.makePath(sequence))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
+	return data, errors.Join(err, file.Close())
+}
+
+func (wal *WAL) addFrames(data []byte, sequence uint64) {
 	bodies, damage := parseFile(data, sequence)
 	for _, body := range bodies {
 		precedingCount, copyCount := readLink(body)
@@ -185,12 +192,11 @@ func (wal *WAL) readFile(sequence uint64) error {
 		wal.damage = fmt.Errorf("%s: %w", wal.makePath(sequence), damage)
 	}
 	wal.survivingFrames = append(wal.survivingFrames, bodies...)
-	return nil
 }
 
 // GetDamage describes the synced frames that OpenWAL found to be lost, or returns nil. Start erases
-// the evidence. The loss of both copies of the frames after the last sync of the database, with no valid frame behind
-// them, shows only in GetSyncCounts.
+// the evidence. The loss of both copies of the frames after the last sync of the database shows only in GetSyncCounts
+// if no valid frame follows them, and a torn write can leave the same bytes.
 func (wal *WAL) GetDamage() error {
 	if faults.IsDisabled(faults.LogDamageCheck) {
 		return nil

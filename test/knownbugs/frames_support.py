@@ -1,12 +1,8 @@
-"""After a power failure and `confirm-disk`, a flipped bit in each copy of the last frame of a write-ahead log loses an acknowledged write.
-
-Store 3 misses the write, and store 1 is absent until the others have served. --control damages only the first copy.
-"""
+"""Damages the last frame of a write-ahead log after a power failure, and confirms the disk."""
 import subprocess
 import time
 
 from harness import wait_until
-from reproduction import run_reproduction
 
 MARKER = b"acknowledged-before-the-power-failure"
 FRAME_ALIGNMENT, FRAME_HEADER_BYTES = 4096, 20
@@ -25,7 +21,8 @@ def find_marker_offsets(store_directory):
     raise RuntimeError(f"expected the last INSERT in both copies of the last frame under {store_directory}")
 
 
-def reproduce_bug(cluster, is_control):
+def damage_last_frame(cluster, is_control, damage_copy):
+    """Calls damage_copy(log_file, marker_offset) for each copy of the frame, or for the first if is_control, and yields the outcomes."""
     root = cluster.start_with_database()
     root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(50))", "INSERT INTO t VALUES (1, 'first')")
     cluster.run_command("range", "check")
@@ -37,8 +34,7 @@ def reproduce_bug(cluster, is_control):
     path, offsets = find_marker_offsets(cluster.get_data_directory("store-2"))
     with open(path, "r+b") as log_file:
         for offset in offsets[:1] if is_control else offsets:
-            log_file.seek(offset)
-            log_file.write(bytes([MARKER[0] ^ 1]))
+            damage_copy(log_file, offset)
     for name in ("store-2", "store-3"):
         subprocess.run([cluster.binary, "cluster", "confirm-disk", "--data-dir", cluster.get_data_directory(name)], stdout=subprocess.DEVNULL, check=is_control)
     cluster.try_restart_nodes("store-2", "store-3")
@@ -48,6 +44,3 @@ def reproduce_bug(cluster, is_control):
     late_ids = cluster.try_sql("SELECT id FROM d.t")
     yield "without store 1: ids 1 to 4, or no answer", early_ids, early_ids.error_code is None and str(early_ids) != EXPECTED_IDS
     yield "after store 1 has returned: ids 1 to 4", late_ids, str(late_ids) != EXPECTED_IDS
-
-
-run_reproduction(reproduce_bug)
