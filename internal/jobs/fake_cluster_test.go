@@ -317,6 +317,9 @@ func (cluster *fakeCluster) readExtents(storeID uint64, request *pb.ReadFilesReq
 		file := cluster.runFiles[storeID][extent.Name]
 		if extent.Offset+extent.Length > uint64(len(file)) {
 			response.Error, response.FailedExtentIndex = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND}, uint32(index)
+			if file != nil {
+				response.Error.Code = pb.ErrorCode_ERROR_CODE_INVALID_REQUEST
+			}
 			break
 		}
 		data := file[extent.Offset:][:extent.Length]

@@ -102,3 +102,30 @@ func TestRetriesOfPausedBuildLeaveNoRunFiles(t *testing.T) {
 		require.LessOrEqual(t, cluster.countRunFiles(1), 1)
 	})
 }
+
+func TestTruncatedRunCopiesAreReplaced(t *testing.T) {
+	runWithCluster(t, 20_000, func(t *testing.T, cluster *fakeCluster) {
+		jobID := cluster.startPausedBuild()
+		for storeID := uint64(1); storeID <= fakeStoreCount; storeID++ {
+			cluster.runLocked(func() {
+				for name, file := range cluster.runFiles[storeID] {
+					cluster.runFiles[storeID][name] = file[:len(file)/2]
+				}
+			})
+			time.Sleep(40 * time.Second)
+		}
+		require.NoError(t, cluster.jobs.Resume(t.Context(), jobID))
+		require.Zero(t, cluster.waitForPublic(jobID).RowsRescanned)
+	})
+}
+
+func TestStoreThatReturnsLosesItsRunCopies(t *testing.T) {
+	runWithCluster(t, 20_000, func(t *testing.T, cluster *fakeCluster) {
+		cluster.startPausedBuild()
+		cluster.updateStore(2, func(status *pb.StoreStatus) { status.Store.IsAlive = false })
+		time.Sleep(20 * time.Second)
+		cluster.updateStore(2, func(status *pb.StoreStatus) { status.Store.IsAlive = true })
+		time.Sleep(5 * time.Second)
+		require.Zero(t, cluster.countRunFiles(2), "nothing has verified their contents")
+	})
+}

@@ -12,6 +12,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
@@ -23,6 +25,8 @@ type Encoder struct {
 	// projections has one element for each of encoders.
 	projections  []*rowcodec.Projection
 	fieldIndexes []uint32
+	// batchRowCount applies if the entries may be far larger than the rows.
+	batchRowCount int
 	// view aliases the columns that one index needs.
 	view block.Rows
 }
@@ -43,6 +47,11 @@ func NewEncoder(ctx context.Context, table *pb.Table, indexes []*pb.Index) (*Enc
 		projection := indexEncoder.NewProjection()
 		encoder.projections, encoder.fieldIndexes = append(encoder.projections, projection), append(encoder.fieldIndexes, projection.FieldIndexes...)
 	}
+	var computedColumns []*rowcodec.Column
+	if slices.ContainsFunc(encoder.projections, (*rowcodec.Projection).HasVirtualColumn) {
+		computedColumns = codec.Columns
+	}
+	encoder.batchRowCount = ChooseBatchRowCount(len(indexes), computedColumns)
 	slices.Sort(encoder.fieldIndexes)
 	encoder.fieldIndexes = slices.Compact(encoder.fieldIndexes)
 	return encoder, nil
@@ -73,14 +82,31 @@ func (encoder *Encoder) SplitRows(rows *block.Rows) iter.Seq[*block.Rows] {
 	if !slices.ContainsFunc(encoder.encoders, (*rowcodec.IndexEncoder).HasExpression) && !slices.ContainsFunc(encoder.projections, (*rowcodec.Projection).HasVirtualColumn) {
 		return slices.Values([]*block.Rows{rows})
 	}
-	return SplitRows(rows, len(encoder.encoders))
+	return SplitRows(rows, encoder.batchRowCount)
 }
 
-// SplitRows yields rows in batches that are small enough for records of any size in targetCount keyspaces.
-func SplitRows(rows *block.Rows, targetCount int) iter.Seq[*block.Rows] {
-	const maxBatchEntryCount = 64
+// ChooseBatchRowCount returns how many rows fit in memory with entries of any size in targetCount keyspaces, and with
+// the longest values of those columns that an expression may compute.
+func ChooseBatchRowCount(targetCount int, columns []*rowcodec.Column) int {
+	const maxBatchEntryCount, maxBatchValueBytes = 64, 4 << 20
+	var valueBytes int64 = 1
+	for _, column := range columns {
+		if descriptor := column.Descriptor; !descriptor.IsGenerated() && descriptor.DefaultExpression == "" {
+			continue
+		}
+		if stringType, isString := column.Type.(sql.StringType); isString {
+			valueBytes += stringType.MaxByteLength()
+		} else if column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON {
+			valueBytes += maxBatchValueBytes
+		}
+	}
+	return max(min(maxBatchEntryCount/max(targetCount, 1), int(maxBatchValueBytes/valueBytes)), 1)
+}
+
+// SplitRows yields rows in batches of rowCount, a result of ChooseBatchRowCount.
+func SplitRows(rows *block.Rows, rowCount int) iter.Seq[*block.Rows] {
 	return func(yield func(*block.Rows) bool) {
-		batch, rowCount := &block.Rows{Fields: make([]block.Vector, len(rows.Fields))}, max(maxBatchEntryCount/targetCount, 1)
+		batch := &block.Rows{Fields: make([]block.Vector, len(rows.Fields))}
 		for from := 0; from < rows.Len(); from += rowCount {
 			copyRange := func(destination, source *block.Vector) {
 				destination.Reset()

@@ -168,7 +168,7 @@ func (job *Job) fillForecast(status *JobStatus, environment statusEnvironment, u
 	ingestCost := max(ingest.getCost(predictedCost, getWeight(scan)), limitCost)
 	validateCost := ingestCost * validateCostFactor
 	if ingestCost < 1.25*limitCost {
-		// The limit sets the pace, and it does not apply to validation.
+		// The limit sets the pace, and it does not apply to the validation of uniqueness.
 		validateCost = 0
 	}
 	validateCost = validate.getCost(validateCost, getWeight(ingest))

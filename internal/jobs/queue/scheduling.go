@@ -6,6 +6,8 @@ import "rangefill/internal/rpc/pb"
 type Scheduling struct {
 	// IsRowLimited means that RowLimitSetting applies.
 	IsRowLimited bool
+	// KeepsSlots means that the limit does not reduce the slots, because only some kinds of job acquire rows for the subtask.
+	KeepsSlots bool
 	// IsUrgent means that the subtask is claimed before the other pending ones of its job.
 	IsUrgent bool
 	// NeedsFinalRuns means that the subtask can be claimed only while Job.IsReadyToIngest.
@@ -22,6 +24,8 @@ func GetScheduling(kind pb.SubtaskKind) Scheduling {
 		return Scheduling{IsUrgent: true}
 	case pb.SubtaskKind_SUBTASK_KIND_INGEST:
 		return Scheduling{IsRowLimited: true, NeedsFinalRuns: true}
+	case pb.SubtaskKind_SUBTASK_KIND_VALIDATE, pb.SubtaskKind_SUBTASK_KIND_COUNT:
+		return Scheduling{IsRowLimited: true, KeepsSlots: true}
 	default:
 		return Scheduling{}
 	}

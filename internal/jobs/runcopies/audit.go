@@ -20,15 +20,16 @@ const (
 // runLocation is the directory of one job's runs on one store.
 type runLocation struct{ jobID, storeID uint64 }
 
-// auditCopies returns by file name the healthy stores that records list: those that report the file as absent, and those that have read it.
+// auditCopies returns by file name the healthy stores that records list: those that lack the file, and those that have read its end.
 func (repair *runRepair) auditCopies(ctx context.Context, records []runRecord) (missingCopies, confirmedCopies map[string][]uint64) {
 	var locations []runLocation
-	fileNames := map[runLocation][]string{}
+	lastBytes := map[runLocation][]*pb.FileExtent{}
 	for _, record := range records {
 		for _, part := range record.parts {
 			for _, storeID := range selectStores(part, repair.isHealthy) {
 				location := runLocation{record.jobID, storeID}
-				if fileNames[location] = append(fileNames[location], part.FileName); len(fileNames[location]) == 1 {
+				lastByte := &pb.FileExtent{Name: part.FileName, Offset: part.SizeBytes - min(part.SizeBytes, 1), Length: min(part.SizeBytes, 1)}
+				if lastBytes[location] = append(lastBytes[location], lastByte); len(lastBytes[location]) == 1 {
 					locations = append(locations, location)
 				}
 			}
@@ -40,7 +41,7 @@ func (repair *runRepair) auditCopies(ctx context.Context, records []runRecord) (
 	group, _ := concurrency.NewGroup(ctx, repair.Runtime, 0)
 	for index, location := range locations {
 		group.Go(func() error {
-			missingNames[index], confirmedNames[index] = repair.probeFiles(ctx, location, fileNames[location])
+			missingNames[index], confirmedNames[index] = repair.probeFiles(ctx, location, lastBytes[location])
 			return nil
 		})
 	}
@@ -57,30 +58,33 @@ func (repair *runRepair) auditCopies(ctx context.Context, records []runRecord) (
 	return missingCopies, confirmedCopies
 }
 
-// probeFiles reads the first byte of each file, until the store fails.
-func (repair *runRepair) probeFiles(ctx context.Context, location runLocation, names []string) (missingNames, confirmedNames []string) {
-	for len(names) > 0 {
-		request := &pb.ReadFilesRequest{Kind: pb.FileKind_FILE_KIND_RUN, JobId: location.jobID}
-		count := min(len(names), maxAuditedExtentCount)
-		for _, name := range names[:count] {
-			request.Extents = append(request.Extents, &pb.FileExtent{Name: name, Length: 1})
+// probeFiles reads the extents until the store fails. It deletes a file that is too short, whose name would prevent an intact copy.
+func (repair *runRepair) probeFiles(ctx context.Context, location runLocation, extents []*pb.FileExtent) (missingNames, confirmedNames []string) {
+	for len(extents) > 0 {
+		readCount := min(len(extents), maxAuditedExtentCount)
+		request := &pb.ReadFilesRequest{Kind: pb.FileKind_FILE_KIND_RUN, JobId: location.jobID, Extents: extents[:readCount]}
+		var buffer []byte
+		for _, extent := range request.Extents {
+			buffer = append(buffer, make([]byte, extent.Length)...)
 		}
-		buffer := make([]byte, count)
 		err := repair.KV.ReadFiles(ctx, location.storeID, request, func() (next []byte) {
 			next, buffer = buffer, nil
 			return next
 		})
-		if rejection, isRejection := errors.AsType[*kvclient.ExtentError](err); isRejection && rejection.ExtentIndex < count {
-			confirmedNames = append(confirmedNames, names[:rejection.ExtentIndex]...)
-			if count = rejection.ExtentIndex + 1; pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND {
-				missingNames = append(missingNames, names[rejection.ExtentIndex])
+		if rejection, isRejection := errors.AsType[*kvclient.ExtentError](err); isRejection && rejection.ExtentIndex < readCount {
+			readCount = rejection.ExtentIndex
+			name, code := extents[readCount].Name, pb.GetErrorCode(err)
+			if code == pb.ErrorCode_ERROR_CODE_FILE_NOT_FOUND || code == pb.ErrorCode_ERROR_CODE_INVALID_REQUEST &&
+				repair.KV.DeleteRuns(ctx, location.storeID, &pb.DeleteRunsRequest{JobId: location.jobID, OwnerClaim: repair.Claim, Names: []string{name}}) == nil {
+				missingNames = append(missingNames, name)
 			}
 		} else if err != nil {
 			break
-		} else {
-			confirmedNames = append(confirmedNames, names[:count]...)
 		}
-		names = names[count:]
+		for _, extent := range extents[:readCount] {
+			confirmedNames = append(confirmedNames, extent.Name)
+		}
+		extents = extents[min(readCount+1, len(request.Extents)):]
 	}
 	return missingNames, confirmedNames
 }

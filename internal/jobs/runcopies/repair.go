@@ -214,7 +214,9 @@ func (repair *runRepair) repairRecord(ctx context.Context, record runRecord) err
 				placement.FailureCounts[storeID]++
 				copyErr = err
 			} else {
-				part.StoreIds, isChanged = append(part.StoreIds, storeID), true
+				// A store that returns is then the surplus one, because only the new copy has just passed its checksum.
+				absent := slices.DeleteFunc(slices.Clone(part.StoreIds), func(holder uint64) bool { return repair.isRetaining[holder] })
+				part.StoreIds, isChanged = slices.Concat(holders, []uint64{storeID}, absent), true
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// listSurplusStores returns the stores with the newest copies of part beyond the plan's number of healthy ones.
+// listSurplusStores returns the stores with the last copies of part beyond the plan's number of healthy ones.
 func (repair *runRepair) listSurplusStores(part *pb.RunPart, plan *pb.JobPlan) []uint64 {
 	holders := selectStores(part, repair.isHealthy)
 	return holders[min(plan.GetRunCopyCount(), len(holders)):]

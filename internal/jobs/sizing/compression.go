@@ -18,6 +18,7 @@ import (
 const (
 	thinningFactor         = 4
 	minExtrapolationFactor = 0.4
+	maxShortRecordBytes    = 1 << 10
 	// Sizes are measured on trialRunCount real runs, each from at most maxTrialRunBytes of the table.
 	trialRunCount    = 3
 	maxTrialRunBytes = 128 << 20
@@ -227,6 +228,18 @@ func measureEncodedBytes(sorted *block.Vector) float64 {
 		return 0
 	}
 	return float64(len(writer.Finish())) / float64(sorted.Len())
+}
+
+// newCompressionModel also serves records with a payload. A segment's index repeats the first and the last key of each
+// block but no payload, so long records are measured as a run, which has no index.
+func (sample *Sample) newCompressionModel(sorted *block.Vector) compressionModel {
+	if sample.GetKey == nil || sorted.GetSizeBytes() <= maxShortRecordBytes*sorted.Len() {
+		return newCompressionModel(sorted)
+	}
+	var builder sortrun.RunBuilder
+	builder.GetKeys().AppendRange(sorted, 0, sorted.Len())
+	run, _ := builder.EncodeRun(nil, nil, new(sortrun.Merger))
+	return compressionModel{sampleCount: sorted.Len(), sampleBytes: float64(len(run)) / float64(sorted.Len()), densityFactor: 1}
 }
 
 func (model compressionModel) predictBytesPerEntry(entryCount uint64) float64 {

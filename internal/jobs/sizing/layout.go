@@ -216,7 +216,7 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	maxEncodedBytes := 1.0
 	for _, sorted := range sample.Records {
 		plan.EntryBytesPerRow += divideRoundingUp(uint64(sorted.GetSizeBytes()), uint64(max(sorted.Len(), 1)))
-		model := newCompressionModel(sorted)
+		model := sample.newCompressionModel(sorted)
 		plan.RunBytesPerRow += uint64(math.Ceil(model.sampleBytes))
 		maxEncodedBytes = max(maxEncodedBytes, model.predictBytesPerEntry(min(rowCount, typicalRunRowCount)))
 	}
@@ -270,7 +270,7 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 			suffixes[position] = key[keys.PrefixLength:]
 		}
 		result.PartitionSuffixes = append(result.PartitionSuffixes, slices.CompactFunc(suffixes, bytes.Equal))
-		model := newCompressionModel(sorted)
+		model := sample.newCompressionModel(sorted)
 		result.indexBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(rowCount))
 		result.runBytes += uint64(float64(rowCount) * model.predictBytesPerEntry(runRowCount))
 	}

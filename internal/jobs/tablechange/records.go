@@ -24,8 +24,9 @@ import (
 type recordEncoder struct {
 	*rowcodec.BlockConverter
 	// rows is nil unless the rows are rewritten.
-	rows    *rowcodec.RecordEncoder
-	indexes []*rowcodec.IndexEncoder
+	rows          *rowcodec.RecordEncoder
+	indexes       []*rowcodec.IndexEncoder
+	batchRowCount int
 	// view aliases the columns that one index needs.
 	view          block.Rows
 	unusedRecords block.Vector
@@ -39,6 +40,7 @@ func newRecordEncoder(ctx context.Context, conversion *rowcodec.Conversion) *rec
 	for _, index := range conversion.NewIndexes {
 		encoder.indexes = append(encoder.indexes, index.WithMemoryLimit(ctx))
 	}
+	encoder.batchRowCount = chooseBatchRowCount(conversion, encoder.GetIndexCount())
 	return encoder
 }
 
@@ -50,13 +52,17 @@ func (encoder *recordEncoder) GetIndexCount() int {
 }
 
 func (encoder *recordEncoder) SplitRows(rows *block.Rows) iter.Seq[*block.Rows] {
-	return splitRows(encoder.BlockConverter, rows, encoder.GetIndexCount())
+	return splitRows(encoder.BlockConverter, rows, encoder.batchRowCount)
+}
+
+func chooseBatchRowCount(conversion *rowcodec.Conversion, targetCount int) int {
+	return entries.ChooseBatchRowCount(targetCount, slices.Concat(conversion.Source.Columns, conversion.Target.Columns))
 }
 
 // splitRows yields no empty batch.
-func splitRows(converter *rowcodec.BlockConverter, rows *block.Rows, targetCount int) iter.Seq[*block.Rows] {
+func splitRows(converter *rowcodec.BlockConverter, rows *block.Rows, batchRowCount int) iter.Seq[*block.Rows] {
 	if rows.Len() == 0 || converter.MayGrowRows() {
-		return entries.SplitRows(rows, targetCount)
+		return entries.SplitRows(rows, batchRowCount)
 	}
 	return slices.Values([]*block.Rows{rows})
 }

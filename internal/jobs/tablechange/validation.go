@@ -1,6 +1,7 @@
 package tablechange
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -165,14 +166,14 @@ func runValidation(ctx context.Context, task *worker.Execution, conversion *rowc
 // validateRows reads each checkpoint at its own timestamp. Writes enforce the constraints from INDEX_STATE_VALIDATING on,
 // so a row that satisfies them once does so from then on.
 func validateRows(ctx context.Context, task *worker.Execution, conversion *rowcodec.Conversion) error {
-	converter := conversion.NewBlockConverter()
+	converter, batchRowCount := conversion.NewBlockConverter(), chooseBatchRowCount(conversion, 1)
 	for {
 		validator, err := newValidator(ctx, task, conversion)
 		if err != nil {
 			return err
 		}
 		err = commitNextRows(ctx, task, validator, converter.GetFieldIndexes(), func(rows *block.Rows) error {
-			for batch := range splitRows(converter, rows, 1) {
+			for batch := range splitRows(converter, rows, batchRowCount) {
 				columns, err := converter.ConvertRows(batch)
 				if err = schemachange.MakeRowFailure(err); err == nil {
 					err = validator.CheckRows(ctx, &batch.Keys, columns)
@@ -201,15 +202,28 @@ func commitNextRows(ctx context.Context, task *worker.Execution, validator *sche
 	if err := faults.Reach(ctx, "worker.validate.before_read"); err != nil {
 		return err
 	}
-	options := kvclient.ScanOptions{
-		Span: task.Subtask.GetRemainingSpan(), FieldIndexes: fieldIndexes, RowLimit: task.Job.Plan.CheckpointRowLimit, Duration: task.GetTimeUntilCheckpoint(),
-	}
-	nextKey, rowCount, err := validator.ScanRows(ctx, task.KV, options, worker.GetSlotBuffers[block.Rows](task), task.IsCheckpointDue, visitRows)
-	if err != nil {
-		return err
+	// A slow start must leave time for a grant.
+	task.PostponeCheckpoint(task.GetCheckpointAge())
+	span, rowLimit, rowCount := task.Subtask.GetRemainingSpan(), task.Job.Plan.CheckpointRowLimit, uint64(0)
+	for !span.IsEmpty() && rowCount < rowLimit {
+		grant, err := task.AcquireRows(ctx, rowLimit-rowCount)
+		if err != nil {
+			return err
+		} else if grant == 0 {
+			break
+		}
+		options := kvclient.ScanOptions{Span: span, FieldIndexes: fieldIndexes, RowLimit: grant, Duration: task.GetTimeUntilCheckpoint()}
+		nextKey, readCount, err := validator.ScanRows(ctx, task.KV, options, worker.GetSlotBuffers[block.Rows](task), task.IsCheckpointDue, visitRows)
+		task.ReturnRows(grant - min(readCount, grant))
+		if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT && !bytes.Equal(span.StartKey, task.Subtask.NextKey) {
+			break
+		} else if err != nil {
+			return err
+		}
+		span, rowCount = &pb.Span{StartKey: nextKey, EndKey: span.EndKey}, rowCount+readCount
 	}
 	task.FinishStage("read")
-	return task.CommitCheckpoint(ctx, worker.Checkpoint{NextKey: nextKey, RowCount: rowCount, Update: func(subtask *pb.Subtask) {
+	return task.CommitCheckpoint(ctx, worker.Checkpoint{NextKey: span.StartKey, RowCount: rowCount, Update: func(subtask *pb.Subtask) {
 		subtask.Counters.ValidatedEntryCount += rowCount
 	}})
 }

@@ -63,7 +63,7 @@ func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind 
 	if load.pacedShare > 0 {
 		slotCount = min(uint64(math.Ceil(load.pacedShare*float64(registration.SlotCount))), slotCount)
 	}
-	if load.rowLimit > 0 && queue.GetScheduling(kind).IsRowLimited {
+	if scheduling := queue.GetScheduling(kind); load.rowLimit > 0 && scheduling.IsRowLimited && !scheduling.KeepsSlots {
 		slotCount = min(load.rowLimit/workerCount/rowsPerSecondPerSlot+1, slotCount)
 	}
 	return int(slotCount)
