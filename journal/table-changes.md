@@ -65,11 +65,7 @@ Measured on real processes, on a 32-thread Xeon whose load from other work varie
 Under the long writers each change took two attempts, no statement failed, and the longest single-row update took 2.7 s. `TestTableChangesFinishUnderLongWriters` in `test/chaos` repeats that with 36 clients.
 The last row is `rangefill bench --scenario live --rows 300000 --ranges 20 --stores 3 --workers 1 --baseline-duration 3s --alter 'ADD COLUMN flag INT NOT NULL DEFAULT 7'`; with both fixes the first attempt succeeded each time.
 
-| Still open | Design, not built |
-|---|---|
-| Writers of over 10 s that always overlap | An unlimited pause, as in MySQL, would stop the table for as long. Changes that both versions can share, such as a nullable column, need no pause. |
-| An explicit transaction that is delayed while it holds a row of another table, or a lease on a later table of one `RENAME`, can still close a cycle | Admit it under the older lease while that is retained. That changes which transactions pin a lease, so it needs its own argument. |
-| The pause delays readers too | A lease that cannot be pinned could leave the pause key in place. |
+Long writers, cycles through other tables and delayed readers remained, until a [write delay](bugs/switch-starves-and-stops-readers.md) replaced the longer pauses.
 
 ## The job
 

@@ -136,7 +136,7 @@ func (catalog *Catalog) linkParent(ctx context.Context, pending *change, parentN
 func (catalog *Catalog) republishOlderParent(ctx context.Context, parent Table, childName *pb.TableName) error {
 	entry, err := catalog.store.Get(ctx, makeNameKey(childName.Database, childName.Name))
 	if err == nil && containsTable(parent.GetChildTables(), childName) && parent.Revision < entry.ModRevision && !faults.IsDisabled(faults.ParentRepublication) {
-		_, err = catalog.republishTable(ctx, parent, false, change{})
+		_, err = catalog.PrepareSwitch(ctx, parent)
 	}
 	return err
 }
@@ -167,10 +167,18 @@ func (catalog *Catalog) ListChildTables(ctx context.Context, parent *pb.Table) (
 }
 
 func (catalog *Catalog) readChildTables(ctx context.Context, pending *change, parent *pb.Table) (children []Table, _ error) {
-	for _, name := range parent.GetChildTables() {
-		child, err := catalog.readRelatedTable(ctx, pending, name)
-		if err != nil {
-			return nil, err
+	names := parent.GetChildTables()
+	tables, reads := make([]Table, len(names)), make([]change, len(names))
+	err := catalog.runInParallel(ctx, len(names), func(ctx context.Context, index int) (err error) {
+		tables[index], err = catalog.readRelatedTable(ctx, &reads[index], names[index])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, child := range tables {
+		for _, condition := range reads[index].conditions {
+			pending.addCondition(condition)
 		}
 		if child.GetTableId() != parent.TableId && len(SelectForeignKeys(child.ListAllForeignKeys(), parent.GetTableName())) > 0 {
 			children = append(children, child)

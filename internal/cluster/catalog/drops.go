@@ -168,13 +168,12 @@ func (catalog *Catalog) publishDrops(ctx context.Context, tables []Table, pendin
 		pending.operations, versions = append(pending.operations, metakv.Put(makeIDKey(droppingPrefix, table.TableId), nil)), append(versions, versionChange{table.Table, next})
 	}
 	for _, table := range tables {
-		err := catalog.EndRetention(ctx, table.TableId)
-		if err == nil {
-			err = catalog.WaitForOlderLeases(ctx, table.TableId, table.Version)
-		}
-		if err != nil {
+		if err := catalog.EndRetention(ctx, table.TableId); err != nil {
 			return err
 		}
+	}
+	if _, err := catalog.waitForWriters(ctx, tables); err != nil {
+		return err
 	}
 	pending.otherVersions = versions[1:]
 	_, err := catalog.commitVersion(ctx, versions[0].current, versions[0].next, pending)

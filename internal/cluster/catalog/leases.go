@@ -150,6 +150,8 @@ type LeaseManager struct {
 	catalog *Catalog
 	ttl     time.Duration
 	mirror  *metakv.Mirror
+	// hasWriteDelays is set while writeDelays is not empty.
+	hasWriteDelays atomic.Bool
 
 	// condition guards the fields below.
 	condition *concurrency.Condition
@@ -158,7 +160,9 @@ type LeaseManager struct {
 	// loadingNames holds the names for which a grant or an urgent renewal is in progress.
 	loadingNames map[tableName]bool
 	// pausedNames holds those of loadingNames whose version is paused.
-	pausedNames   map[tableName]bool
+	pausedNames map[tableName]bool
+	// writeDelays is indexed by etcd key.
+	writeDelays   map[string]writeDelay
 	deletionCount int
 	isStopped     bool
 }
@@ -170,7 +174,7 @@ func NewLeaseManager(catalog *Catalog, ttl time.Duration) *LeaseManager {
 	}
 	manager := &LeaseManager{
 		catalog: catalog, ttl: ttl, condition: concurrency.NewCondition(catalog.runtime),
-		leases: map[tableName]*Lease{}, loadingNames: map[tableName]bool{}, pausedNames: map[tableName]bool{},
+		leases: map[tableName]*Lease{}, loadingNames: map[tableName]bool{}, pausedNames: map[tableName]bool{}, writeDelays: map[string]writeDelay{},
 	}
 	manager.mirror = metakv.NewMirror(catalog.runtime, catalog.store, catalogPrefix, manager.handleChanges)
 	return manager
@@ -422,11 +426,13 @@ func (manager *LeaseManager) listLeases() []*Lease {
 // handleChanges replaces or supersedes the leases on tables that have a newer version or are gone.
 func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
 	changesByKey := make(map[string]metakv.Entry, len(changes))
-	for _, entry := range changes {
-		changesByKey[entry.Key] = entry
-	}
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
+	for _, entry := range changes {
+		if changesByKey[entry.Key] = entry; strings.HasPrefix(entry.Key, writeDelayPrefix) {
+			manager.updateWriteDelay(entry)
+		}
+	}
 	for _, lease := range manager.listLeases() {
 		entry, isChanged := changesByKey[makeIDKey(tablePrefix, lease.Table.TableId)]
 		if !isChanged || (entry.Exists() && entry.ModRevision <= lease.Table.Revision) {

@@ -17,44 +17,48 @@ const (
 	maxPauseTimeout = 10 * time.Second
 )
 
-// Pause adapts the timeout over the attempts of one switch. The zero value precedes the first attempt.
+// Pause adapts the timeouts over the attempts of one switch. The zero value precedes the first attempt.
 type Pause struct {
-	// FailureCount is the number of attempts whose publication was rejected after the pause.
+	// FailureCount is the number of attempts that have failed after they delayed statements.
 	FailureCount int
-	// leaseWaitDuration is how long the last of them waited for transactions.
-	leaseWaitDuration time.Duration
+	// writerDuration is how long the last attempt that failed because of writers waited for them.
+	writerDuration time.Duration
+	// pauseDuration is how long the last pause took that failed without a writer.
+	pauseDuration time.Duration
 }
 
 func (pause *Pause) getTimeout() time.Duration {
-	if pause.leaseWaitDuration > maxPauseTimeout {
-		// A longer pause would delay statements and probably fail too.
-		return minPauseTimeout
-	}
-	return min(max(2*pause.leaseWaitDuration, minPauseTimeout), maxPauseTimeout)
+	return min(max(2*pause.pauseDuration, minPauseTimeout), maxPauseTimeout)
 }
 
-func (pause *Pause) recordFailure(table Table, leaseWaitDuration time.Duration) {
-	pause.FailureCount++
-	pause.leaseWaitDuration = leaseWaitDuration.Round(time.Millisecond)
+func (pause *Pause) getWriteDelayTimeout() time.Duration {
+	return max(2*pause.writerDuration, minPauseTimeout)
+}
+
+func (pause *Pause) recordFailure(table Table, duration time.Duration, hadWriters bool) {
+	if pause.FailureCount++; hadWriters {
+		pause.writerDuration = max(pause.writerDuration, duration.Round(time.Millisecond))
+	} else {
+		pause.pauseDuration = duration.Round(time.Millisecond)
+	}
 	slog.Info("repeating the switch of a table", "table", table.GetQualifiedName(), "reason", pause.DescribeFailure())
 }
 
 // DescribeFailure tells an operator why the switch is repeated. It requires FailureCount > 0.
 func (pause *Pause) DescribeFailure() string {
-	return fmt.Sprintf("attempt %d of the switch failed after write transactions took %s to end (limit %s); the next delays statements for up to %s",
-		pause.FailureCount, pause.leaseWaitDuration, maxPauseTimeout, pause.getTimeout())
+	return fmt.Sprintf("attempt %d of the switch failed; write transactions took %s to end, so the next delays new writers for up to %s, and then all statements for up to %s",
+		pause.FailureCount, pause.writerDuration, pause.getWriteDelayTimeout(), pause.getTimeout())
 }
 
-// cancelPauses lets statements resume on results of pauseTable whose switch will not be published. If it fails, the pauses time out.
-func (catalog *Catalog) cancelPauses(ctx context.Context, pausedVersions ...Table) {
+// cancelPauses lets statements resume on paused versions whose switch will not be published. If it fails, the pauses time out.
+func (catalog *Catalog) cancelPauses(ctx context.Context, pausedVersions []Table) {
 	ctx, cancel := catalog.runtime.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	for _, paused := range pausedVersions {
-		if paused.Table != nil {
-			key := makeIDKey(pausePrefix, paused.TableId)
-			_, _, _ = catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, paused.Revision)}, metakv.Delete(key))
-		}
-	}
+	_ = catalog.runInParallel(ctx, len(pausedVersions), func(ctx context.Context, index int) error {
+		key := makeIDKey(pausePrefix, pausedVersions[index].TableId)
+		_, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, pausedVersions[index].Revision)}, metakv.Delete(key))
+		return err
+	})
 }
 
 // pausedError rejects an Access with MayHoldRowLocks.
@@ -66,14 +70,22 @@ func (err *pausedError) Error() string {
 
 func (*pausedError) Unwrap() error { return ErrSchemaChanged }
 
-// WaitForPause returns once the pause that failed a statement with cause has ended, or at once for any other cause.
-func (manager *LeaseManager) WaitForPause(ctx context.Context, cause error) {
-	if paused, isPaused := errors.AsType[*pausedError](cause); isPaused {
-		// The statement's next attempt reports an error that persists.
-		if lease, err := manager.acquireLease(ctx, Access{Database: paused.name.database, Table: paused.name.table}); err == nil {
-			lease.Release()
-		}
+// WaitForPause returns once the pause or the write delay that failed a statement with cause has ended, or at once for any other cause.
+// timeout is that of Access.LockWaitTimeout.
+func (manager *LeaseManager) WaitForPause(ctx context.Context, cause error, timeout time.Duration) error {
+	paused, isPaused := errors.AsType[*pausedError](cause)
+	if !isPaused {
+		return nil
 	}
+	access := Access{Database: paused.name.database, Table: paused.name.table, LockWaitTimeout: timeout}
+	if err := manager.waitForWriteDelay(ctx, access); err != nil {
+		return err
+	}
+	// The statement's next attempt reports an error that persists.
+	if lease, err := manager.acquireLease(ctx, access); err == nil {
+		lease.Release()
+	}
+	return nil
 }
 
 // waitForSwitch delays a lease on a paused version. It reports whether the version may have been replaced meanwhile.

@@ -42,6 +42,26 @@ func (fixture *fixture) startOverlappingWriters(transactionDuration time.Duratio
 	}
 }
 
+// startReader queries shop.orders every 100 ms. stopReader returns the longest wait for a lease.
+func (fixture *fixture) startReader() (stopReader func() time.Duration) {
+	ctx, cancel := context.WithCancel(fixture.ctx)
+	manager, _ := fixture.startGateway(false)
+	result := make(chan time.Duration, 1)
+	go func() {
+		var maxDelay time.Duration
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			startTime := time.Now()
+			fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), false).Release()
+			maxDelay = max(maxDelay, time.Since(startTime))
+		}
+		result <- maxDelay
+	}()
+	return func() time.Duration {
+		cancel()
+		return <-result
+	}
+}
+
 func (fixture *fixture) prepareOrders() Table {
 	prepared, err := fixture.PrepareSwitch(fixture.ctx, fixture.readOrders())
 	require.NoError(fixture.t, err)
@@ -57,22 +77,24 @@ func (fixture *fixture) switchToSameDefinition(ctx context.Context, prepared Tab
 func TestPauseAdaptsToOverlappingWriters(t *testing.T) {
 	for _, testCase := range []struct {
 		transactionDuration, maxDelay time.Duration
-		expectedError                 error
 	}{
-		{1500 * time.Millisecond, 1600 * time.Millisecond, nil},
-		{3 * time.Second, 3100 * time.Millisecond, nil},
-		{9 * time.Second, 9100 * time.Millisecond, nil},
-		{time.Minute, minPauseTimeout + time.Millisecond, ErrConflict},
+		{1500 * time.Millisecond, 1600 * time.Millisecond},
+		{3 * time.Second, 3100 * time.Millisecond},
+		{9 * time.Second, 9100 * time.Millisecond},
+		{time.Minute, time.Minute + 100*time.Millisecond},
 	} {
 		t.Run(testCase.transactionDuration.String(), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, fixture *fixture) {
 				stopWriters := fixture.startOverlappingWriters(testCase.transactionDuration)
+				stopReader := fixture.startReader()
 				var pause Pause
 				firstError := fixture.switchToSameDefinition(fixture.ctx, fixture.prepareOrders(), &pause)
 				secondError := fixture.switchToSameDefinition(fixture.ctx, fixture.prepareOrders(), &pause)
+				maxReadDelay := stopReader()
 				require.LessOrEqual(t, stopWriters(), testCase.maxDelay)
+				require.LessOrEqual(t, maxReadDelay, minPauseTimeout+time.Millisecond)
 				require.ErrorIs(t, firstError, ErrConflict)
-				require.ErrorIs(t, secondError, testCase.expectedError)
+				require.NoError(t, secondError)
 			})
 		})
 	}
@@ -87,7 +109,7 @@ func TestCancelledSwitchEndsItsPause(t *testing.T) {
 		defer cancel()
 		startTime, result := time.Now(), make(chan error, 1)
 		go func() {
-			result <- fixture.switchToSameDefinition(ctx, prepared, &Pause{leaseWaitDuration: maxPauseTimeout})
+			result <- fixture.switchToSameDefinition(ctx, prepared, &Pause{pauseDuration: maxPauseTimeout})
 		}()
 		time.Sleep(100 * time.Millisecond)
 		fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true).Release()
@@ -115,7 +137,7 @@ func TestRetryWaitsForPauseWithoutRowLocks(t *testing.T) {
 				// The older writer needs a row that the retry unlocks only now.
 				time.AfterFunc(100*time.Millisecond, olderWriter.Release)
 				require.ErrorIs(t, err, ErrSchemaChanged)
-				manager.WaitForPause(fixture.ctx, err)
+				require.NoError(t, manager.WaitForPause(fixture.ctx, err, 0))
 				access.ReadTimestamp = fixture.getTimestamp()
 				require.NoError(t, manager.UpdateReference(fixture.ctx, &retry, access))
 				retry.Release()

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
 )
 
 // Access describes one statement's use of a table.
@@ -21,6 +23,10 @@ type Access struct {
 	// MayHoldRowLocks marks the retry of such a statement, which locks rows before its leases. Older writers may
 	// wait for those, so it fails with ErrSchemaChanged during a pause, and calls WaitForPause after its rollback.
 	MayHoldRowLocks bool
+	// FirstPinnedTable is a table that the transaction has pinned already, preferably the first, or nil.
+	FirstPinnedTable *pb.Table
+	// LockWaitTimeout limits the wait for the end of a write delay. 0 = no limit.
+	LockWaitTimeout time.Duration
 	// ConnectionID names the transaction to an operator.
 	ConnectionID uint32
 }
@@ -32,10 +38,18 @@ type Reference struct {
 	access Access
 }
 
+// IsPinning reports whether the transaction has pinned its version.
+func (reference *Reference) IsPinning() bool { return reference.access.IsPinning }
+
 // UpdateReference gives reference a version that suits access. Until a transaction pins its version, it moves to the
 // current indexes when its read timestamp changes or it starts to pin. The version may be newer than access.ReadTimestamp, so
 // the caller reads only indexes for which IsIndexReadable holds. It fails with ErrTableNotFound or ErrSchemaChanged.
 func (manager *LeaseManager) UpdateReference(ctx context.Context, reference *Reference, access Access) error {
+	if access.IsPinning && !reference.IsPinning() {
+		if err := manager.waitForWriteDelay(ctx, access); err != nil {
+			return err
+		}
+	}
 	if held := reference.Lease; held != nil {
 		if reference.access.IsPinning || !access.IsPinning && (access.IsRetryable || access.ReadTimestamp == reference.access.ReadTimestamp) {
 			return nil

@@ -25,14 +25,12 @@ func (catalog *Catalog) RenameTables(ctx context.Context, renames []Rename, paus
 	for _, rename := range renames {
 		prepared = append(prepared, rename.Table)
 	}
-	pausedVersions, err := catalog.pauseTables(ctx, &pending, prepared, pause)
-	if err != nil {
-		return err
-	}
-	for _, next := range nextVersions {
-		followRenames(next, pausedVersions, nextVersions)
-	}
-	_, err = catalog.commitSwitch(ctx, pausedVersions, nextVersions, pending, pause)
+	_, err = catalog.attemptSwitch(ctx, prepared, pending, pause, func(_ *change, pausedVersions []Table) ([]*pb.Table, error) {
+		for _, next := range nextVersions {
+			followRenames(next, pausedVersions, nextVersions)
+		}
+		return nextVersions, nil
+	})
 	return err
 }
 

@@ -22,76 +22,148 @@ import (
 const (
 	// pausePrefix has a key for each paused version on which no lease has been granted. Its value is the pause's timeout in milliseconds.
 	pausePrefix = "lease-pauses/"
-	// switchRetryDelay limits the share of the time in which a table with long transactions is paused.
+	// switchRetryDelay, or the duration of a longer write delay, separates the attempts, which limits the share of the time in which a table is paused.
 	switchRetryDelay = 3 * time.Second
 )
 
 // PrepareSwitch publishes current again. Once the older leases have ended, the switch has to wait
 // neither for a transaction that is open now, nor for a gateway that has failed.
 func (catalog *Catalog) PrepareSwitch(ctx context.Context, current Table) (Table, error) {
-	return catalog.republishTable(ctx, current, false, change{})
+	published, err := catalog.republishTables(ctx, []Table{current}, false, change{})
+	if err != nil {
+		return Table{}, err
+	}
+	return published[0], nil
 }
 
-func (catalog *Catalog) republishTable(ctx context.Context, current Table, isPaused bool, pending change) (Table, error) {
-	if current.IsOffline {
-		return Table{}, fmt.Errorf("%w: %s is offline", ErrConflict, current.GetQualifiedName())
+// PrepareSwitches is PrepareSwitch for distinct tables, and waits for their older leases. It fails as WaitWithLockTimeout does.
+func (catalog *Catalog) PrepareSwitches(ctx context.Context, tables []Table) ([]Table, error) {
+	prepared, err := catalog.republishTables(ctx, tables, false, change{})
+	if err == nil {
+		_, err = catalog.waitForWriters(ctx, prepared)
 	}
-	next := current.CloneVT()
-	next.IsPaused, pending.precedesSwitch = isPaused, true
-	published, err := catalog.publishVersion(ctx, current, next, pending)
+	return prepared, err
+}
+
+// republishTables publishes the successors of tables, with the same definitions, in one transaction.
+func (catalog *Catalog) republishTables(ctx context.Context, tables []Table, isPaused bool, pending change) ([]Table, error) {
+	published := make([]Table, len(tables))
+	pending.precedesSwitch = true
+	for position, current := range tables {
+		if current.IsOffline {
+			return nil, fmt.Errorf("%w: %s is offline", ErrConflict, current.GetQualifiedName())
+		}
+		next := current.CloneVT()
+		next.Version, next.IsPaused = current.Version+1, isPaused
+		if err := catalog.prepareRetention(ctx, &pending, current, next); err != nil {
+			return nil, err
+		}
+		if published[position].Table, pending.conditions = next, append(pending.conditions, current.RequireCurrent()); position > 0 {
+			pending.otherVersions = append(pending.otherVersions, versionChange{current.Table, next})
+		}
+	}
+	if _, err := catalog.waitForWriters(ctx, tables); err != nil {
+		return nil, err
+	}
+	first, err := catalog.commitVersion(ctx, tables[0].Table, published[0].Table, pending)
 	if errors.Is(err, txn.ErrOutcomeUnknown) {
-		// Either outcome leaves the definition as it was.
+		// Either outcome leaves the definitions as they were.
 		err = fmt.Errorf("%w: %s", ErrConflict, err.Error())
+	}
+	if err != nil {
+		return nil, err
+	}
+	for position := range published {
+		published[position].Revision = first.Revision
+	}
+	return published, nil
+}
+
+// makeNextVersions returns the successor of each paused version. It may add to pending.
+type makeNextVersions func(pending *change, pausedVersions []Table) ([]*pb.Table, error)
+
+// attemptSwitch replaces results of PrepareSwitch in one transaction with pending, and returns the first table.
+func (catalog *Catalog) attemptSwitch(ctx context.Context, prepared []Table, pending change, pause *Pause, makeVersions makeNextVersions) (Table, error) {
+	failureCount, startUptime := pause.FailureCount, catalog.runtime.GetUptime()
+	var published Table
+	var err error
+	// The writer of one table may need another, so several tables rarely switch without a write delay.
+	if failureCount > 0 || len(prepared) > 1 {
+		published, err = catalog.switchAfterWriters(ctx, prepared, pending, pause, makeVersions)
+	} else {
+		published, err = catalog.switchInPause(ctx, prepared, pending, pause, makeVersions)
+	}
+	if pause.FailureCount > failureCount {
+		delay := switchRetryDelay
+		if failureCount > 0 {
+			delay = max(delay, catalog.runtime.GetUptime()-startUptime)
+		}
+		_ = concurrency.Sleep(ctx, catalog.runtime, min(delay, cmp.Or(getLockClient(ctx).Timeout, delay)))
 	}
 	return published, err
 }
 
-// pauseTable returns the paused successor of prepared once no older lease is valid. It adds the conditions under which that has never been leased.
-func (catalog *Catalog) pauseTable(ctx context.Context, pending *change, prepared Table, pause *Pause) (Table, error) {
-	pauseKey := makeIDKey(pausePrefix, prepared.TableId)
-	putPauseKey := metakv.Put(pauseKey, metakv.EncodeNumber(uint64(pause.getTimeout().Milliseconds())))
-	paused, err := catalog.republishTable(ctx, prepared, true, change{conditions: slices.Clone(pending.conditions), operations: []metakv.Operation{putPauseKey}})
+func (catalog *Catalog) switchAfterWriters(ctx context.Context, prepared []Table, pending change, pause *Pause, makeVersions makeNextVersions) (Table, error) {
+	endDelay, err := catalog.startWriteDelay(ctx, prepared)
 	if err != nil {
 		return Table{}, err
 	}
-	pending.conditions, pending.operations = append(pending.conditions, paused.RequireCurrent()), append(pending.operations, metakv.Delete(pauseKey))
-	if !faults.IsDisabled(faults.SwitchPauseKey) {
-		pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(pauseKey, paused.Revision))
+	defer endDelay()
+	startUptime := catalog.runtime.GetUptime()
+	drained, isDrained, err := catalog.drainWriters(ctx, prepared, pending.conditions, pause.getWriteDelayTimeout(), endDelay)
+	if err != nil {
+		return Table{}, err
 	}
-	if !faults.IsDisabled(faults.SwitchLeaseWait) {
-		startUptime := catalog.runtime.GetUptime()
-		err = catalog.WaitForOlderLeases(ctx, paused.TableId, paused.Version)
-		pending.leaseWaitDuration += catalog.runtime.GetUptime() - startUptime
+	if !isDrained {
+		pause.recordFailure(prepared[0], catalog.runtime.GetUptime()-startUptime, true)
+		return Table{}, fmt.Errorf("%w: a writer of %s has outlasted the write delay", ErrConflict, prepared[0].GetQualifiedName())
 	}
-	return paused, cmp.Or(err, faults.Reach(ctx, "catalog.while_paused"))
+	// A writer that the delay has admitted may outlast the pause by any time.
+	defer catalog.runtime.AfterFunc(pause.getTimeout(), func() { catalog.runtime.Go(endDelay) }).Stop()
+	return catalog.switchInPause(ctx, drained, pending, pause, makeVersions)
 }
 
-func (catalog *Catalog) pauseTables(ctx context.Context, pending *change, prepared []Table, pause *Pause) (_ []Table, err error) {
-	pausedVersions := make([]Table, len(prepared))
-	for position, table := range prepared {
-		if pausedVersions[position], err = catalog.pauseTable(ctx, pending, table, pause); err != nil {
-			catalog.cancelPauses(ctx, pausedVersions...)
-			return nil, err
+// switchInPause publishes the next versions once no older lease is valid, on the condition that the paused ones have never been leased.
+func (catalog *Catalog) switchInPause(ctx context.Context, prepared []Table, pending change, pause *Pause, makeVersions makeNextVersions) (published Table, err error) {
+	pausing, startUptime := change{conditions: slices.Clone(pending.conditions)}, catalog.runtime.GetUptime()
+	for _, table := range prepared {
+		pausing.operations = append(pausing.operations, metakv.Put(makeIDKey(pausePrefix, table.TableId), metakv.EncodeNumber(uint64(pause.getTimeout().Milliseconds()))))
+	}
+	pausedVersions, err := catalog.republishTables(ctx, prepared, true, pausing)
+	if err != nil {
+		return Table{}, err
+	}
+	defer func() {
+		if err != nil {
+			catalog.cancelPauses(ctx, pausedVersions)
+		}
+	}()
+	for _, paused := range pausedVersions {
+		pauseKey := makeIDKey(pausePrefix, paused.TableId)
+		pending.conditions, pending.operations = append(pending.conditions, paused.RequireCurrent()), append(pending.operations, metakv.Delete(pauseKey))
+		if !faults.IsDisabled(faults.SwitchPauseKey) {
+			pending.conditions = append(pending.conditions, metakv.RequireModifiedAt(pauseKey, paused.Revision))
 		}
 	}
-	return pausedVersions, nil
-}
-
-// commitSwitch is commitVersion for the results of pauseTables. It returns the first table.
-func (catalog *Catalog) commitSwitch(ctx context.Context, pausedVersions []Table, nextVersions []*pb.Table, pending change, pause *Pause) (Table, error) {
+	var hadWriters bool
+	if !faults.IsDisabled(faults.SwitchLeaseWait) {
+		hadWriters, err = catalog.waitForWriters(ctx, pausedVersions)
+	}
+	if err = cmp.Or(err, faults.Reach(ctx, "catalog.while_paused")); err != nil {
+		return Table{}, err
+	}
+	nextVersions, err := makeVersions(&pending, pausedVersions)
+	if err != nil {
+		return Table{}, err
+	}
 	for position, next := range nextVersions {
 		if next.Version, next.IsPaused = pausedVersions[position].Version+1, false; position > 0 {
 			pending.otherVersions = append(pending.otherVersions, versionChange{pausedVersions[position].Table, next})
 		}
 	}
 	pending.isSwitch = true
-	published, err := catalog.commitVersion(ctx, pausedVersions[0].Table, nextVersions[0], pending)
-	if err != nil {
-		catalog.cancelPauses(ctx, pausedVersions...)
-	}
-	if isUnappliedConflict(err) {
-		pause.recordFailure(pausedVersions[0], pending.leaseWaitDuration)
-		_ = concurrency.Sleep(ctx, catalog.runtime, switchRetryDelay)
+	if published, err = catalog.commitVersion(ctx, pausedVersions[0].Table, nextVersions[0], pending); isUnappliedConflict(err) {
+		pause.recordFailure(pausedVersions[0], catalog.runtime.GetUptime()-startUptime, hadWriters)
 	}
 	return published, err
 }
@@ -104,24 +176,19 @@ func (catalog *Catalog) SwitchTable(ctx context.Context, prepared Table, tableSw
 		return Table{}, fmt.Errorf("%w: %w", ErrConflict, conflict)
 	}
 	pending := change{conditions: slices.Clone(tableSwitch.Conditions), operations: slices.Clone(tableSwitch.Operations), tableChange: tableSwitch.Change}
-	pausedVersions, err := catalog.pauseTables(ctx, &pending, append([]Table{prepared}, tableSwitch.Children...), pause)
-	if err != nil {
-		return Table{}, err
-	}
-	paused := pausedVersions[0]
-	next := tableSwitch.makeVersion(paused.Table)
-	if next.SwitchTimestamp, err = catalog.cluster.GetTimestamp(ctx); err == nil {
-		err = catalog.addCounterChanges(ctx, &pending, paused.Table, next)
-	}
-	nextVersions := []*pb.Table{next}
-	for _, child := range pausedVersions[1:] {
-		followed, childError := FollowParentChange(child.Table, paused.Table, tableSwitch.Change)
-		nextVersions, err = append(nextVersions, followed), cmp.Or(err, childError)
-	}
-	if err != nil {
-		return Table{}, err
-	}
-	return catalog.commitSwitch(ctx, pausedVersions, nextVersions, pending, pause)
+	return catalog.attemptSwitch(ctx, append([]Table{prepared}, tableSwitch.Children...), pending, pause, func(pending *change, pausedVersions []Table) (_ []*pb.Table, err error) {
+		paused := pausedVersions[0]
+		next := tableSwitch.makeVersion(paused.Table)
+		if next.SwitchTimestamp, err = catalog.cluster.GetTimestamp(ctx); err == nil {
+			err = catalog.addCounterChanges(ctx, pending, paused.Table, next)
+		}
+		nextVersions := []*pb.Table{next}
+		for _, child := range pausedVersions[1:] {
+			followed, childError := FollowParentChange(child.Table, paused.Table, tableSwitch.Change)
+			nextVersions, err = append(nextVersions, followed), cmp.Or(err, childError)
+		}
+		return nextVersions, err
+	})
 }
 
 // Switch is the last step of a table's change.

@@ -56,6 +56,8 @@ type TableLocks struct {
 // LockClient describes the SQL session on whose behalf the catalog is called.
 type LockClient struct {
 	Held *TableLocks
+	// Timeout limits each wait for the table locks or the transactions of other sessions. 0 = no limit.
+	Timeout time.Duration
 	// CheckDeadlock, if set, is called repeatedly during a wait for other holders. Its error ends the wait.
 	CheckDeadlock func(ctx context.Context, awaitedHolderIDs []int64) error
 }
@@ -121,7 +123,9 @@ func (catalog *Catalog) addLock(ctx context.Context, tableID uint64, lock *pb.Ta
 	if !lock.IsWrite {
 		return catalog.addReader(ctx, tableID, lock)
 	}
-	if err := catalog.waitForEarlierWriters(ctx, tableID, metakv.LeaseID(lock.HolderId)); err != nil {
+	if err := catalog.WaitWithLockTimeout(ctx, func(ctx context.Context) error {
+		return catalog.waitForEarlierWriters(ctx, tableID, metakv.LeaseID(lock.HolderId))
+	}); err != nil {
 		return Table{}, err
 	}
 	for {
@@ -289,18 +293,20 @@ func (catalog *Catalog) expireWriteLock(ctx context.Context, tableID uint64, loc
 	return nil, catalog.removeLock(ctx, tableID, lock.HolderId)
 }
 
-// WaitForUnlock returns once the table has had no lock that causes conflict. The caller must not hold schema leases.
+// WaitForUnlock returns once the table has had no lock that causes conflict, and fails as WaitWithLockTimeout does. The caller must not hold schema leases.
 func (catalog *Catalog) WaitForUnlock(ctx context.Context, conflict *LockConflictError) error {
 	defer concurrency.BeginWait(ctx)()
-	for {
-		holderIDs, err := catalog.RemoveExpiredLocks(ctx, conflict)
-		if err != nil || len(holderIDs) == 0 {
-			return err
+	return catalog.WaitWithLockTimeout(ctx, func(ctx context.Context) error {
+		for {
+			holderIDs, err := catalog.RemoveExpiredLocks(ctx, conflict)
+			if err != nil || len(holderIDs) == 0 {
+				return err
+			}
+			if err := catalog.waitForFirstHolder(ctx, holderIDs); err != nil {
+				return err
+			}
 		}
-		if err := catalog.waitForFirstHolder(ctx, holderIDs); err != nil {
-			return err
-		}
-	}
+	})
 }
 
 // waitForFirstHolder checks for a deadlock with any of holderIDs, and returns once the first has ended, or earlier.

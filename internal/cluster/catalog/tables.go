@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
@@ -163,8 +162,6 @@ type change struct {
 	operations []metakv.Operation
 	// precedesSwitch marks a version with the definition of its predecessor, which may be paused.
 	precedesSwitch bool
-	// leaseWaitDuration is how long a switch has waited for the leases below its paused versions.
-	leaseWaitDuration time.Duration
 	// activationTimestamp is shared by all versions of the transaction, so that a snapshot has all or none of them. 0 = not yet issued.
 	activationTimestamp uint64
 	// isSwitch means that all tables of the transaction are paused. tableChange is that of SwitchTable.
@@ -323,7 +320,7 @@ func (catalog *Catalog) publishVersion(ctx context.Context, current Table, next 
 		return Table{}, err
 	}
 	next = next.CloneVT()
-	next.Version, next.IsPaused = current.Version+1, next.IsPaused && pending.precedesSwitch
+	next.Version, next.IsPaused = current.Version+1, false
 	pending.conditions = append(pending.conditions, current.RequireCurrent())
 	return catalog.commitVersion(ctx, current.Table, next, pending)
 }

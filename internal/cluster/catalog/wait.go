@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
@@ -71,13 +72,61 @@ func (catalog *Catalog) DescribeOlderLeases(ctx context.Context, tableID, versio
 // WaitForOlderLeases returns once no transaction that uses a version below version can get a valid commit timestamp.
 // After an index change, that takes until the older writers have ended. version must already be published.
 func (catalog *Catalog) WaitForOlderLeases(ctx context.Context, tableID, version uint64) error {
-	return catalog.waitForLeases(ctx, tableID, version, true)
+	return catalog.waitForLeases(ctx, tableID, version, func(records []leaseRecord) []leaseRecord { return records })
+}
+
+func includesRetainedLease(records []leaseRecord) bool {
+	return slices.ContainsFunc(records, func(record leaseRecord) bool { return record.holders != "" })
+}
+
+// HasOlderWriters reports whether a transaction retains a lease below the version. It returns false after an error.
+func (catalog *Catalog) HasOlderWriters(ctx context.Context, table Table) bool {
+	records, _, _ := catalog.listOlderLeases(ctx, table.TableId, table.Version)
+	return includesRetainedLease(records)
+}
+
+// waitForWriters is WaitForOlderLeases for each of tables, within the timeout of the LockClient. It reports whether a lease was retained.
+func (catalog *Catalog) waitForWriters(ctx context.Context, tables []Table) (hadWriters bool, _ error) {
+	isRetained := make([]bool, len(tables))
+	err := catalog.WaitWithLockTimeout(ctx, func(ctx context.Context) error {
+		return catalog.runInParallel(ctx, len(tables), func(ctx context.Context, index int) error {
+			return catalog.waitForLeases(ctx, tables[index].TableId, tables[index].Version, func(records []leaseRecord) []leaseRecord {
+				isRetained[index] = isRetained[index] || includesRetainedLease(records)
+				return records
+			})
+		})
+	})
+	return slices.Contains(isRetained, true), err
+}
+
+// WaitWithLockTimeout runs a wait for other sessions that precedes any effect of a change. It fails with txn.ErrLockTimeout
+// after the timeout of the LockClient, and with ErrNotStarted if ctx ends.
+func (catalog *Catalog) WaitWithLockTimeout(ctx context.Context, wait func(context.Context) error) error {
+	err := catalog.waitWithTimeout(ctx, getLockClient(ctx).Timeout, wait)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", ErrNotStarted, ctx.Err())
+	}
+	return err
+}
+
+// waitWithTimeout fails with txn.ErrLockTimeout after timeout. 0 = no limit.
+func (catalog *Catalog) waitWithTimeout(ctx context.Context, timeout time.Duration, wait func(context.Context) error) error {
+	if timeout == 0 {
+		return wait(ctx)
+	}
+	waitContext, cancel := catalog.runtime.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := wait(waitContext)
+	if err != nil && waitContext.Err() != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: lock_wait_timeout=%s", txn.ErrLockTimeout, timeout)
+	}
+	return err
 }
 
 // WaitForGateways returns once no new transaction can use a version below version, which must already be published.
 // Unless version is an index change, it equals WaitForOlderLeases. It takes at most one lease TTL.
 func (catalog *Catalog) WaitForGateways(ctx context.Context, tableID, version uint64) error {
-	return catalog.waitForLeases(ctx, tableID, version, false)
+	return catalog.waitForLeases(ctx, tableID, version, removeRetainedLeases)
 }
 
 // removeRetainedLeases also removes the earlier keys of their grants.
@@ -89,17 +138,15 @@ func removeRetainedLeases(records []leaseRecord) []leaseRecord {
 	return slices.DeleteFunc(records, func(record leaseRecord) bool { return isRetained[record.grantTimestamp] })
 }
 
-func (catalog *Catalog) waitForLeases(ctx context.Context, tableID, version uint64, includesRetained bool) error {
+// waitForLeases waits for the older leases that selectRecords returns.
+func (catalog *Catalog) waitForLeases(ctx context.Context, tableID, version uint64, selectRecords func([]leaseRecord) []leaseRecord) error {
 	if faults.IsDisabled(faults.SchemaLeaseWait) {
 		return nil
 	}
 	// Only a timestamp from before the list proves an expiry, because a retained lease may be extended after the list.
 	for earlierTimestamp := uint64(0); ; {
 		records, revision, err := catalog.listOlderLeases(ctx, tableID, version)
-		if !includesRetained {
-			records = removeRetainedLeases(records)
-		}
-		if err != nil || len(records) == 0 {
+		if records = selectRecords(records); err != nil || len(records) == 0 {
 			return err
 		}
 		lastExpiry := slices.MaxFunc(records, func(left, right leaseRecord) int { return cmp.Compare(left.expiryTimestamp, right.expiryTimestamp) }).expiryTimestamp

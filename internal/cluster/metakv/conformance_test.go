@@ -130,12 +130,20 @@ func TestTransactionLimits(t *testing.T) {
 			"two puts":        {metakv.Put("a", nil), metakv.Put("a", nil)},
 			"put and delete":  {metakv.DeletePrefix("a"), metakv.Put("ab", nil)},
 			"too many bytes":  {metakv.Put("a", make([]byte, metakv.MaxTransactionBytes))},
-			"too many writes": make([]metakv.Operation, metakv.MaxOperationCount+1),
+			"too many writes": make([]metakv.Operation, metakv.MaxAtomicOperationCount+1),
 		} {
 			_, err := store.Commit(store.ctx, nil, operations...)
 			require.ErrorIs(t, err, metakv.ErrInvalidTransaction, name)
 		}
 		store.applyOperations(metakv.Put("a", make([]byte, metakv.MaxTransactionBytes-1)))
+		operations, conditions := make([]metakv.Operation, metakv.MaxAtomicOperationCount), make([]metakv.Condition, metakv.MaxAtomicOperationCount)
+		for index := range operations {
+			key := fmt.Sprintf("b/%05d", index)
+			operations[index], conditions[index] = metakv.Put(key, make([]byte, metakv.MaxTransactionBytes/len(operations)-2*len(key))), metakv.RequireAbsent(key)
+		}
+		result, err := store.Commit(store.ctx, conditions, operations...)
+		require.NoError(t, err)
+		require.True(t, result.IsApplied)
 	})
 }
 

@@ -66,6 +66,8 @@ func convertError(err error) error {
 		return ErrLeaseNotFound
 	case errors.Is(cause, rpctypes.ErrCompacted):
 		return ErrCompacted
+	case errors.Is(cause, rpctypes.ErrTooManyOps):
+		return fmt.Errorf("%w: %s; upgrade the meta nodes", ErrInvalidTransaction, cause.Error())
 	case errors.Is(cause, rpctypes.ErrTooManyRequests), errors.Is(err, io.EOF), isRejectedByMember(err), status.Convert(err).Message() == "raft: stopped":
 		return status.Error(codes.Unavailable, err.Error())
 	default:

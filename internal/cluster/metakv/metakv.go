@@ -11,12 +11,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
 
-// MaxOperationCount limits the conditions, and separately the operations, of one Commit.
+// MaxOperationCount limits the conditions, and separately the operations, of a Commit whose work can be divided.
 const MaxOperationCount = 1024
+
+// MaxAtomicOperationCount limits those of any Commit. A change of a table needs up to four for each table that references it.
+// A meta node of 23a1ea9f accepts only MaxOperationCount.
+const MaxAtomicOperationCount = 16384
 
 // MaxTransactionBytes limits the keys and values of one Commit.
 const MaxTransactionBytes = 8 << 20
@@ -125,23 +130,26 @@ type Store interface {
 
 // ValidateTransaction applies etcd's rules, so that both implementations reject the same transactions.
 func ValidateTransaction(conditions []Condition, operations []Operation) error {
-	if len(conditions) > MaxOperationCount || len(operations) > MaxOperationCount {
+	if len(conditions) > MaxAtomicOperationCount || len(operations) > MaxAtomicOperationCount {
 		return fmt.Errorf("%w: %d conditions and %d operations (expected at most %d each)",
-			ErrInvalidTransaction, len(conditions), len(operations), MaxOperationCount)
+			ErrInvalidTransaction, len(conditions), len(operations), MaxAtomicOperationCount)
 	}
 	sizeBytes := 0
 	for _, condition := range conditions {
 		sizeBytes += len(condition.Key)
 	}
-	for index, operation := range operations {
+	operationCounts := make(map[string]int, len(operations))
+	var deletedPrefixes []string
+	for _, operation := range operations {
 		sizeBytes += len(operation.Key) + len(operation.Value)
-		if operation.IsDelete {
-			continue
+		if operationCounts[operation.Key]++; operation.IsPrefix {
+			deletedPrefixes = append(deletedPrefixes, operation.Key)
 		}
-		for otherIndex, other := range operations {
-			if otherIndex != index && (other.Key == operation.Key || other.IsPrefix && strings.HasPrefix(operation.Key, other.Key)) {
-				return fmt.Errorf("%w: key %q is put, and also put or deleted by another operation", ErrInvalidTransaction, operation.Key)
-			}
+	}
+	for _, operation := range operations {
+		isCovered := func(prefix string) bool { return strings.HasPrefix(operation.Key, prefix) }
+		if !operation.IsDelete && (operationCounts[operation.Key] > 1 || slices.ContainsFunc(deletedPrefixes, isCovered)) {
+			return fmt.Errorf("%w: key %q is put, and also put or deleted by another operation", ErrInvalidTransaction, operation.Key)
 		}
 	}
 	if sizeBytes > MaxTransactionBytes {

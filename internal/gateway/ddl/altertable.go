@@ -38,6 +38,9 @@ func (change *Change) alterIndexes(ctx *sql.Context, statement *sqlparse.Stateme
 		return sqlerror.DowngradeError(ctx, true, sqlerror.IllegalOption, fmt.Errorf("the indexes of %s are always maintained", table.Name))
 	}
 	table, err := change.waitForJobs(ctx, alter.Table, privilege, pb.JobKind_JOB_KIND_TABLE_CHANGE)
+	if err == nil && len(clauses[ast.CreateStr]) < clauseCount {
+		err = change.waitForOpenWriters(ctx, table.TableId)
+	}
 	if err != nil {
 		return err
 	}
@@ -84,8 +87,10 @@ func (change *Change) waitForEarlierJob(ctx *sql.Context, job *pb.Job) error {
 	if change.HeldLocks != nil && needsUnlock && job.State != pb.JobState_JOB_STATE_ROLLING_BACK {
 		return sqlerror.Code(mysql.ERLockDeadlock).New("Deadlock found when trying to get lock: job %d on table %s cannot finish before UNLOCK TABLES", job.Id, job.TableName)
 	}
-	_, err := change.Jobs.WaitForFinalRecord(ctx, job.Id)
-	return err
+	return change.Catalog.WaitWithLockTimeout(ctx, func(ctx context.Context) error {
+		_, err := change.Jobs.WaitForFinalRecord(ctx, job.Id)
+		return err
+	})
 }
 
 // waitForGateways calls wait with the table's current version, unless the table has been dropped.

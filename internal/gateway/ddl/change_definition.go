@@ -75,33 +75,28 @@ func (change *Change) changeDefinition(ctx *sql.Context, statement *sqlparse.Sta
 		if needsJob {
 			return change.runChangeJob(ctx, table, tableChange)
 		}
-		for position, child := range children {
-			if children[position], err = change.prepareSwitch(ctx, child); err != nil {
-				return err
-			}
-		}
-		if table, err = change.prepareSwitch(ctx, table); err == nil {
-			_, err = change.Catalog.SwitchTable(ctx, table, catalog.Switch{Change: tableChange, Children: children}, &pause)
+		prepared, err := change.prepareSwitch(ctx, append([]catalog.Table{table}, children...)...)
+		if err == nil {
+			_, err = change.Catalog.SwitchTable(ctx, prepared[0], catalog.Switch{Change: tableChange, Children: prepared[1:]}, &pause)
 		}
 		return err
 	})
 }
 
-// prepareSwitch waits for the table locks of other sessions, and for the transactions that have written the table, without delaying any other.
-func (change *Change) prepareSwitch(ctx *sql.Context, table catalog.Table) (catalog.Table, error) {
-	if conflict := catalog.FindLockConflict(ctx, table.Table); conflict != nil {
-		err := change.WaitForUnlock(ctx, conflict, time.Now().Add(change.LockTimeout))
-		if ctx.Err() != nil {
-			return table, ErrNotStarted
+// prepareSwitch waits for the table locks of other sessions, and for the transactions that have written the tables, without delaying any other.
+func (change *Change) prepareSwitch(ctx *sql.Context, tables ...catalog.Table) ([]catalog.Table, error) {
+	for _, table := range tables {
+		if conflict := catalog.FindLockConflict(ctx, table.Table); conflict != nil {
+			err := change.WaitForUnlock(ctx, conflict, time.Now().Add(change.LockTimeout))
+			if ctx.Err() != nil {
+				return nil, ErrNotStarted
+			}
+			return nil, cmp.Or(err, errUnchanged)
 		}
-		return table, cmp.Or(err, errUnchanged)
 	}
-	prepared, err := change.Catalog.PrepareSwitch(ctx, table)
-	if err == nil {
-		err = change.Catalog.WaitForOlderLeases(ctx, prepared.TableId, prepared.Version)
-	}
+	prepared, err := change.Catalog.PrepareSwitches(ctx, tables)
 	if ctx.Err() != nil {
-		return prepared, ErrNotStarted
+		return nil, ErrNotStarted
 	}
 	return prepared, err
 }
@@ -112,7 +107,7 @@ func (change *Change) runChangeJob(ctx *sql.Context, table catalog.Table, tableC
 	if err != nil {
 		return err
 	}
-	return change.redactFailure(ctx, table.Table, change.awaitOwnJob(ctx, jobID))
+	return change.redactFailure(ctx, table.Table, change.awaitOwnJob(ctx, table.TableId, jobID))
 }
 
 // resolveChange returns the change whose target has the table's keyspaces. It fails unless CREATE TABLE would accept that target.

@@ -100,7 +100,7 @@ func (change *Change) joinJob(ctx *sql.Context, table catalog.Table, job *pb.Job
 	if !mustWait {
 		return remaining, nil
 	}
-	err := change.Jobs.Wait(ctx, job.Id)
+	err := change.Catalog.WaitWithLockTimeout(ctx, func(ctx context.Context) error { return change.Jobs.Wait(ctx, job.Id) })
 	if _, isFinished := errors.AsType[*pb.JobFailure](err); isFinished && isRemoving {
 		return remaining, nil
 	}
@@ -151,13 +151,13 @@ func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clau
 	if err != nil {
 		return err
 	}
-	return change.awaitOwnJob(ctx, jobID)
+	return change.awaitOwnJob(ctx, table.TableId, jobID)
 }
 
 // awaitOwnJob returns the outcome of the statement's job, which KILL cancels.
-func (change *Change) awaitOwnJob(ctx *sql.Context, jobID uint64) error {
+func (change *Change) awaitOwnJob(ctx *sql.Context, tableID, jobID uint64) error {
 	return change.awaitJob(func() error {
-		if err := change.Jobs.Wait(ctx, jobID); err == nil || !errors.Is(context.Cause(ctx), sqlerror.ErrKilled) {
+		if err := change.waitForUnblockedJob(ctx, tableID, jobID); err == nil || !errors.Is(context.Cause(ctx), sqlerror.ErrKilled) {
 			return err
 		}
 		return change.cancelBuild(ctx, jobID)

@@ -9,7 +9,6 @@ package ddl
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 
@@ -24,8 +23,8 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// ErrNotStarted means that the statement was interrupted while it waited for a table lock, and has changed nothing.
-var ErrNotStarted = errors.New("the schema change was not started")
+// ErrNotStarted means that the statement was interrupted while it waited for other sessions, and has changed nothing.
+var ErrNotStarted = catalog.ErrNotStarted
 
 // Change is the execution of one statement. Its connection must have no open transaction, for whose schema leases
 // it would wait.

@@ -2,12 +2,15 @@ package ddl
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -21,6 +24,15 @@ func (change *Change) dropTables(ctx *sql.Context, drop *ast.DDL) error {
 		return err
 	}
 	renamed, err := change.Catalog.DropTables(ctx, tables)
+	if errors.Is(err, txn.ErrOutcomeUnknown) && ctx.Err() != nil && change.ConnectionContext.Err() == nil {
+		// KILL QUERY cannot undo a drop that has started, so the statement completes it.
+		dropContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(change.ConnectionContext, cancel)()
+		if renamed, err = change.Catalog.DropTables(dropContext, tables); err != nil {
+			err = fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
+		}
+	}
 	for _, table := range renamed {
 		// An error would deny that the other tables were dropped.
 		isIgnored := drop.IfExists || len(renamed) < len(tables)

@@ -63,11 +63,18 @@ func (change *Change) renameTables(ctx *sql.Context, statement *ast.DDL) error {
 		if err == nil {
 			renames, err = change.addRelatedTables(ctx, renames)
 		}
-		for position := 0; position < len(renames) && err == nil; position++ {
-			renames[position].Table, err = change.prepareSwitch(ctx, renames[position].Table)
-		}
 		if err != nil {
 			return err
+		}
+		tables := make([]catalog.Table, len(renames))
+		for position, rename := range renames {
+			tables[position] = rename.Table
+		}
+		if tables, err = change.prepareSwitch(ctx, tables...); err != nil {
+			return err
+		}
+		for position, table := range tables {
+			renames[position].Table = table
 		}
 		return change.Catalog.RenameTables(ctx, renames, &pause)
 	})
@@ -90,10 +97,6 @@ func (change *Change) addRelatedTables(ctx *sql.Context, renames []catalog.Renam
 			}
 		}
 	}
-	// A child's writer leases the parent next. Pausing the parent first would block it, and so the child's pause.
-	slices.SortFunc(renames, func(left, right catalog.Rename) int {
-		return cmp.Or(cmp.Compare(min(len(left.Table.ChildTables), 1), min(len(right.Table.ChildTables), 1)), cmp.Compare(right.Table.TableId, left.Table.TableId))
-	})
 	return renames, nil
 }
 

@@ -25,9 +25,9 @@ type Resolver struct {
 	Authorizer sql.AuthorizationHandler
 	// HeldLocks is nil outside LOCK TABLES.
 	HeldLocks *catalog.TableLocks
-	// LockTimeout limits the wait for the table locks of other connections.
+	// LockTimeout is lock_wait_timeout. It limits each wait for the table locks, the transactions and the jobs of other connections.
 	LockTimeout time.Duration
-	// WaitForUnlock waits for the table lock, if any, that cause names, and returns cause after deadline.
+	// WaitForUnlock waits for the table lock, if any, that cause names, and fails with txn.ErrLockTimeout after deadline.
 	WaitForUnlock func(ctx *sql.Context, cause error, deadline time.Time) error
 }
 

@@ -58,6 +58,6 @@ func (session *Session) newSchemaChange() *ddl.Change {
 func (session *Session) newResolver() ddl.Resolver {
 	return ddl.Resolver{
 		Catalog: session.executor.cluster.Catalog, Authorizer: accounts.Authorizer{},
-		HeldLocks: session.tableLocks, LockTimeout: retryTimeout, WaitForUnlock: session.waitForUnlock,
+		HeldLocks: session.tableLocks, LockTimeout: session.settings.tableLockTimeout, WaitForUnlock: session.waitForUnlock,
 	}
 }

@@ -21,7 +21,7 @@ import (
 type settings struct {
 	isAutocommit, isReadOnly      bool
 	idleTimeout, executionTimeout time.Duration
-	lockTimeout                   time.Duration
+	lockTimeout, tableLockTimeout time.Duration
 	parserOptions                 ast.ParserOptions
 	collation                     sql.CollationID
 	resultCharacterSet            sql.CharacterSetID
@@ -61,6 +61,9 @@ func (session *Session) loadSettings() {
 	lockTimeout, _ := session.GetSessionVariable(nil, lockTimeoutVariable)
 	lockSeconds, _ := lockTimeout.(int64)
 	session.settings.lockTimeout = time.Duration(lockSeconds) * time.Second
+	tableLockTimeout, _ := session.GetSessionVariable(nil, "lock_wait_timeout")
+	tableLockSeconds, _ := tableLockTimeout.(int64)
+	session.settings.tableLockTimeout = time.Duration(tableLockSeconds) * time.Second
 	clientCharacterSet, _ := session.GetSessionVariable(nil, "character_set_client")
 	session.settings.clientCharacterSet = strings.ToLower(fmt.Sprint(clientCharacterSet))
 	optimizerSwitch, _ := session.GetSessionVariable(nil, optimizerSwitchVariable)

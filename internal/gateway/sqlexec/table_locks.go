@@ -8,12 +8,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/txn"
 )
 
 // runAsLockClient calls run with a context that identifies the session to the catalog's table locks.
 func (session *Session) runAsLockClient(ctx *sql.Context, run func(*sql.Context) error) error {
 	defer session.namedLocks.EndTableLockWait()
-	client := catalog.LockClient{Held: session.tableLocks, CheckDeadlock: session.namedLocks.CheckTableLockWait}
+	client := catalog.LockClient{Held: session.tableLocks, Timeout: session.settings.tableLockTimeout, CheckDeadlock: session.namedLocks.CheckTableLockWait}
 	return run(ctx.WithContext(catalog.WithLockClient(ctx.Context, client)))
 }
 
@@ -28,7 +29,7 @@ func (session *Session) acquireTableLocks(ctx *sql.Context, isWriteByTableID map
 	return err
 }
 
-// waitForUnlock waits for the table lock, if any, that cause names, and returns cause after deadline.
+// waitForUnlock waits for the table lock, if any, that cause names, and fails with txn.ErrLockTimeout after deadline.
 // The session must not have a transaction.
 func (session *Session) waitForUnlock(ctx *sql.Context, cause error, deadline time.Time) error {
 	conflict, isConflict := errors.AsType[*catalog.LockConflictError](cause)
@@ -44,7 +45,7 @@ func (session *Session) waitForUnlock(ctx *sql.Context, cause error, deadline ti
 		defer cancel()
 		err := session.executor.cluster.Catalog.WaitForUnlock(waitContext, conflict)
 		if ctx.Err() == nil && waitContext.Err() != nil {
-			return cause
+			return txn.ErrLockTimeout
 		}
 		return err
 	})

@@ -347,10 +347,12 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		}
 		session.undoAttempt(ctx)
 		session.ClearWarnings()
-		if err := session.waitForUnlock(ctx, err, startTime.Add(retryTimeout)); err != nil {
+		if err := session.waitForUnlock(ctx, err, startTime.Add(session.settings.tableLockTimeout)); err != nil {
 			return result, err
 		}
-		session.executor.cluster.Leases.WaitForPause(ctx, err)
+		if err := session.executor.cluster.Leases.WaitForPause(ctx, err, session.settings.tableLockTimeout); err != nil {
+			return result, err
+		}
 		retryCount.Inc()
 	}
 }
@@ -377,7 +379,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 // runStatement adds all of a statement's changes to transaction, or none.
 func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	failedAttempt := session.statement
-	transaction.ConnectionID = session.ID()
+	transaction.ConnectionID, transaction.TableLockTimeout = session.ID(), session.settings.tableLockTimeout
 	transaction.SetLockTimeout(session.settings.lockTimeout)
 	session.statement = transaction.NewStatement(kind)
 	session.statement.ReuseGeneratedValues(failedAttempt)

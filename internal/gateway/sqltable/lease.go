@@ -44,6 +44,12 @@ func (transaction *Transaction) describeAccess(ctx context.Context, database, na
 		// The commit of a SERIALIZABLE transaction repeats its reads, so their indexes must still be maintained.
 		IsPinning: statement != nil && (statement.IsWrite || statement.IsLocking) || transaction.Isolation == Serializable && !transaction.isAutocommit,
 	}
+	access.LockWaitTimeout = transaction.TableLockTimeout
+	for position := 0; position < len(transaction.tables) && access.FirstPinnedTable == nil; position++ {
+		if table := &transaction.tables[position]; table.reference.IsPinning() {
+			access.FirstPinnedTable = table.schema.Descriptor
+		}
+	}
 	if !access.IsPinning && !access.IsRetryable {
 		access.ReadTimestamp, err = started.GetSnapshot().GetTimestamp(ctx)
 	}

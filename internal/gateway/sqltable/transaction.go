@@ -55,6 +55,8 @@ type Transaction struct {
 	Isolation Isolation
 	// ConnectionID names the transaction to an index change that waits for it.
 	ConnectionID uint32
+	// TableLockTimeout limits the wait of its first write for a schema change.
+	TableLockTimeout time.Duration
 	// CheckCommit, if set, runs on any goroutine once the commit timestamp is issued. Its error aborts the commit.
 	CheckCommit func() error
 	// Approver, if set, must approve the commit.

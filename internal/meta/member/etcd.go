@@ -71,7 +71,7 @@ func (member *Member) makeEtcdConfig(initialMembers []memberAddress, isNewCluste
 		AutoCompactionRetention: historyRetention,
 		QuotaBackendBytes:       member.config.DatabaseMaxBytes,
 		BackendFreelistType:     bbolt.FreelistMapType,
-		MaxTxnOps:               metakv.MaxOperationCount,
+		MaxTxnOps:               metakv.MaxAtomicOperationCount,
 		// The margin covers the encoding of the operations.
 		MaxRequestBytes: metakv.MaxTransactionBytes + 1<<20,
 

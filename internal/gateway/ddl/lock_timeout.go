@@ -1,0 +1,88 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+const (
+	// defaultLockTimeout is the default and the maximum of lock_wait_timeout.
+	defaultLockTimeout  = 365 * 24 * time.Hour
+	pollsPerLockTimeout = 4
+)
+
+// waitForOpenWriters applies a session's own LockTimeout before a change that cannot be undone once it waits for the table's writers.
+func (change *Change) waitForOpenWriters(ctx *sql.Context, tableID uint64) error {
+	if change.LockTimeout >= defaultLockTimeout {
+		return nil
+	}
+	return change.repeatAttempts(ctx, func() error {
+		table, err := change.Catalog.GetTableByID(ctx, tableID)
+		if err == nil {
+			_, err = change.prepareSwitch(ctx, table)
+		}
+		return err
+	})
+}
+
+// failBlockedJob starts the rollback of a job once it has waited LockTimeout for the same writers or table lock, and returns its failure.
+// It returns nil when ctx ends.
+func (change *Change) failBlockedJob(ctx context.Context, tableID, jobID uint64) (failure *pb.JobFailure) {
+	var blockedVersion uint64
+	var blockedTime time.Time
+	for failure == nil && concurrency.Sleep(ctx, concurrency.System, change.LockTimeout/pollsPerLockTimeout) == nil {
+		table, err := change.Catalog.GetTableByID(ctx, tableID)
+		if err != nil {
+			continue
+		}
+		hasWriters := change.Catalog.HasOlderWriters(ctx, table)
+		if !hasWriters && catalog.FindLockConflict(ctx, table.Table) == nil {
+			blockedVersion = 0
+		} else if table.Version != blockedVersion {
+			blockedVersion, blockedTime = table.Version, time.Now()
+		}
+		if blockedVersion == 0 || time.Since(blockedTime) < change.LockTimeout {
+			continue
+		}
+		err = change.Jobs.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+			isScanning := slices.Contains([]pb.JobStep{pb.JobStep_JOB_STEP_BACKFILL, pb.JobStep_JOB_STEP_VALIDATE}, job.Step)
+			isBlocked := hasWriters && !isScanning || job.Step == pb.JobStep_JOB_STEP_SWITCH
+			if failure = job.Failure; isBlocked && failure == nil && !job.IsFinished() && !job.IsIrreversible && job.State != pb.JobState_JOB_STATE_PAUSED {
+				failure = pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_CANCELLED, "Lock wait timeout exceeded; job %d is rolled back after it waited lock_wait_timeout=%s for table %s",
+					jobID, change.LockTimeout, job.TableName)
+				failure.ErrorCode = uint32(sqlerror.LockWaitTimeout)
+				queue.StartRollback(job, time.Now(), failure)
+			}
+			return nil
+		})
+		if err != nil {
+			failure = nil
+		}
+	}
+	return failure
+}
+
+// waitForUnblockedJob is Jobs.Wait, but does not wait for a rollback that LockTimeout has caused or exceeded.
+func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID uint64) error {
+	waitContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if failure := change.failBlockedJob(waitContext, tableID, jobID); failure != nil {
+			cancel(failure)
+		}
+	}()
+	err := change.Jobs.Wait(waitContext, jobID)
+	if err != nil && waitContext.Err() != nil && ctx.Err() == nil {
+		return context.Cause(waitContext)
+	}
+	return err
+}

@@ -1,0 +1,10 @@
+# lock_wait_timeout limited no wait
+
+- **Found by** an independent model tester (`lock_wait_timeout_is_ignored`). Earlier entries admitted the unbounded wait of a multi-table drop, and the closed connection after its `KILL QUERY`.
+- **Cause.** Nothing read the variable. Some waits had a constant limit of 2 minutes, and the others none.
+- **Fix.** `catalog.WaitWithLockTimeout` surrounds each wait that precedes any effect: for a table lock, for older writers and for an earlier job. It gives 1205, and marks an interruption as without effect, which gives 1317.
+  A statement watches its own job, and starts the rollback once that has waited as long for the same writers or lock. An index drop is irreversible, so with a timeout it first waits for the open writers.
+  A `DROP TABLE` that has started completes despite `KILL QUERY`.
+- **Changed.** As in MySQL, a wait for a table lock now ends with 1205 after the default of a year, not with 1213 after 2 minutes.
+- **Remains.** A writer that begins after the start of an index drop delays it without a limit. The rollback of a timed-out job waits for the same writer, and later changes of the table wait for it.
+- **Tests.** The script, and `schema_change_waits_are_bounded`, which asserts no speed.
