@@ -17,6 +17,6 @@
 | `TestSimulationFailsWithoutSafeguard/common_exclusive_timestamp` | The serial order prevents the same orphan. My first guess, to remove `commit_validation` too, found no violation. | It runs without prefix markers, as before a finalization, and first requires 160 seeds to pass with the safeguard. |
 | `TestPreviousReleaseWorksUntilFinalization` | A restarted meta node had not registered yet, so the refusal named it too. | It repeats the command, which must fail each time, until only the two old nodes are named. |
 | `TestMajorityRestartsAfterTotalOutage` | The test stopped a new node before it had first been ready, so it had no restart proof (1 of 60 runs). | It waits until all three have registered (0 of 112). |
-| Package `meta/member`: etcd could not decode a pair, in two runs at a load over 40 | Not shown. Tests damage a running member's file at offsets that they have read earlier, and a commit may reuse a free page meanwhile. About 90 later runs had neither a reused page nor the failure. | The offset is read again before the write. |
+| Package `meta/member`: etcd could not decode a pair, in two runs at a load over 40 | Not shown. Tests damage a running member's file at offsets that they have read earlier, and a commit may reuse a free page meanwhile. About 90 later runs had neither a reused page nor the failure. | The offset is read again before the write. The cause was [reproduced later](bugs/member-tests-damage-moved-record.md). |
 
 No independent reader has checked these four changes.

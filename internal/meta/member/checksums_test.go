@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -17,6 +19,8 @@ import (
 )
 
 func (cluster leaseCluster) flushTableKey(ctx context.Context, t *testing.T, writer *metakv.ExclusiveWriter) {
+	// A transaction of bbolt may copy a bucket below a quarter of a page, and would then not read the damage.
+	require.NoError(t, writer.Commit(ctx, metakv.Put("padding", make([]byte, os.Getpagesize()/4))))
 	// A write after the flush removes the pair from etcd's read buffer.
 	for range 2 {
 		require.NoError(t, writer.Commit(ctx))
@@ -26,6 +30,14 @@ func (cluster leaseCluster) flushTableKey(ctx context.Context, t *testing.T, wri
 			member.running.Load().server.Backend().ForceCommit()
 		}
 	}
+}
+
+// damageDatabase excludes commits, which move a record and reuse its page between the search and the write.
+func damageDatabase(t *testing.T, member *Member, oldText, newText string) {
+	transaction := member.running.Load().server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	databasetest.ReplaceBytes(t, member.getDatabasePath(), regexp.QuoteMeta(oldText), newText)
 }
 
 func TestRunningMemberServesNoDamagedPair(t *testing.T) {
@@ -46,8 +58,8 @@ func TestRunningMemberServesNoDamagedPair(t *testing.T) {
 	revision := writer.GetRevision()
 	cluster.flushTableKey(ctx, t, writer)
 	// No two members agree, so the comparison of hashes stops none.
-	databasetest.ReplaceBytes(t, cluster.members[0].getDatabasePath(), "default_0", "default_1")
-	databasetest.ReplaceBytes(t, cluster.members[1].getDatabasePath(), "default_0", "default_2")
+	damageDatabase(t, cluster.members[0], "default_0", "default_1")
+	damageDatabase(t, cluster.members[1], "default_0", "default_2")
 
 	entry, err := connectStore(addresses...).Get(ctx, "table")
 	require.NoError(t, err)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/meta/databasetest"
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -26,8 +25,8 @@ func TestDamagedLeaderConfirmsNoCopyAndResigns(t *testing.T) {
 	// The follower stands for one that has received the leader's file.
 	follower := cluster.members[(slices.Index(cluster.members, leader)+1)%3]
 	intact := cluster.members[(slices.Index(cluster.members, leader)+2)%3]
-	databasetest.ReplaceBytes(t, leader.getDatabasePath(), "default_0", "default_1")
-	databasetest.ReplaceBytes(t, follower.getDatabasePath(), "default_0", "default_1")
+	damageDatabase(t, leader, "default_0", "default_1")
+	damageDatabase(t, follower, "default_0", "default_1")
 
 	require.NotErrorIs(t, intact.compareHashes(ctx, intact.running.Load().server), errDamaged)
 	server := leader.running.Load().server

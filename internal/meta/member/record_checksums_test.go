@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/meta/databasetest"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 )
@@ -28,7 +27,7 @@ func startClusterWithTableKey(t *testing.T) (context.Context, leaseCluster, int6
 	require.NoError(t, writer.Commit(ctx, metakv.Put("table", []byte("default_0"))))
 	revision := writer.GetRevision()
 	cluster.flushTableKey(ctx, t, writer)
-	databasetest.ReplaceBytes(t, cluster.members[2].getDatabasePath(), "default_0", "default_1")
+	damageDatabase(t, cluster.members[2], "default_0", "default_1")
 	return ctx, cluster, revision
 }
 
@@ -48,7 +47,7 @@ func TestMemberThatOmitsTransactionServesNoRead(t *testing.T) {
 		require.NoError(t, err)
 		return string(encoded)
 	}
-	databasetest.ReplaceBytes(t, damaged.getDatabasePath(), encodeRevisions(revision), encodeRevisions(revision^1))
+	damageDatabase(t, damaged, encodeRevisions(revision), encodeRevisions(revision^1))
 
 	result, err := cluster.connectStore(intact).Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt("table", revision)}, metakv.Put("index", nil))
 	require.NoError(t, err)
@@ -62,7 +61,7 @@ func TestMemberThatOmitsTransactionServesNoRead(t *testing.T) {
 func TestWatchDoesNotOmitEventWithDamagedKey(t *testing.T) {
 	t.Parallel()
 	ctx, cluster, revision := startClusterWithTableKey(t)
-	databasetest.ReplaceBytes(t, cluster.members[0].getDatabasePath(), "table", "uable")
+	damageDatabase(t, cluster.members[0], "table", "uable")
 	err := cluster.connectStore(cluster.members[0]).Watch(ctx, "table", revision-1, func([]metakv.Entry) bool { return false })
 	require.ErrorIs(t, err, metakv.ErrCompacted)
 }
@@ -70,7 +69,7 @@ func TestWatchDoesNotOmitEventWithDamagedKey(t *testing.T) {
 func TestRestartedMemberAndItsCopyDoNotOutvoteIntactPeer(t *testing.T) {
 	t.Parallel()
 	ctx, cluster, _ := startClusterWithTableKey(t)
-	databasetest.ReplaceBytes(t, cluster.members[1].getDatabasePath(), "default_0", "default_1")
+	damageDatabase(t, cluster.members[1], "default_0", "default_1")
 	for _, member := range cluster.members[1:] {
 		member.checksums.confirmedRevision.Store(0) // As after a restart.
 	}
