@@ -16,8 +16,14 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// accountBatchLength keeps the keys of the accounts within one transaction.
-const accountBatchLength = 50
+const (
+	// accountBatchLength keeps the keys of the accounts within one transaction.
+	accountBatchLength = 50
+	// A definition above largeDefinitionBytes starts a transaction, because it may fill that.
+	largeDefinitionBytes = 1 << 20
+	// publicationOverheadBytes covers the keys beside one definition, and the growth of the job's record.
+	publicationOverheadBytes = 32 << 10
+)
 
 // publishSelection is JOB_STEP_PUBLISH_TABLES.
 func publishSelection(ctx context.Context, driver *owner.Driver, selection *pb.BackupManifest) error {
@@ -62,6 +68,13 @@ func preparePublication(ctx context.Context, driver *owner.Driver, selection *pb
 	if err := checkTargets(ctx, driver.Catalog, selection, false); err != nil {
 		return err
 	}
+	// Nothing could end the job once it is irreversible.
+	maxBytes := metakv.MaxTransactionBytes - publicationOverheadBytes - driver.Job.SizeVT()
+	for _, table := range selection.Tables {
+		if sizeBytes := table.Definition.SizeVT(); sizeBytes > maxBytes {
+			return backupformat.NewFailure("the definition of table %s.%s has %d bytes (expected at most %d)", table.Definition.Database, table.Definition.Name, sizeBytes, maxBytes)
+		}
+	}
 	return faults.Reach(ctx, "owner.before_publish")
 }
 
@@ -81,6 +94,9 @@ func publishTables(ctx context.Context, driver *owner.Driver, selection *pb.Back
 	next.IsIrreversible, next.WaitReason, batch.ChecksForeignKeys = true, "", next.GetRestore().SourceTable != nil
 	for details := next.GetRestore(); int(details.PublishedTableCount) < len(selection.Tables) && !batch.IsFull(); details.PublishedTableCount++ {
 		table, keyspaceID := selection.Tables[details.PublishedTableCount], details.KeyspaceIds[details.PublishedTableCount]
+		if table.Definition.SizeVT() > largeDefinitionBytes && details.PublishedTableCount > driver.Job.GetRestore().PublishedTableCount {
+			break
+		}
 		if len(indexKeyspaceIDs[keyspaceID]) != len(table.Definition.Indexes) {
 			// The job has ended under another owner.
 			return owner.ErrConflict
