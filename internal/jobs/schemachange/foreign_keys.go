@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"rangefill/internal/cluster/catalog"
@@ -158,6 +159,10 @@ func (check *parentCheck) readParents(ctx context.Context, values []referencedVa
 	for chunk := range slices.Chunk(values, chunkLength) {
 		group.Go(func() error {
 			orphan, err := findOrphan(ctx, chunk)
+			if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
+				// Without the code, the job repeats the check with a new validator, and does not take the keyspace for its own.
+				return fmt.Errorf("a key of parent table %s was dropped or replaced: %s", check.Descriptor.Parent.Name, err.Error())
+			}
 			if orphan == nil {
 				return err
 			}
