@@ -92,6 +92,9 @@ func (layout *layout) newEscapedRecordReader(data []byte) recordReader {
 				line++
 				return record, isQuoted, firstLine, nil
 			}
+			if len(record) == maxFieldCount {
+				return nil, nil, firstLine, errTooManyFields
+			}
 		}
 	}
 }

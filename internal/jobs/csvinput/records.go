@@ -5,10 +5,16 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"unicode"
 )
+
+// maxFieldCount bounds the memory of a record, which is many times its text for empty fields. A spreadsheet has 16,384 columns.
+const maxFieldCount = 1 << 16
+
+var errTooManyFields = fmt.Errorf("the record has more than %d fields; check --delimiter and the line ends", maxFieldCount)
 
 // recordReader returns records with their first line, which starts at 1, until io.EOF. isQuoted has one
 // element per field. Both slices are valid until the next call, and the fields until the data changes.
@@ -18,6 +24,42 @@ func (layout *layout) newRecordReader(data []byte) recordReader {
 	if layout.Backslash == backslashEscape {
 		return layout.newEscapedRecordReader(data)
 	}
+	validBytes, hasWideRecord := layout.findWideRecord(data)
+	if !hasWideRecord {
+		return layout.newUnescapedRecordReader(data)
+	}
+	readRecord := layout.newUnescapedRecordReader(data[:validBytes])
+	return func() (record []string, isQuoted []bool, line int, err error) {
+		if record, isQuoted, line, err = readRecord(); err == io.EOF {
+			return nil, nil, int(countLines(data[:validBytes])) + 1, errTooManyFields
+		}
+		return record, isQuoted, line, err
+	}
+}
+
+// findWideRecord returns the start of the first record with more than maxFieldCount fields.
+func (layout *layout) findWideRecord(data []byte) (startOffset int, isFound bool) {
+	if len(data) < maxFieldCount || bytes.Count(data, []byte(layout.Delimiter)) < maxFieldCount {
+		return 0, false
+	}
+	delimiterCount, isInQuotes := 0, false
+	for offset, character := range data {
+		switch {
+		case character == '"' && !layout.HasNoQuotes:
+			isInQuotes = !isInQuotes
+		case isInQuotes:
+		case character == '\n':
+			startOffset, delimiterCount = offset+1, 0
+		case character == layout.Delimiter[0]:
+			if delimiterCount++; delimiterCount == maxFieldCount {
+				return startOffset, true
+			}
+		}
+	}
+	return 0, false
+}
+
+func (layout *layout) newUnescapedRecordReader(data []byte) recordReader {
 	if layout.HasNoQuotes || !layout.hasPadding {
 		return layout.newLineSplitter(data).readRecord
 	}
