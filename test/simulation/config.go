@@ -43,6 +43,8 @@ type Workload struct {
 	RowsPerRange int
 	// BlockScanProbability replaces a transaction with compareBlockScans.
 	BlockScanProbability float64
+	// ReadsPast compares past snapshots of the table and its indexes continuously.
+	ReadsPast bool
 	// ShardCount is that of the table and of the built indexes.
 	ShardCount uint32
 	// IsBulkLoaded puts the first rows in base instead of delta.
@@ -210,7 +212,7 @@ type Statistics struct {
 	RewriteCount, RewriteRollbackCount, CopiedWriteCount                              int
 	AbandonedForwardCount, ResolvedForwardCount                                       int
 	BackupCount, DroppedTableBackupCount, RestoreCount                                int
-	IncrementCount, MovedWriteCount                                                   int
+	IncrementCount, MovedWriteCount, PastComparisonCount                              int
 	StepCount, SimulatedSeconds                                                       int
 }
 

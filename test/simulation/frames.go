@@ -14,6 +14,7 @@ import (
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -161,6 +162,9 @@ func (transport *kvTransport) isOrphanedRequest(request *pb.KVRequest) bool {
 		return false
 	case prewrite.GetIsStaged():
 		return world.orphanGateways[prewrite.StartTimestamp] != nil && world.drawChance(0.7)
+	case check != nil && world.config.ReadsPast && keys.GetKeyspaceID(check.PrimaryKey) == world.table.KeyspaceId:
+		// A reader that forces the commit would otherwise wait here until the faults end.
+		return false
 	case check != nil:
 		return world.orphanGateways[check.StartTimestamp] != nil && check.CurrentTimestamp == 0
 	case request.GetResolve().GetMinReadTimestamp() != 0:

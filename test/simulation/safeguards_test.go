@@ -120,6 +120,9 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ForcedEntryRedo:          "forced_commits",
 		faults.ForcedCommitSweep:        "forced_commits",
 		faults.MinReadTimestamp:         "forced_commits",
+		faults.PastIndexSweep:           "past_reads_of_forced_commits",
+		faults.SweptListTimestamp:       "past_reads_of_forced_commits",
+		faults.PastForcedList:           "past_reads_of_forced_commits",
 		faults.KnownCommitTimestamp:     "slow_and_large_transactions",
 		faults.SpareRemoval:             "slow_and_large_transactions",
 

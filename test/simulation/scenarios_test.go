@@ -188,6 +188,16 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.RedoCount} },
 	},
+	"past_reads_of_forced_commits": {
+		stagesCommits: true,
+		faults:        Faults{OrphanProbability: 0.1, ChurnInterval: 3 * time.Second, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.RowCount, config.SessionCount, config.StatementInterval, config.FaultDuration = 20, 3, 700*time.Millisecond, 40*time.Second
+			config.HasOneOrphan, config.ReadsPast, config.Meta.GCRetention = config.Seed%2 == 0, true, 0
+			config.HotRowProbability, config.LargeTransactionProbability = 0, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.RedoCount, total.PastComparisonCount} },
+	},
 	"expired_reader_holds": {
 		stagesCommits: true,
 		faults:        Faults{HasExpiredHolds: true, LostResolveProbability: 0.7},

@@ -243,6 +243,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.AddsForeignKeys {
 		world.startClient(checker.cycleChildTables)
 	}
+	if world.config.ReadsPast {
+		world.startClient(checker.runPastReads)
+	}
 	if world.config.MovesRows {
 		world.startClient(checker.runMovedRows)
 	}

@@ -129,10 +129,13 @@ func (client *Client) getForcedList(ctx context.Context, timestamp uint64) (*for
 	return list, nil
 }
 
-// redoForcedEntries precedes a scan of span at timestamp.
-func (client *Client) redoForcedEntries(ctx context.Context, span *pb.Span, timestamp uint64) error {
+// redoForcedEntries precedes a scan of span at timestamp. listTimestamp is pb.GetRequest.ForcedListTimestamp.
+func (client *Client) redoForcedEntries(ctx context.Context, span *pb.Span, timestamp, listTimestamp uint64) error {
 	if client.metadata == nil || faults.IsDisabled(faults.ForcedEntryRedo) {
 		return nil
+	}
+	if !faults.IsDisabled(faults.PastForcedList) {
+		timestamp = max(timestamp, listTimestamp)
 	}
 	list, err := client.getForcedList(ctx, timestamp)
 	for index := 0; err == nil && index < len(list.commits); index++ {

@@ -9,7 +9,7 @@ import (
 
 // ScanPagePastLocks is ScanPage for a forward scan with PendingWrites, which no lock blocks. The response's RemainingSpan is the rest of request.Span.
 func (client *Client) ScanPagePastLocks(ctx context.Context, request *pb.ScanRequest) (*pb.KVResponse, error) {
-	if err := client.redoForcedEntries(ctx, request.Span, request.Timestamp); err != nil {
+	if err := client.redoForcedEntries(ctx, request.Span, request.Timestamp, 0); err != nil {
 		return nil, err
 	}
 	var sentSpan *pb.Span

@@ -272,7 +272,7 @@ func (client *Client) ScanPageWithLockHandler(ctx context.Context, request *pb.S
 	if span.IsEmpty() {
 		return nil, nil, nil
 	}
-	if err := client.redoForcedEntries(ctx, span, max(request.Timestamp, request.ForcedListTimestamp)); err != nil {
+	if err := client.redoForcedEntries(ctx, span, request.Timestamp, request.ForcedListTimestamp); err != nil {
 		return nil, nil, err
 	}
 	target := routingKey{key: span.StartKey}

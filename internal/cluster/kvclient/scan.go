@@ -61,7 +61,7 @@ func (client *Client) ScanBlocks(ctx context.Context, options ScanOptions, onChu
 	if options.RowLimit == 0 {
 		scan.remainingRowCount = math.MaxUint64
 	}
-	err = client.redoForcedEntries(ctx, options.Span, max(options.Timestamp, options.ForcedListTimestamp))
+	err = client.redoForcedEntries(ctx, options.Span, options.Timestamp, options.ForcedListTimestamp)
 	for err == nil && scan.remainingRowCount > 0 && bytes.Compare(scan.reachedKey, options.Span.EndKey) < 0 {
 		if err = scan.readWindow(ctx); scan.hasRunFor(1) {
 			break

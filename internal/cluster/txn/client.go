@@ -47,6 +47,7 @@ type Client struct {
 	queues   *keyQueues
 	spares   spareTimestamps
 	starved  starvedReads
+	swept    sweptKeyspaces
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.

@@ -252,14 +252,22 @@ func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lo
 // A lock that arrives later cannot be staged at a timestamp from before the call.
 func ResolveKeyspaceLocks(ctx context.Context, kv *kvclient.Client, keyspaceID uint32) error {
 	timestamp, err := kv.GetTimestamp(ctx)
-	for backoff := (concurrency.Backoff{Limit: minCollectionInterval}); err == nil; err = backoff.Wait(ctx, kv.GetRuntime()) {
-		sweep := &lockSweep{kv: kv, maxTimestamp: timestamp, pendingKeyspaces: map[uint32]bool{}}
-		group, groupContext := concurrency.NewGroup(ctx, kv.GetRuntime(), lockScanParallelism)
-		if err := errors.Join(sweep.startKeyspace(groupContext, group, keyspaceID, false), group.Wait()); err != nil || len(sweep.pendingKeyspaces) == 0 {
-			return err
-		}
+	if err == nil {
+		_, err = resolveLocksUpTo(ctx, kv, keyspaceID, timestamp, timestamp)
 	}
 	return err
+}
+
+// resolveLocksUpTo is ResolveKeyspaceLocks for the locks up to the returned timestamp, which is from minTimestamp to maxTimestamp. The oracle has passed both.
+func resolveLocksUpTo(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, minTimestamp, maxTimestamp uint64) (_ uint64, err error) {
+	for backoff := (concurrency.Backoff{Limit: minCollectionInterval}); err == nil; err = backoff.Wait(ctx, kv.GetRuntime()) {
+		sweep := &lockSweep{kv: kv, maxTimestamp: maxTimestamp, safePoint: maxTimestamp, pendingKeyspaces: map[uint32]bool{}}
+		group, groupContext := concurrency.NewGroup(ctx, kv.GetRuntime(), lockScanParallelism)
+		if err := errors.Join(sweep.startKeyspace(groupContext, group, keyspaceID, false), group.Wait()); err != nil || sweep.safePoint >= minTimestamp {
+			return sweep.safePoint, err
+		}
+	}
+	return 0, err
 }
 
 func ignoreDroppedKeyspace(err error) error {

@@ -106,8 +106,12 @@ func (table *Table) probePath(ctx context.Context, choice *Choice) (isSmall bool
 	if err := statement.requireLease(ctx, table.schema, table.isLocking); err != nil {
 		return false, err
 	}
+	view, err := statement.getKeyView(ctx, table, choice.Key)
+	if err != nil {
+		return false, err
+	}
 	options := statement.makeScanOptions(ctx, table.schema, choice.Key, choice.query.ColumnIndexes)
-	pages, _, err := readFirstPages(ctx, statement.getView(table), choice.Spans, options, maxProbedPairCount)
+	pages, _, err := readFirstPages(ctx, view, choice.Spans, options, maxProbedPairCount)
 	if err == nil {
 		err = statement.checkIndexRead(ctx, table.schema, choice.Key)
 	}

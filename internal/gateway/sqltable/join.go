@@ -64,7 +64,11 @@ func (table *Table) PrefetchPaths(ctx *sql.Context, paths []*Choice, columnIndex
 			seenKeys[string(span.StartKey)] = true
 		}
 	}
-	key, view := paths[0].Key, statement.getView(table)
+	key := paths[0].Key
+	view, err := statement.getKeyView(ctx, table, key)
+	if err != nil {
+		return err
+	}
 	pages, pageBytes, err := readFirstPages(ctx, view, spans, statement.makeScanOptions(ctx, table.schema, key, columnIndexes), maxPrefetchedPairCount)
 	if err != nil {
 		return err

@@ -113,9 +113,13 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 			return nil, err
 		}
 	}
+	view, err := statement.getKeyView(ctx, table, path.Key)
+	if err != nil {
+		return nil, err
+	}
 	reader := &Reader{
 		statement: statement, table: table, path: path.Path, spans: path.Spans, batchSize: firstBatchSize,
-		view: statement.getView(table), record: statement.getReadRecord(table, path.Path, options),
+		view: view, record: statement.getReadRecord(table, path.Path, options),
 		options: options, fields: make([][]byte, len(table.schema.columnIndexes)), prefetched: cmp.Or(path.probed, table.getPrefetched(statement)),
 		virtualColumns: rowcodec.SelectVirtualColumns(table.schema.Codec, options.ColumnIndexes),
 	}

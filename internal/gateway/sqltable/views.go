@@ -44,6 +44,15 @@ func (statement *Statement) getView(table *Table) txn.View {
 	return cmp.Or(statement.reusedView, transaction.started.View)
 }
 
+// getKeyView is getView for a read of one of the table's keys.
+func (statement *Statement) getKeyView(ctx context.Context, table *Table, key *accesspath.Key) (txn.View, error) {
+	if key.Encoder == nil {
+		return statement.getView(table), nil
+	}
+	view, err := statement.getView(table).PrepareIndexReads(ctx, table.schema.Descriptor.KeyspaceId)
+	return view, statement.recordError(err)
+}
+
 // completeRead is a statement's read of all rows of one table that satisfy a condition.
 type completeRead struct {
 	schema *Schema

@@ -119,6 +119,12 @@ const (
 	ForcedEntryRedo        Safeguard = "forced_entry_redo"
 	ForcedCommitSweep      Safeguard = "forced_commit_sweep"
 	MinReadTimestamp       Safeguard = "min_read_timestamp"
+	// Without PastIndexSweep, a past snapshot reads an index beside undecided commits of its table.
+	PastIndexSweep Safeguard = "past_index_sweep"
+	// Without SweptListTimestamp, it then uses a list of the forced commits from before that sweep.
+	SweptListTimestamp Safeguard = "swept_list_timestamp"
+	// Without PastForcedList, it uses a list that only serves its own timestamp.
+	PastForcedList Safeguard = "past_forced_list"
 	// Without CommitRecord, a gateway stages its commits as in format 3, which cannot be forced.
 	CommitRecord Safeguard = "commit_record"
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
