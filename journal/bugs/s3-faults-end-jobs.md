@@ -8,7 +8,7 @@ Independent model testers found three.
 | A response that stalls | `backup verify` hung. | No timeout applied to a body. | A connection that transfers nothing for a minute, the library's timeout for a header, fails, which also covers listings and uploads. The reader of a backup resumes at its offset. |
 | A `credential_process` that fails for 5 s | The import rolled back with "permission denied". | The chain of providers drops the error and sends an anonymous request. | A refusal is transient for a minute after the profile's process has failed, or after a profile that has worked yields nothing. |
 
-Requests stay anonymous while the profile fails, so that a public bucket remains readable. A worker that never had credentials still fails at once.
+Reads stay anonymous while the profile fails, so that a public bucket remains readable; [writes do not](s3-write-without-credentials.md). A worker that never had credentials still fails at once.
 
 **Cost.** A job with a wrong endpoint fails after 3 minutes instead of 4 s.
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -158,4 +159,26 @@ func TestLossOfCredentialsIsRetried(t *testing.T) {
 	profileHistory.lastFailureTime = time.Time{}
 	require.NoError(t, os.Remove(path))
 	require.ErrorIs(t, listObject(), ErrUnavailable)
+}
+
+// The server lets anyone write, and hides its objects from anonymous requests.
+func TestFailedProfileWritesNothingAndProvesNoAbsence(t *testing.T) {
+	var writeCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet || request.Method == http.MethodHead {
+			response.WriteHeader(http.StatusNotFound)
+		} else {
+			writeCount.Add(1)
+		}
+	}))
+	defer server.Close()
+	path := filepath.Join(t.TempDir(), "credentials")
+	useEnvironment(t, "AWS_ENDPOINT_URL_S3="+server.URL, "AWS_REGION=us-east-1", "AWS_CONFIG_FILE="+os.DevNull,
+		"AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_ACCESS_KEY=", "AWS_SECRET_KEY=", "AWS_PROFILE=default", "AWS_SHARED_CREDENTIALS_FILE="+path)
+	require.NoError(t, PutObject(t.Context(), "s3://bucket/a", []byte("a")), "a profile that was never set up")
+	require.NoError(t, os.WriteFile(path, []byte("[default]\ncredential_process = /bin/sh -c false\n"), 0o600))
+	require.ErrorIs(t, PutObject(t.Context(), "s3://bucket/a", []byte("a")), ErrUnavailable)
+	require.EqualValues(t, 1, writeCount.Load())
+	_, err := ListObjects(t.Context(), "s3://bucket/a")
+	require.ErrorIs(t, err, ErrUnavailable)
 }

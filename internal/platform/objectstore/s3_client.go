@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -64,8 +65,28 @@ func newS3Client() (*minio.Core, error) {
 	}
 	return minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &profileProvider{}}),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: transport,
+		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: anonymousGuard{transport},
 	})
+}
+
+// anonymousGuard limits the anonymous requests that replace signed ones while the AWS profile fails. They may read a public bucket.
+// They must not create an object that anyone owns, and a server may hide from them an object that exists.
+type anonymousGuard struct{ http.RoundTripper }
+
+func (guard anonymousGuard) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Header.Get("Authorization") != "" || !hasProfileFailed() {
+		return guard.RoundTripper.RoundTrip(request)
+	}
+	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+		response, err := guard.RoundTripper.RoundTrip(request)
+		if err != nil || response.StatusCode != http.StatusNotFound {
+			return response, err
+		}
+		response.Body.Close()
+	} else if request.Body != nil {
+		request.Body.Close()
+	}
+	return nil, errors.New("the AWS profile yields no credentials")
 }
 
 // idleTimeoutConnection extends both deadlines in each call, because the read of a response is pending while its request is written.
