@@ -11,6 +11,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/klauspost/compress/zstd"
+
 	"rangefill/internal/encoding/keys"
 )
 
@@ -31,7 +33,7 @@ type recordVisitor func(record []string, isQuoted []bool, line int) error
 // Reader reads spans of an Input. A span that starts where the last one ended continues its request, so all calls
 // must have the same context. It is not safe for concurrent use, and must not be used after an error.
 type Reader struct {
-	// OnLargeRecord, if set, precedes each growth of the buffer beyond LargeRecordBytes.
+	// OnLargeRecord, if set, precedes each growth of the buffer beyond LargeRecordBytes, and the allocation of a large zstd window.
 	OnLargeRecord func(ctx context.Context) error
 
 	input      *Input
@@ -43,6 +45,8 @@ type Reader struct {
 	text           *textReader
 	isTextEnded    bool
 	buffer, unread []byte
+	// largeDecoder is nil until a zstd file has needed a large window. All later ones reuse it.
+	largeDecoder *zstd.Decoder
 	// blankConverter is nil until the file has had a blank record.
 	blankConverter *rowConverter
 	// These are as in pb.ImportFindings, for the files that the reader has opened.
@@ -54,6 +58,18 @@ func (input *Input) NewReader() *Reader { return &Reader{input: input, chunkByte
 
 // Close ends the current request.
 func (reader *Reader) Close() {
+	reader.closeFile()
+	reader.largeDecoder = nil
+}
+
+func (reader *Reader) reserveMemory(ctx context.Context) error {
+	if reader.OnLargeRecord == nil {
+		return nil
+	}
+	return reader.OnLargeRecord(ctx)
+}
+
+func (reader *Reader) closeFile() {
 	if reader.text != nil {
 		reader.text.source.closeBody()
 	}
@@ -108,8 +124,8 @@ func (reader *Reader) seekPosition(ctx context.Context, start Position) (err err
 
 // openFile moves to start if the file is seekable, and otherwise to its first row.
 func (reader *Reader) openFile(ctx context.Context, start Position) (err error) {
-	reader.Close()
-	if reader.layout, err = reader.input.getLayout(ctx, start.FileIndex); err != nil {
+	reader.closeFile()
+	if reader.layout, err = reader.getLayout(ctx, start.FileIndex); err != nil {
 		return err
 	}
 	reader.recordLayout()
@@ -124,7 +140,7 @@ func (reader *Reader) openFile(ctx context.Context, start Position) (err error) 
 		reader.text = &textReader{source: source, decoded: source, textFormat: reader.layout.textFormat}
 		return nil
 	}
-	if reader.text, err = reader.input.openText(ctx, start.FileIndex); err != nil {
+	if reader.text, err = reader.openText(ctx, start.FileIndex, reader.reserveMemory); err != nil {
 		return err
 	}
 	reader.text.textFormat = reader.layout.textFormat
@@ -173,8 +189,8 @@ func (reader *Reader) fillBuffer(ctx context.Context, endOffset int64) (err erro
 		return &InputError{Path: reader.layout.path, Line: int(reader.position.LineCount + 1), Err: fmt.Errorf(
 			"the record exceeds %d bytes; if a quote is unbalanced, correct it or pass --no-quotes", maxRecordBytes)}
 	}
-	if length >= LargeRecordBytes && reader.OnLargeRecord != nil {
-		if err := reader.OnLargeRecord(ctx); err != nil {
+	if length >= LargeRecordBytes {
+		if err := reader.reserveMemory(ctx); err != nil {
 			return err
 		}
 	}
@@ -275,7 +291,7 @@ func (reader *Reader) CountGeneratedRows(ctx context.Context, start, end Positio
 			fileEnd = Position{FileIndex: start.FileIndex + 1}
 		}
 		var fileLayout *layout
-		if fileLayout, err = reader.input.getLayout(ctx, start.FileIndex); err == nil && len(fileLayout.generatedColumns) > 0 {
+		if fileLayout, err = reader.getLayout(ctx, start.FileIndex); err == nil && len(fileLayout.generatedColumns) > 0 {
 			_, err = reader.visitRecords(ctx, start, fileEnd, func([]string, []bool, int) error {
 				rowCount++
 				return nil

@@ -54,7 +54,7 @@ func (sample *sampleOutput) FinishRow(int) (isFull bool) {
 func (encoder *Encoder) SampleRows(ctx context.Context, start, end Position, storedBytes float64, maxBytes int) (*RowSample, error) {
 	sample := &sampleOutput{RowSample: &RowSample{Records: make([]block.Vector, len(encoder.schema.indexes)+1)}, suffixBytes: encoder.schema.GetSuffixBytes()}
 	encoder.chunkBytes = sampleChunkBytes
-	layout, err := encoder.input.getLayout(ctx, start.FileIndex)
+	layout, err := encoder.getLayout(ctx, start.FileIndex)
 	if err == nil {
 		if !layout.isSeekable {
 			start.Offset = 0

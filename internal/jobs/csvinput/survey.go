@@ -39,7 +39,7 @@ func (input *Input) ListPieces(pieceBytes int64) (pieces []Piece) {
 // No request reaches beyond lastPiece.
 func (reader *Reader) SurveyPiece(ctx context.Context, piece, lastPiece Piece) (*pb.PieceSurvey, error) {
 	survey := &pb.PieceSurvey{}
-	layout, err := reader.input.getLayout(ctx, piece.FileIndex)
+	layout, err := reader.getLayout(ctx, piece.FileIndex)
 	switch {
 	case isInputError(err):
 		return survey, nil

@@ -89,18 +89,26 @@ func (reader *rangeReader) closeBody() {
 	}
 }
 
+const magicBytes = 4
+
+func isGzip(magic []byte) bool { return bytes.HasPrefix(magic, []byte("\x1f\x8b")) }
+
+// isZstd also accepts a skippable frame, with which pzstd starts.
+func isZstd(magic []byte) bool {
+	return string(magic) == "\x28\xb5\x2f\xfd" || string(magic) == "\x50\x2a\x4d\x18"
+}
+
 // DecompressStream returns the contents of a gzip or zstd stream, or else source itself.
 func DecompressStream(source *bufio.Reader) (io.Reader, error) {
-	magic, err := source.Peek(4)
+	magic, err := source.Peek(magicBytes)
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
-	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+	case isGzip(magic):
 		return gzip.NewReader(source)
-	// The second form is a skippable frame, with which pzstd starts.
-	case string(magic) == "\x28\xb5\x2f\xfd" || string(magic) == "\x50\x2a\x4d\x18":
-		// Without concurrency, the decoder has no goroutine and needs no Close.
-		return zstd.NewReader(source, zstd.WithDecoderConcurrency(1))
+	case isZstd(magic):
+		decoder := newZstdDecoder(zstd.MaxWindowSize)
+		return decoder, decoder.Reset(source)
 	default:
 		return source, nil
 	}
@@ -124,13 +132,21 @@ type textFormat struct {
 }
 
 // openText starts at the first byte, and detects all of the textFormat but the line ends.
-func (input *Input) openText(ctx context.Context, fileIndex int64) (*textReader, error) {
+func (reader *Reader) openText(ctx context.Context, fileIndex int64, reserveMemory func(context.Context) error) (*textReader, error) {
+	input := reader.input
 	text := &textReader{source: &rangeReader{ctx: ctx, file: input.Files[fileIndex], requestBytes: detectionBytes}}
 	stored := bufio.NewReaderSize(text.source, readBufferBytes)
-	decompressed, err := DecompressStream(stored)
-	if err != nil {
-		text.source.closeBody()
-		return nil, text.convertError(err)
+	var decompressed io.Reader = stored
+	// The next read repeats an error.
+	switch magic, _ := stored.Peek(magicBytes); {
+	case isGzip(magic):
+		var err error
+		if decompressed, err = gzip.NewReader(stored); err != nil {
+			text.source.closeBody()
+			return nil, text.convertError(err)
+		}
+	case isZstd(magic):
+		decompressed = &zstdReader{reader: reader, source: text.source, stored: stored, reserveMemory: reserveMemory}
 	}
 	encoded := bufio.NewReaderSize(decompressed, readBufferBytes)
 	start, err := encoded.Peek(len(byteOrderMark))
@@ -157,6 +173,9 @@ func (input *Input) openText(ctx context.Context, fileIndex int64) (*textReader,
 func (text *textReader) convertError(err error) error {
 	if text.source.err != nil {
 		return text.source.err
+	}
+	if errors.Is(err, errWindowTooLarge) {
+		return &InputError{Path: text.source.file.Name, Err: err}
 	}
 	return &InputError{Path: text.source.file.Name, Err: fmt.Errorf("the file is damaged or truncated: %w", err)}
 }
@@ -210,20 +229,31 @@ func (layout *layout) checkFirstLine(codec *rowcodec.Table, data []byte) error {
 }
 
 // getLayout reads the start of a file once per Input.
-func (input *Input) getLayout(ctx context.Context, fileIndex int64) (_ *layout, err error) {
+func (reader *Reader) getLayout(ctx context.Context, fileIndex int64) (*layout, error) {
+	input := reader.input
 	mutex := input.layoutMutexes[int(fileIndex)%len(input.layoutMutexes)]
 	if err := mutex.LockUnlessCanceled(ctx); err != nil {
 		return nil, err
 	}
 	defer mutex.Unlock()
-	if input.layouts[fileIndex] == nil {
-		input.layouts[fileIndex], err = input.readLayout(ctx, fileIndex)
+	if input.layouts[fileIndex] != nil {
+		return input.layouts[fileIndex], nil
 	}
-	return input.layouts[fileIndex], err
+	result, err := reader.readLayout(ctx, fileIndex, func(ctx context.Context) error {
+		// The holder of that memory may wait for the mutex.
+		mutex.Unlock()
+		defer mutex.Lock()
+		return reader.reserveMemory(ctx)
+	})
+	if err == nil {
+		input.layouts[fileIndex] = result
+	}
+	return result, err
 }
 
-func (input *Input) readLayout(ctx context.Context, fileIndex int64) (*layout, error) {
-	text, err := input.openText(ctx, fileIndex)
+func (reader *Reader) readLayout(ctx context.Context, fileIndex int64, reserveMemory func(context.Context) error) (*layout, error) {
+	input := reader.input
+	text, err := reader.openText(ctx, fileIndex, reserveMemory)
 	if err != nil {
 		return nil, err
 	}
