@@ -10,7 +10,9 @@
 
 **Wrong guess.** That MySQL has one rule. In 35 queries, each on a table with and without an index (measured), it joined by instants only through a key, took the latest instant for `MAX` only from a key, and grouped by instants only when it sorted. Each construct here has one of those answers under every plan.
 
-**Not changed.** MySQL sorts a window by instants, but finds the end of a `RANGE` frame by local times, so that a running count can include later rows. Here the default frame follows the instants, and one with a distance the local times.
+**Frames** (`range_frame_differs_in_repeated_hour`). MySQL sorts a window by instants, and then finds partitions, peers and the end of a `RANGE` frame by local times, so a running count can include later rows. The first fix followed the instants.
+Now this does as MySQL for the ranking functions, and for counts, sums, bit operations and `FIRST_VALUE` and `LAST_VALUE` over the default frame. In 750 random queries, all that ran agreed.
+With any other `RANGE` frame MySQL contradicts itself: `MAX` is NULL for a frame that has rows, and a sum of positive values is negative. That is error 1235, only for a partition whose local times are out of order.
 
 **Test.** The scripts, and `testdata/repeated_hour.sql` of `TestGateway`.
 

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlmemory"
 )
 
@@ -29,19 +31,30 @@ func (window *window) produceRows(ctx *sql.Context, row sql.Row, emit func() err
 	var entries []sortEntry
 	// prefixLengths has, by position, the length of the part of a key that is PARTITION BY.
 	var prefixLengths []int
+	// localKeys replace, by position, the keys of instantKeys after the sort.
+	var localKeys [][]byte
 	err := window.input.produceRows(ctx, row, func() error {
 		key, _, err := appendKeys(ctx, nil, window.call.partition, row)
 		if prefixLengths = append(prefixLengths, len(key)); err == nil {
 			key, _, err = appendKeys(ctx, key, window.call.order, row)
 		}
+		keyLength := len(key)
+		if window.call.instantKeys != nil && err == nil {
+			localKeys, keyLength = append(localKeys, key), 2*keyLength
+			key, _, err = appendKeys(ctx, nil, window.call.instantKeys, row)
+		}
 		if err != nil {
 			return err
 		}
-		saved, err := window.live.keepRow(ctx, row, &memory, len(key))
+		saved, err := window.live.keepRow(ctx, row, &memory, keyLength)
 		entries = append(entries, sortEntry{key, saved, len(entries)})
 		return err
 	})
-	for sortEntries(entries); len(entries) > 0 && err == nil; {
+	sortEntries(entries)
+	for index := 0; index < len(entries) && localKeys != nil; index++ {
+		entries[index].key = localKeys[entries[index].position]
+	}
+	for len(entries) > 0 && err == nil {
 		prefix := entries[0].key[:prefixLengths[entries[0].position]]
 		rowCount := slices.IndexFunc(entries, func(entry sortEntry) bool { return !bytes.HasPrefix(entry.key, prefix) })
 		if rowCount < 0 {
@@ -60,8 +73,10 @@ type partition struct {
 	row     sql.Row
 	entries []sortEntry
 
-	// The rows in [peerStart, peerEnd) have the current row's values of ORDER BY.
-	current, peerStart, peerEnd, peerGroupCount int
+	// The rows in [peerStart, peerEnd) have the values of ORDER BY of the first one or, in a repeated hour, lesser ones.
+	current, peerStart, peerEnd int
+	// rankStart is the first of the adjacent rows that equal the current one, and rankCount the number of such sequences so far.
+	rankStart, rankCount int
 	// accumulator has seen the rows in [accumulatedStart, accumulatedEnd), and returned result for them.
 	accumulator                      accumulator
 	accumulatedStart, accumulatedEnd int
@@ -72,10 +87,17 @@ type partition struct {
 
 func (partition *partition) emitRows(emit func() error) error {
 	defer partition.memory.ReleaseAll(partition.ctx)
+	if call := partition.call; call.instantKeys != nil && call.needsOrderedLocalTimes() &&
+		!slices.IsSortedFunc(partition.entries, func(left, right sortEntry) int { return bytes.Compare(left.key, right.key) }) {
+		return sqlerror.NewNotSupported("%s over this RANGE frame in the hour that the time zone repeats; use ROWS, or order by UNIX_TIMESTAMP of the column", strings.ToUpper(call.name))
+	}
 	for index, entry := range partition.entries {
-		if partition.current = index; index == partition.peerEnd {
-			partition.peerStart, partition.peerGroupCount = index, partition.peerGroupCount+1
-			for partition.peerEnd < len(partition.entries) && bytes.Equal(partition.entries[partition.peerEnd].key, entry.key) {
+		if partition.current = index; index == 0 || !bytes.Equal(partition.entries[index-1].key, entry.key) {
+			partition.rankStart, partition.rankCount = index, partition.rankCount+1
+		}
+		if index == partition.peerEnd {
+			partition.peerStart = index
+			for partition.peerEnd < len(partition.entries) && bytes.Compare(partition.entries[partition.peerEnd].key, entry.key) <= 0 {
 				partition.peerEnd++
 			}
 		}
@@ -102,9 +124,9 @@ func (partition *partition) computeValue() (any, error) {
 	case "row_number":
 		return uint64(current + 1), nil
 	case "rank":
-		return uint64(partition.peerStart + 1), nil
+		return uint64(partition.rankStart + 1), nil
 	case "dense_rank":
-		return uint64(partition.peerGroupCount), nil
+		return uint64(partition.rankCount), nil
 	case "percent_rank":
 		return float64(partition.peerStart) / float64(max(rowCount-1, 1)), nil
 	case "cume_dist":

@@ -21,9 +21,12 @@ type windowCall struct {
 	// count is the constant of NTILE, LAG, LEAD and NTH_VALUE.
 	count int64
 
+	// partition and order have the local time of a TIMESTAMP, which decides partitions, peers and frames.
 	partition, order []sortKey
-	isRange          bool
-	start, end       frameBound
+	// instantKeys has both with instants, by which the rows are sorted. It is nil if no key is a local time.
+	instantKeys []sortKey
+	isRange     bool
+	start, end  frameBound
 
 	reads  sql.ColSet
 	output *column
@@ -61,19 +64,23 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 	}
 	binder.recordWindowRange(call)
 	definition := names.block.resolveWindow(ast.WindowDef(*syntax.Over), 0)
+	hasLocalTime := false
+	makeKey := func(value sql.Expression, direction string) sortKey {
+		hasLocalTime = hasLocalTime || scalar.IsLocalTime(value)
+		call.instantKeys = append(call.instantKeys, makeSortKey(binder.ctx, scalar.RemoveLocalTime(value), direction))
+		return makeSortKey(binder.ctx, value, direction)
+	}
 	for _, key := range definition.PartitionBy {
-		call.partition = append(call.partition, makeSortKey(binder.ctx, scalar.RemoveLocalTime(binder.bindExpression(&inner, key)), ""))
+		call.partition = append(call.partition, makeKey(binder.bindExpression(&inner, key), ""))
 	}
 	for _, key := range definition.OrderBy {
 		if literal, isLiteral := key.Expr.(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal {
 			checkError(sqlerror.WrongWindow.New("The ORDER BY of a window cannot use the position %s", literal.Val))
 		}
-		value := binder.bindExpression(&inner, key.Expr)
-		if !hasRangeDistance(definition.Frame) {
-			// A distance applies to local times, and the search for a bound needs them in order.
-			value = scalar.RemoveLocalTime(value)
-		}
-		call.order = append(call.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, value), key.Direction))
+		call.order = append(call.order, makeKey(scalar.NewSortValue(binder.ctx, binder.bindExpression(&inner, key.Expr)), key.Direction))
+	}
+	if !hasLocalTime {
+		call.instantKeys = nil
 	}
 	call.isRange, call.start.kind, call.end.kind = true, ast.UnboundedPreceding, ast.CurrentRow
 	if frame := definition.Frame; frame != nil {
@@ -87,8 +94,18 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 	return readFunctionResult(binder.ctx, call.output)
 }
 
-func hasRangeDistance(frame *ast.Frame) bool {
-	return frame != nil && frame.Unit == ast.RangeUnit && (frame.Extent.Start.Expr != nil || frame.Extent.End != nil && frame.Extent.End.Expr != nil)
+// needsOrderedLocalTimes reports whether MySQL's result is inconsistent if the local times of a partition are not in order.
+// It then returns NULL for the MAX of a frame that has rows, or subtracts rows that it has not added.
+func (call *windowCall) needsOrderedLocalTimes() bool {
+	switch call.name {
+	case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "lag", "lead":
+		return false
+	case "count", "sum", "avg", "bit_and", "bit_or", "bit_xor", "first_value", "last_value":
+		if call.start.kind == ast.UnboundedPreceding && call.end.kind == ast.CurrentRow {
+			return false
+		}
+	}
+	return call.isRange && (call.start.kind != ast.UnboundedPreceding || call.end.kind != ast.UnboundedFollowing)
 }
 
 func (binder *binder) bindWindowArguments(names *scope, call *windowCall, syntax *ast.FuncExpr) {

@@ -25,3 +25,14 @@ SET time_zone = '+09:00'
 SELECT ts FROM t WHERE id = 6 => 2038-01-19 12:14:07
 SET time_zone = '-05:00'
 SELECT MIN(ts) FROM t => 1969-12-31 19:00:01
+-- Peers and partitions are adjacent rows with one local time. A frame ends before the first greater one.
+SET time_zone = '+00:00'
+CREATE TABLE samples (id INT PRIMARY KEY, at TIMESTAMP NULL)
+INSERT INTO samples VALUES (1, '2024-11-03 04:50:00'), (2, '2024-11-03 05:30:00'), (3, '2024-11-03 05:50:00'), (4, '2024-11-03 06:10:00'), (5, '2024-11-03 06:30:00'), (6, '2024-11-03 07:10:00')
+SET time_zone = 'America/New_York'
+SELECT COUNT(*) OVER (ORDER BY at), RANK() OVER (ORDER BY at), PERCENT_RANK() OVER (ORDER BY at) FROM samples ORDER BY id => 1,1,0 | 2,2,0.2 | 5,3,0.4 | 5,4,0.4 | 5,5,0.4 | 6,6,1
+SELECT RANK() OVER (ORDER BY at), COUNT(*) OVER (PARTITION BY at) FROM samples WHERE id IN (2, 5) => 1,2 | 1,2
+SELECT MAX(id) OVER (ORDER BY at) FROM samples => error 1235
+SELECT COUNT(*) OVER (ORDER BY at RANGE INTERVAL 30 MINUTE PRECEDING) FROM samples => error 1235
+SELECT COUNT(*) OVER (ORDER BY at RANGE INTERVAL 30 MINUTE PRECEDING) FROM samples WHERE id NOT IN (4, 5) ORDER BY id => 1 | 1 | 2 | 2
+SELECT MAX(id) OVER (ORDER BY at ROWS 1 PRECEDING) FROM samples ORDER BY id => 1 | 2 | 3 | 4 | 5 | 6

@@ -86,6 +86,9 @@ func NewLocalTime(ctx *sql.Context, source sql.Expression) sql.Expression {
 	return newInternalCall(ctx, localTimeName, localTime, makeDatetimeType(describeType(source.Type(ctx)).scale), source)
 }
 
+// IsLocalTime reports whether source is a conversion by NewLocalTime.
+func IsLocalTime(source sql.Expression) bool { return operand{source: source}.isCallOf(localTimeName) }
+
 // RemoveLocalTime is the inverse of NewLocalTime. Unlike a conversion, it is exact in the hour that a zone repeats.
 func RemoveLocalTime(source sql.Expression) sql.Expression {
 	if converted, isCall := source.(*call); isCall && converted.name == localTimeName {
