@@ -4,6 +4,7 @@ package introspection
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 
@@ -56,8 +57,12 @@ func (planner *Planner) PlanViewDefinition(ctx *sql.Context, tree ast.Statement)
 		return nil, true, err
 	}
 	result := sqltable.NewVirtualTable("", "", viewDefinitionColumns, func(ctx *sql.Context) ([]sql.Row, error) {
-		text, err := formatViewQuery(ctx, view)
-		return []sql.Row{{view.Name, formatCreateView(view, text), viewCharacterSet, view.Collation}}, err
+		text, columnNames, err := query.FormatDumpedView(withoutMemoryAccount(ctx), view)
+		if err != nil {
+			columnNames = view.ColumnNames
+			text, err = formatViewQuery(ctx, view)
+		}
+		return []sql.Row{{view.Name, formatCreateView(view, columnNames, text), viewCharacterSet, view.Collation}}, err
 	})
 	return plan.NewResolvedTable(result, nil, nil), true, checkShowView(ctx, view)
 }
@@ -67,11 +72,11 @@ func checkShowView(ctx *sql.Context, view *pb.View) error {
 	return accounts.GetAccount(ctx).RequirePrivileges(subject, sql.PrivilegeType_Select, sql.PrivilegeType_ShowView)
 }
 
-func formatCreateView(view *pb.View, text string) string {
+func formatCreateView(view *pb.View, columnNames []string, text string) string {
 	quote, columnList := sqlparse.QuoteIdentifier, ""
-	if len(view.ColumnNames) > 0 {
+	if len(columnNames) > 0 {
 		var quotedNames []string
-		for _, name := range view.ColumnNames {
+		for _, name := range columnNames {
 			quotedNames = append(quotedNames, quote(name))
 		}
 		columnList = " (" + strings.Join(quotedNames, ",") + ")"
@@ -198,11 +203,15 @@ func readViews(ctx *sql.Context, engineCatalog sql.Catalog) (sql.RowIter, error)
 
 // formatViewQuery returns the canonical text. For a view that has none, it warns and returns the stored text on one line.
 func formatViewQuery(ctx *sql.Context, view *pb.View) (string, error) {
-	// The syntax trees are garbage at the return, so the statement is not charged for them.
-	text, err := query.FormatViewQuery(sqlmemory.WithAccount(ctx, &sqlmemory.Account{Budget: &sqlmemory.Budget{}}), view)
+	text, err := query.FormatViewQuery(withoutMemoryAccount(ctx), view)
 	if err == nil || ctx.Err() != nil {
 		return text, err
 	}
 	ctx.Warn(int(sqlerror.NotSupported), "The query of view %s.%s is shown without qualified names: %v", view.Database, view.Name, err)
 	return sqlparse.FormatOnOneLine(view.Query), nil
+}
+
+// withoutMemoryAccount keeps the statement from being charged for syntax trees that are garbage once they are printed.
+func withoutMemoryAccount(ctx *sql.Context) context.Context {
+	return sqlmemory.WithAccount(ctx, &sqlmemory.Account{Budget: &sqlmemory.Budget{}})
 }

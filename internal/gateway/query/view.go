@@ -99,13 +99,16 @@ func parseViewQuery(ctx context.Context, text string) ast.SelectStatement {
 // qualifyViewQuery returns the canonical form of a view's query, and the names of its columns as that query writes them.
 func qualifyViewQuery(ctx context.Context, view *pb.View, listColumnNames func(database, name string) []string) (ast.SelectStatement, []string) {
 	syntax := parseViewQuery(ctx, view.Query)
-	changer := &qualifier{ctx: ctx, database: view.Database, listColumnNames: listColumnNames, commonTableColumns: map[*ast.CommonTableExpr][]string{}}
-	return syntax, changer.qualifyQuery(nil, nil, syntax, resultNamed, nil)
+	return syntax, newQualifier(ctx, view, listColumnNames).qualifyQuery(nil, nil, syntax, resultNamed, nil)
 }
 
 // qualifyStoredQuery is qualifyViewQuery with the sources of a stored view. Format 6 stored a query as it was written.
 func qualifyStoredQuery(ctx context.Context, view *pb.View) (ast.SelectStatement, []string) {
-	return qualifyViewQuery(ctx, view, func(database, name string) []string { return findSource(view, database, name).GetColumnNames() })
+	return qualifyViewQuery(ctx, view, makeStoredColumnLister(view))
+}
+
+func makeStoredColumnLister(view *pb.View) func(database, name string) []string {
+	return func(database, name string) []string { return findSource(view, database, name).GetColumnNames() }
 }
 
 // FormatViewQuery returns the canonical text of a stored view. It reads no other object, so the view may be invalid.

@@ -11,7 +11,6 @@ package query
 
 import (
 	"context"
-	"fmt"
 	"hash/fnv"
 	"slices"
 	"strconv"
@@ -19,6 +18,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -32,6 +32,14 @@ type qualifier struct {
 	// commonTableColumns has the common tables that the query has used so far.
 	commonTableColumns map[*ast.CommonTableExpr][]string
 	expandedCount      int
+	aliasUses          map[*ast.Select]*aliasUses
+}
+
+func newQualifier(ctx context.Context, view *pb.View, listColumnNames func(database, name string) []string) *qualifier {
+	return &qualifier{
+		ctx: ctx, database: view.Database, listColumnNames: listColumnNames,
+		commonTableColumns: map[*ast.CommonTableExpr][]string{}, aliasUses: map[*ast.Select]*aliasUses{},
+	}
 }
 
 // qualifiedColumn is a column of the table with the canonical alias.
@@ -51,9 +59,13 @@ func makeValidName(name string) string {
 	if isValidColumnName(name) {
 		return name
 	}
+	return "Name_exp_" + hashName(name)
+}
+
+func hashName(name string) string {
 	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(strings.ToLower(name)))
-	return fmt.Sprintf("Name_exp_%x", hash.Sum64())
+	return strconv.FormatUint(hash.Sum64(), 16)
 }
 
 func isValidColumnName(name string) bool {
@@ -105,9 +117,10 @@ func selectElements[Element any](elements []Element, matches func(Element) bool)
 // qualifiedBlock is one SELECT, or the result of a set operation.
 type qualifiedBlock struct {
 	// aliases has the lowercase canonical aliases of the tables.
-	aliases map[string]bool
-	items   []*item
-	keys    ast.GroupBy
+	aliases   map[string]bool
+	items     []*item
+	keys      ast.GroupBy
+	aliasUses *aliasUses
 }
 
 func (block *qualifiedBlock) findItems(name *ast.ColName) []*item {
@@ -158,7 +171,7 @@ const (
 // reportNames, unless nil, receives them before the later operands of a set operation are qualified.
 func (qualifier *qualifier) qualifyQuery(parent *qualifiedScope, visible *qualifiedCommonTable, syntax ast.SelectStatement, use resultUse, reportNames func([]string)) (columnNames []string) {
 	checkError(qualifier.ctx.Err())
-	names := qualifiedScope{parent: parent, commonTable: visible, block: &qualifiedBlock{aliases: map[string]bool{}}, clause: fromClause}
+	names := qualifiedScope{parent: parent, commonTable: visible, block: &qualifiedBlock{aliases: map[string]bool{}, aliasUses: qualifier.getAliasUses(syntax)}, clause: fromClause}
 	switch node := syntax.(type) {
 	case *ast.ParenSelect:
 		return qualifier.qualifyQuery(parent, visible, node.Select, use, reportNames)
@@ -268,7 +281,7 @@ func (qualifier *qualifier) qualifyGroupKeys(names *qualifiedScope, keys ast.Gro
 		} else if named := block.findItems(name); len(named) == 1 {
 			keys[index] = makeIntegerLiteral(slices.Index(block.items, named[0]) + 1)
 		} else {
-			name.Name = ast.NewColIdent(makeValidName(name.Name.String()))
+			block.aliasUses.addReference(name, true)
 		}
 		resolved := keys[index]
 		if literal, isLiteral := removeParentheses(resolved).(*ast.SQLVal); isLiteral && literal.Type == ast.IntVal {
@@ -289,7 +302,7 @@ func (qualifier *qualifier) qualifyOrder(names *qualifiedScope, order ast.OrderB
 // qualifyItemOrExpression is for a position in which a bare name is that of an item, if there is one.
 func (qualifier *qualifier) qualifyItemOrExpression(names *qualifiedScope, syntax ast.Expr) {
 	if name, isName := removeParentheses(syntax).(*ast.ColName); isName && len(names.block.findItems(name)) > 0 {
-		name.Name = ast.NewColIdent(makeValidName(name.Name.String()))
+		names.block.aliasUses.addReference(name, false)
 	} else {
 		qualifier.qualifyExpression(names, syntax)
 	}
@@ -339,11 +352,14 @@ func (names *qualifiedScope) qualifyColumn(name *ast.ColName) {
 		if len(candidates) == 0 && (len(items) == 0 || !seesItems) {
 			continue
 		}
-		if current.clause == havingClause && !current.isInAggregate && name.Qualifier.IsEmpty() {
+		prefersItems := current.clause == havingClause && !current.isInAggregate
+		if prefersItems && name.Qualifier.IsEmpty() {
 			candidates = current.selectHavingCandidates(name, candidates, items)
 		}
 		if len(candidates) == 1 {
 			name.Qualifier = ast.TableName{Name: ast.NewTableIdent(candidates[0].alias)}
+		} else if len(candidates) == 0 && len(items) > 0 {
+			current.block.aliasUses.addReference(name, !prefersItems || current != names)
 		}
 		break
 	}

@@ -92,6 +92,7 @@ func (qualifier *qualifier) qualifyAliasedTable(preceding qualifiedScope, node *
 		if node.Lateral {
 			parent = &preceding
 		}
+		qualifier.getAliasUses(inner.Select).columnList = &inner.Columns
 		return table, applyColumnList(inner.Columns, qualifier.qualifyQuery(parent, preceding.commonTable, inner.Select, resultNamed, nil))
 	case *ast.ValuesStatement:
 		qualifier.qualifyExpression(&qualifiedScope{parent: preceding.parent, commonTable: preceding.commonTable, block: &qualifiedBlock{}}, inner.Rows)
@@ -122,6 +123,7 @@ func (qualifier *qualifier) qualifyCommonTable(definition *qualifiedCommonTable)
 	}
 	if qualifier.commonTableColumns[syntax] == nil {
 		qualifier.commonTableColumns[syntax] = []string{}
+		qualifier.getAliasUses(syntax.Expr.(*ast.Subquery).Select).columnList = &syntax.Columns
 		qualifier.qualifyQuery(definition.parent, visible, syntax.Expr.(*ast.Subquery).Select, resultNamed, func(resultNames []string) {
 			qualifier.commonTableColumns[syntax] = applyColumnList(syntax.Columns, resultNames)
 		})
