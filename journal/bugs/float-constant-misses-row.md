@@ -6,5 +6,5 @@
 - **Fix.** `NewCondition` converts such constants. `CHECK` constraints and index expressions keep their meaning.
 - **Wrong guesses.** The first was to give a parameter the tolerance of a `DECIMAL`, but 19.992 does not match in MySQL. Converting constants with at most D digits differed from MySQL for large values, where the `FLOAT` is coarser than D digits.
 - **Tests.** `TestGateway/float_parameters` and `client_sessions`. Once, 150 random values in 12 forms agreed with MySQL 8.4.
-- **Still different.** MySQL also converts in `constant IN (SELECT column ...)`, in `BETWEEN` with two equal strings, and for a subquery without a table.
+- **Further forms** (`scaled_float_misses_row`, `TestGateway/scaled_floats`). MySQL also converts in `constant IN (SELECT column ...)`, in `BETWEEN` with two equal literals, for a subquery without a table, and in a conjunct `column IN (SELECT constant FROM ...)`. So does this now. Trying to break that showed that `NOT BETWEEN` is not rewritten to an equality, which had also been wrong for `DECIMAL` literals.
 - **Regression.** An independent model tester found that the first fix also converted for an aggregate, and a string literal in the `ON` of an outer join (`float_constant_is_converted_for_aggregate`). MySQL does neither, so both are excluded. It also skips an inequality there, and treats an inner join inside an outer one alike, but converts fully once `WHERE` makes the join an inner one. Here only a comparison of a bare column does that.

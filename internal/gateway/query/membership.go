@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -58,7 +59,7 @@ func (binder *binder) bindSubqueryComparison(names *scope, syntax *ast.Compariso
 		operator = negatedComparisons[operator]
 	}
 	isConjunct := binder.conjunct == ast.Expr(syntax) && syntax.Operator != ast.NotInStr && quantifier != sqlparse.AllFunction
-	test := binder.bindAny(names, syntax.Left, operator, inner)
+	test := binder.bindAny(names, syntax.Left, operator, inner, isConjunct)
 	if list, isMembership := test.(*membership); isMembership && !isConjunct {
 		list.checkNullAwareLookup(binder)
 	}
@@ -82,7 +83,7 @@ type anyComparison struct {
 	usesExtremum bool
 }
 
-func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery) sql.Expression {
+func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery, isConjunct bool) sql.Expression {
 	binder.quantifierCount++
 	quantifierCount := binder.quantifierCount
 	test := anyComparison{left: binder.bindRow(names, left, anyLength)}
@@ -100,6 +101,12 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 		output := scalar.NewLocalTime(binder.ctx, test.readQuotient(binder, index, test.outputs[index].makeField()))
 		if operator == ast.EqualStr {
 			element, output = scalar.SelectInstants(element, output)
+			if body, isBlock := test.body.(*block); isBlock && body.rollup == nil {
+				// MySQL moves the equality into the WHERE of the subquery, or into the enclosing condition if it merges the subquery.
+				isCondition := names.clause == whereClause || names.clause == onClause || names.clause == havingClause
+				isMerged := isConjunct && len(body.aggregates) == 0 || isCondition && len(body.from.sources) == 0
+				element, output = convertFloatConstant(binder.ctx, element, output, body.items[index], isMerged)
+			}
 			test.left[index] = element
 		}
 		saved := binder.addColumnFor("operand", element)
@@ -136,6 +143,14 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 		body.from.sources[0].listedBy = list
 	}
 	return list
+}
+
+// convertFloatConstant converts a constant on either side of IN that is compared with a FLOAT(M,D) column. output holds the value of selected.
+func convertFloatConstant(ctx *sql.Context, element, output sql.Expression, selected *item, isMerged bool) (_, _ sql.Expression) {
+	if selected.value != nil && isMerged {
+		output = cmp.Or(scalar.ConvertFloatOperand(ctx, element, selected.value), output)
+	}
+	return cmp.Or(scalar.ConvertFloatOperand(ctx, cmp.Or(selected.value, output), element), element), output
 }
 
 func (test *anyComparison) String() string {

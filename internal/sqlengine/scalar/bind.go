@@ -201,7 +201,7 @@ func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Exp
 		return selectValue(name == "and", expression.NewAnd, expression.NewOr)(left, right), cmp.Or(leftErr, rightErr)
 	case "not":
 		condition, err := binder.bindCondition(arguments[0])
-		return expression.NewNot(condition), err
+		return negateCondition(condition), err
 	case "isnull":
 		if isRow(arguments[0]) {
 			return nil, codeOperandColumns.New("Operand should contain 1 column(s)")

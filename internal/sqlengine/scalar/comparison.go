@@ -33,6 +33,8 @@ type comparison struct {
 	isConstantList bool
 	// convertsFloatConstant is set by markConvertibleComparisons.
 	convertsFloatConstant bool
+	// writtenRange is the BETWEEN that an equality replaces. NOT applies to that.
+	writtenRange sql.Expression
 	// mixedConstants is the result of listMixedConstants.
 	mixedConstants []operand
 	// upperBound is the other half of a BETWEEN of temporal constants, whose invalid value would change how MySQL compares both.
@@ -167,10 +169,32 @@ func (binder binder) bindBetween(arguments []sql.Expression) (sql.Expression, er
 		binder.checkPair("between", value.kind, lower.kind), binder.checkPair("between", value.kind, upper.kind)); err != nil {
 		return nil, err
 	}
-	if findTolerance(value, lower) != 0 && areEqualNumbers(binder.ctx, &lower, &upper) {
-		// MySQL rewrites this to an equality, which has a tolerance.
-		return binder.bindComparison("=", value.source, lower.source)
+	hasTolerance := findTolerance(value, lower) != 0 && areEqualNumbers(binder.ctx, &lower, &upper)
+	if !hasTolerance && (!value.isScaledFloatColumn() || isDefinition(binder.ctx) || !areSameLiterals(lower, upper)) {
+		return binder.bindRange(operands)
 	}
+	// MySQL rewrites this to an equality, which has a tolerance or converts its constant.
+	bound, err := binder.bindComparison("=", value.source, lower.source)
+	if equality, isComparison := bound.(*comparison); isComparison && err == nil && !isDefinition(binder.ctx) {
+		equality.convertsFloatConstant = !hasTolerance
+		if written, err := binder.bindRange(operands); err == nil {
+			equality.writtenRange = written
+		}
+	}
+	return bound, err
+}
+
+// negateCondition applies NOT.
+func negateCondition(condition sql.Expression) sql.Expression {
+	if equality, isComparison := condition.(*comparison); isComparison && equality.writtenRange != nil {
+		condition = equality.writtenRange
+	}
+	return expression.NewNot(condition)
+}
+
+// bindRange is given the operands of BETWEEN.
+func (binder binder) bindRange(operands []operand) (sql.Expression, error) {
+	value, lower, upper := operands[0], operands[1], operands[2]
 	if value.kind == kindTime && (lower.kind == kindNull || upper.kind == kindNull) {
 		return nil, newTimeListError(value)
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
+const storedFloatName = "stored float"
+
 // NewOuterJoinCondition is NewCondition for the ON of an outer join, where MySQL converts only in an equality, and no string literal.
 func NewOuterJoinCondition(ctx *sql.Context, source sql.Expression) (sql.Expression, error) {
 	convertFloatConstants(ctx, source, false)
@@ -50,18 +52,47 @@ func convertFloatConstants(ctx *sql.Context, condition sql.Expression, convertsA
 func (bound *comparison) convertFloatConstant(ctx *sql.Context, convertsAll bool) {
 	for index, column := range bound.operands {
 		other := &bound.operands[1-index]
-		columnType, _ := column.valueType.(fixedDouble)
-		if !columnType.isDeclared || !column.isColumn || column.kind != kindFloat || other.kind == kindNull || !isWrittenConstant(other.source) ||
+		constant := other.source
+		if subquery, isSubquery := constant.(ConstantSubquery); isSubquery {
+			constant = subquery.GetConstant()
+		}
+		if !column.isScaledFloatColumn() || other.kind == kindNull || !isWrittenConstant(constant) ||
 			!convertsAll && (other.isTextLiteral() || bound.operator != "=" && bound.operator != "in") {
 			continue
 		}
 		function := defineFunction("x", nil, func(in *invocation) any {
-			return findStoredFloat(in.convertToDouble(in.values[0], &in.operands[0]), columnType.scale)
+			return findStoredFloat(in.convertToDouble(in.values[0], &in.operands[0]), column.valueType.(fixedDouble).scale)
 		})
-		converted := newInternalCall(ctx, "stored float", function.setSyntax("%s"), types.Float64, other.source)
+		converted := newInternalCall(ctx, storedFloatName, function.setSyntax("%s"), types.Float64, constant)
 		converted.result.isConstant = true
 		*other, bound.convertsFloatConstant = describeOperand(ctx, converted), false
 	}
+}
+
+func (described operand) isScaledFloatColumn() bool {
+	columnType, _ := described.valueType.(fixedDouble)
+	return columnType.isDeclared && described.isColumn && described.kind == kindFloat
+}
+
+// ConstantSubquery is a scalar subquery.
+type ConstantSubquery interface {
+	// GetConstant returns the select item with which MySQL replaces the subquery, or nil.
+	GetConstant() sql.Expression
+}
+
+// ConvertFloatOperand returns constant as a condition converts it in an equality with column, or nil if it does not.
+func ConvertFloatOperand(ctx *sql.Context, column, constant sql.Expression) sql.Expression {
+	if !isWrittenConstant(constant) || !describeOperand(ctx, column).isScaledFloatColumn() {
+		return nil
+	}
+	// The caller's own comparison reports an error.
+	bound, _ := NewCall(ctx, "=", column, constant)
+	if equality, isComparison := bound.(*comparison); isComparison {
+		if convertFloatConstants(ctx, equality, true); equality.operands[1].isCallOf(storedFloatName) {
+			return equality.operands[1].source
+		}
+	}
+	return nil
 }
 
 // isWrittenConstant reports whether source is a literal, a negated literal or a parameter.
@@ -79,4 +110,16 @@ func isWrittenConstant(source sql.Expression) bool {
 func findStoredFloat(number float64, scale int) float64 {
 	rounded, _ := NumberModifiers{DigitCount: maxFloatDigitCount, FractionDigitCount: scale}.fitFloat(number)
 	return selectValue(float32(rounded) == float32(number) && math.Abs(number) <= math.MaxFloat32, float64(float32(number)), number)
+}
+
+// areSameLiterals reports false for a parameter that the client has sent as one.
+func areSameLiterals(left, right operand) bool {
+	isLiteral := func(described operand) bool {
+		parameter, isParameter := removeParameterConversion(described.source).(*Parameter)
+		if isParameter && parameter.IsLiteral {
+			parameter.dependsOnValue = true
+		}
+		return isWrittenConstant(described.source) && (!isParameter || parameter.IsLiteral)
+	}
+	return isLiteral(left) && isLiteral(right) && left.kind == right.kind && left.source.String() == right.source.String()
 }

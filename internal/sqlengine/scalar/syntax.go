@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -33,7 +32,7 @@ func describePredicate(operator string, children ...ast.Expr) operation {
 	return operation{children, func(binder binder, arguments []sql.Expression) (sql.Expression, error) {
 		predicate, err := binder.bindNamed(name, arguments)
 		if isNegated {
-			predicate = expression.NewNot(predicate)
+			predicate = negateCondition(predicate)
 		}
 		return predicate, err
 	}}
