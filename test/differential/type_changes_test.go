@@ -135,7 +135,7 @@ func convertLiteral(t *testing.T, sourceType, targetType, literal string) string
 	}
 	table := makeTable(sourceType)
 	table.KeyspaceId = 1
-	table.Columns[0].GenerationExpression, table.Change = literal, &pb.TableChange{Target: makeTable(targetType), Origins: []*pb.ColumnOrigin{{}}}
+	table.Columns[0].GenerationExpression, table.Change = literal, &pb.TableChange{Target: makeTable(targetType), Origins: []*pb.ColumnOrigin{{}}, HasCurrentRules: true}
 	conversion, err := rowcodec.NewConversion(table)
 	fields := make([][]byte, 1)
 	if err == nil {

@@ -38,15 +38,15 @@ func setTableName(next *pb.Table, database, name string) {
 		key.Name = followTable(key.Name, pb.ForeignKeyNameInfix)
 	}
 	checks := slices.Concat(next.Checks, next.Change.GetTarget().GetChecks())
-	// Format 6 could leave a table with names of another one. A name that is taken is not adopted.
-	formerNameByName := map[string]string{}
+	// Format 6 could leave a table with names of another one. A name that such a constraint has or would take is not adopted.
+	holderByName := map[string]*pb.Check{}
 	for _, check := range checks {
-		formerNameByName[strings.ToUpper(check.Name)] = check.Name
+		holderByName[strings.ToUpper(check.Name)] = check.CloneVT()
 	}
 	for _, check := range checks {
 		newName := followTable(check.Name, pb.CheckNameInfix)
-		if formerName, isTaken := formerNameByName[strings.ToUpper(newName)]; !isTaken || formerName == check.Name {
-			formerNameByName[strings.ToUpper(newName)], check.Name = check.Name, newName
+		if holder := holderByName[strings.ToUpper(newName)]; holder == nil || holder.Name == check.Name || holder.HasMysqlName && check.HasMysqlName {
+			holderByName[strings.ToUpper(newName)], check.Name = check.CloneVT(), newName
 		}
 	}
 	if next.Database, next.Name = database, name; isChangeValid {
@@ -72,11 +72,29 @@ func (version versionChange) listNewlyNamedKeys() []*pb.ForeignKey {
 	})
 }
 
+// checkRenamedChecks fails if setTableName has given two CHECK constraints one name.
+func (version versionChange) checkRenamedChecks() error {
+	if version.current == nil || version.current.Name == version.next.Name {
+		return nil
+	}
+	for _, checks := range [][]*pb.Check{version.next.Checks, version.next.Change.GetTarget().GetChecks()} {
+		for position, check := range checks {
+			if check.HasMysqlName && slices.ContainsFunc(checks[:position], func(other *pb.Check) bool { return strings.EqualFold(other.Name, check.Name) }) {
+				return convertToFailure(sqlerror.DuplicateCheckName.New("Duplicate check constraint name '%s'", check.Name))
+			}
+		}
+	}
+	return nil
+}
+
 // claimForeignKeyNames fails unless the new names in versions are unused, and makes pending conditional on that.
 func (catalog *Catalog) claimForeignKeyNames(ctx context.Context, pending *change, versions []versionChange) error {
 	var nextVersions []*pb.Table
 	var claimKeys []string
 	for _, version := range versions {
+		if err := version.checkRenamedChecks(); err != nil {
+			return err
+		}
 		nextVersions = append(nextVersions, version.next)
 		if key := makeConstraintClaimKey(version.next.Database); len(version.listNewlyNamedKeys()) > 0 && !slices.Contains(claimKeys, key) {
 			claimKeys = append(claimKeys, key)

@@ -80,6 +80,9 @@ var DroppedDefaults = Feature{Name: "a nullable column without a default", MinVe
 // RowIDOffsets is pb.ColumnOrigin.RowIdOffset.
 var RowIDOffsets = Feature{Name: "AUTO_INCREMENT = n together with a new AUTO_INCREMENT column", MinVersion: 7}
 
+// CurrentConversions is pb.TableChange.HasCurrentRules.
+var CurrentConversions = Feature{Name: "this change of a column's values, which the previous release computes differently", MinVersion: 7}
+
 // GeneratedColumns is pb.Column.GenerationExpression.
 var GeneratedColumns = Feature{Name: "a generated column", MinVersion: 6}
 

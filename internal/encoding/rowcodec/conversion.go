@@ -4,7 +4,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dolthub/vitess/go/sqltypes"
+
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -15,6 +18,8 @@ type Conversion struct {
 	// NewIndexes are those that the change builds.
 	NewIndexes []*IndexEncoder
 
+	// hasCurrentRules is that of the change. A rule that changes a value, or whether a row converts, must depend on such a field.
+	hasCurrentRules bool
 	// columns has one element for each column of Target.
 	columns []columnConversion
 	// checks are the constraints that the rows are not known to satisfy.
@@ -45,7 +50,7 @@ type columnConversion struct {
 
 // NewConversion takes a table that has a Change.
 func NewConversion(descriptor *pb.Table) (conversion *Conversion, err error) {
-	conversion = &Conversion{}
+	conversion = &Conversion{hasCurrentRules: descriptor.Change.HasCurrentRules}
 	if conversion.Source, err = NewTable(descriptor); err != nil {
 		return nil, err
 	}
@@ -85,6 +90,9 @@ func (conversion *Conversion) addColumn(columnIndex int, origin *pb.ColumnOrigin
 	column := &conversion.columns[columnIndex]
 	if origin.IsComputedDefault {
 		computed, err := conversion.Target.compileColumn(columnIndex, column.target.Descriptor.DefaultExpression)
+		if err == nil && conversion.hasCurrentRules {
+			computed, err = computed.addTruncation()
+		}
 		conversion.computedColumns = append(conversion.computedColumns, computed)
 		return err
 	}
@@ -97,6 +105,10 @@ func (conversion *Conversion) addColumn(columnIndex int, origin *pb.ColumnOrigin
 		return nil
 	}
 	keepsFields, admitsAll := compareTypes(column.source, column.target)
+	if conversion.hasCurrentRules && column.source.Type.Type() == sqltypes.Float32 && !column.source.hasSameType(column.target) && scalar.GetModifiers(column.target.Type).DigitCount > 0 {
+		// A DOUBLE(M,D) rounds the exact value of a FLOAT.
+		keepsFields, admitsAll = false, false
+	}
 	column.keepsFields, column.keepsValues = keepsFields && origin.RowIdOffset == 0, column.source.hasSameType(column.target) && origin.RowIdOffset == 0
 	column.keepsOperand = keepsOperand(column.source, column.target)
 	column.mayFail = !admitsAll || source.IsNullable && !target.IsNullable || target.IsAutoIncrement && !source.IsAutoIncrement
@@ -104,7 +116,7 @@ func (conversion *Conversion) addColumn(columnIndex int, origin *pb.ColumnOrigin
 		return nil
 	}
 	column.changesSignedness = column.source.isInteger() && column.target.isInteger() && source.Kind != target.Kind
-	column.assignment, err = compileAssignment(column.source, column.target)
+	column.assignment, err = compileAssignment(column.source, column.target, conversion.hasCurrentRules)
 	return err
 }
 
@@ -123,7 +135,7 @@ func (conversion *Conversion) setNullErrorCodes() {
 
 // markInPlaceColumns sets rejectsChanges, unless MySQL certainly copies the table.
 func (conversion *Conversion) markInPlaceColumns() {
-	isCopy := conversion.Source.Descriptor.Change.IsCopy || slices.ContainsFunc(conversion.columns, func(column columnConversion) bool {
+	isCopy := !conversion.hasCurrentRules || conversion.Source.Descriptor.Change.IsCopy || slices.ContainsFunc(conversion.columns, func(column columnConversion) bool {
 		return column.assignment != nil && !column.keepsFields && !isChangedInPlace(column.source, column.target)
 	})
 	for columnIndex, column := range conversion.columns {
@@ -185,6 +197,25 @@ func (conversion *Conversion) selectNeededColumns() {
 			conversion.copiedColumns = append(conversion.copiedColumns, columnIndex)
 		}
 	}
+}
+
+// DependsOnRules reports whether the change of descriptor may convert a row differently with HasCurrentRules and without.
+func DependsOnRules(descriptor *pb.Table) (bool, error) {
+	var conversions [2]*Conversion
+	for index := range conversions {
+		variant := descriptor.CloneVT()
+		variant.Change.HasCurrentRules = index == 0
+		var err error
+		if conversions[index], err = NewConversion(variant); err != nil {
+			return false, err
+		}
+	}
+	return !slices.EqualFunc(conversions[0].columns, conversions[1].columns, func(current, earlier columnConversion) bool {
+		return current.keepsFields == earlier.keepsFields && current.rejectsChanges == earlier.rejectsChanges &&
+			(current.assignment == nil) == (earlier.assignment == nil) && (current.assignment == nil || current.assignment.text == earlier.assignment.text)
+	}) || !slices.EqualFunc(conversions[0].computedColumns, conversions[1].computedColumns, func(current, earlier computedColumn) bool {
+		return current.text == earlier.text
+	}), nil
 }
 
 // MayRejectRows reports whether a row of Source may violate a type or a constraint of Target.

@@ -21,8 +21,8 @@ import (
 )
 
 // compileAssignment returns an expression whose table has only the column source, and whose value is that column converted to target.
-func compileAssignment(source, target *Column) (*compiledExpression, error) {
-	text, err := chooseConversionText(source, target)
+func compileAssignment(source, target *Column, hasCurrentRules bool) (*compiledExpression, error) {
+	text, err := chooseConversionText(source, target, hasCurrentRules)
 	if err != nil {
 		return nil, err
 	}
@@ -38,19 +38,20 @@ func compileAssignment(source, target *Column) (*compiledExpression, error) {
 
 // chooseConversionText returns an expression over the column v that INSERT converts as ALTER TABLE converts v.
 // It rejects the types for which MySQL has further rules, or uses the current date.
-func chooseConversionText(source, target *Column) (string, error) {
+func chooseConversionText(source, target *Column, hasCurrentRules bool) (string, error) {
 	sourceKind, targetKind := source.Descriptor.Kind, target.Descriptor.Kind
 	isFraction := sourceKind == pb.ColumnKind_COLUMN_KIND_FLOAT || sourceKind == pb.ColumnKind_COLUMN_KIND_DECIMAL
 	isNumber, isTime := isFraction || sqltypes.IsIntegral(source.Type.Type()) || types.IsBit(source.Type), sourceKind == pb.ColumnKind_COLUMN_KIND_TIME
+	readsMemberText := targetKind == pb.ColumnKind_COLUMN_KIND_ENUM || hasCurrentRules && target.listMembers() != nil
 	switch {
 	case (isNumber || isTime) && targetKind == pb.ColumnKind_COLUMN_KIND_DATETIME, isTime && types.IsYear(target.Type),
 		isFraction && (targetKind == pb.ColumnKind_COLUMN_KIND_TIME || target.listMembers() != nil),
-		types.IsBit(source.Type) && (target.width == 0 || target.listMembers() != nil), types.IsBit(target.Type) && (source.width == 0 || isTime):
+		types.IsBit(source.Type) && (target.width == 0 || readsMemberText), types.IsBit(target.Type) && (source.width == 0 || isTime):
 		return "", sqlerror.NewNotSupported("changing column %s from %s to %s; add a column and fill it with UPDATE", source.Descriptor.Name, source.Descriptor.SqlType, target.Descriptor.SqlType)
-	case isNumber && (targetKind == pb.ColumnKind_COLUMN_KIND_JSON || target.listMembers() != nil), scalar.GetModifiers(source.Type).DigitCount > 0 && target.width == 0,
+	case isNumber && (targetKind == pb.ColumnKind_COLUMN_KIND_JSON || readsMemberText), hasCurrentRules && scalar.GetModifiers(source.Type).DigitCount > 0 && target.width == 0,
 		sourceKind == pb.ColumnKind_COLUMN_KIND_JSON && (target.isInteger() || targetKind == pb.ColumnKind_COLUMN_KIND_FLOAT):
 		return "CONCAT(v)", nil
-	case isFraction && target.isInteger() && targetKind == pb.ColumnKind_COLUMN_KIND_UNSIGNED:
+	case hasCurrentRules && isFraction && target.isInteger() && targetKind == pb.ColumnKind_COLUMN_KIND_UNSIGNED:
 		// INSERT rejects a negative value that rounds to 0.
 		return "IF(v < 0 AND ROUND(v) = 0, 0, v)", nil
 	}

@@ -11,7 +11,7 @@ import (
 
 func makeColumnConversion(t require.TestingT, sourceType, targetType string) columnConversion {
 	descriptor := makeTable(t, "bigint", sourceType).Descriptor
-	descriptor.Change = &pb.TableChange{Target: makeTable(t, "bigint", targetType).Descriptor, Origins: []*pb.ColumnOrigin{{}, {ColumnIndex: 1}}}
+	descriptor.Change = &pb.TableChange{Target: makeTable(t, "bigint", targetType).Descriptor, Origins: []*pb.ColumnOrigin{{}, {ColumnIndex: 1}}, HasCurrentRules: true}
 	conversion, err := NewConversion(descriptor)
 	require.NoError(t, err)
 	return conversion.columns[1]
@@ -62,5 +62,35 @@ func BenchmarkConvertField(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// Without HasCurrentRules, the values are those of 23a1ea9f.
+func TestConversionsFollowRulesOfChange(t *testing.T) {
+	for _, testCase := range []struct{ sourceType, targetType, literal, earlier, current string }{
+		{"double(10,2)", "varbinary(20)", "1.5", "1.5", "1.50"},
+		{"int", "set('3','2','1') collate utf8mb4_bin", "1", "3", "1"},
+		{"float(10,2)", "double(10,2)", "1.19", "1.190000057220459", "1.19"},
+		{"double", "double(10,1)", "1.26", "1.3", "error"},
+		{"decimal(3,2)", "int unsigned", "-0.25", "error", "0"},
+		{"int", "bigint unsigned", "1", "1", "1"},
+	} {
+		descriptor := makeTable(t, "bigint", testCase.sourceType).Descriptor
+		descriptor.Columns[1].GenerationExpression = testCase.literal
+		descriptor.Change = &pb.TableChange{Target: makeTable(t, "bigint", testCase.targetType).Descriptor, Origins: []*pb.ColumnOrigin{{}, {ColumnIndex: 1}}}
+		for hasCurrentRules, expected := range map[bool]string{false: testCase.earlier, true: testCase.current} {
+			descriptor.Change.HasCurrentRules = hasCurrentRules
+			conversion, err := NewConversion(descriptor)
+			require.NoError(t, err)
+			fields, actual := make([][]byte, 2), "error"
+			require.NoError(t, conversion.Source.GenerateColumns(fields, nil))
+			if field, err := conversion.columns[1].convertField(new([8]byte), fields[1]); err == nil {
+				actual = conversion.Target.Columns[1].FormatField(field)
+			}
+			require.Equal(t, expected, actual, "%+v", testCase)
+		}
+		dependsOnRules, err := DependsOnRules(descriptor)
+		require.NoError(t, err)
+		require.Equal(t, testCase.earlier != testCase.current, dependsOnRules, "%+v", testCase)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // computedColumn is a column whose value is an expression over the others of its table.
@@ -25,6 +26,15 @@ func (table *Table) compileColumn(columnIndex int, text string) (computedColumn,
 		compiled.inspectNodes(first)
 	}
 	return computedColumn{compiled, columnIndex, column}, err
+}
+
+// addTruncation returns the column with the text of scalar.AddTruncation.
+func (computed computedColumn) addTruncation() (computedColumn, error) {
+	unassigned, err := newEvaluator(computed.table, computed.text, computed.encoding)
+	if err != nil {
+		return computed, err
+	}
+	return computed.table.compileColumn(computed.columnIndex, scalar.AddTruncation(unassigned.ctx, computed.text, unassigned.root, computed.column.Type))
 }
 
 func (table *Table) compileGeneratedColumns() error {

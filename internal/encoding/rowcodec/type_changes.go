@@ -61,8 +61,7 @@ func compareTypes(source, target *Column) (keepsFields, admitsAll bool) {
 		keepsFields = targetType != sqltypes.Binary && (targetType != sqltypes.Char || sourceType == sqltypes.Char)
 		return keepsFields, keepsFields && admitsAllStrings(source.Type.(sql.StringType), target.Type.(sql.StringType))
 	case kind == pb.ColumnKind_COLUMN_KIND_FLOAT:
-		// A DOUBLE(M,D) rounds the exact value of a FLOAT.
-		keepsFields = targetType == sqltypes.Float64 && scalar.GetModifiers(target.Type).DigitCount == 0
+		keepsFields = targetType == sqltypes.Float64
 	case sourceType != targetType:
 	case kind == pb.ColumnKind_COLUMN_KIND_DATETIME || kind == pb.ColumnKind_COLUMN_KIND_TIME:
 		keepsFields = source.countFractionDigits() <= target.countFractionDigits()

@@ -37,7 +37,7 @@ func (table *Table) NewRowValidator() (validator *RowValidator, err error) {
 		}
 		validator.storedColumns = append(validator.storedColumns, uint32(columnIndex))
 		if unbounded := column.copyWithUnboundedType(); unbounded != nil {
-			if validator.assignments[columnIndex], err = compileAssignment(unbounded, column); err != nil {
+			if validator.assignments[columnIndex], err = compileAssignment(unbounded, column, true); err != nil {
 				return nil, fmt.Errorf("column %s: %w", column.Descriptor.Name, err)
 			}
 		}

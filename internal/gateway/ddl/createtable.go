@@ -100,7 +100,7 @@ func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike, tableN
 		return strings.Compare(strings.ToUpper(left.Name), strings.ToUpper(right.Name))
 	})
 	for position, check := range copied.Checks {
-		check.Name = pb.MakeConstraintName(tableName, pb.CheckNameInfix, strconv.Itoa(position+1))
+		check.Name, check.HasMysqlName = pb.MakeConstraintName(tableName, pb.CheckNameInfix, strconv.Itoa(position+1)), true
 	}
 	if err := normalizeKeyParts(copied); err != nil {
 		return nil, err

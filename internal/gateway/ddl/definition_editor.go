@@ -50,7 +50,8 @@ func (editor *definitionEditor) applyClauses() (*pb.TableChange, error) {
 	editor.assignFields()
 	editor.changeCounter()
 	origins, err := editor.listOrigins()
-	return &pb.TableChange{Target: editor.target, Origins: origins, IsCopy: editor.statement.Alteration.Algorithm == "COPY"}, err
+	// clusterversion.CurrentConversions has the version of clusterversion.DroppedDefaults.
+	return &pb.TableChange{Target: editor.target, Origins: origins, IsCopy: editor.statement.Alteration.Algorithm == "COPY", HasCurrentRules: editor.recordsDroppedDefaults}, err
 }
 
 func (editor *definitionEditor) changeConstraints() error {
@@ -159,6 +160,22 @@ func (editor *definitionEditor) addExpressions() error {
 		name := target.Checks[position].Name
 		if slices.ContainsFunc(target.Checks[:position], func(other *pb.Check) bool { return strings.EqualFold(other.Name, name) }) {
 			return sqlerror.DuplicateCheckName.New("Duplicate check constraint name '%s'", name)
+		}
+	}
+	return editor.addTruncations()
+}
+
+// addTruncations applies addTruncation to the generated columns whose operands the statement makes floating-point.
+func (editor *definitionEditor) addTruncations() error {
+	sourceColumns, sourceErr := describeColumns(editor.source)
+	targetColumns, targetErr := describeColumns(editor.target)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return err
+	}
+	for sourceIndex, column := range editor.successors {
+		if source := editor.source.Columns[sourceIndex]; source.IsGenerated() && column.GetGenerationExpression() != "" &&
+			addTruncation(editor.ctx, source, sourceColumns) == source.GenerationExpression {
+			column.GenerationExpression = addTruncation(editor.ctx, column, targetColumns)
 		}
 	}
 	return nil

@@ -62,6 +62,8 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 			column.GenerationExpression, err = scalar.FormatKeyExpression(ctx, declared.GeneratedExpr, columns)
 			if err = cmp.Or(err, checkQualifiers(definition, declared.GeneratedExpr)); err != nil && sql.CastSQLError(err).Num == int(sqlerror.InvalidKey) {
 				err = sqlerror.GeneratedFunction.New("Expression of generated column '%s' contains a disallowed function: %s", column.Name, sql.CastSQLError(err).Message)
+			} else if err == nil && !scalar.IsExistingDefinition(ctx) {
+				column.GenerationExpression = addTruncation(ctx, column, columns)
 			}
 		}
 		if err != nil {
@@ -79,9 +81,19 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 		if err = cmp.Or(err, checkQualifiers(definition, details.Expr), sqlparse.CheckIdentifier(name)); err != nil {
 			return err
 		}
-		definition.Checks = append(definition.Checks, &pb.Check{Name: name, Expression: text, IsEnforced: details.Enforced})
+		definition.Checks = append(definition.Checks, &pb.Check{Name: name, Expression: text, IsEnforced: details.Enforced, HasMysqlName: true})
 	}
 	return checkColumnOrder(definition)
+}
+
+// addTruncation returns scalar.AddTruncation for a generated column, which is one of columns.
+func addTruncation(ctx *sql.Context, column *pb.Column, columns sql.Schema) string {
+	ctx = scalar.WithDefaultSettings(ctx)
+	// checkDefinition reports an error.
+	if bound, err := scalar.BindText(ctx, column.GenerationExpression, columns); err == nil {
+		return scalar.AddTruncation(ctx, column.GenerationExpression, bound, columns[columns.IndexOfColName(column.Name)].Type)
+	}
+	return column.GenerationExpression
 }
 
 // findLastNumber returns the greatest number that follows prefix in the name of a constraint, or 0.

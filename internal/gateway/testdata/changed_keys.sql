@@ -59,12 +59,13 @@ CREATE TABLE checked (a INT, CHECK (a > 0), CONSTRAINT below CHECK (a < 9), CONS
 CREATE TABLE similar LIKE checked
 SHOW CREATE TABLE similar ~> `similar_chk_1` CHECK \(+`?a`? < 9.*`similar_chk_2` CHECK \(+`?a`? > 0
 RENAME TABLE checked TO spare, similar TO checked
--- MySQL rejects this rename with error 3822. Here, each constraint keeps a name of its own, and the definition stays valid.
-RENAME TABLE spare TO clash
-SHOW CREATE TABLE clash ~> `spare_chk_1` CHECK \(+`?a`? > 0.*`below` CHECK \(+`?a`? < 9.*`clash_chk_1` CHECK \(+`?a`? < 8
-ALTER TABLE clash ADD CONSTRAINT clash_chk_1 CHECK (a < 7) => error 3822
-ALTER TABLE clash ADD b INT
-ALTER TABLE clash DROP CHECK spare_chk_1, DROP CHECK clash_chk_1, DROP CHECK below
+RENAME TABLE spare TO clash => error 3822
+RENAME TABLE checked TO other, spare TO clash => error 3822
+ALTER TABLE spare RENAME TO clash => error 3822
+SHOW CREATE TABLE spare ~> `spare_chk_1` CHECK \(+`?a`? > 0.*`below` CHECK \(+`?a`? < 9.*`clash_chk_1` CHECK \(+`?a`? < 8
+ALTER TABLE spare ADD CONSTRAINT clash_chk_1 CHECK (a < 7) => error 3822
+ALTER TABLE spare ADD b INT
+ALTER TABLE spare DROP CHECK spare_chk_1, DROP CHECK clash_chk_1, DROP CHECK below
 ALTER TABLE checked DROP CHECK checked_chk_3
 
 -- DROP DEFAULT leaves a nullable column without a default.

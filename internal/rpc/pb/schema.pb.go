@@ -716,10 +716,12 @@ func (x *UnverifiedIndex) GetMayLackEntries() bool {
 
 // Check is a CHECK constraint.
 type Check struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Expression    string                 `protobuf:"bytes,2,opt,name=expression,proto3" json:"expression,omitempty"`
-	IsEnforced    bool                   `protobuf:"varint,3,opt,name=is_enforced,json=isEnforced,proto3" json:"is_enforced,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Expression string                 `protobuf:"bytes,2,opt,name=expression,proto3" json:"expression,omitempty"`
+	IsEnforced bool                   `protobuf:"varint,3,opt,name=is_enforced,json=isEnforced,proto3" json:"is_enforced,omitempty"`
+	// Unset by format 6, which could leave a generated name that belongs to another table.
+	HasMysqlName  bool `protobuf:"varint,4,opt,name=has_mysql_name,json=hasMysqlName,proto3" json:"has_mysql_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *Check) GetExpression() string {
 func (x *Check) GetIsEnforced() bool {
 	if x != nil {
 		return x.IsEnforced
+	}
+	return false
+}
+
+func (x *Check) GetHasMysqlName() bool {
+	if x != nil {
+		return x.HasMysqlName
 	}
 	return false
 }
@@ -1303,9 +1312,11 @@ type TableChange struct {
 	// The catalog.HashDefinition of the table to which the change applies.
 	SourceHash uint64 `protobuf:"fixed64,5,opt,name=source_hash,json=sourceHash,proto3" json:"source_hash,omitempty"`
 	// The statement has ALGORITHM=COPY, with which MySQL converts every value. Format 6 always assumes so.
-	IsCopy        bool `protobuf:"varint,6,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCopy bool `protobuf:"varint,6,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// Values convert by the rules of format 7, and otherwise by those of format 6. All nodes must compute the same rows.
+	HasCurrentRules bool `protobuf:"varint,7,opt,name=has_current_rules,json=hasCurrentRules,proto3" json:"has_current_rules,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableChange) Reset() {
@@ -1376,6 +1387,13 @@ func (x *TableChange) GetSourceHash() uint64 {
 func (x *TableChange) GetIsCopy() bool {
 	if x != nil {
 		return x.IsCopy
+	}
+	return false
+}
+
+func (x *TableChange) GetHasCurrentRules() bool {
+	if x != nil {
+		return x.HasCurrentRules
 	}
 	return false
 }
@@ -1753,14 +1771,15 @@ const file_schema_proto_rawDesc = "" +
 	"keyspaceId\x12#\n" +
 	"\rtable_version\x18\x02 \x01(\x04R\ftableVersion\x12#\n" +
 	"\ris_mismatched\x18\x03 \x01(\bR\fisMismatched\x12(\n" +
-	"\x10may_lack_entries\x18\x04 \x01(\bR\x0emayLackEntries\"\\\n" +
+	"\x10may_lack_entries\x18\x04 \x01(\bR\x0emayLackEntries\"\x82\x01\n" +
 	"\x05Check\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"expression\x18\x02 \x01(\tR\n" +
 	"expression\x12\x1f\n" +
 	"\vis_enforced\x18\x03 \x01(\bR\n" +
-	"isEnforced\";\n" +
+	"isEnforced\x12$\n" +
+	"\x0ehas_mysql_name\x18\x04 \x01(\bR\fhasMysqlName\";\n" +
 	"\tTableName\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xc2\x02\n" +
@@ -1817,7 +1836,7 @@ const file_schema_proto_rawDesc = "" +
 	"\x17may_have_unknown_fields\x188 \x01(\bR\x14mayHaveUnknownFields\x12+\n" +
 	"\x11retention_seconds\x18< \x01(\rR\x10retentionSeconds\x128\n" +
 	"\fforeign_keys\x18P \x03(\v2\x15.rangefill.ForeignKeyR\vforeignKeys\x127\n" +
-	"\fchild_tables\x18Q \x03(\v2\x14.rangefill.TableNameR\vchildTablesJ\x04\b\r\x10\x0e\"\xe8\x01\n" +
+	"\fchild_tables\x18Q \x03(\v2\x14.rangefill.TableNameR\vchildTablesJ\x04\b\r\x10\x0e\"\x94\x02\n" +
 	"\vTableChange\x12(\n" +
 	"\x06target\x18\x01 \x01(\v2\x10.rangefill.TableR\x06target\x121\n" +
 	"\aorigins\x18\x02 \x03(\v2\x17.rangefill.ColumnOriginR\aorigins\x12+\n" +
@@ -1825,7 +1844,8 @@ const file_schema_proto_rawDesc = "" +
 	"\x06job_id\x18\x04 \x01(\x04R\x05jobId\x12\x1f\n" +
 	"\vsource_hash\x18\x05 \x01(\x06R\n" +
 	"sourceHash\x12\x17\n" +
-	"\ais_copy\x18\x06 \x01(\bR\x06isCopy\"\xa6\x01\n" +
+	"\ais_copy\x18\x06 \x01(\bR\x06isCopy\x12*\n" +
+	"\x11has_current_rules\x18\a \x01(\bR\x0fhasCurrentRules\"\xa6\x01\n" +
 	"\fColumnOrigin\x12!\n" +
 	"\fcolumn_index\x18\x01 \x01(\x11R\vcolumnIndex\x12.\n" +
 	"\x13is_computed_default\x18\x02 \x01(\bR\x11isComputedDefault\x12\x1f\n" +

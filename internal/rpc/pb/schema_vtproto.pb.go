@@ -138,6 +138,7 @@ func (m *Check) CloneVT() *Check {
 	r.Name = m.Name
 	r.Expression = m.Expression
 	r.IsEnforced = m.IsEnforced
+	r.HasMysqlName = m.HasMysqlName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,6 +327,7 @@ func (m *TableChange) CloneVT() *TableChange {
 	r.JobId = m.JobId
 	r.SourceHash = m.SourceHash
 	r.IsCopy = m.IsCopy
+	r.HasCurrentRules = m.HasCurrentRules
 	if rhs := m.Origins; rhs != nil {
 		tmpContainer := make([]*ColumnOrigin, len(rhs))
 		for k, v := range rhs {
@@ -641,6 +643,9 @@ func (this *Check) EqualVT(that *Check) bool {
 		return false
 	}
 	if this.IsEnforced != that.IsEnforced {
+		return false
+	}
+	if this.HasMysqlName != that.HasMysqlName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1012,6 +1017,9 @@ func (this *TableChange) EqualVT(that *TableChange) bool {
 		return false
 	}
 	if this.IsCopy != that.IsCopy {
+		return false
+	}
+	if this.HasCurrentRules != that.HasCurrentRules {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1613,6 +1621,16 @@ func (m *Check) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasMysqlName {
+		i--
+		if m.HasMysqlName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsEnforced {
 		i--
 		if m.IsEnforced {
@@ -2187,6 +2205,16 @@ func (m *TableChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasCurrentRules {
+		i--
+		if m.HasCurrentRules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsCopy {
 		i--
 		if m.IsCopy {
@@ -2698,6 +2726,9 @@ func (m *Check) SizeVT() (n int) {
 	if m.IsEnforced {
 		n += 2
 	}
+	if m.HasMysqlName {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2940,6 +2971,9 @@ func (m *TableChange) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsCopy {
+		n += 2
+	}
+	if m.HasCurrentRules {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4240,6 +4274,26 @@ func (m *Check) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEnforced = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMysqlName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMysqlName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5785,6 +5839,26 @@ func (m *TableChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCopy = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCurrentRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCurrentRules = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -194,14 +194,29 @@ func (state *assigner) assignFloat() any {
 	return selectValue[any](state.to.kind == kindFloat, float32(number), number)
 }
 
-// truncateDouble drops the fraction of a floating-point value, as MySQL does for a YEAR or a BIT. The expressions
-// of a table round it, because stored values and index entries hold their results.
+// truncateDouble drops the fraction of a floating-point value, as MySQL does for a YEAR or a BIT. A generated
+// column and ALTER TABLE round it, because stored values and index entries hold their results. See AddTruncation.
 func (state *assigner) truncateDouble() (original float64, isTruncated bool) {
-	if isTruncated = state.from.kind.isApproximate() && !state.from.isInTable; isTruncated {
+	if isTruncated = state.from.kind.isApproximate() && !state.from.isInDefinition; isTruncated {
 		original = state.convertToDouble(state.value, &state.from)
 		state.value = math.Trunc(original)
 	}
 	return original, isTruncated
+}
+
+// AddTruncation returns the text of a stored expression that gives a column the value that a statement assigns for source, whose text is text.
+func AddTruncation(ctx *sql.Context, text string, source sql.Expression, columnType sql.Type) string {
+	from, to := describeOperand(ctx, source), describeType(columnType)
+	switch {
+	case !from.kind.isApproximate() || from.isCallOf("floor", "ceil", "ceiling") || strings.HasPrefix(text, "truncate(") && from.isCallOf("truncate") && strings.HasSuffix(text, ", 0)"):
+		return text
+	case to.kind == kindYear:
+		// A negative fraction is out of range.
+		return "floor(" + text + ")"
+	case to.kind == kindBit:
+		return "truncate(" + text + ", 0)"
+	}
+	return text
 }
 
 func (state *assigner) assignYear() any {

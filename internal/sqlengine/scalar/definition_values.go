@@ -18,10 +18,13 @@ func WithExistingDefinition(ctx *sql.Context) *sql.Context {
 	return ctx.WithContext(context.WithValue(ctx.Context, existingDefinitionKey{}, true))
 }
 
+// IsExistingDefinition reports whether ctx comes from WithExistingDefinition.
+func IsExistingDefinition(ctx *sql.Context) bool { return ctx.Value(existingDefinitionKey{}) != nil }
+
 // checkDefinitionValues rejects a new CHECK or index expression that would have other values than in a statement.
 // An existing one is still printed, copied, and restored from a dump.
 func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) error {
-	if isDefinition(ctx) || hasDumpMode(ctx) || ctx.Value(existingDefinitionKey{}) != nil {
+	if isDefinition(ctx) || hasDumpMode(ctx) || IsExistingDefinition(ctx) {
 		return nil
 	}
 	bound, err := bindTreeOverColumns(WithColumnDefaultSettings(ctx), tree, columns)
