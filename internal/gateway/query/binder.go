@@ -26,6 +26,8 @@ type binder struct {
 	planner *planner
 	// references has the slots of the columns that the innermost query has resolved so far.
 	references sql.ColSet
+	// readSlots has those of all queries, and of the conditions of USING.
+	readSlots sql.ColSet
 	// materializedCallCount counts those of them that markMaterialized has recorded.
 	materializedCallCount int
 	// correlatedVolatileTables are the correlated derived tables with such calls that MySQL materializes.
@@ -266,6 +268,7 @@ func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, cond
 			created.operands[0], created.operands[1] = scalar.SelectInstants(created.operands[0], created.operands[1])
 		}
 	}
+	binder.readSlots.UnionWith(created.slots)
 	created.isVolatile, created.hasSubquery = binder.volatileCount > volatileCount, len(binder.subqueries) > subqueryCount
 	if binder.isPushedDown(names, created) && !names.isPushedDown {
 		pushed := *names

@@ -175,7 +175,8 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 			if pipeline != nil {
 				pipeline.isSorted = true
 			}
-			return &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver), pipeline: pipeline}
+			block.sorter = &sort{input: input, keys: block.order, live: live, rowLimit: sortLimit, driver: block.requestOrder(joined.driver), pipeline: pipeline}
+			return block.sorter
 		})
 	}
 	if block.isDistinct {

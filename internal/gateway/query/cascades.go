@@ -4,7 +4,6 @@ package query
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -26,6 +25,8 @@ type cascadeGuard struct {
 	matches *block
 	// conjuncts are those of WHERE, or none if no cascade can change MySQL's match.
 	conjuncts []*predicate
+	// mayReachDeletedRow is set if a cascade may delete one of the rows within the LIMIT. isSorted is then the result of predictSort.
+	mayReachDeletedRow, isSorted bool
 	// firstRow and lastRow are the first and the last deleted row of this run, if there are conjuncts.
 	firstRow, lastRow *sqltable.StoredRow
 }
@@ -36,6 +37,8 @@ func (binder *binder) bindCascadeGuard(names scope, table *target, where *ast.Wh
 		return nil
 	}
 	guard := &cascadeGuard{table: table, matches: names.block}
+	guard.mayReachDeletedRow = guard.matches.hasLimit && guard.matches.limit > 1 && len(table.table.GetSchema().Descriptor.ForeignKeys) > 0
+	guard.isSorted = guard.mayReachDeletedRow && guard.predictSort()
 	if where != nil && mayUpdateItself(table.table.GetSchema().Descriptor) && !guard.isAlwaysSorted() {
 		// Planning turns the subqueries of the first binding into joins.
 		guard.conjuncts = binder.appendConjuncts(nil, names.enterClause(whereClause), where.Expr)
@@ -143,16 +146,9 @@ func (guard *cascadeGuard) mayPrecedeLastRow(ctx *sql.Context, row, values sql.R
 	return bytes.Compare(keys[0], keys[1]) < 0 && bytes.Compare(keys[1], keys[2]) < 0
 }
 
-// extendLimit keeps rowCount rows that cascades have deleted from counting towards the LIMIT. A sort has already chosen its rows, as in MySQL.
-func (guard *cascadeGuard) extendLimit(rowCount int64) {
-	if guard != nil && guard.matches.limiter != nil {
-		guard.matches.limiter.count = guard.matches.limit + min(rowCount, math.MaxInt64-guard.matches.limit)
-	}
-}
-
 // resetRun prepares the plan's next run.
 func (guard *cascadeGuard) resetRun() {
-	if guard.extendLimit(0); guard != nil {
+	if guard != nil {
 		guard.firstRow, guard.lastRow = nil, nil
 	}
 }

@@ -86,6 +86,7 @@ func (binder *binder) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
 	binder.omitReadPrivilege(bound.target)
 	binder.bindChecks(bound.target)
 	binder.bindZoneChecks(bound.target, func(int) bool { return true })
+	binder.watchInsertion(bound)
 	return &boundQuery{body: bound}, bound
 }
 

@@ -167,6 +167,9 @@ func (plan *Plan) ChangeRows(ctx *sql.Context) (_ types.OkResult, err error) {
 	defer recoverBindError(&err)
 	plan.planner.ctx = ctx
 	defer clear(plan.row)
+	if watcher := plan.planner.watcher; watcher != nil {
+		watcher.target.table.WatchCascades(watcher.checkCascade)
+	}
 	return plan.write.changeRows(ctx, plan.getRoot(), plan.row)
 }
 

@@ -13,6 +13,8 @@ type boundStatement struct {
 	volatileCount int
 	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
 	readsParameters bool
+	// watcher is nil if no cascade can change what the statement reads.
+	watcher *cascadeWatcher
 }
 
 // planner turns the bound queries of one statement into operators. It resolves no name, and reports errors as a binder does.

@@ -73,6 +73,7 @@ func (binder *binder) resolveColumn(names *scope, name *ast.ColName) *column {
 				checkError(sqlerror.NewNotSupported("a subquery that reads %s after WITH ROLLUP; use a derived table", formatName(name)))
 			}
 			binder.references.Add(found.slot)
+			binder.readSlots.Add(found.slot)
 			return found
 		}
 	}

@@ -60,6 +60,8 @@ type block struct {
 	countsRows bool
 	// limiter is nil until a block with LIMIT is planned.
 	limiter *limit
+	// sorter is the same for ORDER BY.
+	sorter *sort
 }
 
 const noLimit = math.MaxInt64 / 2

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -18,6 +19,8 @@ type subquery struct {
 	*boundQuery
 	planner *planner
 	number  int
+	// tables are its references to named tables, also those in nested queries.
+	tables []*source
 	// isMerged is set if the subquery has become a join.
 	isMerged bool
 	// rowLimit is the number of rows that decide the expression, or 0 for all.
@@ -37,10 +40,11 @@ type subquery struct {
 }
 
 func (binder *binder) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
-	firstTableIndex := len(binder.correlatedVolatileTables)
+	firstTableIndex, tableCount := len(binder.correlatedVolatileTables), len(binder.tables)
 	binder.subqueryDepth++
 	created := &subquery{boundQuery: binder.bindNestedQuery(names, names.commonTable, syntax.Select), planner: binder.planner, rowLimit: rowLimit}
 	binder.subqueryDepth--
+	created.tables = slices.Clip(binder.tables[tableCount:])
 	binder.markReevaluatedTables(created.boundQuery, true)
 	for _, table := range binder.correlatedVolatileTables[firstTableIndex:] {
 		if table.dependencies.SubsetOf(created.outerSlots) {
@@ -139,6 +143,24 @@ func (leaf *scalarSubquery) CollationCoercibility(ctx *sql.Context) (sql.Collati
 func (leaf *scalarSubquery) ConvertsBooleanToInteger() bool {
 	body, isBlock := leaf.body.(*block)
 	return !isBlock || body.isGrouped() || len(body.names.tables)+len(body.having)+len(body.windows) > 0
+}
+
+// GetConstant implements scalar.ConstantSubquery.
+func (leaf *scalarSubquery) GetConstant() sql.Expression {
+	body, _ := leaf.body.(*block)
+	if leaf.ConvertsBooleanToInteger() || body.offset > 0 || body.limit == 0 ||
+		slices.ContainsFunc(body.from.conjuncts, func(conjunct *predicate) bool { return !isTrueLiteral(conjunct.Expression) }) {
+		return nil
+	}
+	if inner, isSubquery := body.items[leaf.columnIndex].value.(*scalarSubquery); isSubquery {
+		return inner.GetConstant()
+	}
+	return body.items[leaf.columnIndex].value
+}
+
+func isTrueLiteral(condition sql.Expression) bool {
+	literal, isLiteral := condition.(*expression.Literal)
+	return isLiteral && sql.IsTrue(literal.Value())
 }
 
 func (leaf *scalarSubquery) Eval(ctx *sql.Context, row sql.Row) (any, error) {

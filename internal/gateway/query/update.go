@@ -263,6 +263,7 @@ func (binder *binder) bindMatches(names scope, targets []*target, clauses *ast.S
 			needed.UnionWith(findSlots(check.condition))
 		}
 	}
+	binder.watchSubqueries(names)
 	needed.ForEach(func(current slot) { matches.outputs = append(matches.outputs, &column{slot: current}) })
 	return matches
 }
@@ -362,9 +363,9 @@ func (binder *binder) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
 }
 
 func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row) (result types.OkResult, err error) {
-	cascades, cascadedRowCount := targets[0].cascades, int64(0)
+	cascades := targets[0].cascades
 	defer cascades.resetRun()
-	err = input.produceRows(ctx, row, func() error {
+	err = cascades.produceRows(ctx, input, row, &result.RowsAffected, func() error {
 		for _, changed := range targets {
 			if stored, exists := row[changed.storedRow].(*sqltable.StoredRow); exists {
 				if err := cascades.checkMatchedRow(ctx, row, stored); err != nil {
@@ -374,9 +375,6 @@ func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row
 					return err
 				} else if isDeleted {
 					result.RowsAffected++
-				} else {
-					cascadedRowCount++
-					cascades.extendLimit(cascadedRowCount)
 				}
 			}
 		}

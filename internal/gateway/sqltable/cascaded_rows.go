@@ -4,6 +4,10 @@ import (
 	"cmp"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlerror"
 )
 
 // CascadedRow is a stored row that the action of a foreign key has updated in this statement. Its values are indexed by column.
@@ -32,13 +36,7 @@ func (table *Table) VisitCascadedRows(stored *StoredRow, visit func(CascadedRow)
 		if err := cmp.Or(beforeErr, afterErr); err != nil {
 			return err
 		}
-		row := CascadedRow{Before: before, After: after}
-		for columnIndex, field := range change.before {
-			if !isEqualField(field, change.after[columnIndex]) {
-				row.ChangedColumns = append(row.ChangedColumns, columnIndex)
-			}
-		}
-		if err := visit(row); err != nil {
+		if err := visit(CascadedRow{before, after, listChangedColumns(change.before, change.after)}); err != nil {
 			return err
 		}
 	}
@@ -52,4 +50,67 @@ func (table *Table) DecodeStoredRow(stored *StoredRow) (sql.Row, error) {
 		return nil, err
 	}
 	return table.schema.decodeRow(fields, table.schema.columnIndexes)
+}
+
+// listChangedColumns returns nil if after is nil.
+func listChangedColumns(before, after [][]byte) (columnIndexes []int) {
+	for columnIndex, field := range after {
+		if !isEqualField(before[columnIndex], field) {
+			columnIndexes = append(columnIndexes, columnIndex)
+		}
+	}
+	return columnIndexes
+}
+
+// Cascade is the action of a foreign key on one row of Table.
+type Cascade struct {
+	Table *pb.Table
+	// Keys begins with that foreign key, and ends with the one that references the row that the statement itself has changed.
+	Keys []*pb.ForeignKey
+	// ChangedColumns is nil for a deletion.
+	ChangedColumns []int
+}
+
+// WatchCascades makes the running statement call watch before each Cascade, and fail with its error. A call may be as late as Apply.
+func (table *Table) WatchCascades(watch func(Cascade) error) {
+	if table.schema.mayBeReferenced && table.session.ChecksForeignKeys() {
+		table.session.GetStatement().getEnforcer().watchCascade = watch
+	}
+}
+
+func (enforcer *enforcer) checkCascade(ctx *sql.Context, action *rowOperation) error {
+	schema, isZoned := action.editor.schema, action.after != nil && scalar.GetTimeZone(ctx) != nil
+	if !isZoned && enforcer.watchCascade == nil {
+		return nil
+	}
+	cascade := Cascade{Table: schema.Descriptor, ChangedColumns: listChangedColumns(action.before, action.after)}
+	if isZoned {
+		if err := enforcer.checkZonedInputs(schema, cascade.ChangedColumns); err != nil {
+			return err
+		}
+	}
+	if enforcer.watchCascade == nil {
+		return nil
+	}
+	for current := action; current.cause != nil; current = current.cause {
+		cascade.Keys = append(cascade.Keys, current.causingKey.Descriptor)
+	}
+	return enforcer.watchCascade(cascade)
+}
+
+// checkZonedInputs rejects a change of columnIndexes for which MySQL would compute a stored value in the zone of the session.
+func (enforcer *enforcer) checkZonedInputs(schema *Schema, columnIndexes []int) error {
+	if enforcer.zonedInputs == nil {
+		enforcer.zonedInputs = map[*Schema]map[int]string{}
+	}
+	if enforcer.zonedInputs[schema] == nil {
+		enforcer.zonedInputs[schema] = scalar.ListZonedInputs(schema.Descriptor)
+	}
+	for _, columnIndex := range columnIndexes {
+		if description, isInput := enforcer.zonedInputs[schema][columnIndex]; isInput {
+			return sqlerror.NewNotSupported("a cascade into table %s outside UTC, because it changes %s, which depends on the time zone; SET time_zone = '+00:00'",
+				schema.Descriptor.Name, description)
+		}
+	}
+	return nil
 }

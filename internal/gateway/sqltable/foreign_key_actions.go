@@ -144,7 +144,8 @@ func (enforcer *enforcer) applyAction(ctx *sql.Context, cause *rowOperation, key
 		return err
 	}
 	editor := action.editor
-	if err := cmp.Or(enforcer.statement.checkRelatedTableLocks(ctx, key.child.Descriptor, true), editor.chargeRow(ctx, action.before, action.after)); err != nil {
+	if err := cmp.Or(enforcer.statement.checkRelatedTableLocks(ctx, key.child.Descriptor, true), editor.chargeRow(ctx, action.before, action.after),
+		enforcer.checkCascade(ctx, action)); err != nil {
 		return err
 	}
 	change := editor.getChange(row.rowKey)

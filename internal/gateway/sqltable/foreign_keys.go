@@ -52,6 +52,10 @@ type enforcer struct {
 	lastEditor *editor
 	// undoLog has the earlier states of the changes of the current row of a statement with IGNORE.
 	undoLog []savedChange
+	// watchCascade is nil unless WatchCascades has set it.
+	watchCascade func(Cascade) error
+	// zonedInputs caches scalar.ListZonedInputs.
+	zonedInputs map[*Schema]map[int]string
 }
 
 type savedChange struct {
@@ -61,16 +65,20 @@ type savedChange struct {
 	state *rowChange
 }
 
+func (statement *Statement) getEnforcer() *enforcer {
+	if statement.enforcer == nil {
+		statement.enforcer = &enforcer{statement: statement, graph: referenceGraph{statement: statement}, parents: parentChecker{statement: statement}, children: childFinder{statement: statement}}
+	}
+	return statement.enforcer
+}
+
 // changeRow replaces the row before, whose key is oldKey, with after. Either may be nil. It returns the change that holds after.
 func (editor *editor) changeRow(ctx *sql.Context, oldKey []byte, before, after [][]byte) (*rowChange, error) {
 	statement := editor.statement
 	if !editor.schema.hasRelatedTables || !ctx.Session.(Session).ChecksForeignKeys() {
 		return editor.recordChange(ctx, oldKey, before, after)
 	}
-	if statement.enforcer == nil {
-		statement.enforcer = &enforcer{statement: statement, graph: referenceGraph{statement: statement}, parents: parentChecker{statement: statement}, children: childFinder{statement: statement}}
-	}
-	enforcer := statement.enforcer
+	enforcer := statement.getEnforcer()
 	editor.duplicate, enforcer.undoLog = nil, enforcer.undoLog[:0]
 	if enforcer.lastEditor != editor || len(enforcer.removals)+len(enforcer.parents.postponed) >= maxBatchSize {
 		if err := enforcer.runPostponedChecks(ctx); err != nil {

@@ -27,3 +27,16 @@ DELETE FROM nodes WHERE parent_id IS NULL AND EXISTS (SELECT 1 FROM forest WHERE
 SELECT id FROM nodes ORDER BY id => 4 | 5 | 6 | 7
 DELETE FROM nodes WHERE parent_id IS NOT NULL ORDER BY weight, id
 SELECT id FROM nodes ORDER BY id => 4 | 5
+-- The declared keys decide whether LIMIT skips a row that a cascade has deleted, or stops there.
+CREATE TABLE limited (id INT PRIMARY KEY, parent_id INT, shop INT, KEY (shop), FOREIGN KEY (parent_id) REFERENCES limited (id) ON DELETE CASCADE)
+INSERT INTO limited WITH RECURSIVE ids (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM ids WHERE n < 30) SELECT n, IF(n BETWEEN 2 AND 25, 1, NULL), 1 FROM ids
+BEGIN
+DELETE FROM limited WHERE shop = 1 ORDER BY id LIMIT 3
+SELECT ROW_COUNT(), GROUP_CONCAT(id ORDER BY id) FROM limited => 3,28,29,30
+ROLLBACK
+BEGIN
+DELETE FROM limited WHERE shop = 1 ORDER BY shop, id LIMIT 100
+SELECT ROW_COUNT(), COUNT(*) FROM limited => 6,0
+ROLLBACK
+DELETE FROM limited ORDER BY id, shop LIMIT 27
+SELECT ROW_COUNT(), GROUP_CONCAT(id ORDER BY id) FROM limited => 1,26,27,28,29,30

@@ -55,3 +55,14 @@ CREATE UNIQUE INDEX other ON visits ((DATE(at))) => error 1235
 ALTER TABLE visits DROP INDEX by_day, ADD UNIQUE by_day ((DATE(at))) => error 1235
 ALTER TABLE visits MODIFY hour INT AS (HOUR(at) + 1) => error 1235
 ALTER TABLE visits ADD note INT FIRST
+-- A cascade changes no input of such a definition outside UTC.
+SET time_zone = '+05:00'
+CREATE TABLE owners (id INT PRIMARY KEY)
+CREATE TABLE checkins (owner_id INT, at TIMESTAMP NULL, day DATE AS (DATE(at)), UNIQUE (owner_id, day), FOREIGN KEY (owner_id) REFERENCES owners (id) ON UPDATE CASCADE)
+CREATE TABLE shifts (owner_id INT, at TIMESTAMP NULL, day DATE AS (IF(owner_id > 2, DATE(at), NULL)), UNIQUE (day), FOREIGN KEY (owner_id) REFERENCES owners (id) ON UPDATE CASCADE ON DELETE CASCADE)
+INSERT INTO owners VALUES (1), (2)
+INSERT INTO checkins (owner_id, at) VALUES (1, '2024-01-02 15:00:00')
+INSERT INTO shifts (owner_id, at) VALUES (2, '2024-01-02 03:00:00')
+UPDATE owners SET id = 3 WHERE id = 1
+UPDATE owners SET id = 4 WHERE id = 2 => error 1235
+DELETE FROM owners WHERE id = 2

@@ -185,3 +185,23 @@ func ListZonedDefinitions(table *pb.Table) (definitions []ZonedDefinition) {
 	}
 	return slices.DeleteFunc(definitions, func(definition ZonedDefinition) bool { return !dependsOnZone(table, zonedNames, definition.Text) })
 }
+
+// ListZonedInputs maps the index of each column that a result of ListZonedDefinitions reads, also through generated columns, to its Description.
+func ListZonedInputs(table *pb.Table) map[int]string {
+	descriptions := map[int]string{}
+	var addInputs func(text, description string)
+	addInputs = func(text, description string) {
+		tree, _ := sqlparse.ParseStoredExpression(text)
+		for _, name := range sqlparse.ListColumnNames(ast.Exprs{tree}) {
+			if index := table.FindColumn(name.Name.String()); index >= 0 && descriptions[index] == "" {
+				if descriptions[index] = description; table.Columns[index].IsGenerated() {
+					addInputs(table.Columns[index].GenerationExpression, description)
+				}
+			}
+		}
+	}
+	for _, definition := range ListZonedDefinitions(table) {
+		addInputs(definition.Text, definition.Description)
+	}
+	return descriptions
+}

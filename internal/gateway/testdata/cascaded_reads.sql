@@ -1,0 +1,31 @@
+-- The results are those of MySQL 8.4, except for error 1235.
+CREATE TABLE users (id INT PRIMARY KEY, n INT)
+CREATE TABLE posts (id INT PRIMARY KEY, author INT, editor INT, FOREIGN KEY (author) REFERENCES users (id) ON DELETE CASCADE ON UPDATE CASCADE, FOREIGN KEY (editor) REFERENCES users (id) ON DELETE SET NULL ON UPDATE CASCADE)
+CREATE TABLE comments (post INT, FOREIGN KEY (post) REFERENCES posts (id) ON DELETE CASCADE)
+INSERT INTO users VALUES (1, 0), (2, 0), (3, 0), (4, 0)
+INSERT INTO posts VALUES (1, 1, 2), (2, 2, 1), (3, 3, 1), (4, 3, 4)
+INSERT INTO comments VALUES (1), (2), (2)
+DELETE FROM users WHERE (SELECT COUNT(*) FROM posts WHERE editor = users.id) >= 1 => error 1235
+DELETE FROM users WHERE NOT EXISTS (SELECT 1 FROM posts WHERE author < users.id) => error 1235
+DELETE FROM users WHERE (SELECT COUNT(*) FROM comments WHERE post = users.id) > 0 => error 1235
+UPDATE users SET n = (SELECT COUNT(*) FROM posts WHERE author > users.id), id = id + 10 => error 1235
+REPLACE INTO users VALUES (1, (SELECT COUNT(*) FROM posts)), (2, (SELECT COUNT(*) FROM posts)) => error 1235
+REPLACE INTO users SELECT editor, id FROM posts => error 1235
+SELECT COUNT(*), SUM(editor) FROM posts => 4,8
+-- A cascade of one row changes nothing that these read for another.
+BEGIN
+DELETE FROM users WHERE (SELECT COUNT(*) FROM posts WHERE author = users.id) = 1
+SELECT id FROM users ORDER BY id => 3 | 4
+ROLLBACK
+BEGIN
+DELETE FROM users WHERE (SELECT COUNT(*) FROM posts JOIN comments ON post = posts.id WHERE author = users.id) > 0
+SELECT id FROM users ORDER BY id => 3 | 4
+ROLLBACK
+BEGIN
+DELETE FROM users WHERE id IN (SELECT author FROM posts WHERE editor = 1)
+DELETE FROM users WHERE id = 1 AND (SELECT COUNT(*) FROM posts WHERE editor <> users.id OR editor IS NULL) > 0
+SELECT id FROM users => 4
+ROLLBACK
+REPLACE INTO users VALUES (1, (SELECT COUNT(*) FROM posts))
+REPLACE INTO users SELECT id + 10, author FROM posts
+SELECT SUM(n) FROM users => 12
