@@ -126,9 +126,13 @@ func (linker linker) checkChildren(ctx context.Context, version versionChange) e
 	if linker.pending.isRepair {
 		return nil
 	}
+	tableChange := version.next.Change
+	if switched := linker.pending.tableChange; switched.GetTarget().GetTableId() == version.next.TableId {
+		tableChange = switched
+	}
 	children, err := linker.catalog.readChildTables(ctx, linker.pending, version.next)
 	for _, child := range slices.DeleteFunc(children, linker.includesTable) {
-		columnError := checkReferencedColumns(child.Table, version.current, cmp.Or(version.next.Change, linker.pending.tableChange))
+		columnError := checkReferencedColumns(child.Table, version.current, tableChange)
 		definitionError := checkDefinitions(child.Table, version.next.GetTableName(), version.next, !version.hasNewName())
 		if failure, isFailure := errors.AsType[*pb.JobFailure](definitionError); isFailure && failure.ErrorCode == uint32(sqlerror.IncompatibleForeignKey) {
 			// MySQL reports the type before the values.
