@@ -19,7 +19,7 @@ All of `GET_LOCK`'s loop now counts as a wait (`TestQueueIsReadWithoutAdmissionS
 The independent model tester of that change then had 5,300 waiters read at once, which delayed lease renewals until 17 holders of other locks were disconnected.
 A gateway now reads one queue at most four times at once (`TestReadsOfOneQueueAreLimited`).
 
-**Open.** The reads remain quadratic in the number of waiters, so thousands of them overrun their timeouts (`many_lock_waiters_overrun_timeout`).
+**Many waiters.** The reads remained quadratic in the number of waiters, so thousands of them overran their timeouts (`many_lock_waiters_overrun_timeout`).
 A failed attempt let a waiter whose timeout had ended read only the owner. All then returned, but 739 waiters and 49 holders were disconnected, apparently since their simultaneous writes delayed the renewals.
 
 **A second attempt shortened the overrun, and did not end it.** A gateway now reads one queue once at a time, and up to 256 sessions that were waiting when a read started
@@ -43,3 +43,10 @@ One lease for all waiters of a gateway would remove most of those writes. It was
 **Names with equal hashes shared no read.** The independent model tester of named locks had 1,500 waiters with a timeout of 3 s alternate between two names of one of the limiter's 1,024 stripes.
 They took 7.6 to 8.9 s instead of 3.9 s, since a stripe kept one result. The limiter now has an entry for each name that is being read (`TestKeysWithEqualHashesShareOnlyTheirOwnReads`),
 so reads of different names are no longer limited to 1,024 at once. `TestOneReadServesALimitedNumberOfSessions` covers the limit of 256.
+
+**The third attempt keeps most waiters out of meta.** A gateway queues 256 waiters of a lock there. The others wait in memory, without a lease, and at their timeout only share a read of the owner.
+Each notes meta's revision at its arrival and later stores it in its key, so the order of arrival also holds across gateways. An earlier release orders such a waiter by its key's creation, which is later; no wait then forms a cycle, since each
+waiter still awaits only a lower position. Exclusion depends on neither order, and the conditions of an acquisition are unchanged.
+
+The 5,300 waiters with a timeout of 12 s had returned after 15 s, on four cores that also ran another cluster. `TestOverflowingWaitersTimeOutWithoutLease` and `TestOverflowingWaitersAcquireInArrivalOrder` cover it.
+A waiter that holds another named lock or a table lock always waits in meta, because the search for deadlocks needs its edge. Thousands of those are as slow as before.

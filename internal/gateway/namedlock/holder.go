@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// keyPrefix holds locks/QUOTED_NAME with a connection id, locks/QUOTED_NAME/LEASE for each waiter, and
+	// keyPrefix holds locks/QUOTED_NAME with a connection id, locks/QUOTED_NAME/LEASE with the arrival of each waiter, and
 	// holders/LEASE with the keys of the awaited locks, one per line.
 	keyPrefix     = "sql/named-locks/"
 	maxLockCount  = 1024
@@ -79,12 +79,17 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 	if len(holder.counts) >= maxLockCount {
 		return false, sqlerror.NewNotSupported("more than %d named locks in a session", maxLockCount)
 	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	slot, err := holder.acquireQueueSlot(ctx, waitContext, key)
+	if slot == nil {
+		return false, err
+	}
+	defer slot.release()
 	if err := holder.ensureLease(ctx); err != nil {
 		return false, err
 	}
 	holder.counts[key] = 0
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	waiterKey, mayBeQueued := makeWaiterKey(key, holder.lease.id), false
 	defer func() {
 		if mayBeQueued && !isAcquired {
@@ -95,7 +100,7 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 	defer concurrency.BeginWait(ctx)()
 	for ctx.Err() == nil && holder.CheckLease() == nil {
 		entries, revision, err := holder.ReadLimiter.readQueue(ctx, holder.Store, key)
-		switch position := findQueuePosition(entries, key, waiterKey); {
+		switch position := findQueuePosition(entries, key, waiterKey, slot.arrival); {
 		case err != nil:
 			return false, err
 		// No call fails on a lock without an owner, whose waiters may belong to a dead gateway.
@@ -109,7 +114,7 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 			return false, ctx.Err()
 		case !position.waiter.Exists():
 			mayBeQueued = true
-			holder.tryCommit(ctx, "", nil, metakv.PutWithLease(waiterKey, nil, holder.lease.id))
+			holder.tryCommit(ctx, "", nil, metakv.PutWithLease(waiterKey, slot.arrival.encodeValue(), holder.lease.id))
 		default:
 			if err := holder.checkDeadlock(ctx, key); err != nil {
 				return false, err

@@ -18,7 +18,7 @@ const maxSessionsPerRead = 256
 type ReadLimiter struct {
 	// mutex guards readers and each referenceCount.
 	mutex sync.Mutex
-	// readers has an entry for each key with a running readQueue.
+	// readers has an entry for each key with a running readQueue or a queueSlot.
 	readers map[string]*queueReader
 }
 
@@ -28,6 +28,9 @@ type queueReader struct {
 	// reads guards lastRead.
 	reads    *semaphore.Weighted
 	lastRead queueRead
+	// These two belong to acquireQueueSlot.
+	queueSlots    *semaphore.Weighted
+	overflowCount atomic.Uint64
 }
 
 func (limiter *ReadLimiter) acquireReader(key string) (_ *queueReader, release func()) {
@@ -38,7 +41,7 @@ func (limiter *ReadLimiter) acquireReader(key string) (_ *queueReader, release f
 	}
 	reader := limiter.readers[key]
 	if reader == nil {
-		reader = &queueReader{reads: semaphore.NewWeighted(1)}
+		reader = &queueReader{reads: semaphore.NewWeighted(1), queueSlots: semaphore.NewWeighted(maxQueuedWaiterCount)}
 		limiter.readers[key] = reader
 	}
 	reader.referenceCount++

@@ -2,7 +2,7 @@
 
 With --control, 100 sessions wait.
 """
-# requires: slow timing
+# requires: slow
 
 import os
 import time

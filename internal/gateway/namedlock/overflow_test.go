@@ -1,0 +1,84 @@
+package namedlock
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/metakv/metakvtest"
+	"rangefill/internal/platform/concurrency"
+)
+
+// grantCountingStore counts the leases.
+type grantCountingStore struct {
+	metakv.Store
+	grantCount atomic.Int64
+}
+
+func (store *grantCountingStore) GrantLease(ctx context.Context, ttl time.Duration) (metakv.LeaseID, error) {
+	store.grantCount.Add(1)
+	return store.Store.GrantLease(ctx, ttl)
+}
+
+func TestOverflowingWaitersTimeOutWithoutLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, limiter := metakvtest.NewMemory(concurrency.System), new(ReadLimiter)
+		newHolder(t, memory, "job", t.Fail)
+		store := &grantCountingStore{Store: memory}
+		var waiters errgroup.Group
+		for index := range 2 * maxQueuedWaiterCount {
+			waiters.Go(func() error {
+				waiter := &Holder{Store: store, ReadLimiter: limiter, TTL: testTTL, OnExpiry: t.Fail}
+				defer waiter.FinishStatement()
+				timeout, startTime := time.Duration(2-index/maxQueuedWaiterCount)*time.Second, time.Now()
+				isAcquired, err := waiter.AcquireLock(t.Context(), "job", timeout)
+				assert.False(t, isAcquired)
+				assert.Equal(t, timeout, time.Since(startTime))
+				return err
+			})
+			synctest.Wait()
+		}
+		require.NoError(t, waiters.Wait())
+		require.EqualValues(t, maxQueuedWaiterCount, store.grantCount.Load())
+		require.Empty(t, limiter.readers)
+	})
+}
+
+func TestOverflowingWaitersAcquireInArrivalOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = maxQueuedWaiterCount + 40
+		store, limiters := metakvtest.NewMemory(concurrency.System), new([2]ReadLimiter)
+		owner := newHolder(t, store, "job", t.Fail)
+		acquisitions := make(chan int, waiterCount)
+		var waiters errgroup.Group
+		for index := range waiterCount {
+			waiter := &Holder{Store: store, ReadLimiter: &limiters[0], TTL: testTTL, OnExpiry: t.Fail}
+			if index > maxQueuedWaiterCount && index%4 == 0 {
+				// The other gateway's waiter enters the queue before earlier ones.
+				waiter.ReadLimiter = &limiters[1]
+			}
+			waiters.Go(func() error {
+				_, err := waiter.AcquireLock(t.Context(), "job", time.Hour)
+				acquisitions <- index
+				time.Sleep(time.Millisecond)
+				waiter.ReleaseAllLocks()
+				waiter.FinishStatement()
+				return err
+			})
+			synctest.Wait()
+		}
+		owner.ReleaseAllLocks()
+		owner.FinishStatement()
+		require.NoError(t, waiters.Wait())
+		for index := range waiterCount {
+			require.Equal(t, index, <-acquisitions)
+		}
+	})
+}
