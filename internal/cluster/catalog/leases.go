@@ -80,9 +80,11 @@ func (lease *Lease) CheckTimestamp(timestamp uint64) error {
 // checkAfterRenewal is CheckTimestamp after the renewal of an expired lease whose version may still be current.
 func (lease *Lease) checkAfterRenewal(ctx context.Context, timestamp uint64) error {
 	if timestamp >= lease.expiryTimestamp.Load() {
-		ctx, cancel := lease.manager.catalog.runtime.WithTimeout(ctx, lateRenewalTimeout)
+		renewalContext, cancel := lease.manager.catalog.runtime.WithTimeout(ctx, lateRenewalTimeout)
 		defer cancel()
-		if err := lease.manager.renewUntil(ctx, lease, timestamp); err != nil {
+		if err := lease.manager.renewUntil(renewalContext, lease, timestamp); err != nil && ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
 			slog.Debug("failed to renew an expired schema lease", "table", lease.Table.GetQualifiedName(), "error", err)
 		}
 	}

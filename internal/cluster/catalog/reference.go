@@ -111,10 +111,15 @@ func (lease *Lease) admitAccess(access Access) bool {
 // CheckTimestamp fails with ErrSchemaChanged unless the transaction may commit at timestamp, or move a pinning or
 // retryable statement's reads to it. Earlier plain reads stay valid through an index change. It renews an expired lease of the current version.
 func (reference *Reference) CheckTimestamp(timestamp uint64) error {
+	return reference.CheckTimestampContext(context.Background(), timestamp)
+}
+
+// CheckTimestampContext is CheckTimestamp with a renewal that ends with ctx. It may then return ctx.Err().
+func (reference *Reference) CheckTimestampContext(ctx context.Context, timestamp uint64) error {
 	if reference.Lease == nil {
 		return nil
 	}
-	err := reference.Lease.checkAfterRenewal(context.Background(), timestamp)
+	err := reference.Lease.checkAfterRenewal(ctx, timestamp)
 	if err != nil && !reference.access.IsPinning && !reference.access.IsRetryable && reference.Lease.hasOutdatedIndexes.Load() {
 		return nil
 	}

@@ -1,13 +1,18 @@
 package sqlexec
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -47,4 +52,47 @@ func TestExpiredLeaseOfCurrentVersionIsRenewed(t *testing.T) {
 		require.Empty(t, harness.run(session, statement), statement)
 	}
 	require.Equal(t, "[[2]]", harness.run(session, "SELECT COUNT(*) FROM t"))
+}
+
+// killingStore calls kill, if set, at the next Commit, which then lasts until its context ends.
+type killingStore struct {
+	metakv.Store
+	kill func()
+	// hasTimedOut is set if that context has outlasted the kill.
+	hasTimedOut bool
+}
+
+func (store *killingStore) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
+	kill := store.kill
+	if store.kill = nil; kill == nil {
+		return store.Store.Commit(ctx, conditions, operations...)
+	}
+	kill()
+	<-ctx.Done()
+	store.hasTimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
+	return metakv.CommitResult{}, ctx.Err()
+}
+
+func TestKillInterruptsRenewalOfExpiredLease(t *testing.T) {
+	const leaseTTL = 200 * time.Millisecond
+	harness := newHarness(t)
+	harness.resetData(t, setup.MydbData)
+	session, cluster := harness.NewSession(), harness.executor.cluster
+	require.Empty(t, harness.run(session, "USE mydb", "CREATE TABLE t (id INT PRIMARY KEY)"))
+	store := &killingStore{Store: cluster.Metadata}
+	cluster.Leases = catalog.NewLeaseManager(catalog.New(concurrency.System, store, harness.meta), leaseTTL)
+	requireInterruption := func(statement string) {
+		time.Sleep(2 * leaseTTL)
+		parent, kill := context.WithCancel(t.Context())
+		defer kill()
+		store.kill = kill
+		result := harness.run(sql.NewContext(parent, sql.WithSession(session.Session)), statement)
+		require.False(t, store.hasTimedOut, statement)
+		require.Equal(t, "error 1317", result, statement)
+	}
+	require.Empty(t, harness.run(session, "BEGIN", "INSERT INTO t VALUES (1)"))
+	requireInterruption("INSERT INTO t VALUES (2)")
+	require.Empty(t, harness.run(session, "INSERT INTO t VALUES (3)", "COMMIT", "BEGIN", "INSERT INTO t VALUES (4)"))
+	requireInterruption("COMMIT")
+	require.Equal(t, "[[1] [3]]", harness.run(session, "ROLLBACK", "SELECT id FROM t ORDER BY id"))
 }

@@ -25,6 +25,7 @@ import (
 	kinds "gopkg.in/src-d/go-errors.v1"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/operator/localcluster"
@@ -35,6 +36,7 @@ import (
 
 // harness runs the SQL engine's test suites through sessions of an Executor on a real cluster.
 type harness struct {
+	meta *metaclient.Client
 	// The suites' methods that are not defined below are not called.
 	enginetest.QueryEngine
 	executor *Executor
@@ -51,7 +53,7 @@ func newHarness(t testing.TB) *harness {
 	var background sync.WaitGroup
 	background.Go(func() { executor.Run(t.Context()) })
 	t.Cleanup(background.Wait)
-	return &harness{executor: executor, test: t}
+	return &harness{executor: executor, meta: meta, test: t}
 }
 
 // resetData closes all sessions, drops all databases and runs the scripts, except for the statements

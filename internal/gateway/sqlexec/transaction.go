@@ -286,6 +286,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 		// The statement has been applied, so a lack of memory fails the next write.
 		_ = session.chargeTransaction()
 	}()
+	defer session.transaction.SetRenewalContext(ctx)()
 	if err = session.transaction.BeginStatement(ctx); err == nil {
 		result, err = session.runStatement(ctx, session.transaction, kind, run)
 	}
@@ -364,6 +365,7 @@ func (session *Session) skipTakenValues(ctx *sql.Context, cause error, startTime
 
 func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	defer transaction.Rollback()
+	defer transaction.SetRenewalContext(ctx)()
 	transaction.Isolation = isolationLevels[session.isolation]
 	result, err := session.runStatement(ctx, transaction, kind, run)
 	if transaction.IsStarted() {

@@ -87,7 +87,7 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 			return nil, err
 		}
 		// access has only a lower bound, and the statement may have taken its timestamp before this lease.
-		return table.schema, table.reference.CheckTimestamp(transaction.started.GetStartTimestamp())
+		return table.schema, table.reference.CheckTimestampContext(ctx, transaction.started.GetStartTimestamp())
 	}
 	return table.schema, nil
 }
@@ -123,9 +123,19 @@ func (table *leasedTable) updateSchema(schemas *schemaCache) error {
 	return nil
 }
 
+// SetRenewalContext makes ctx interrupt the renewal of an expired lease, until restore is called.
+func (transaction *Transaction) SetRenewalContext(ctx context.Context) (restore func()) {
+	previous := transaction.renewalContext.Swap(&ctx)
+	return func() { transaction.renewalContext.Store(previous) }
+}
+
 func (transaction *Transaction) checkLeases(timestamp uint64) error {
+	ctx := context.Background()
+	if current := transaction.renewalContext.Load(); current != nil {
+		ctx = *current
+	}
 	for position := range transaction.tables {
-		if err := transaction.tables[position].reference.CheckTimestamp(timestamp); err != nil {
+		if err := transaction.tables[position].reference.CheckTimestampContext(ctx, timestamp); err != nil {
 			return err
 		}
 	}

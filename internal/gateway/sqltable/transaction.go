@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/cluster/catalog"
@@ -67,6 +68,8 @@ type Transaction struct {
 	// retry is nil in the first attempt.
 	retry       *txn.RetryPlan
 	lockTimeout time.Duration
+	// renewalContext is set by SetRenewalContext. The leader of a commit group reads it.
+	renewalContext atomic.Pointer[context.Context]
 	// startTimeoutError keeps a retry from waiting for its row locks again: the planner discards errors, and calls Start several times.
 	startTimeoutError error
 	// started is nil until Start.
@@ -195,7 +198,8 @@ func (transaction *Transaction) Commit(ctx context.Context) error {
 	if transaction.Approver != nil {
 		transaction.started.RequireApproval(transaction.Approver)
 	}
-	// A killed statement must not interrupt the commit, whose outcome would then be unknown.
+	// A killed statement must not interrupt the commit, whose outcome would then be unknown. An interrupted renewal only aborts it.
+	defer transaction.SetRenewalContext(ctx)()
 	err := transaction.started.Commit(context.WithoutCancel(ctx), transaction.checkCommitTimestamp)
 	if existing, ok := errors.AsType[*txn.KeyExistsError](err); ok {
 		for _, editor := range transaction.statement.editors {
