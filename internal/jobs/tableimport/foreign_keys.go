@@ -2,19 +2,62 @@ package tableimport
 
 import (
 	"context"
+	"encoding/binary"
+	"time"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/schemachange"
 	"rangefill/internal/rpc/pb"
 )
 
-// checkForeignKeys reads the imported rows of target. The table is offline, so no parent row can be removed until it is published,
-// and each part of the rows may be checked at its own timestamp.
-func checkForeignKeys(ctx context.Context, driver *owner.Driver, target *pb.Table) error {
+const checkpointInterval = time.Second
+
+// checkpoint says that the imported rows below nextKey have their parents while one offline version of the table is current.
+type checkpoint struct {
+	offlineRevision int64
+	nextKey         []byte
+}
+
+func (checkpoint checkpoint) isValidFor(table catalog.Table) bool {
+	return table.IsOffline && table.Revision == checkpoint.offlineRevision
+}
+
+func makeCheckpointKey(jobID uint64) string {
+	return queue.MakeInputPrefix(jobID) + "foreign-key-checkpoint"
+}
+
+// readCheckpoint returns the zero value if there is none.
+func readCheckpoint(ctx context.Context, driver *owner.Driver) (checkpoint, error) {
+	const revisionBytes = 8
+	entry, err := driver.Metadata.Get(ctx, makeCheckpointKey(driver.JobID))
+	if err != nil || len(entry.Value) < revisionBytes {
+		return checkpoint{}, err
+	}
+	return checkpoint{int64(binary.BigEndian.Uint64(entry.Value)), entry.Value[revisionBytes:]}, nil
+}
+
+// writeCheckpoint may fail, which costs only work. The job's record cannot hold it, because the publication is conditional on that.
+func writeCheckpoint(ctx context.Context, driver *owner.Driver, next checkpoint) {
+	ctx, cancel := driver.Runtime.WithTimeout(ctx, replacementLeaseTTL)
+	defer cancel()
+	value := append(binary.BigEndian.AppendUint64(nil, uint64(next.offlineRevision)), next.nextKey...)
+	job, err := driver.Metadata.Get(ctx, queue.MakeJobKey(driver.JobID))
+	if err == nil && job.Exists() {
+		_, _ = driver.Metadata.Commit(ctx, []metakv.Condition{metakv.RequireCreatedAt(job.Key, job.CreateRevision)}, metakv.Put(makeCheckpointKey(driver.JobID), value))
+	}
+}
+
+// checkForeignKeys reads the imported rows. The table is offline, so no parent row can be removed until it is published,
+// and each part of the rows may be checked at its own timestamp, and by any owner.
+func checkForeignKeys(ctx context.Context, driver *owner.Driver, offline catalog.Table) error {
+	target := makeTargetTable(driver.Job)
 	if len(target.ForeignKeys) == 0 {
 		return nil
 	}
@@ -40,13 +83,27 @@ func checkForeignKeys(ctx context.Context, driver *owner.Driver, target *pb.Tabl
 		}
 		return validator.CheckRows(ctx, &rows.Keys, columns)
 	}
-	options := kvclient.ScanOptions{Span: keys.MakeKeyspaceSpan(target.KeyspaceId), FieldIndexes: projection.FieldIndexes}
-	for err == nil && !options.Span.IsEmpty() {
-		if validator, err = schemachange.NewForeignKeyValidator(ctx, driver.Metadata, driver.KV, codec, codec, target.ForeignKeys); err == nil {
-			var nextKey []byte
-			nextKey, _, err = validator.ScanRows(ctx, driver.KV, options, new(block.Rows), func() bool { return false }, checkRows)
-			options.Span = &pb.Span{StartKey: nextKey, EndKey: options.Span.EndKey}
-		}
+	options := kvclient.ScanOptions{
+		Span: keys.MakeKeyspaceSpan(target.KeyspaceId), FieldIndexes: projection.FieldIndexes, RowLimit: driver.Job.Plan.CheckpointRowLimit, Duration: checkpointInterval,
 	}
-	return err
+	previous, err := readCheckpoint(ctx, driver)
+	if err != nil {
+		return err
+	}
+	if previous.isValidFor(offline) && len(previous.nextKey) > 0 {
+		options.Span.StartKey = previous.nextKey
+	}
+	for !options.Span.IsEmpty() {
+		if validator, err = schemachange.NewForeignKeyValidator(ctx, driver.Metadata, driver.KV, codec, codec, target.ForeignKeys); err != nil {
+			return err
+		}
+		dueUptime := driver.Runtime.GetUptime() + checkpointInterval
+		nextKey, _, err := validator.ScanRows(ctx, driver.KV, options, new(block.Rows), func() bool { return driver.Runtime.GetUptime() >= dueUptime }, checkRows)
+		if err != nil {
+			return err
+		}
+		options.Span = &pb.Span{StartKey: nextKey, EndKey: options.Span.EndKey}
+		writeCheckpoint(ctx, driver, checkpoint{offline.Revision, nextKey})
+	}
+	return nil
 }

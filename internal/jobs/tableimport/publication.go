@@ -15,8 +15,12 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// replacementLeaseTTL is how long a table stays offline if the owner crashes during the publication.
-const replacementLeaseTTL = 10 * time.Second
+const (
+	// replacementLeaseTTL is how long a table stays offline if the owner crashes during the publication.
+	replacementLeaseTTL = 10 * time.Second
+	// checkLeaseTTL replaces it for a table with foreign keys, whose check a new owner continues within that time.
+	checkLeaseTTL = 30 * time.Second
+)
 
 // publishTable is JOB_STEP_SEAL.
 func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) error {
@@ -36,14 +40,7 @@ func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) er
 	if err != nil {
 		return err
 	}
-	current, err := driver.Catalog.WaitUntilOnline(ctx, driver.Job.TableId)
-	if err != nil {
-		return err
-	}
-	if !current.HasDefinition(driver.Job.GetImport().Table) {
-		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "the schema of %s changed during the import", driver.Job.TableName)
-	}
-	err = driver.RunWithWaitReason(ctx, "an old transaction has written a parent table", func() error { return driver.Catalog.WaitForParentWriters(ctx, current.Table) })
+	current, err := findReplacedTable(ctx, driver)
 	if err != nil {
 		return err
 	}
@@ -53,6 +50,37 @@ func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) er
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "%v", err)
 	}
 	return err
+}
+
+// findReplacedTable returns the table that an earlier owner has left offline during its check, or else the online one.
+func findReplacedTable(ctx context.Context, driver *owner.Driver) (catalog.Table, error) {
+	checkpoint, err := readCheckpoint(ctx, driver)
+	if err != nil {
+		return catalog.Table{}, err
+	}
+	current, err := driver.Catalog.GetTableByID(ctx, driver.Job.TableId)
+	if err != nil || checkpoint.isValidFor(current) {
+		return current, err
+	}
+	if current, err = driver.Catalog.WaitUntilOnline(ctx, driver.Job.TableId); err != nil {
+		return current, err
+	}
+	if !current.HasDefinition(driver.Job.GetImport().Table) {
+		return current, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_TABLE_CHANGED, "the schema of %s changed during the import", driver.Job.TableName)
+	}
+	return current, driver.RunWithWaitReason(ctx, "an old transaction has written a parent table", func() error { return driver.Catalog.WaitForParentWriters(ctx, current.Table) })
+}
+
+// takeOffline takes a result of findReplacedTable.
+func takeOffline(ctx context.Context, driver *owner.Driver, current catalog.Table, lease metakv.LeaseID) (catalog.Table, error) {
+	if current.IsOffline {
+		return current, driver.Catalog.AdoptReplacement(ctx, current, lease)
+	}
+	offline, err := driver.Catalog.BeginReplacement(ctx, current, lease)
+	if err == nil && len(offline.ForeignKeys) > 0 {
+		writeCheckpoint(ctx, driver, checkpoint{offlineRevision: offline.Revision})
+	}
+	return offline, err
 }
 
 func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog.Table, nextAutoIncrement uint64) error {
@@ -70,19 +98,27 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 	if err := faults.Reach(ctx, "owner.before_publish"); err != nil {
 		return err
 	}
-	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, replacementLeaseTTL)
+	leaseTTL := replacementLeaseTTL
+	if len(current.ForeignKeys) > 0 {
+		leaseTTL = checkLeaseTTL
+	}
+	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, leaseTTL)
 	if err != nil {
 		return err
 	}
 	defer closeSession(ctx, driver.Runtime, session)
 	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
+		offline, err := takeOffline(ctx, driver, current, session.GetLease())
+		if err != nil {
+			return catalog.Table{}, err
+		}
 		replacement := catalog.Replacement{
-			Next: makeTargetTable(driver.Job), Lease: session.GetLease(), AutoIncrement: nextAutoIncrement, KeepsOldSnapshots: size.SizeBytes > 0,
+			Next: makeTargetTable(driver.Job), AutoIncrement: nextAutoIncrement, KeepsOldSnapshots: size.SizeBytes > 0,
 			Check: func(ctx context.Context) error {
 				if err := current.CheckEmpty(ctx, driver.KV); err != nil {
 					return err
 				}
-				return checkForeignKeys(ctx, driver, makeTargetTable(driver.Job))
+				return checkForeignKeys(ctx, driver, offline)
 			},
 			Conditions: conditions, Operations: operations,
 		}
@@ -91,7 +127,7 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 		} else if faults.IsDisabled(faults.ImportEmptyCheck) {
 			replacement.Check = nil
 		}
-		return driver.Catalog.ReplaceKeyspaces(ctx, current, replacement)
+		return driver.Catalog.FinishReplacement(ctx, offline, replacement)
 	})
 }
 
