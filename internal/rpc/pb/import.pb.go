@@ -396,7 +396,9 @@ type ImportResult struct {
 	// For a scan.
 	Findings *ImportFindings `protobuf:"bytes,3,opt,name=findings,proto3" json:"findings,omitempty"`
 	// For a survey: the CRC-32C of each checksummed range of its span.
-	Checksums     []uint32 `protobuf:"fixed32,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Checksums []uint32 `protobuf:"fixed32,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// For a scan that has stopped within a gzip file.
+	ResumePoint   *GzipResumePoint `protobuf:"bytes,5,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,118 @@ func (x *ImportResult) GetChecksums() []uint32 {
 	return nil
 }
 
+func (x *ImportResult) GetResumePoint() *GzipResumePoint {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
+}
+
+// GzipResumePoint lets a reader reach a record without decoding the file from its start.
+type GzipResumePoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the record, as in csvinput.Position.
+	FileIndex int64 `protobuf:"varint,1,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	Offset    int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	LineCount int64 `protobuf:"varint,3,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	// An earlier end of a DEFLATE block: its position in the file, and in the decompressed bytes.
+	StoredBitOffset int64 `protobuf:"varint,4,opt,name=stored_bit_offset,json=storedBitOffset,proto3" json:"stored_bit_offset,omitempty"`
+	DecodedOffset   int64 `protobuf:"varint,5,opt,name=decoded_offset,json=decodedOffset,proto3" json:"decoded_offset,omitempty"`
+	// The 32 KiB before decoded_offset, as a Zstandard frame.
+	Window []byte `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
+	// The CRC-32 and the size of the member up to decoded_offset, as in its trailer.
+	MemberChecksum uint32 `protobuf:"fixed32,7,opt,name=member_checksum,json=memberChecksum,proto3" json:"member_checksum,omitempty"`
+	MemberBytes    uint32 `protobuf:"varint,8,opt,name=member_bytes,json=memberBytes,proto3" json:"member_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GzipResumePoint) Reset() {
+	*x = GzipResumePoint{}
+	mi := &file_import_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GzipResumePoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GzipResumePoint) ProtoMessage() {}
+
+func (x *GzipResumePoint) ProtoReflect() protoreflect.Message {
+	mi := &file_import_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GzipResumePoint.ProtoReflect.Descriptor instead.
+func (*GzipResumePoint) Descriptor() ([]byte, []int) {
+	return file_import_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GzipResumePoint) GetFileIndex() int64 {
+	if x != nil {
+		return x.FileIndex
+	}
+	return 0
+}
+
+func (x *GzipResumePoint) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *GzipResumePoint) GetLineCount() int64 {
+	if x != nil {
+		return x.LineCount
+	}
+	return 0
+}
+
+func (x *GzipResumePoint) GetStoredBitOffset() int64 {
+	if x != nil {
+		return x.StoredBitOffset
+	}
+	return 0
+}
+
+func (x *GzipResumePoint) GetDecodedOffset() int64 {
+	if x != nil {
+		return x.DecodedOffset
+	}
+	return 0
+}
+
+func (x *GzipResumePoint) GetWindow() []byte {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *GzipResumePoint) GetMemberChecksum() uint32 {
+	if x != nil {
+		return x.MemberChecksum
+	}
+	return 0
+}
+
+func (x *GzipResumePoint) GetMemberBytes() uint32 {
+	if x != nil {
+		return x.MemberBytes
+	}
+	return 0
+}
+
 // PieceSurvey describes a byte range of a file, without knowing whether it starts inside quotes.
 type PieceSurvey struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +589,7 @@ type PieceSurvey struct {
 
 func (x *PieceSurvey) Reset() {
 	*x = PieceSurvey{}
-	mi := &file_import_proto_msgTypes[6]
+	mi := &file_import_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +601,7 @@ func (x *PieceSurvey) String() string {
 func (*PieceSurvey) ProtoMessage() {}
 
 func (x *PieceSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_import_proto_msgTypes[6]
+	mi := &file_import_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +614,7 @@ func (x *PieceSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceSurvey.ProtoReflect.Descriptor instead.
 func (*PieceSurvey) Descriptor() ([]byte, []int) {
-	return file_import_proto_rawDescGZIP(), []int{6}
+	return file_import_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PieceSurvey) GetLineCount() uint64 {
@@ -549,7 +663,7 @@ type LineStart struct {
 
 func (x *LineStart) Reset() {
 	*x = LineStart{}
-	mi := &file_import_proto_msgTypes[7]
+	mi := &file_import_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +675,7 @@ func (x *LineStart) String() string {
 func (*LineStart) ProtoMessage() {}
 
 func (x *LineStart) ProtoReflect() protoreflect.Message {
-	mi := &file_import_proto_msgTypes[7]
+	mi := &file_import_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +688,7 @@ func (x *LineStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineStart.ProtoReflect.Descriptor instead.
 func (*LineStart) Descriptor() ([]byte, []int) {
-	return file_import_proto_rawDescGZIP(), []int{7}
+	return file_import_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LineStart) GetOffset() uint64 {
@@ -611,7 +725,7 @@ type ImportFindings struct {
 
 func (x *ImportFindings) Reset() {
 	*x = ImportFindings{}
-	mi := &file_import_proto_msgTypes[8]
+	mi := &file_import_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +737,7 @@ func (x *ImportFindings) String() string {
 func (*ImportFindings) ProtoMessage() {}
 
 func (x *ImportFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_import_proto_msgTypes[8]
+	mi := &file_import_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +750,7 @@ func (x *ImportFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFindings.ProtoReflect.Descriptor instead.
 func (*ImportFindings) Descriptor() ([]byte, []int) {
-	return file_import_proto_rawDescGZIP(), []int{8}
+	return file_import_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportFindings) GetError() string {
@@ -701,7 +815,7 @@ type ImportValue struct {
 
 func (x *ImportValue) Reset() {
 	*x = ImportValue{}
-	mi := &file_import_proto_msgTypes[9]
+	mi := &file_import_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +827,7 @@ func (x *ImportValue) String() string {
 func (*ImportValue) ProtoMessage() {}
 
 func (x *ImportValue) ProtoReflect() protoreflect.Message {
-	mi := &file_import_proto_msgTypes[9]
+	mi := &file_import_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +840,7 @@ func (x *ImportValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportValue.ProtoReflect.Descriptor instead.
 func (*ImportValue) Descriptor() ([]byte, []int) {
-	return file_import_proto_rawDescGZIP(), []int{9}
+	return file_import_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportValue) GetLocation() uint64 {
@@ -791,12 +905,24 @@ const file_import_proto_rawDesc = "" +
 	"changeTime\"Z\n" +
 	"\rUploadedBlock\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12\x1b\n" +
-	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\"\xc5\x01\n" +
+	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\"\x84\x02\n" +
 	"\fImportResult\x12.\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x16.rangefill.PieceSurveyR\x06pieces\x120\n" +
 	"\x14generated_row_counts\x18\x02 \x03(\x04R\x12generatedRowCounts\x125\n" +
 	"\bfindings\x18\x03 \x01(\v2\x19.rangefill.ImportFindingsR\bfindings\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\aR\tchecksums\"\xee\x01\n" +
+	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12=\n" +
+	"\fresume_point\x18\x05 \x01(\v2\x1a.rangefill.GzipResumePointR\vresumePoint\"\x9e\x02\n" +
+	"\x0fGzipResumePoint\x12\x1d\n" +
+	"\n" +
+	"file_index\x18\x01 \x01(\x03R\tfileIndex\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"line_count\x18\x03 \x01(\x03R\tlineCount\x12*\n" +
+	"\x11stored_bit_offset\x18\x04 \x01(\x03R\x0fstoredBitOffset\x12%\n" +
+	"\x0edecoded_offset\x18\x05 \x01(\x03R\rdecodedOffset\x12\x16\n" +
+	"\x06window\x18\x06 \x01(\fR\x06window\x12'\n" +
+	"\x0fmember_checksum\x18\a \x01(\aR\x0ememberChecksum\x12!\n" +
+	"\fmember_bytes\x18\b \x01(\rR\vmemberBytes\"\xee\x01\n" +
 	"\vPieceSurvey\x12\x1d\n" +
 	"\n" +
 	"line_count\x18\x01 \x01(\x04R\tlineCount\x12-\n" +
@@ -836,39 +962,41 @@ func file_import_proto_rawDescGZIP() []byte {
 	return file_import_proto_rawDescData
 }
 
-var file_import_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_import_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_import_proto_goTypes = []any{
-	(*ImportDetails)(nil),  // 0: rangefill.ImportDetails
-	(*ImportDefault)(nil),  // 1: rangefill.ImportDefault
-	(*ImportFileList)(nil), // 2: rangefill.ImportFileList
-	(*ImportFile)(nil),     // 3: rangefill.ImportFile
-	(*UploadedBlock)(nil),  // 4: rangefill.UploadedBlock
-	(*ImportResult)(nil),   // 5: rangefill.ImportResult
-	(*PieceSurvey)(nil),    // 6: rangefill.PieceSurvey
-	(*LineStart)(nil),      // 7: rangefill.LineStart
-	(*ImportFindings)(nil), // 8: rangefill.ImportFindings
-	(*ImportValue)(nil),    // 9: rangefill.ImportValue
-	(*Table)(nil),          // 10: rangefill.Table
-	(*Claim)(nil),          // 11: rangefill.Claim
-	(*FileReference)(nil),  // 12: rangefill.FileReference
+	(*ImportDetails)(nil),   // 0: rangefill.ImportDetails
+	(*ImportDefault)(nil),   // 1: rangefill.ImportDefault
+	(*ImportFileList)(nil),  // 2: rangefill.ImportFileList
+	(*ImportFile)(nil),      // 3: rangefill.ImportFile
+	(*UploadedBlock)(nil),   // 4: rangefill.UploadedBlock
+	(*ImportResult)(nil),    // 5: rangefill.ImportResult
+	(*GzipResumePoint)(nil), // 6: rangefill.GzipResumePoint
+	(*PieceSurvey)(nil),     // 7: rangefill.PieceSurvey
+	(*LineStart)(nil),       // 8: rangefill.LineStart
+	(*ImportFindings)(nil),  // 9: rangefill.ImportFindings
+	(*ImportValue)(nil),     // 10: rangefill.ImportValue
+	(*Table)(nil),           // 11: rangefill.Table
+	(*Claim)(nil),           // 12: rangefill.Claim
+	(*FileReference)(nil),   // 13: rangefill.FileReference
 }
 var file_import_proto_depIdxs = []int32{
-	10, // 0: rangefill.ImportDetails.table:type_name -> rangefill.Table
+	11, // 0: rangefill.ImportDetails.table:type_name -> rangefill.Table
 	1,  // 1: rangefill.ImportDetails.defaults:type_name -> rangefill.ImportDefault
-	11, // 2: rangefill.ImportDetails.client_claim:type_name -> rangefill.Claim
+	12, // 2: rangefill.ImportDetails.client_claim:type_name -> rangefill.Claim
 	3,  // 3: rangefill.ImportFileList.files:type_name -> rangefill.ImportFile
 	4,  // 4: rangefill.ImportFile.blocks:type_name -> rangefill.UploadedBlock
-	12, // 5: rangefill.UploadedBlock.file:type_name -> rangefill.FileReference
-	6,  // 6: rangefill.ImportResult.pieces:type_name -> rangefill.PieceSurvey
-	8,  // 7: rangefill.ImportResult.findings:type_name -> rangefill.ImportFindings
-	7,  // 8: rangefill.PieceSurvey.even_start:type_name -> rangefill.LineStart
-	7,  // 9: rangefill.PieceSurvey.odd_start:type_name -> rangefill.LineStart
-	9,  // 10: rangefill.ImportFindings.evidence:type_name -> rangefill.ImportValue
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 5: rangefill.UploadedBlock.file:type_name -> rangefill.FileReference
+	7,  // 6: rangefill.ImportResult.pieces:type_name -> rangefill.PieceSurvey
+	9,  // 7: rangefill.ImportResult.findings:type_name -> rangefill.ImportFindings
+	6,  // 8: rangefill.ImportResult.resume_point:type_name -> rangefill.GzipResumePoint
+	8,  // 9: rangefill.PieceSurvey.even_start:type_name -> rangefill.LineStart
+	8,  // 10: rangefill.PieceSurvey.odd_start:type_name -> rangefill.LineStart
+	10, // 11: rangefill.ImportFindings.evidence:type_name -> rangefill.ImportValue
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_import_proto_init() }
@@ -885,7 +1013,7 @@ func file_import_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_import_proto_rawDesc), len(file_import_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

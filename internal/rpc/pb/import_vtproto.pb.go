@@ -161,6 +161,7 @@ func (m *ImportResult) CloneVT() *ImportResult {
 	}
 	r := new(ImportResult)
 	r.Findings = m.Findings.CloneVT()
+	r.ResumePoint = m.ResumePoint.CloneVT()
 	if rhs := m.Pieces; rhs != nil {
 		tmpContainer := make([]*PieceSurvey, len(rhs))
 		for k, v := range rhs {
@@ -186,6 +187,34 @@ func (m *ImportResult) CloneVT() *ImportResult {
 }
 
 func (m *ImportResult) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *GzipResumePoint) CloneVT() *GzipResumePoint {
+	if m == nil {
+		return (*GzipResumePoint)(nil)
+	}
+	r := new(GzipResumePoint)
+	r.FileIndex = m.FileIndex
+	r.Offset = m.Offset
+	r.LineCount = m.LineCount
+	r.StoredBitOffset = m.StoredBitOffset
+	r.DecodedOffset = m.DecodedOffset
+	r.MemberChecksum = m.MemberChecksum
+	r.MemberBytes = m.MemberBytes
+	if rhs := m.Window; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Window = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GzipResumePoint) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -522,11 +551,54 @@ func (this *ImportResult) EqualVT(that *ImportResult) bool {
 			return false
 		}
 	}
+	if !this.ResumePoint.EqualVT(that.ResumePoint) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ImportResult) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ImportResult)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *GzipResumePoint) EqualVT(that *GzipResumePoint) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FileIndex != that.FileIndex {
+		return false
+	}
+	if this.Offset != that.Offset {
+		return false
+	}
+	if this.LineCount != that.LineCount {
+		return false
+	}
+	if this.StoredBitOffset != that.StoredBitOffset {
+		return false
+	}
+	if this.DecodedOffset != that.DecodedOffset {
+		return false
+	}
+	if string(this.Window) != string(that.Window) {
+		return false
+	}
+	if this.MemberChecksum != that.MemberChecksum {
+		return false
+	}
+	if this.MemberBytes != that.MemberBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *GzipResumePoint) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*GzipResumePoint)
 	if !ok {
 		return false
 	}
@@ -1052,6 +1124,16 @@ func (m *ImportResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumePoint != nil {
+		size, err := m.ResumePoint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Checksums) > 0 {
 		for iNdEx := len(m.Checksums) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -1102,6 +1184,82 @@ func (m *ImportResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *GzipResumePoint) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *GzipResumePoint) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *GzipResumePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemberBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MemberChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.MemberChecksum))
+		i--
+		dAtA[i] = 0x3d
+	}
+	if len(m.Window) > 0 {
+		i -= len(m.Window)
+		copy(dAtA[i:], m.Window)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Window)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.DecodedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecodedOffset))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.StoredBitOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBitOffset))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LineCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Offset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FileIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileIndex))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1520,6 +1678,45 @@ func (m *ImportResult) SizeVT() (n int) {
 	}
 	if len(m.Checksums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Checksums)*4)) + len(m.Checksums)*4
+	}
+	if m.ResumePoint != nil {
+		l = m.ResumePoint.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *GzipResumePoint) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FileIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileIndex))
+	}
+	if m.Offset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
+	if m.LineCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LineCount))
+	}
+	if m.StoredBitOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBitOffset))
+	}
+	if m.DecodedOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecodedOffset))
+	}
+	l = len(m.Window)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MemberChecksum != 0 {
+		n += 5
+	}
+	if m.MemberBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2801,6 +2998,251 @@ func (m *ImportResult) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksums", wireType)
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumePoint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ResumePoint == nil {
+				m.ResumePoint = &GzipResumePoint{}
+			}
+			if err := m.ResumePoint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *GzipResumePoint) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: GzipResumePoint: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: GzipResumePoint: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileIndex", wireType)
+			}
+			m.FileIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileIndex |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineCount", wireType)
+			}
+			m.LineCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LineCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredBitOffset", wireType)
+			}
+			m.StoredBitOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredBitOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecodedOffset", wireType)
+			}
+			m.DecodedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecodedOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Window = append(m.Window[:0], dAtA[iNdEx:postIndex]...)
+			if m.Window == nil {
+				m.Window = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberChecksum", wireType)
+			}
+			m.MemberChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MemberChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberBytes", wireType)
+			}
+			m.MemberBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
