@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/rpc/pb"
 )
 
 const (
@@ -35,6 +36,8 @@ type recordVisitor func(record []string, isQuoted []bool, line int) error
 type Reader struct {
 	// OnLargeRecord, if set, precedes each growth of the buffer beyond LargeRecordBytes, and the allocation of a large zstd window.
 	OnLargeRecord func(ctx context.Context) error
+	// ListResumePoints, if set, returns results of GetResumePoint for the same Input.
+	ListResumePoints func() []*pb.GzipResumePoint
 
 	input      *Input
 	chunkBytes int
@@ -122,7 +125,7 @@ func (reader *Reader) seekPosition(ctx context.Context, start Position) (err err
 	return reader.visitChunks(ctx, start.Offset, func([]byte) error { return nil })
 }
 
-// openFile moves to start if the file is seekable, and otherwise to its first row.
+// openFile moves to start if the file is seekable, and otherwise to the last resume point before it or to the first row.
 func (reader *Reader) openFile(ctx context.Context, start Position) (err error) {
 	reader.closeFile()
 	if reader.layout, err = reader.getLayout(ctx, start.FileIndex); err != nil {
@@ -139,6 +142,9 @@ func (reader *Reader) openFile(ctx context.Context, start Position) (err error) 
 		}
 		reader.text = &textReader{source: source, decoded: source, textFormat: reader.layout.textFormat}
 		return nil
+	}
+	if point := reader.selectResumePoint(start); point != nil {
+		return reader.resumeGzip(ctx, point)
 	}
 	if reader.text, err = reader.openText(ctx, start.FileIndex, reader.reserveMemory); err != nil {
 		return err
@@ -194,6 +200,7 @@ func (reader *Reader) fillBuffer(ctx context.Context, endOffset int64) (err erro
 			return err
 		}
 	}
+	reader.findGzipPoint() // This frees the earlier points.
 	// A record that exceeds a chunk doubles the read, which keeps the rescanning linear.
 	byteCount := int(min(int64(max(reader.chunkBytes, min(length, maxRecordBytes-length))), endOffset-reader.position.Offset-int64(length)))
 	reader.buffer = append(slices.Grow(reader.buffer[:0], length+byteCount), reader.unread...)

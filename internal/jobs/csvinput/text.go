@@ -118,6 +118,8 @@ func DecompressStream(source *bufio.Reader) (io.Reader, error) {
 type textReader struct {
 	source  *rangeReader
 	decoded io.Reader
+	// gzip is nil unless decoded reads from it.
+	gzip *gzipReader
 	textFormat
 }
 
@@ -140,11 +142,8 @@ func (reader *Reader) openText(ctx context.Context, fileIndex int64, reserveMemo
 	// The next read repeats an error.
 	switch magic, _ := stored.Peek(magicBytes); {
 	case isGzip(magic):
-		var err error
-		if decompressed, err = gzip.NewReader(stored); err != nil {
-			text.source.closeBody()
-			return nil, text.convertError(err)
-		}
+		text.gzip = &gzipReader{source: text.source, stored: stored}
+		decompressed = text.gzip
 	case isZstd(magic):
 		decompressed = &zstdReader{reader: reader, source: text.source, stored: stored, reserveMemory: reserveMemory}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"rangefill/internal/encoding/block"
@@ -76,7 +77,7 @@ func runPipeline(ctx context.Context, task *worker.Execution, input *jobInput, p
 	}
 	source := &fileSource{task: task, encoder: input.NewEncoder(schema), batches: make([]block.Vector, task.Job.CountTargets())}
 	defer source.encoder.Close()
-	source.encoder.OnLargeRecord = permit.acquireSlot
+	source.encoder.OnLargeRecord, source.encoder.ListResumePoints = permit.acquireSlot, source.listResumePoints
 	return pipeline.RunSubtask(ctx, task, source, &tableTarget{Schema: schema, input: input})
 }
 
@@ -93,7 +94,7 @@ type fileSource struct {
 	// rowCount counts the rows of the current ReadRows, and uncheckedBytes their records since the last flushBatches.
 	rowCount, rowLimit uint64
 	uncheckedBytes     int
-	// readUptime is the start of the current ReadRows. Before its first row, an attempt decodes a compressed file from the beginning.
+	// readUptime is the start of the current ReadRows. Before its first row, an attempt may decode a compressed file from the beginning.
 	readUptime time.Duration
 	hasReadRow bool
 }
@@ -112,11 +113,21 @@ func (source *fileSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit 
 	}
 	source.flushBatches(0)
 	run.FinishRows(int(source.rowCount))
-	findings := source.encoder.GetFindings()
+	findings, resumePoint := source.encoder.GetFindings(), source.encoder.GetResumePoint()
 	run.UpdateSubtask = func(subtask *pb.Subtask) {
-		subtask.ImportResult = &pb.ImportResult{Findings: csvinput.MergeFindings(subtask.ImportResult.GetFindings(), findings)}
+		subtask.ImportResult = &pb.ImportResult{Findings: csvinput.MergeFindings(subtask.ImportResult.GetFindings(), findings), ResumePoint: resumePoint}
 	}
 	return reached.EncodeKey(), nil
+}
+
+// listResumePoints includes those of the other scans, one of which ends where this one starts. The mirror may lack the last checkpoint of this one.
+func (source *fileSource) listResumePoints() []*pb.GzipResumePoint {
+	points := []*pb.GzipResumePoint{source.task.Subtask.ImportResult.GetResumePoint()}
+	scans, _ := copySubtasks(source.task.Mirror, source.task.Job.Id, pb.SubtaskKind_SUBTASK_KIND_SCAN)
+	for _, scan := range scans {
+		points = append(points, scan.Record.ImportResult.GetResumePoint())
+	}
+	return slices.DeleteFunc(points, func(point *pb.GzipResumePoint) bool { return point == nil })
 }
 
 // GetRecords implements csvinput.Output.
