@@ -19,7 +19,7 @@ def encode_frame(data):
     """Returns a zstd frame (RFC 8878) with raw blocks."""
     offsets = range(0, len(data), 1 << 17)
     blocks = [data[offset:offset + (1 << 17)] for offset in offsets]
-    return b"\x28\xb5\x2f\xfd\x00\x58" + b"".join((len(block) << 3 | (offset == offsets[-1])).to_bytes(3, "little") + block for offset, block in zip(offsets, blocks))
+    return b"\x28\xb5\x2f\xfd\x00\x58" + b"".join((len(block) << 3 | (offset == offsets[-1])).to_bytes(3, "little") + block for offset, block in zip(offsets, blocks, strict=True))
 
 
 def reproduce_bug(cluster, is_control):
