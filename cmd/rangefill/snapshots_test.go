@@ -27,7 +27,8 @@ import (
 
 var snapshotSeed = flag.Uint64("snapshot-seed", 1, "seed that orders the operations of TestSnapshotsAgreeAcrossOperations")
 
-const failoverOperation = "failover"
+// failoverPrefix precedes "meta" for its leader, or the name of another node.
+const failoverPrefix = "failover of "
 
 // snapshotOperations are sequences that leave the definitions as they were. The rows violate each constraint until just before it is added.
 var snapshotOperations = [][]string{
@@ -40,7 +41,13 @@ var snapshotOperations = [][]string{
 	{"UPDATE parent SET amount = amount + 0.25; ALTER TABLE parent MODIFY amount DECIMAL(8,0)"},
 	{"ALTER TABLE parent ADD note INT DEFAULT 7", "ALTER TABLE parent DROP note"},
 	{"TRUNCATE child"},
-	{failoverOperation},
+	{failoverPrefix + "meta"},
+	{failoverPrefix + "store-1", failoverPrefix + "worker-1"},
+	{"CREATE INDEX by_amount ON parent (amount)", "ALTER TABLE parent RENAME INDEX by_amount TO renamed", "DROP INDEX renamed ON parent"},
+	{"ALTER TABLE parent MODIFY code BIGINT NOT NULL", "ALTER TABLE parent MODIFY code VARCHAR(10)", "ALTER TABLE parent MODIFY code INT"},
+	{"ALTER TABLE parent DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)", "ALTER TABLE parent DROP PRIMARY KEY, ADD PRIMARY KEY (id)"},
+	{"ALTER TABLE parent ADD note INT AS (id + 1) STORED", "ALTER TABLE parent RENAME COLUMN note TO renamed", "ALTER TABLE parent DROP renamed"},
+	{"RENAME TABLE parent TO renamed, renamed TO parent"},
 }
 
 // tableSnapshot is what one reader has of the two tables. A row starts with its id and its code.
@@ -166,9 +173,9 @@ func (fixture backupFixture) startSnapshots(database *sql.DB, url string) (compa
 	}
 }
 
-func (fixture backupFixture) replaceMetaLeader() {
+func (fixture backupFixture) restartNode(name string) {
 	for _, member := range fixture.getStatus().Nodes {
-		if member.IsMetaLeader {
+		if member.Name == name || member.IsMetaLeader && name == "meta" {
 			require.NoError(fixture.t, fixture.cluster.KillNode(member.Name))
 			require.NoError(fixture.t, fixture.cluster.LaunchNode(fixture.t.Context(), member.Name))
 			waitUntil(fixture.t, "a write", func() bool {
@@ -178,7 +185,7 @@ func (fixture backupFixture) replaceMetaLeader() {
 			return
 		}
 	}
-	fixture.t.Fatal("no meta node leads")
+	fixture.t.Fatalf("no node matches name=%q", name)
 }
 
 // startOperation returns while the job of statement is paused, or once the statement has ended without one.
@@ -232,8 +239,9 @@ func TestSnapshotsAgreeAcrossOperations(t *testing.T) {
 			before, compareBefore := fixture.readBothTables(""), fixture.startSnapshots(database, url)
 			fixture.execute(statements[:len(statements)-1]...)
 			prepared, finishOperation := fixture.readBothTables(""), func() { fixture.execute("DELETE FROM child WHERE id = 9") }
-			if operation == failoverOperation {
-				fixture.replaceMetaLeader()
+			nodeName, isFailover := strings.CutPrefix(operation, failoverPrefix)
+			if isFailover {
+				fixture.restartNode(nodeName)
 				prepared = fixture.readBothTables("")
 			} else {
 				finishOperation = fixture.startOperation(database, statements[len(statements)-1])
@@ -241,7 +249,7 @@ func TestSnapshotsAgreeAcrossOperations(t *testing.T) {
 			compareWithin := fixture.startSnapshots(database, url)
 			finishOperation()
 			expectedWithin := []map[string][]string{prepared}
-			if operation != failoverOperation {
+			if !isFailover {
 				expectedWithin = append(expectedWithin, fixture.readBothTables(""))
 			}
 			for _, isDumped := range []bool{compareBefore("before "+operation, before), compareWithin("within "+operation, expectedWithin...)} {

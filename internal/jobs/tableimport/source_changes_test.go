@@ -39,6 +39,13 @@ func encodeVersion(codec string, version int) (data []byte, offsets []int64) {
 			data = append(data, member.Bytes()...)
 		case "zstd":
 			data = zstd.EncodeTo(data, []byte(frame))
+		case "UTF-16":
+			if len(data) == 0 {
+				data = []byte("\xff\xfe")
+			}
+			for _, character := range []byte(frame) {
+				data = append(data, character, 0)
+			}
 		default:
 			data = append(data, frame...)
 		}
@@ -119,7 +126,7 @@ func importSource(t *testing.T, sourceURL string, requestIndex int, offset int64
 	return nil, err
 }
 
-// A source changes, or its responses break, around the end of each frame, in the read of its layout and in that of its rows.
+// A source changes or is truncated, or its responses break, around the end of each frame, in the read of its layout and in that of its rows.
 func TestImportReadsOneWholeVersionOrFails(t *testing.T) {
 	server := &objectServer{path: filepath.Join(t.TempDir(), "source")}
 	listener := httptest.NewServer(server)
@@ -133,7 +140,7 @@ func TestImportReadsOneWholeVersionOrFails(t *testing.T) {
 		require.NoError(t, os.Chtimes(server.path, time.Time{}, time.Unix(1e9, 0)))
 	}
 	for _, sourceURL := range []string{objectstore.MakeFileURL(server.path), "s3://bucket/source"} {
-		for _, codec := range []string{"plain", "gzip", "zstd"} {
+		for _, codec := range []string{"plain", "gzip", "zstd", "UTF-16"} {
 			writeVersion(codec, 1)
 			expected, err := importSource(t, sourceURL, 0, 0, func() {})
 			require.NoError(t, err)
@@ -155,6 +162,10 @@ func TestImportReadsOneWholeVersionOrFails(t *testing.T) {
 						time.Sleep(15 * time.Millisecond) // File times advance in ticks of up to 10 ms.
 						writeVersion(codec, 2)
 					})
+					require.ErrorContains(t, err, "the file has changed", description)
+
+					writeVersion(codec, 1)
+					_, err = importSource(t, sourceURL, requestIndex, offset, func() { require.NoError(t, os.Truncate(server.path, offset)) })
 					require.ErrorContains(t, err, "the file has changed", description)
 				}
 			}
