@@ -207,3 +207,21 @@ func TestBackupKeepsCounterOfRewrittenTable(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, repeatedIDs)
 }
+
+func TestBackupHasViewsOfItsSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{rowCount: 10, rangeCount: 1, workerCount: 1})
+	session, url := cluster.openSession(0, false), objectstore.MakeFileURL(t.TempDir())
+	cluster.executeAll(session, "CREATE TABLE shop.first (id INT PRIMARY KEY)", "INSERT INTO shop.first VALUES (1)", "CREATE VIEW shop.latest AS SELECT id FROM shop.first")
+	waitForPause := cluster.armTrigger(faults.Trigger{Point: "owner.after_backup_snapshot", Action: faults.ActionPause}, cluster.getControllers(node.RoleWorker)...)
+	wait := cluster.startCommand("backup", "create", "--to", url)
+	waitForPause()
+	cluster.executeAll(session, "CREATE TABLE shop.second (id INT PRIMARY KEY)", "INSERT INTO shop.second VALUES (1)", "CREATE OR REPLACE VIEW shop.latest AS SELECT id FROM shop.second")
+	cluster.setTriggers(node.RoleWorker)
+	require.NoError(t, wait())
+	cluster.executeAll(session, "DROP DATABASE shop")
+	cluster.runCommand("backup", "restore", "--from", url)
+	ids, err := session.QueryLines(cluster.makeStepContext(), "SELECT id FROM shop.latest")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1"}, ids)
+}

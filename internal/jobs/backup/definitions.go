@@ -17,8 +17,7 @@ import (
 // readDefinitions takes the snapshot, and returns its manifest without extents. It reads the counters afterwards, so that they
 // exceed every generated value of the snapshot.
 func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.BackupManifest, err error) {
-	manifest = new(pb.BackupManifest)
-	if manifest.Timestamp, err = driver.KV.GetTimestamp(ctx); err != nil {
+	if manifest, err = takeSnapshot(ctx, driver); err != nil {
 		return nil, err
 	}
 	tables, err := driver.Catalog.ListTablesAt(ctx, manifest.Timestamp)
@@ -31,13 +30,6 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 		return nil, err
 	}
 	manifest.SnapshotUnixMicroseconds = clock.GetWallTime(manifest.Timestamp).UnixMicro()
-	if manifest.Databases, err = driver.Catalog.ListDatabases(ctx); err != nil {
-		return nil, err
-	}
-	if manifest.Views, err = driver.Catalog.ListViews(ctx); err != nil {
-		return nil, err
-	}
-	manifest.Views = slices.DeleteFunc(manifest.Views, func(view *pb.View) bool { return !hasDatabase(manifest, view.Database) })
 	counters, err := listCounters(ctx, driver, tables)
 	if err != nil {
 		return nil, err
@@ -49,7 +41,7 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 			return nil, catalog.ErrConflict
 		}
 		if !hasDatabase(manifest, table.Database) {
-			// The database has been dropped since the snapshot.
+			// The drop of the database has overlapped the snapshot.
 			manifest.Databases = append(manifest.Databases, &pb.Database{Name: table.Database, Collation: table.Collation})
 		}
 		manifest.Tables = append(manifest.Tables, &pb.BackupTable{Definition: table, Counters: selectEntries(counters, catalog.MakeSequencePrefix(table.KeyspaceId))})
@@ -60,6 +52,38 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 	}
 	version, err := clusterversion.ReadVersion(ctx, driver.Metadata)
 	manifest.Accounts, manifest.ClusterVersion = selectEntries(accounts, metakv.AccountsKey), uint32(version)
+	return manifest, err
+}
+
+// takeSnapshot returns a timestamp with its databases and views. Those have no history, so it fails with catalog.ErrConflict
+// unless they are the same before and after it.
+func takeSnapshot(ctx context.Context, driver *owner.Driver) (*pb.BackupManifest, error) {
+	before, err := listDatabasesAndViews(ctx, driver)
+	if err != nil {
+		return nil, err
+	}
+	timestamp, err := driver.KV.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := listDatabasesAndViews(ctx, driver)
+	if err != nil {
+		return nil, err
+	}
+	if !manifest.EqualVT(before) {
+		return nil, catalog.ErrConflict
+	}
+	manifest.Timestamp = timestamp
+	return manifest, nil
+}
+
+func listDatabasesAndViews(ctx context.Context, driver *owner.Driver) (manifest *pb.BackupManifest, err error) {
+	manifest = new(pb.BackupManifest)
+	if manifest.Databases, err = driver.Catalog.ListDatabases(ctx); err != nil {
+		return nil, err
+	}
+	manifest.Views, err = driver.Catalog.ListViews(ctx)
+	manifest.Views = slices.DeleteFunc(manifest.Views, func(view *pb.View) bool { return !hasDatabase(manifest, view.Database) })
 	return manifest, err
 }
 
