@@ -175,6 +175,10 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 		services.scrub.runPasses(ctx, services.Data.IsScrubRequested)
 		return nil
 	})
+	group.Go(func() error {
+		services.scrub.damage.exciseDeadKeys(ctx, services.Manager)
+		return nil
+	})
 	releaseIdleMemory(ctx, services)
 	frames.Stop()
 	server.Stop()

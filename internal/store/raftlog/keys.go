@@ -101,6 +101,11 @@ func MakeWALRecordKey() []byte {
 	return []byte{walRecordPrefix}
 }
 
+// GetEntryKeyRange returns the bounds of the log entries of a range.
+func GetEntryKeyRange(rangeID uint64) pebble.KeyRange {
+	return pebble.KeyRange{Start: makeRangeKey(entryPrefix, rangeID), End: makeRangeKey(entryPrefix, rangeID+1)}
+}
+
 func makeEntryKey(rangeID, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(makeRangeKey(entryPrefix, rangeID), index)
 }

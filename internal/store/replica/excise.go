@@ -20,7 +20,7 @@ const minExcisedBytes = 1 << 20
 func (manager *Manager) ExciseDroppedKeyspaces(ctx context.Context) error {
 	spans, err := manager.listDroppedSpans()
 	for index := 0; index < len(spans) && err == nil; index++ {
-		err = manager.exciseSpan(ctx, spans[index])
+		_, err = manager.exciseSpan(ctx, spans[index], minExcisedBytes)
 	}
 	return err
 }
@@ -42,32 +42,52 @@ func (manager *Manager) listDroppedSpans() (spans []*pb.Span, err error) {
 	return spans, err
 }
 
-// exciseSpan does nothing unless span is vacant, and still takes at least minExcisedBytes of Pebble's tables.
-func (manager *Manager) exciseSpan(ctx context.Context, span *pb.Span) error {
-	var physicalSpans []pebble.KeyRange
-	for _, physicalSpan := range manager.config.StateMachine.GetPhysicalSpans(span) {
-		usedBytes, err := manager.config.DB.EstimateDiskUsage(physicalSpan.Start, physicalSpan.End)
-		if err != nil {
-			return err
-		}
-		if usedBytes >= minExcisedBytes {
-			physicalSpans = append(physicalSpans, physicalSpan)
-		}
-	}
+// exciseSpan does nothing unless span is vacant, and still takes at least minBytes of Pebble's tables. isDone is false if it is not vacant.
+func (manager *Manager) exciseSpan(ctx context.Context, span *pb.Span, minBytes uint64) (isDone bool, _ error) {
+	physicalSpans, err := manager.selectUsedSpans(manager.config.StateMachine.GetPhysicalSpans(span), minBytes)
 	if len(physicalSpans) == 0 {
-		return nil
+		return true, err
 	}
 	// The wait ignores ctx, because a caller that left would never release the span.
 	isReserved, err := callLoop(context.WithoutCancel(ctx), manager, func(finish func(bool)) { finish(manager.core.ReserveVacantSpan(span)) })
 	if !isReserved {
-		return err
+		return false, err
 	}
 	defer manager.events.postEvents(manager.core.ReleaseVacantSpan)
 	// An excision is durable at once and also changes open views. So the span must have no view,
 	// and no replica that a crash could restore.
 	states, err := manager.listReferencedStates(ctx, func(string) {})
-	if slices.ContainsFunc(states, func(state *pb.RangeState) bool { return state.Range != nil && state.Range.Span.Overlaps(span) }) {
-		return nil
+	if err != nil || slices.ContainsFunc(states, func(state *pb.RangeState) bool { return state.Range != nil && state.Range.Span.Overlaps(span) }) {
+		return false, err
+	}
+	return true, manager.exciseKeyRanges(ctx, physicalSpans)
+}
+
+func (manager *Manager) selectUsedSpans(physicalSpans []pebble.KeyRange, minBytes uint64) (used []pebble.KeyRange, _ error) {
+	for _, physicalSpan := range physicalSpans {
+		usedBytes, err := manager.config.DB.EstimateDiskUsage(physicalSpan.Start, physicalSpan.End)
+		if err != nil {
+			return nil, err
+		}
+		if usedBytes >= minBytes {
+			used = append(used, physicalSpan)
+		}
+	}
+	return used, nil
+}
+
+func (manager *Manager) exciseKeyRanges(ctx context.Context, physicalSpans []pebble.KeyRange) (err error) {
+	if isDamaged := manager.config.IsDatabaseDamaged; len(physicalSpans) > 0 && isDamaged != nil && isDamaged() {
+		// The excision of keys in a memtable is part of its flush, which would fail for ever if it read a damaged block.
+		flushed, err := manager.config.DB.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	for index := 0; index < len(physicalSpans) && err == nil; index++ {
 		if err = manager.waitForFlushes(ctx); err == nil {

@@ -2,13 +2,16 @@ package replica
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/store/raftlog"
 )
 
 // An excision that overlaps a memtable takes effect with the flush that it starts.
@@ -72,4 +75,28 @@ func TestMovedReplicaIsExcisedUnlessItHasReturned(t *testing.T) {
 	moveReplica(3)
 	require.False(t, isExcisedAfter(func() {}))
 	cluster.requireCounter(key, count)
+}
+
+// Unlike a compaction, an excision removes a key from an open snapshot.
+func TestDeadKeyExcisionRemovesOnlyKeysAndLogOfDroppedKeyspace(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	manager := cluster.getProcess(1).manager
+	db, entries := manager.config.DB, raftlog.GetEntryKeyRange(cluster.findRange(key).RangeId)
+	physicalKeys := [][]byte{makePhysicalKey(physicalPrefixes[0], key), binary.BigEndian.AppendUint64(entries.Start, math.MaxUint64)}
+	require.NoError(t, errors.Join(db.Set(physicalKeys[0], nil, pebble.NoSync), db.Set(physicalKeys[1], nil, pebble.NoSync), db.Flush()))
+	snapshot, excision := db.NewSnapshot(), manager.NewDeadKeyExcision()
+	defer func() { require.NoError(t, snapshot.Close()) }()
+	countKeysAfterExcision := func() (keyCount int) {
+		require.NoError(t, errors.Join(excision.ExciseNewSpans(t.Context()), db.Flush()))
+		for _, physicalKey := range physicalKeys {
+			if _, closer, err := snapshot.Get(physicalKey); !errors.Is(err, pebble.ErrNotFound) {
+				require.NoError(t, errors.Join(err, closer.Close()))
+				keyCount++
+			}
+		}
+		return keyCount
+	}
+	require.Equal(t, len(physicalKeys), countKeysAfterExcision())
+	require.Nil(t, AdminServer{Manager: manager}.dropKeyspace(t.Context(), keys.GetKeyspaceID(key)))
+	require.Zero(t, countKeysAfterExcision())
 }

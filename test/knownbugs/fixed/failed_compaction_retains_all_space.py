@@ -1,7 +1,7 @@
 """Two of three stores have damaged Pebble blocks of one table, which the operator drops. An intact table is then filled
 and truncated repeatedly. The damaged stores must free its space, as the intact store does. --control damages nothing.
 """
-# requires: slow timing
+# requires: slow
 
 import os
 import time
