@@ -57,3 +57,14 @@ def get_leader_name(cluster):
 
 def find_log_lines(cluster, pattern, prefix="meta"):
     return [f"{path.name}: {line[:260]}" for path in sorted(cluster.directory.glob(f"log*/{prefix}*")) for line in path.read_text(errors="replace").splitlines() if re.search(pattern, line)]
+
+
+def find_consistent_index(path):
+    """Returns the file offset of that big-endian value in etcd's meta bucket."""
+    contents = path.read_bytes()
+    meta_offset = max((16, PAGE_BYTES + 16), key=lambda offset: struct.unpack_from("<Q", contents, offset + 48))
+    for page_offset, records in list_leaves(contents, struct.unpack_from("<Q", contents, meta_offset + 16)[0]):
+        if bucket := dict(records).get(b"meta"):
+            bucket_offset = struct.unpack_from("<Q", bucket)[0] * PAGE_BYTES or contents.index(bucket, page_offset)
+            return contents.index(b"consistent_index", bucket_offset) + len("consistent_index")
+    raise RuntimeError(f"path={path} has no meta bucket")

@@ -123,7 +123,7 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 		member.hasResumedWithoutProof.Store(!local.IsProvedCurrent && (next == actionRecover || next == actionRestart && !hasLeader))
 		switch next {
 		case actionRestart:
-			return member.openEtcd(nil, false, 0)
+			return member.reopenEtcd(local.lastLogIndex)
 		case actionExit:
 			return nil, node.ErrRemoved
 		case actionRecover:
@@ -133,6 +133,9 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 			}
 			if err := salvage.RepairDatabase(member.getDatabasePath(), member.makeRetiredPath()+".db", member.config.Logger); err != nil {
 				return nil, fmt.Errorf("replace the database in %s: %w", member.getEtcdDirectory(), err)
+			}
+			if err := member.repairAppliedIndex(); err != nil {
+				return nil, fmt.Errorf("check the database in %s: %w", member.getEtcdDirectory(), err)
 			}
 			return member.openEtcd(member.listFoundingMembers(nil), false, 0)
 		case actionBootstrap:

@@ -1,0 +1,13 @@
+# One bit of etcd's applied index stopped the cluster
+
+Found by an independent model tester: `damaged_applied_index_stops_cluster`.
+
+**Symptom.** A meta node with one flipped bit in `consistent_index` never became ready, but voted. Once it won an election, no statement succeeded.
+
+**Cause.** etcd skips every entry up to that index, which has no checksum. The node's keys were intact at their old revision, so no comparison called it damaged.
+
+**Fix.** etcd syncs an entry or a snapshot before it applies it, so an index beyond the log is damage. The node marks its disk and exits before it votes, and its next start rejoins with a copy.
+A sole survivor clears one bit if only one result is within its log, or if that result is the log's end, and otherwise fails with the two indexes. The stores then check its history as usual.
+A wrong index within the log skips or repeats writes, which the comparison of hashes finds; that was not run.
+
+**Tests.** The script, and `damaged_applied_index_is_not_repaired`.
