@@ -61,7 +61,7 @@ func newJobListCommand() *cobra.Command {
 }
 
 // makeJobCommand completes a command that takes an optional job id.
-func makeJobCommand(command *cobra.Command, action func(*cobra.Command, *queue.Client, *queue.JobStatus) error) *cobra.Command {
+func makeJobCommand(command *cobra.Command, action func(*cobra.Command, *admin.Client, *queue.JobStatus) error) *cobra.Command {
 	var jobID uint64
 	command.Example = fmt.Sprintf("  rangefill job %s --dir /tmp/shop 1", command.Name())
 	command.Args = cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, arguments []string) (err error) {
@@ -82,7 +82,7 @@ func makeJobCommand(command *cobra.Command, action func(*cobra.Command, *queue.C
 		if err != nil {
 			return err
 		}
-		return action(command, client.Jobs, job)
+		return action(command, client, job)
 	}))
 }
 
@@ -107,7 +107,7 @@ func newJobShowCommand() *cobra.Command {
 	return makeJobCommand(&cobra.Command{
 		Use:   "show [ID]",
 		Short: "Show a job's progress, subtasks and events",
-	}, func(command *cobra.Command, _ *queue.Client, job *queue.JobStatus) error {
+	}, func(command *cobra.Command, _ *admin.Client, job *queue.JobStatus) error {
 		return printReport(command, job, func(output io.Writer) { printJob(output, job) })
 	})
 }
@@ -145,7 +145,7 @@ func newJobWatchCommand() *cobra.Command {
 		Short: "Follow a job until it ends",
 		Long: `Follow a job until it ends: progress per phase, rate, ETA and the reason for any wait.
 With --json, print one object per line. The exit status is 1 if the job rolls back.`,
-	}, func(command *cobra.Command, client *queue.Client, job *queue.JobStatus) (err error) {
+	}, func(command *cobra.Command, client *admin.Client, job *queue.JobStatus) (err error) {
 		display := newProgressDisplay(command.OutOrStdout())
 		for {
 			if !isJSONRequested(command) {
@@ -154,12 +154,12 @@ With --json, print one object per line. The exit status is 1 if the job rolls ba
 				return err
 			}
 			if job.IsFinished() {
-				return client.Wait(command.Context(), job.ID)
+				return client.Jobs.Wait(command.Context(), job.ID)
 			}
 			if err := concurrency.Sleep(command.Context(), concurrency.System, watchInterval); err != nil {
 				return err
 			}
-			if job, err = client.GetStatus(command.Context(), job.ID); err != nil {
+			if job, err = client.Jobs.GetStatus(command.Context(), job.ID); err != nil {
 				return err
 			}
 		}
@@ -170,11 +170,16 @@ func newJobControlCommand(name, summary string, control func(*queue.Client, cont
 	return makeJobCommand(&cobra.Command{
 		Use:   name + " [ID]",
 		Short: summary,
-	}, func(command *cobra.Command, client *queue.Client, job *queue.JobStatus) error {
-		if err := control(client, command.Context(), job.ID); err != nil {
+	}, func(command *cobra.Command, client *admin.Client, job *queue.JobStatus) error {
+		if err := control(client.Jobs, command.Context(), job.ID); err != nil {
 			return err
 		}
-		job, err := client.GetStatus(command.Context(), job.ID)
+		if name == "cancel" {
+			if err := client.PersistChanges(command.Context()); err != nil {
+				return err
+			}
+		}
+		job, err := client.Jobs.GetStatus(command.Context(), job.ID)
 		if err != nil {
 			return err
 		}

@@ -62,7 +62,9 @@ func (leader *leader) readKeyspaceState(ctx context.Context, keyspaceID uint32) 
 	if lastID, err := metakv.GetNumber(ctx, leader.meta.KV, metakv.KeyspaceCounterKey); err != nil || uint64(keyspaceID) > lastID {
 		return keyspaceLive, err
 	}
-	if record, err := leader.meta.KV.Get(ctx, key); err != nil || record.Exists() {
+	// All record keys have one length, so key is the prefix of no other.
+	records, revision, err := leader.meta.KV.List(ctx, key)
+	if err != nil || len(records) > 0 {
 		return keyspaceLive, err
 	}
 	tombstone, err := leader.meta.KV.Get(ctx, metakv.MakeTombstoneKey(keyspaceID))
@@ -70,6 +72,7 @@ func (leader *leader) readKeyspaceState(ctx context.Context, keyspaceID uint32) 
 		return keyspaceLive, err
 	}
 	if tombstone.Exists() || leader.initialKeyspaces.isDropped(keyspaceID) {
+		leader.dropRevisions.LoadOrStore(keyspaceID, max(revision, tombstone.ModRevision))
 		leader.droppedKeyspaces.Store(keyspaceID, decodeRewrittenTableID(tombstone))
 		return keyspaceDropped, nil
 	}
@@ -130,9 +133,22 @@ func (leader *leader) applyKeyspaceChanges(changes []metakv.Entry) {
 	}
 }
 
+// getDropRevision returns the etcd revision whose position the stores must persist before any of them deletes the dropped
+// keyspaces. They would otherwise accept a copy of etcd from before the drop, whose jobs continue on the deleted data.
+func (leader *leader) getDropRevision(droppedIDs ...uint32) (maxRevision int64) {
+	for _, keyspaceID := range droppedIDs {
+		revision, _ := leader.dropRevisions.Load(keyspaceID)
+		maxRevision = max(maxRevision, revision.(int64))
+	}
+	return maxRevision
+}
+
 func (leader *leader) pushDrop(request *pb.DropKeyspacesRequest) {
 	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, dropTimeout)
 	defer cancel()
+	if _, err := leader.registry.PersistPosition(ctx, leader.getDropRevision(request.KeyspaceIds...)); err != nil {
+		return
+	}
 	calls := concurrency.NewWaitGroup(leader.runtime)
 	defer calls.Wait()
 	for _, store := range leader.registry.ListStores() {

@@ -223,6 +223,7 @@ func TestKeyspaceEndsWithItsLeaseUnlessAdopted(t *testing.T) {
 	for _, route := range stores.getRoutes(1) {
 		request.Reports = append(request.Reports, &pb.RangeReport{Route: route})
 	}
+	cluster.persistLatestRevision()
 	heartbeat, err := cluster.client.Heartbeat(cluster.ctx, request)
 	require.NoError(t, err)
 	require.Equal(t, []uint32{droppedID}, heartbeat.DroppedKeyspaceIds)

@@ -62,6 +62,8 @@ type leader struct {
 	orphanedKeyspaces sync.Map
 	// droppedKeyspaces is the same for keyspaceDropped. Its values are the results of decodeRewrittenTableID.
 	droppedKeyspaces sync.Map
+	// dropRevisions has an etcd revision at or after the drop for each key that droppedKeyspaces has had.
+	dropRevisions sync.Map
 	// rewrittenReportUptimes maps a rewrittenReport to the uptime of its first heartbeat.
 	rewrittenReportUptimes sync.Map
 	initialKeyspaces       initialKeyspaces

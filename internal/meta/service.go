@@ -112,8 +112,12 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspacesForHeartbeat(ctx, request.KeyspaceIds); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	if revision := leader.getDropRevision(response.DroppedKeyspaceIds...); leader.registry.GetRevision() < revision {
+		// A later heartbeat repeats the drops, and this request after an error.
+		leader.runtime.Go(func() { _, _ = leader.registry.PersistPosition(leader.ctx, revision) })
+	}
 	response.DroppedKeyspaceIds = slices.DeleteFunc(response.DroppedKeyspaceIds, func(keyspaceID uint32) bool {
-		return leader.mayHoldLastRows(ctx, rewrittenReport{request.StoreId, keyspaceID})
+		return !leader.registry.IsPersisted(leader.getDropRevision(keyspaceID)) || leader.mayHoldLastRows(ctx, rewrittenReport{request.StoreId, keyspaceID})
 	})
 	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
 	if !service.server.baseline.IsHistoryAdmitted() {

@@ -18,11 +18,47 @@ func (cluster *testCluster) commitOperations(operations ...metakv.Operation) {
 	require.NoError(cluster.t, err)
 }
 
-func (cluster *testCluster) selectDroppedKeyspaces(keyspaceIDs ...uint32) []uint32 {
-	require.NoError(cluster.t, cluster.connectClient().PersistPosition(cluster.ctx, &pb.PersistPositionRequest{Revision: 1}), "an unconfirmed history drops nothing")
-	response, err := cluster.client.Heartbeat(cluster.ctx, &pb.HeartbeatRequest{StoreId: 1, KeyspaceIds: keyspaceIDs})
+func (cluster *testCluster) persistLatestRevision() {
+	_, revision, err := cluster.client.KV.List(cluster.ctx, metakv.KeyspaceCounterKey)
 	require.NoError(cluster.t, err)
-	return response.DroppedKeyspaceIds
+	require.NoError(cluster.t, cluster.connectClient().PersistPosition(cluster.ctx, &pb.PersistPositionRequest{Revision: revision}))
+}
+
+// selectDroppedKeyspaces sends two heartbeats. An unconfirmed history drops nothing, and the first only finds the drops.
+func (cluster *testCluster) selectDroppedKeyspaces(keyspaceIDs ...uint32) (droppedIDs []uint32) {
+	for range 2 {
+		cluster.persistLatestRevision()
+		response, err := cluster.client.Heartbeat(cluster.ctx, &pb.HeartbeatRequest{StoreId: 1, KeyspaceIds: keyspaceIDs})
+		require.NoError(cluster.t, err)
+		droppedIDs = response.DroppedKeyspaceIds
+	}
+	return droppedIDs
+}
+
+func TestNoStoreDeletesKeyspaceBeforeItsDropIsPersisted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	const keyspaceID = 1
+	heartbeat := &pb.HeartbeatRequest{StoreId: cluster.registerStore("store", reserveAddress(t))}
+	sendHeartbeat := func() *pb.HeartbeatResponse {
+		response, err := cluster.client.Heartbeat(cluster.ctx, heartbeat)
+		require.NoError(t, err)
+		return response
+	}
+	cluster.waitUntil("the history is confirmed", func() bool {
+		heartbeat.DurableMetaPosition = sendHeartbeat().MetaPosition
+		return cluster.client.HasConfirmedReplica(cluster.ctx, "meta/cluster-id")
+	})
+	cluster.commitOperations(metakv.Put(metakv.KeyspaceCounterKey, metakv.EncodeNumber(keyspaceID)), metakv.PutTombstone(keyspaceID))
+	tombstone, err := cluster.client.KV.Get(cluster.ctx, metakv.MakeTombstoneKey(keyspaceID))
+	require.NoError(t, err)
+	heartbeat.KeyspaceIds = []uint32{keyspaceID}
+	cluster.waitUntil("the drop", func() bool {
+		response := sendHeartbeat()
+		require.True(t, len(response.DroppedKeyspaceIds) == 0 || heartbeat.DurableMetaPosition.GetRevision() >= tombstone.ModRevision)
+		heartbeat.DurableMetaPosition = response.MetaPosition
+		return len(response.DroppedKeyspaceIds) > 0
+	})
 }
 
 func TestAbsentRecordDoesNotDropKeyspace(t *testing.T) {

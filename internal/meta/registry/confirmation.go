@@ -144,6 +144,13 @@ func (registry *Registry) isPersisted(revision int64) bool {
 	return totalCount == 0 || registry.hasMajority(hasSynced) || liveCount > 0 && pendingCount == 0
 }
 
+// IsPersisted reports whether PersistPosition need not wait for an etcd revision.
+func (registry *Registry) IsPersisted(revision int64) bool {
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	return registry.GetRevision() >= revision && registry.isPersisted(revision)
+}
+
 // PersistPosition returns once the stores have synced a position at or after an etcd revision, with the
 // revision of that position.
 func (registry *Registry) PersistPosition(ctx context.Context, revision int64) (persistedRevision int64, err error) {

@@ -17,6 +17,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/localcluster"
@@ -144,4 +145,13 @@ func (client *Client) GetTable(ctx context.Context, qualifiedName string) (catal
 		return table, fmt.Errorf("%w; SHOW DATABASES and SHOW TABLES in `rangefill sql` list the names", err)
 	}
 	return table, err
+}
+
+// PersistChanges returns once the live stores would refuse a copy of meta that lacks an earlier write.
+func (client *Client) PersistChanges(ctx context.Context) error {
+	_, revision, err := client.Meta.KV.List(ctx, metakv.KeyspaceCounterKey)
+	if err != nil {
+		return err
+	}
+	return client.Catalog.PersistRevision(ctx, revision)
 }
