@@ -25,7 +25,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterStartCommand(), newClusterStatusCommand(), newClusterEventsCommand(), newClusterStopCommand(), newAddNodeCommand(),
 		newRemoveNodeCommand(), newRestartNodeCommand(), newStopNodeCommand(), newRollingRestartCommand(), newUpgradeCommand(), newWaitUntilStoppableCommand(),
 		newAcceptOldDiskCommand(), newAcceptOldMetaCommand(), newVerifyRowsCommand(), newDeleteOrphanedDataCommand(),
-		newConfirmDiskCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
+		newExportKeyspaceCommand(), newConfirmDiskCommand(), newRecoverMetaCommand(), newFinalizeUpgradeCommand())
 }
 
 // addClusterSizeFlags adds the flags that describe a local cluster, with the values in config as defaults.

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/jobs/queue"
@@ -58,8 +62,8 @@ func newAcceptOldMetaCommand() *cobra.Command {
 		Short: "Continue with an old copy of the meta nodes' data, which loses data",
 		Long: `Admit the running stores that are refused because they have seen a later state of the meta nodes.
 
-Tables and indexes created after the copy was taken are lost; 'rangefill cluster delete-orphaned-data'
-frees their space. The other tables keep all their rows. Accounts, grants and settings return to their
+Tables and indexes created after the copy was taken are lost; 'rangefill cluster export-keyspace' prints
+their rows, and 'rangefill cluster delete-orphaned-data' frees their space. The other tables keep all their rows. Accounts, grants and settings return to their
 state in the copy, so every user but root is locked until ALTER USER ... ACCOUNT UNLOCK. Use this only
 if the current directories are gone and 'rangefill cluster status' names this command.`,
 		Example: "  rangefill cluster accept-old-meta --dir /tmp/shop",
@@ -101,10 +105,14 @@ if the current directories are gone and 'rangefill cluster status' names this co
 
 func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResponse) {
 	if keyspaceIDs := differences.UnlistedKeyspaceIds; len(keyspaceIDs) > 0 {
-		fmt.Fprintf(output, "No table or index will have these keyspace ids, whose data the stores keep: %v.\n", keyspaceIDs)
+		fmt.Fprintf(output, "No table or index will have these keyspace ids, whose data the stores keep for `rangefill cluster export-keyspace`: %v.\n", keyspaceIDs)
 	}
 	if names := differences.RedefinedTables; len(names) > 0 {
 		fmt.Fprintf(output, "These tables get the later definitions that the stores keep: %s.\n", escapeText(strings.Join(names, ", ")))
+	}
+	if names := differences.RevertedTables; len(names) > 0 {
+		fmt.Fprintf(output, "The stores have no definition for a later ALTER TABLE of these tables, which is undone. Save the values of added columns with "+
+			"`rangefill cluster export-keyspace` before any write to them: %s.\n", escapeText(strings.Join(names, ", ")))
 	}
 	if names := differences.DroppedForeignKeys; len(names) > 0 {
 		fmt.Fprintf(output, "Dropping the foreign keys whose parent tables the copy lacks: %s.\n", escapeText(strings.Join(names, ", ")))
@@ -127,6 +135,35 @@ func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResp
 	}
 }
 
+func newExportKeyspaceCommand() *cobra.Command {
+	var tableName string
+	command := makeClientCommand(&cobra.Command{
+		Use:   "export-keyspace KEYSPACE_ID [--as DB.TABLE]",
+		Short: "Print the rows of a keyspace, also of one whose definition is lost",
+		Long: `Print one snapshot of a keyspace, such as an orphaned one that 'rangefill cluster delete-orphaned-data' lists.
+
+Without a flag, print the key and the stored fields of each row in hexadecimal. With --as, print INSERT statements
+for that table. Create it first with the statements that gave the lost table its columns, since a row stores no types.`,
+		Example: "  rangefill cluster export-keyspace --dir /tmp/shop 17 --as shop.orders > orders.sql",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		keyspaceID, err := strconv.ParseUint(arguments[0], 10, 31)
+		if err != nil {
+			return newUsageError("KEYSPACE_ID=%q is not a keyspace id", arguments[0])
+		}
+		var table catalog.Table
+		if tableName != "" {
+			if table, err = client.GetTable(command.Context(), tableName); err != nil {
+				return err
+			}
+		}
+		output := bufio.NewWriter(command.OutOrStdout())
+		return errors.Join(client.ExportKeyspace(command.Context(), uint32(keyspaceID), table.Table, output), output.Flush())
+	})
+	command.Flags().StringVar(&tableName, "as", "", "table whose columns decode the rows")
+	return command
+}
+
 func newDeleteOrphanedDataCommand() *cobra.Command {
 	var isLossAccepted bool
 	command := makeClientCommand(&cobra.Command{
@@ -134,7 +171,8 @@ func newDeleteOrphanedDataCommand() *cobra.Command {
 		Short: "Delete the data that the stores hold and the meta nodes do not know",
 		Long: `Without a flag, list the keyspaces that belong to no table or index and were never dropped, and change nothing.
 
-The stores keep such data after 'rangefill cluster accept-old-meta'. With --accept-data-loss, they delete it.`,
+The stores keep such data after 'rangefill cluster accept-old-meta', and 'rangefill cluster export-keyspace' prints it.
+With --accept-data-loss, they delete it.`,
 		Example: "  rangefill cluster delete-orphaned-data --dir /tmp/shop --accept-data-loss",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
 		keyspaceIDs, err := client.Meta.DeleteOrphanedKeyspaces(command.Context(), isLossAccepted)

@@ -10,6 +10,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -149,6 +150,8 @@ func (plan *reconciliation) describeTable(response *pb.AcceptOldMetaResponse, cu
 				response.DroppedForeignKeys = append(response.DroppedForeignKeys, name+"."+replaced.Definition.ForeignKeys[position].Name)
 			}
 		}
+	case replaced.GetSwitchTimestamp() > current.SwitchTimestamp && replaced.KeyspaceId == next.KeyspaceId:
+		response.RevertedTables = append(response.RevertedTables, fmt.Sprintf("%s (keyspace %d)", name, next.KeyspaceId))
 	}
 	for _, index := range current.Indexes {
 		if index.State != pb.IndexState_INDEX_STATE_PUBLIC {

@@ -1049,8 +1049,10 @@ type AcceptOldMetaResponse struct {
 	MaxAcceptanceCount uint64 `protobuf:"varint,9,opt,name=max_acceptance_count,json=maxAcceptanceCount,proto3" json:"max_acceptance_count,omitempty"`
 	// The tables that an unfinished CREATE TABLE ... SELECT was filling.
 	TemporaryTables []string `protobuf:"bytes,10,rep,name=temporary_tables,json=temporaryTables,proto3" json:"temporary_tables,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The tables with a later switch whose definition the stores lack, each with the keyspace of its rows.
+	RevertedTables []string `protobuf:"bytes,11,rep,name=reverted_tables,json=revertedTables,proto3" json:"reverted_tables,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AcceptOldMetaResponse) Reset() {
@@ -1149,6 +1151,13 @@ func (x *AcceptOldMetaResponse) GetMaxAcceptanceCount() uint64 {
 func (x *AcceptOldMetaResponse) GetTemporaryTables() []string {
 	if x != nil {
 		return x.TemporaryTables
+	}
+	return nil
+}
+
+func (x *AcceptOldMetaResponse) GetRevertedTables() []string {
+	if x != nil {
+		return x.RevertedTables
 	}
 	return nil
 }
@@ -3511,7 +3520,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ealtered_tables\x18\x02 \x03(\tR\ralteredTables\"j\n" +
 	"\x14AcceptOldMetaRequest\x12\"\n" +
 	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\x12.\n" +
-	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\xd9\x03\n" +
+	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\x82\x04\n" +
 	"\x15AcceptOldMetaResponse\x122\n" +
 	"\x15unlisted_keyspace_ids\x18\x01 \x03(\rR\x13unlistedKeyspaceIds\x12%\n" +
 	"\x0edropped_tables\x18\x02 \x03(\tR\rdroppedTables\x12'\n" +
@@ -3523,7 +3532,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion\x120\n" +
 	"\x14max_acceptance_count\x18\t \x01(\x04R\x12maxAcceptanceCount\x12)\n" +
 	"\x10temporary_tables\x18\n" +
-	" \x03(\tR\x0ftemporaryTables\"`\n" +
+	" \x03(\tR\x0ftemporaryTables\x12'\n" +
+	"\x0freverted_tables\x18\v \x03(\tR\x0erevertedTables\"`\n" +
 	"\x0eReplacedTables\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.rangefill.ReplacedTableR\x06tables\"\x8f\x04\n" +

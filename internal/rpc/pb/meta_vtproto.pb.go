@@ -388,6 +388,11 @@ func (m *AcceptOldMetaResponse) CloneVT() *AcceptOldMetaResponse {
 		copy(tmpContainer, rhs)
 		r.TemporaryTables = tmpContainer
 	}
+	if rhs := m.RevertedTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevertedTables = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1731,6 +1736,15 @@ func (this *AcceptOldMetaResponse) EqualVT(that *AcceptOldMetaResponse) bool {
 	}
 	for i, vx := range this.TemporaryTables {
 		vy := that.TemporaryTables[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RevertedTables) != len(that.RevertedTables) {
+		return false
+	}
+	for i, vx := range this.RevertedTables {
+		vy := that.RevertedTables[i]
 		if vx != vy {
 			return false
 		}
@@ -3886,6 +3900,15 @@ func (m *AcceptOldMetaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevertedTables) > 0 {
+		for iNdEx := len(m.RevertedTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevertedTables[iNdEx])
+			copy(dAtA[i:], m.RevertedTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevertedTables[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
 	}
 	if len(m.TemporaryTables) > 0 {
 		for iNdEx := len(m.TemporaryTables) - 1; iNdEx >= 0; iNdEx-- {
@@ -6624,6 +6647,12 @@ func (m *AcceptOldMetaResponse) SizeVT() (n int) {
 	}
 	if len(m.TemporaryTables) > 0 {
 		for _, s := range m.TemporaryTables {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RevertedTables) > 0 {
+		for _, s := range m.RevertedTables {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -10080,6 +10109,38 @@ func (m *AcceptOldMetaResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TemporaryTables = append(m.TemporaryTables, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevertedTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevertedTables = append(m.RevertedTables, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
