@@ -42,6 +42,10 @@ the current directories are gone and 'rangefill cluster status' names this comma
 				command.PrintErrf("The copy of %s precedes a rewrite of these tables, so its rows stay as orphaned data. Unless other stores serve them, drop and restore them: %s.\n",
 					escapeText(name), escapeText(strings.Join(names, ", ")))
 			}
+			if names := tables.IncompleteTables; len(names) > 0 {
+				command.PrintErrf("The copy of %s was taken while a job filled these tables, so they are renamed. Restore them, or export the orphaned rows from before a rewrite: %s.\n",
+					escapeText(name), escapeText(strings.Join(names, ", ")))
+			}
 			if names := tables.AlteredTables; len(names) > 0 {
 				command.PrintErrf("The copy of %s precedes an ALTER TABLE of these tables, so its rows may not fit their types and constraints: %s.\n",
 					escapeText(name), escapeText(strings.Join(names, ", ")))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -22,7 +23,7 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 	if err != nil {
 		return nil, err
 	}
-	keyspaceIDs, replacedTables := leader.registry.DescribeOldDisk(request.Name)
+	keyspaceIDs, unsealedKeyspaceIDs, replacedTables := leader.registry.DescribeOldDisk(request.Name)
 	tables, listError := leader.catalog.ListTables(ctx, "")
 	response, knownByID := &pb.AcceptOldDiskResponse{}, replacedTables.MapByID()
 	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs, knownByID)
@@ -30,7 +31,18 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	for _, table := range tables {
-		if isRewrittenByTableID[table.TableId] {
+		// A keyspace is sealed before it is published, so this disk may lack any row of the table.
+		if slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) {
+			newName := fmt.Sprint("incomplete_", table.TableId)
+			if table.Name == newName {
+				continue
+			}
+			if _, err := leader.catalog.RenameTable(ctx, table, table.Database, newName); err != nil {
+				return nil, status.Errorf(codes.FailedPrecondition, "rename the incomplete table %s to %s: %v", table.GetQualifiedName(), newName, err)
+			}
+			service.server.logger.Warn("an old disk has only a part of a table, which is renamed", "table", table.GetQualifiedName(), "new_name", newName)
+			response.IncompleteTables = append(response.IncompleteTables, table.GetQualifiedName()+" to "+newName)
+		} else if isRewrittenByTableID[table.TableId] {
 			response.RewrittenTables = append(response.RewrittenTables, table.GetQualifiedName())
 		} else if table.SwitchTimestamp > knownByID[table.TableId].GetSwitchTimestamp() && slices.Contains(keyspaceIDs, table.KeyspaceId) {
 			response.AlteredTables = append(response.AlteredTables, table.GetQualifiedName())

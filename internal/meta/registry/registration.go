@@ -37,6 +37,8 @@ type refusedRequest struct {
 	replacedTables  *pb.ReplacedTables
 	// replacedTables and keyspaceIDs are set with unknownPosition or isOldDisk, and droppedKeyspaceIDs only with the former.
 	keyspaceIDs, droppedKeyspaceIDs []uint32
+	// unsealedKeyspaceIDs is set with isOldDisk.
+	unsealedKeyspaceIDs []uint32
 }
 
 // isCurrent reports whether the store still repeats the request.
@@ -137,7 +139,7 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 	case isOldDisk:
 		response.Refusal = registry.recordRefusal(request.Name, refusedRequest{
 			Refusal: makeOldDiskRefusal(request), storeID: request.StoreId, isOldDisk: true, diskSequence: request.DiskSequence,
-			keyspaceIDs: request.KeyspaceIds, replacedTables: request.ReplacedTables,
+			keyspaceIDs: request.KeyspaceIds, unsealedKeyspaceIDs: request.UnsealedKeyspaceIds, replacedTables: request.ReplacedTables,
 		})
 		return nil, nil
 	}
@@ -281,13 +283,13 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 }
 
 // DescribeOldDisk returns nothing unless the store with the name is being refused for an old disk.
-func (registry *Registry) DescribeOldDisk(name string) (keyspaceIDs []uint32, replacedTables *pb.ReplacedTables) {
+func (registry *Registry) DescribeOldDisk(name string) (keyspaceIDs, unsealedKeyspaceIDs []uint32, replacedTables *pb.ReplacedTables) {
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
 	if refused := registry.refusals[name]; refused.isOldDisk && registry.isCurrent(refused) {
-		return refused.keyspaceIDs, refused.replacedTables
+		return refused.keyspaceIDs, refused.unsealedKeyspaceIDs, refused.replacedTables
 	}
-	return nil, nil
+	return nil, nil, nil
 }
 
 // AcceptOldDisk lets the store with the name register with the old disk for which it is being refused.

@@ -596,8 +596,10 @@ type RegisterStoreRequest struct {
 	// The keyspaces of which the disk has a replica, and those that it has dropped.
 	KeyspaceIds        []uint32 `protobuf:"varint,15,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
 	DroppedKeyspaceIds []uint32 `protobuf:"varint,16,rep,packed,name=dropped_keyspace_ids,json=droppedKeyspaceIds,proto3" json:"dropped_keyspace_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of keyspace_ids with a replica that is not sealed.
+	UnsealedKeyspaceIds []uint32 `protobuf:"varint,17,rep,packed,name=unsealed_keyspace_ids,json=unsealedKeyspaceIds,proto3" json:"unsealed_keyspace_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -745,6 +747,13 @@ func (x *RegisterStoreRequest) GetKeyspaceIds() []uint32 {
 func (x *RegisterStoreRequest) GetDroppedKeyspaceIds() []uint32 {
 	if x != nil {
 		return x.DroppedKeyspaceIds
+	}
+	return nil
+}
+
+func (x *RegisterStoreRequest) GetUnsealedKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.UnsealedKeyspaceIds
 	}
 	return nil
 }
@@ -925,8 +934,10 @@ type AcceptOldDiskResponse struct {
 	// The disk's rows of these tables stay as orphaned data.
 	RewrittenTables []string `protobuf:"bytes,1,rep,name=rewritten_tables,json=rewrittenTables,proto3" json:"rewritten_tables,omitempty"`
 	AlteredTables   []string `protobuf:"bytes,2,rep,name=altered_tables,json=alteredTables,proto3" json:"altered_tables,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The former and the new name of each table whose rows a job was still writing to the disk.
+	IncompleteTables []string `protobuf:"bytes,3,rep,name=incomplete_tables,json=incompleteTables,proto3" json:"incomplete_tables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AcceptOldDiskResponse) Reset() {
@@ -969,6 +980,13 @@ func (x *AcceptOldDiskResponse) GetRewrittenTables() []string {
 func (x *AcceptOldDiskResponse) GetAlteredTables() []string {
 	if x != nil {
 		return x.AlteredTables
+	}
+	return nil
+}
+
+func (x *AcceptOldDiskResponse) GetIncompleteTables() []string {
+	if x != nil {
+		return x.IncompleteTables
 	}
 	return nil
 }
@@ -3482,7 +3500,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"\xc4\x05\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"\xf8\x05\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3503,7 +3521,8 @@ const file_meta_proto_rawDesc = "" +
 	"\ttakeovers\x18\x0e \x01(\v2\x14.rangefill.TakeoversR\ttakeovers\x12.\n" +
 	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\x12!\n" +
 	"\fkeyspace_ids\x18\x0f \x03(\rR\vkeyspaceIds\x120\n" +
-	"\x14dropped_keyspace_ids\x18\x10 \x03(\rR\x12droppedKeyspaceIds\"\x8b\x01\n" +
+	"\x14dropped_keyspace_ids\x18\x10 \x03(\rR\x12droppedKeyspaceIds\x122\n" +
+	"\x15unsealed_keyspace_ids\x18\x11 \x03(\rR\x13unsealedKeyspaceIds\"\x8b\x01\n" +
 	"\tTakeovers\x12\x1f\n" +
 	"\vprocess_ids\x18\x01 \x03(\x06R\n" +
 	"processIds\x12'\n" +
@@ -3514,10 +3533,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eis_replacement\x18\x02 \x01(\bR\risReplacement\x12+\n" +
 	"\x11requires_majority\x18\x03 \x01(\bR\x10requiresMajority\"5\n" +
 	"\x17PersistPositionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"i\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"\x96\x01\n" +
 	"\x15AcceptOldDiskResponse\x12)\n" +
 	"\x10rewritten_tables\x18\x01 \x03(\tR\x0frewrittenTables\x12%\n" +
-	"\x0ealtered_tables\x18\x02 \x03(\tR\ralteredTables\"j\n" +
+	"\x0ealtered_tables\x18\x02 \x03(\tR\ralteredTables\x12+\n" +
+	"\x11incomplete_tables\x18\x03 \x03(\tR\x10incompleteTables\"j\n" +
 	"\x14AcceptOldMetaRequest\x12\"\n" +
 	"\ris_check_only\x18\x01 \x01(\bR\visCheckOnly\x12.\n" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\x82\x04\n" +

@@ -223,6 +223,11 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 		copy(tmpContainer, rhs)
 		r.DroppedKeyspaceIds = tmpContainer
 	}
+	if rhs := m.UnsealedKeyspaceIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnsealedKeyspaceIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -311,6 +316,11 @@ func (m *AcceptOldDiskResponse) CloneVT() *AcceptOldDiskResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AlteredTables = tmpContainer
+	}
+	if rhs := m.IncompleteTables; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IncompleteTables = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1506,6 +1516,15 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 			return false
 		}
 	}
+	if len(this.UnsealedKeyspaceIds) != len(that.UnsealedKeyspaceIds) {
+		return false
+	}
+	for i, vx := range this.UnsealedKeyspaceIds {
+		vy := that.UnsealedKeyspaceIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.IsDatabaseDamaged != that.IsDatabaseDamaged {
 		return false
 	}
@@ -1620,6 +1639,15 @@ func (this *AcceptOldDiskResponse) EqualVT(that *AcceptOldDiskResponse) bool {
 	}
 	for i, vx := range this.AlteredTables {
 		vy := that.AlteredTables[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.IncompleteTables) != len(that.IncompleteTables) {
+		return false
+	}
+	for i, vx := range this.IncompleteTables {
+		vy := that.IncompleteTables[i]
 		if vx != vy {
 			return false
 		}
@@ -3470,14 +3498,14 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xf0
 	}
-	if len(m.DroppedKeyspaceIds) > 0 {
+	if len(m.UnsealedKeyspaceIds) > 0 {
 		var pksize2 int
-		for _, num := range m.DroppedKeyspaceIds {
+		for _, num := range m.UnsealedKeyspaceIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.DroppedKeyspaceIds {
+		for _, num := range m.UnsealedKeyspaceIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3490,16 +3518,16 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x82
+		dAtA[i] = 0x8a
 	}
-	if len(m.KeyspaceIds) > 0 {
+	if len(m.DroppedKeyspaceIds) > 0 {
 		var pksize4 int
-		for _, num := range m.KeyspaceIds {
+		for _, num := range m.DroppedKeyspaceIds {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.KeyspaceIds {
+		for _, num := range m.DroppedKeyspaceIds {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3509,6 +3537,28 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	if len(m.KeyspaceIds) > 0 {
+		var pksize6 int
+		for _, num := range m.KeyspaceIds {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.KeyspaceIds {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x7a
 	}
@@ -3801,6 +3851,15 @@ func (m *AcceptOldDiskResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IncompleteTables) > 0 {
+		for iNdEx := len(m.IncompleteTables) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IncompleteTables[iNdEx])
+			copy(dAtA[i:], m.IncompleteTables[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncompleteTables[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.AlteredTables) > 0 {
 		for iNdEx := len(m.AlteredTables) - 1; iNdEx >= 0; iNdEx-- {
@@ -6490,6 +6549,13 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.UnsealedKeyspaceIds) > 0 {
+		l = 0
+		for _, e := range m.UnsealedKeyspaceIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.IsDatabaseDamaged {
 		n += 3
 	}
@@ -6566,6 +6632,12 @@ func (m *AcceptOldDiskResponse) SizeVT() (n int) {
 	}
 	if len(m.AlteredTables) > 0 {
 		for _, s := range m.AlteredTables {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.IncompleteTables) > 0 {
+		for _, s := range m.IncompleteTables {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -9118,6 +9190,82 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DroppedKeyspaceIds", wireType)
 			}
+		case 17:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UnsealedKeyspaceIds = append(m.UnsealedKeyspaceIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UnsealedKeyspaceIds) == 0 {
+					m.UnsealedKeyspaceIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UnsealedKeyspaceIds = append(m.UnsealedKeyspaceIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsealedKeyspaceIds", wireType)
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDatabaseDamaged", wireType)
@@ -9630,6 +9778,38 @@ func (m *AcceptOldDiskResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AlteredTables = append(m.AlteredTables, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteTables = append(m.IncompleteTables, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

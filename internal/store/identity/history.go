@@ -38,12 +38,12 @@ func (identity *Identity) recordTakeover() error {
 	return writeMessage(identity.config.WAL.DB, makeTakeoversKey(), takeovers)
 }
 
-// readKeyspaceIDs returns the keyspaces that the disk holds, and those that it has dropped.
-func readKeyspaceIDs(db *pebble.DB) (heldIDs, droppedIDs []uint32, err error) {
+// readKeyspaceIDs returns the keyspaces that the disk holds, those of them with an unsealed replica, and those that it has dropped.
+func readKeyspaceIDs(db *pebble.DB) (heldIDs, unsealedIDs, droppedIDs []uint32, err error) {
 	for _, prefix := range []byte{raftlog.RecordPrefix, raftlog.DroppedKeyspacePrefix} {
 		iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 			var record pb.ReplicaRecord
@@ -53,13 +53,16 @@ func readKeyspaceIDs(db *pebble.DB) (heldIDs, droppedIDs []uint32, err error) {
 				err = record.UnmarshalVT(iterator.Value())
 			}
 			if startKey := record.State.GetRange().GetSpan().GetStartKey(); len(startKey) >= keys.PrefixLength {
-				heldIDs = append(heldIDs, keys.GetKeyspaceID(startKey))
+				if heldIDs = append(heldIDs, keys.GetKeyspaceID(startKey)); !record.State.IsSealed {
+					unsealedIDs = append(unsealedIDs, keys.GetKeyspaceID(startKey))
+				}
 			}
 		}
 		if err := errors.Join(err, iterator.Close()); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 	}
 	slices.Sort(heldIDs)
-	return slices.Clone(slices.Compact(heldIDs)), droppedIDs, nil
+	slices.Sort(unsealedIDs)
+	return slices.Clone(slices.Compact(heldIDs)), slices.Clone(slices.Compact(unsealedIDs)), droppedIDs, nil
 }

@@ -66,7 +66,7 @@ type Identity struct {
 	syncRecord *SyncRecord
 	takeovers  *pb.Takeovers
 	// keyspaceIDs and droppedKeyspaceIDs describe the disk at the start.
-	keyspaceIDs, droppedKeyspaceIDs []uint32
+	keyspaceIDs, unsealedKeyspaceIDs, droppedKeyspaceIDs []uint32
 	// isLossFieldEnabled means that an earlier process has found clusterversion.DiskConfirmation enabled.
 	isLossFieldEnabled bool
 	// ownsSyncRecord is false while syncRecord describes an earlier process.
@@ -87,7 +87,7 @@ func Open(ctx context.Context, config Config) (_ *Identity, err error) {
 	identity, stored := &Identity{config: config, takeovers: &pb.Takeovers{}}, &pb.StoreIdentity{}
 	db := config.WAL.DB
 	replacedTables, listError := readReplacedTables(db)
-	identity.keyspaceIDs, identity.droppedKeyspaceIDs, err = readKeyspaceIDs(db)
+	identity.keyspaceIDs, identity.unsealedKeyspaceIDs, identity.droppedKeyspaceIDs, err = readKeyspaceIDs(db)
 	if err := errors.Join(err, listError, raftlog.ReadMessage(db, raftlog.MakeIdentityKey(), stored), raftlog.ReadMessage(db, makeTakeoversKey(), identity.takeovers)); err != nil {
 		return nil, fmt.Errorf("read the store identity: %w", err)
 	}
@@ -122,7 +122,7 @@ func (identity *Identity) registerDisk(ctx context.Context, stored *pb.StoreIden
 		StoreId: stored.StoreId, ClusterId: stored.ClusterId, DiskSequence: stored.DiskSequence, MetaPosition: stored.MetaPosition,
 		DiskProcessId: stored.ProcessId, PreviousStartSequence: previousStartSequence, ReplacedTables: identity.replacedTables.Load(),
 		LastKeyspaceId: slices.Max(slices.Concat([]uint32{0}, identity.keyspaceIDs, identity.droppedKeyspaceIDs)), Takeovers: identity.takeovers,
-		KeyspaceIds: identity.keyspaceIDs, DroppedKeyspaceIds: identity.droppedKeyspaceIDs,
+		KeyspaceIds: identity.keyspaceIDs, UnsealedKeyspaceIds: identity.unsealedKeyspaceIDs, DroppedKeyspaceIds: identity.droppedKeyspaceIDs,
 	})
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("register with meta: %w", err))
