@@ -16,7 +16,8 @@ such a restore would have published the backup's accounts again; and `AS OF` a t
 
 **Limit.** A list that 23a1ea9f wrote has no definitions. An imported and altered table is then announced as orphaned, and a change of columns is still undone (`old_meta_undoes_released_column_change`).
 No fix can keep that change. `ADD salary INT` and `ADD bonus BIGINT` leave the same bytes on such stores, so neither the name nor the type exists anywhere after meta's loss.
-The list does show that a switch took place, so the command now names the table, and `cluster export-keyspace` prints its rows under a definition that the operator supplies (`old_meta_hides_undone_column_change`).
+I first assumed that their list shows every switch, but it has only the tables with a replaced keyspace. The command names those; for the others, the verification of the rows names each one with a value in the 64 fields after the last column.
+Then `cluster export-keyspace` prints its rows under a definition that the operator supplies (`old_meta_hides_undone_column_change`).
 That command also reaches orphaned data (`orphaned_rows_are_unreachable`). Attaching a keyspace to a table was rejected: a wrong definition would then be served, and its indexes would need a build.
 
 **Tests.** The scripts, `TestCopyOfMetaAtEveryJobStepLosesNoData`, `TestAcceptedOldMetaKeepsRewriteThatHasSwitchedSince`, and those of `catalog/replaced_test.go`.

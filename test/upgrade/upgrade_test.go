@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -23,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 )
@@ -175,6 +178,18 @@ func (cluster upgradedCluster) verifyIndexes(t *testing.T) {
 	cluster.runCommand(t, "range", "check")
 }
 
+func (cluster upgradedCluster) waitForValidRows(t *testing.T) {
+	for deadline := time.Now().Add(progressTimeout); ; time.Sleep(pollInterval) {
+		var status admin.Status
+		require.NoError(t, json.Unmarshal([]byte(cluster.runCommand(t, "cluster", "status", "--json")), &status))
+		if status.Warning == "" && !slices.ContainsFunc(status.UnverifiedTables, func(table admin.UnverifiedTable) bool { return table.IsPending }) {
+			require.Empty(t, status.UnverifiedTables)
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "%+v", status.UnverifiedTables)
+	}
+}
+
 func (cluster upgradedCluster) checkAccounts(t *testing.T) {
 	countRows := func(password, table string) (rowCount int, err error) {
 		database, err := cluster.OpenDatabase(func(config *mysql.Config) { config.User, config.Passwd = "analyst", password })
@@ -277,6 +292,7 @@ func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedClust
 	t.Run("answers after a second SIGKILL", cluster.checkAnswersOfRelease)
 	cluster.runCommand(t, "cluster", "finalize-upgrade")
 	t.Run("answers after the finalization", cluster.checkAnswersOfRelease)
+	t.Run("automatic verification of the rows", cluster.waitForValidRows)
 	t.Run("accounts", cluster.checkAccounts)
 	t.Run("indexes", cluster.verifyIndexes)
 	t.Run("writes", cluster.writeRows)

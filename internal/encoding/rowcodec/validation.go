@@ -14,6 +14,9 @@ import (
 	"rangefill/internal/sqlengine/scalar"
 )
 
+// unknownFieldCount is the number of fields after the last column in which a RowValidator looks for the values of forgotten columns.
+const unknownFieldCount = 64
+
 // RowValidator checks stored rows against the types, NOT NULL and CHECK constraints of their own table.
 // It is not safe for concurrent use.
 type RowValidator struct {
@@ -74,11 +77,18 @@ func (column *Column) copyWithUnboundedType() *Column {
 }
 
 // GetFieldIndexes returns the fields that the scan must request.
-func (validator *RowValidator) GetFieldIndexes() []uint32 { return validator.projection.FieldIndexes }
+func (validator *RowValidator) GetFieldIndexes() []uint32 {
+	fieldIndexes, table := slices.Clone(validator.projection.FieldIndexes), validator.table.Descriptor
+	for offset := uint32(0); offset < unknownFieldCount && table.MayHaveUnknownFields; offset++ {
+		fieldIndexes = append(fieldIndexes, uint32(table.CountFields())+offset)
+	}
+	return fieldIndexes
+}
 
 // ValidateRows calls onViolation with the first violation of each row of stored that has one.
 func (validator *RowValidator) ValidateRows(stored *block.Rows, onViolation func(row string, violation error)) error {
-	rows, err := validator.projection.DecodeColumns(stored)
+	knownCount := min(len(validator.projection.FieldIndexes), len(stored.Fields))
+	rows, err := validator.projection.DecodeColumns(&block.Rows{Keys: stored.Keys, Fields: stored.Fields[:knownCount]})
 	if err != nil {
 		return err
 	}
@@ -87,7 +97,13 @@ func (validator *RowValidator) ValidateRows(stored *block.Rows, onViolation func
 		for position, columnIndex := range validator.storedColumns {
 			fields[columnIndex] = rows.Fields[position].At(row)
 		}
-		if violation := validator.validateRow(fields); violation != nil {
+		violation := validator.validateRow(fields)
+		for position := knownCount; position < len(stored.Fields) && violation == nil; position++ {
+			if stored.Fields[position].At(row) != nil {
+				violation = fmt.Errorf("holds a value of an undone ADD COLUMN, which its next update deletes; save it with `rangefill cluster export-keyspace %d`", validator.table.Descriptor.KeyspaceId)
+			}
+		}
+		if violation != nil {
 			onViolation(validator.describeRow(fields), violation)
 		}
 	}

@@ -43,8 +43,8 @@ def reproduce_bug(cluster, is_control):
         recover_meta(cluster, survivor_name)
     except SurvivorRefusedError:
         require_condition(lambda: cluster.try_command("cluster", "accept-old-meta").returncode == 0, "exit status 0 of accept-old-meta")
-        require_condition(lambda: cluster.try_sql("SELECT 1").error_code is None, "a serving gateway")
-    set_row_limit(cluster, 0)
+    # The gateway restarts by itself.
+    require_condition(lambda: cluster.try_sql("SET GLOBAL index_build_max_rows_per_second = 0").error_code is None, "a serving gateway")
     time.sleep(25)
     for job_id in job_ids:
         job = str(cluster.try_sql(f"SELECT state, kind, table_name, phase FROM rangefill.jobs WHERE id = {job_id}"))
