@@ -180,8 +180,8 @@ func (transaction *Transaction) addWrite(added write) error {
 	if len(added.key) > keys.MaxKeyBytes {
 		return fmt.Errorf("%w: the key has %d bytes (limit %d)", ErrTooLarge, len(added.key), keys.MaxKeyBytes)
 	}
-	if len(added.value) > keys.MaxValueBytes {
-		return fmt.Errorf("%w: the row has %d bytes (limit %d)", ErrTooLarge, len(added.value), keys.MaxValueBytes)
+	if len(added.value) > keys.MaxRestoredValueBytes {
+		return fmt.Errorf("%w: the row has %d bytes (limit %d)", ErrTooLarge, len(added.value), keys.MaxRestoredValueBytes)
 	}
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()

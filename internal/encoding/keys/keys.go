@@ -19,6 +19,8 @@ const (
 	MaxKeyBytes = 32 << 10
 	// MaxValueBytes limits an encoded row.
 	MaxValueBytes = 16 << 20
+	// MaxRestoredValueBytes limits a row that a dump has restored. That stores the values of added columns, which took no space before.
+	MaxRestoredValueBytes = MaxValueBytes + 1<<20
 )
 
 // AppendPrefix appends the first key of a keyspace to destination.

@@ -39,7 +39,7 @@ func (table *Table) ListStoredFields(fields [][]byte) [][]byte {
 	return stored
 }
 
-// MakeTuple returns the stored value of a row, or a *SizeError.
+// MakeTuple returns the stored value of a row, together with a *SizeError if that is too large.
 func (table *Table) MakeTuple(fields [][]byte) ([]byte, error) {
 	capacity := 2 * len(fields)
 	for _, field := range fields {

@@ -50,8 +50,10 @@ func (editor *definitionEditor) applyClauses() (*pb.TableChange, error) {
 	editor.assignFields()
 	editor.changeCounter()
 	origins, err := editor.listOrigins()
-	// clusterversion.CurrentConversions has the version of clusterversion.DroppedDefaults.
-	return &pb.TableChange{Target: editor.target, Origins: origins, IsCopy: editor.statement.Alteration.Algorithm == "COPY", HasCurrentRules: editor.recordsDroppedDefaults}, err
+	if err == nil {
+		err = editor.checkMissingValues()
+	}
+	return &pb.TableChange{Target: editor.target, Origins: origins, IsCopy: editor.statement.Alteration.Algorithm == "COPY"}, err
 }
 
 func (editor *definitionEditor) changeConstraints() error {

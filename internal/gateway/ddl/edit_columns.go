@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
@@ -210,6 +211,22 @@ func (editor *definitionEditor) chooseMissingValue(column *pb.Column, origin *pb
 		column.MissingValue, err = codec.AppendField(editor.ctx, nil, value)
 	}
 	return err
+}
+
+// checkMissingValues keeps every row within what the restore of a dump can write.
+func (editor *definitionEditor) checkMissingValues() error {
+	countBytes := func(table *pb.Table) (byteCount int) {
+		for _, column := range table.Columns {
+			byteCount += len(keys.AppendField(nil, column.MissingValue))
+		}
+		return byteCount
+	}
+	const limitBytes = keys.MaxRestoredValueBytes - keys.MaxValueBytes
+	if byteCount := countBytes(editor.target); byteCount > max(limitBytes, countBytes(editor.source)) {
+		return sqlerror.RowTooLarge.New("Row size too large: the added columns of table %s would give each row %d bytes (limit %d); add the column without a default, and UPDATE the rows",
+			editor.source.Name, byteCount, limitBytes)
+	}
+	return nil
 }
 
 // evaluateDefault returns the default of a column, unless it depends on the row.

@@ -41,7 +41,7 @@ func TestDumpHasNoForeignKeyThatItsSnapshotLacks(t *testing.T) {
 	}
 }
 
-func TestDumpFailsForRowThatAddedColumnMakesTooLarge(t *testing.T) {
+func TestDumpRestoresRowThatAddedColumnMakesTooLarge(t *testing.T) {
 	t.Parallel()
 	harness := newHarness(t)
 	harness.resetData(t, setup.MydbData)
@@ -49,9 +49,15 @@ func TestDumpFailsForRowThatAddedColumnMakesTooLarge(t *testing.T) {
 	const dumpQuery = "SELECT /*!40001 SQL_NO_CACHE */ `id`, `body`, `note`, `duplicate` FROM `t`"
 	require.Empty(t, harness.run(ctx, "CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)", fmt.Sprintf("INSERT INTO t VALUES (1, REPEAT('x', %d))", keys.MaxValueBytes-2000),
 		"ALTER TABLE t ADD note VARCHAR(4000) DEFAULT '"+strings.Repeat("y", 4000)+"', ADD duplicate LONGTEXT AS (body)", "ALTER TABLE t ALTER note DROP DEFAULT"))
-	require.Equal(t, "error 1118", harness.run(ctx, dumpQuery))
-	require.Empty(t, harness.run(ctx, "UPDATE t SET note = 'short'"))
 	require.True(t, strings.HasPrefix(harness.run(ctx, dumpQuery), "[[1 xxx"))
+	require.Equal(t, "error 1118", harness.run(ctx, "ALTER TABLE t ADD padding LONGTEXT DEFAULT (REPEAT('z', 1048000))"))
+
+	const copyRow = "INSERT INTO restored SELECT id, body, note FROM t"
+	require.Equal(t, "error 1118", harness.run(ctx, "CREATE TABLE restored (id INT PRIMARY KEY, body LONGTEXT, note TEXT)", copyRow))
+	require.Empty(t, harness.run(ctx, "SET @OLD_TIME_ZONE = @@TIME_ZONE, SQL_MODE = 'NO_AUTO_VALUE_ON_ZERO'", copyRow, "SET SQL_MODE = DEFAULT"))
+	require.Equal(t, "[[4001]]", harness.run(ctx, "UPDATE restored SET note = CONCAT(note, 'y')", "SELECT LENGTH(note) FROM restored"))
+	require.Equal(t, "error 1118", harness.run(ctx, "UPDATE restored SET body = CONCAT(body, REPEAT('x', 1 << 20))"))
+	require.Equal(t, "error 1118", harness.run(ctx, "ALTER TABLE restored ADD padding LONGTEXT DEFAULT (REPEAT('z', 1048000))", "SELECT /*!40001 SQL_NO_CACHE */ * FROM `restored`"))
 }
 
 func TestDumpWithoutTimeZoneRestoresGeneratedColumn(t *testing.T) {

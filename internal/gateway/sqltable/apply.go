@@ -56,7 +56,7 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 	var checks []uniqueCheck
 	for _, change := range editor.changes {
 		previousBytes := editor.statement.transaction.started.GetMemoryBytes()
-		if err := editor.writeRow(change); err != nil {
+		if err := editor.writeRow(ctx, change); err != nil {
 			return err
 		}
 		for _, key := range editor.schema.maintainedIndexes {
@@ -133,7 +133,7 @@ func (editor *editor) checkPrimaryKeys(ctx context.Context) error {
 	return nil
 }
 
-func (editor *editor) writeRow(change *rowChange) error {
+func (editor *editor) writeRow(ctx *sql.Context, change *rowChange) error {
 	transaction := editor.statement.transaction
 	if change.after == nil {
 		if change.before == nil {
@@ -142,7 +142,7 @@ func (editor *editor) writeRow(change *rowChange) error {
 		return transaction.started.Delete(change.rowKey)
 	}
 	tuple, err := editor.schema.Codec.MakeTuple(change.after)
-	if err != nil {
+	if err != nil && !editor.acceptsLargeTuple(ctx, change, tuple) {
 		return err
 	}
 	if editor.needsAbsenceCheck(change) && transaction.isAutocommit {

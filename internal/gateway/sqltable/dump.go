@@ -13,6 +13,7 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -83,8 +84,19 @@ func makeChangedDefinitionError(table *pb.Table, change string) error {
 	return sqlerror.DefinitionChanged.New("Table definition has changed, please retry transaction: table %s %s since the snapshot", table.Name, change)
 }
 
-// CheckDumpedRow fails for a row of a table that exceeds the size limit only together with the values of added columns. Those take
-// no space here, but would in the restored table.
+// acceptsLargeTuple takes a tuple that exceeds keys.MaxValueBytes. A restore may write it, and a restored row stays writable.
+func (editor *editor) acceptsLargeTuple(ctx *sql.Context, change *rowChange, tuple []byte) bool {
+	if len(tuple) > keys.MaxRestoredValueBytes {
+		return false
+	} else if change.before == nil {
+		return scalar.IsRestoringDump(ctx)
+	}
+	previous, _ := editor.schema.Codec.MakeTuple(change.before)
+	return len(previous) > keys.MaxValueBytes
+}
+
+// CheckDumpedRow fails for a row of a table that exceeds even the size limit of a restore together with the values of added columns.
+// Those take no space here, but would in the restored table. Only a row that a restore has already enlarged can.
 func (statement *Statement) CheckDumpedRow(ctx *sql.Context, columns sql.Schema, row sql.Row) error {
 	if !mayExceedSizeLimit(row) {
 		return nil
@@ -108,9 +120,9 @@ func (statement *Statement) CheckDumpedRow(ctx *sql.Context, columns sql.Schema,
 		}
 		tuple = keys.AppendField(tuple, field)
 	}
-	if len(tuple) > keys.MaxValueBytes {
+	if len(tuple) > keys.MaxRestoredValueBytes {
 		return sqlerror.RowTooLarge.New("A row of table %s has %d bytes with the values of its added columns (limit %d), so its dump would not restore; shorten it, or use rangefill backup",
-			codec.Descriptor.Name, len(tuple), keys.MaxValueBytes)
+			codec.Descriptor.Name, len(tuple), keys.MaxRestoredValueBytes)
 	}
 	return nil
 }

@@ -56,8 +56,8 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 		if mutation.Operation < pb.Operation_OPERATION_PUT || mutation.Operation > pb.Operation_OPERATION_PATCH {
 			return makeInvalidRequestError("key=%x: unknown operation=%d", mutation.Key, mutation.Operation)
 		}
-		if len(mutation.Value) > keys.MaxValueBytes {
-			return makeInvalidRequestError("key=%x: value length=%d (expected <= %d)", mutation.Key, len(mutation.Value), keys.MaxValueBytes)
+		if len(mutation.Value) > keys.MaxRestoredValueBytes {
+			return makeInvalidRequestError("key=%x: value length=%d (expected <= %d)", mutation.Key, len(mutation.Value), keys.MaxRestoredValueBytes)
 		}
 		var err error
 		if mutation.Operation == pb.Operation_OPERATION_PATCH {

@@ -13,13 +13,9 @@ def reproduce_bug(cluster, is_control):
     host, port = cluster.sql_addresses[0].rsplit(":", 1)
     flags = ["--no-defaults", f"--host={host}", f"--port={port}", "--user=root", "--skip-ssl", "--max-allowed-packet=64M"]
     environment = {**os.environ, "MYSQL_PWD": cluster.get_root_password()}
-    dump_command = ["mariadb-dump", *flags, "--single-transaction", "d"]
-    if (first_dump := subprocess.run(dump_command, env=environment, capture_output=True)).returncode != 0:
-        yield "a failed dump names the size of the row", first_dump.stderr.decode().strip()[-200:], is_control or b"1118" not in first_dump.stderr
-        root.run_sql("UPDATE t SET note = 'short'")
-    dump = subprocess.run(dump_command, env=environment, capture_output=True, check=True).stdout
+    dump = subprocess.run(["mariadb-dump", *flags, "--single-transaction", "d"], env=environment, capture_output=True, check=True).stdout
     restore = subprocess.run(["mariadb", *flags, "restored"], env=environment, input=dump, capture_output=True)
-    yield "a dump that succeeds restores", f"ADD COLUMN: {change}; exit status {restore.returncode} {restore.stderr.decode().strip()[-130:]}", restore.returncode != 0
+    yield "the dump restores", f"ADD COLUMN: {change}; exit status {restore.returncode} {restore.stderr.decode().strip()[-130:]}", restore.returncode != 0
 
 
 run_reproduction(reproduce_bug)
