@@ -35,6 +35,8 @@ type preparedStatements struct {
 type parsedKey struct {
 	text    string
 	options ast.ParserOptions
+	// collation was that of the connection at COM_STMT_PREPARE. The plans of a parsed statement depend on it.
+	collation sql.CollationID
 }
 
 type parsedStatement struct {
@@ -102,7 +104,7 @@ func (connection *connection) prepareStatement(text string) error {
 	if len(connection.handles) >= sqlexec.MaxPreparedStatementCount {
 		return sqlexec.ErrTooManyPreparedStatements
 	}
-	handle := &statementHandle{key: parsedKey{text, connection.session.GetParserOptions()}, database: connection.session.GetCurrentDatabase()}
+	handle := &statementHandle{key: parsedKey{text, connection.session.GetParserOptions(), connection.session.GetCollation()}, database: connection.session.GetCurrentDatabase()}
 	parsed, err := connection.parseStatement(handle.key)
 	var fields []*query.Field
 	if err == nil {
@@ -152,11 +154,12 @@ func (connection *connection) executePrepared(handle *statementHandle, arguments
 	if err != nil {
 		return err
 	}
-	bindings, err := convertParameters(parameters, connection.session.GetCollation())
+	bindings, err := convertParameters(parameters, handle.key.collation)
 	if err != nil {
 		return err
 	}
 	defer connection.session.EnterDatabase(handle.database)()
+	defer connection.session.EnterCollation(parsed.statement, handle.key.collation)()
 	writer := connection.newResultWriter(true)
 	if !requestsCursor {
 		return connection.executeStatement(parsed.statement, bindings, writer)

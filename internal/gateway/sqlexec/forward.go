@@ -93,8 +93,8 @@ func (info resultInfo) String() string { return string(info) }
 // makeForwardRequest returns nil if the statement must run on this gateway.
 func (session *Session) makeForwardRequest(plan *txn.RetryPlan) *pb.ForwardRequest {
 	state, client := &session.forwarding, session.Client()
-	// A statement of PREPARE keeps the syntax of an earlier sql_mode, and the home parses with the current one.
-	if state.statement.ParserOptions != session.GetParserOptions() {
+	// A statement of PREPARE keeps the syntax of an earlier sql_mode and an earlier collation, and the home uses the current ones.
+	if state.statement.ParserOptions != session.GetParserOptions() || session.GetCollation() != session.engineSession.GetCollation() {
 		return nil
 	}
 	if !state.statement.IsForwardable() || session.settings.changedVariables == nil && !session.computeChangedVariables() {

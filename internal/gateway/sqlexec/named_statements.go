@@ -16,10 +16,11 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// namedStatement is a statement of PREPARE, with the default database of that time.
+// namedStatement is a statement of PREPARE, with the default database and the collation of that time.
 type namedStatement struct {
 	*sqlparse.Statement
 	database       string
+	collation      sql.CollationID
 	parameterCount int
 	memoryBytes    int64
 }
@@ -30,6 +31,15 @@ const namedStatementTextFactor = 32
 func (session *Session) deallocateNamed(name string) {
 	session.process.sessionMemory.ReleaseBytes(session.namedStatements[strings.ToLower(name)].memoryBytes)
 	delete(session.namedStatements, strings.ToLower(name))
+}
+
+// EnterCollation gives the literals of a prepared query or write the collation of its preparation.
+func (session *Session) EnterCollation(statement *sqlparse.Statement, collation sql.CollationID) (restore func()) {
+	if statement.Digest == 0 || collation == session.settings.collation {
+		return func() {}
+	}
+	session.settings.collation = collation
+	return func() { session.settings.collation = session.engineSession.GetCollation() }
 }
 
 // ResolveNamed returns the statement that an EXECUTE runs, and any other statement unchanged.
@@ -77,7 +87,7 @@ func (session *Session) prepareNamed(ctx *sql.Context, prepare *ast.Prepare) err
 	if err := session.process.sessionMemory.AddBytes(memoryBytes); err != nil {
 		return err
 	}
-	session.namedStatements[strings.ToLower(prepare.Name)] = namedStatement{statement, session.GetCurrentDatabase(), parameterCount, memoryBytes}
+	session.namedStatements[strings.ToLower(prepare.Name)] = namedStatement{statement, session.GetCurrentDatabase(), session.GetCollation(), parameterCount, memoryBytes}
 	return nil
 }
 
@@ -90,6 +100,7 @@ func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, wri
 		return sqlerror.WrongArguments.New("Incorrect arguments to EXECUTE: got %d parameters, expected %d", len(execute.VarList), statement.parameterCount)
 	}
 	defer session.EnterDatabase(statement.database)()
+	defer session.EnterCollation(statement.Statement, statement.collation)()
 	bindings := Bindings{}
 	for position, variable := range execute.VarList {
 		name, isUserVariable := getUserVariableName(variable)
@@ -102,6 +113,9 @@ func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, wri
 		}
 		if valueType == nil {
 			valueType = types.Null
+		} else if types.IsTextOnly(valueType) {
+			// A parameter does not take the collation of its variable.
+			valueType = types.CreateLongText(statement.collation)
 		}
 		bindings[fmt.Sprint("v", position+1)] = expression.NewLiteral(value, valueType)
 	}

@@ -312,7 +312,9 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 	if kind.IsWrite && session.NeedsRollback() {
 		return types.OkResult{}, session.aborted.rejectWrite()
 	}
-	if kind.IsWrite && session.takeReadOnlyMode() {
+	if nextMode := session.nextTransactionIsReadOnly; kind.IsWrite && session.takeReadOnlyMode() {
+		// The rejected write has started no transaction.
+		session.nextTransactionIsReadOnly = nextMode
 		return types.OkResult{}, errReadOnly
 	}
 	session.isolation = cmp.Or(session.nextIsolation, session.settings.isolation)
