@@ -32,16 +32,17 @@ type cascadeGuard struct {
 }
 
 // bindCascadeGuard follows bindMatches. MySQL reads all rows of a join first.
-func (binder *binder) bindCascadeGuard(names scope, table *target, where *ast.Where) *cascadeGuard {
+func (binder *binder) bindCascadeGuard(names scope, table *target, syntax *ast.Delete) *cascadeGuard {
 	if len(names.tables) > 1 {
 		return nil
 	}
 	guard := &cascadeGuard{table: table, matches: names.block}
 	guard.mayReachDeletedRow = guard.matches.hasLimit && guard.matches.limit > 1 && len(table.table.GetSchema().Descriptor.ForeignKeys) > 0
 	guard.isSorted = guard.mayReachDeletedRow && guard.predictSort()
-	if where != nil && mayUpdateItself(table.table.GetSchema().Descriptor) && !guard.isAlwaysSorted() {
-		// Planning turns the subqueries of the first binding into joins.
-		guard.conjuncts = binder.appendConjuncts(nil, names.enterClause(whereClause), where.Expr)
+	if syntax.Where != nil && mayUpdateItself(table.table.GetSchema().Descriptor) && !guard.isAlwaysSorted() {
+		// Planning turns the subqueries of the first binding into joins. This one is no further reference to a common table.
+		names.commonTable = defineCommonTables(nil, nil, syntax.With)
+		guard.conjuncts = binder.appendConjuncts(nil, names.enterClause(whereClause), syntax.Where.Expr)
 	}
 	return guard
 }

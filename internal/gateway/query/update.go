@@ -358,7 +358,7 @@ func (binder *binder) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
 		targets = deletion{newTarget(names.tables[0], sql.PrivilegeType_Delete)}
 	}
 	matches := binder.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit})
-	targets[0].cascades = binder.bindCascadeGuard(names, targets[0], syntax.Where)
+	targets[0].cascades = binder.bindCascadeGuard(names, targets[0], syntax)
 	return matches, targets
 }
 
