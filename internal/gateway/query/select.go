@@ -193,6 +193,9 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	for _, key := range syntax.OrderBy {
 		block.order = append(block.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, binder.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
 	}
+	if binder.volatileCount > 0 {
+		checkSeededRandom(binder.ctx, block)
+	}
 	if block.rollup != nil && len(block.windows) > 0 {
 		checkError(sqlerror.NewNotSupported("a window function with WITH ROLLUP; use a derived table"))
 	}

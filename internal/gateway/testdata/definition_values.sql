@@ -4,7 +4,7 @@ INSERT INTO t (id, price, flags) VALUES (1, 1.5, 3)
 SELECT label, document, opens FROM t => 3.141593a,[0],01:02:03.000001
 
 -- A new CHECK or index is rejected if it would have other values.
-CREATE TABLE c (price DECIMAL(7,6), CHECK (price <= PI())) => error 1235
+CREATE TABLE c (price DECIMAL(7,6), CHECK (price + 0 <= PI())) => error 1235
 CREATE TABLE c (flags SET('', 'a'), CHECK (flags = 'a')) => error 1235
 CREATE TABLE c (built YEAR, CHECK (LENGTH(COALESCE(built)) = 4)) => error 1235
 ALTER TABLE t ADD INDEX ((CAST(PI() * id AS CHAR(30)))) ~> error .*another value

@@ -32,7 +32,7 @@ SELECT DISTINCT REPLACE(LEFT(name, 5), 'a', 'a_') FROM t ORDER BY 1 => a__b | e
 SELECT 'a' REGEXP '[\\t-\\v]' => error 1235
 SELECT 'a' REGEXP '[\\t-\\x0B]', '\n' REGEXP '[\\t-\\x0B]' => 0,1
 SELECT REGEXP_INSTR('ab cd', '\\b[a-z]*', 1, 2), REGEXP_SUBSTR('ab cd', '\\b[a-z]*', 1, 3), REGEXP_INSTR('ab cd', '\\b[a-z]*', 1, 4) => 3,cd,6
-SELECT REGEXP_REPLACE('ab cd', '\\b[a-z]*', 'X') => error 1235
+SELECT REGEXP_REPLACE('ab cd', '\\b[a-z]*', 'X') => XX XX
 SELECT REGEXP_REPLACE('ab cd', '\\b[a-z]+', 'X') => X X
 
 SELECT id FROM t WHERE instant IN ('2020-01-01 00:00:00+00:00', '2021-01-01') => 0

@@ -19,6 +19,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 var functions = mergeDefinitions(numericFunctions, controlFunctions, stringFunctions, encodingFunctions, patternFunctions, calendarFunctions, jsonFunctions)
@@ -172,8 +173,13 @@ func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Exp
 		binder.ctx = replaceSettings(binder.ctx, definitionSession{mode: definitionMode, isColumnDefault: true, isUniversal: true})
 	}
 	name = cmp.Or(synonyms[name], name)
-	if name == "rand" && len(arguments) == 1 || name == "format" && len(arguments) == 3 {
-		return nil, sqlerror.NewNotSupported("%s with a seed or a locale; omit the last argument", strings.ToUpper(name))
+	switch {
+	case name == "format" && len(arguments) == 3:
+		return nil, sqlerror.NewNotSupported("FORMAT with a locale; omit the last argument")
+	case name == "rand" && len(arguments) == 1:
+		return binder.bindSeededRandom(arguments[0])
+	case name == sqlparse.ReturningFunction:
+		return binder.bindReturning(arguments)
 	}
 	if function := functions[name]; function != nil {
 		return binder.bindCall(name, function, arguments)

@@ -136,6 +136,52 @@ type dateScanner struct {
 	fields       datetimeFields
 	microseconds int
 	isTwelveHour bool
+	// acceptsWeeks is unset in a table definition, which an earlier release must be able to evaluate.
+	acceptsWeeks bool
+	// weekLetter and weekYearLetter are 0, or the specifiers that have set week and weekYear.
+	weekLetter, weekYearLetter byte
+	week, weekYear             int
+	// weekday is 1 for Monday to 7 for Sunday, or 0.
+	weekday int
+}
+
+// scanWeekPart scans one of the specifiers of weekModes, or %w.
+func (scanner *dateScanner) scanWeekPart(letter byte) parseStatus {
+	text := scanner.rest
+	number, rest := readDigits(text, map[byte]int{'w': 1, 'U': 2, 'u': 2, 'V': 2, 'v': 2, 'X': 4, 'x': 4}[letter])
+	isValid := len(rest) < len(text)
+	switch scanner.rest = rest; letter {
+	case 'w':
+		scanner.weekday, isValid = (number+6)%7+1, isValid && number < 7
+	case 'X', 'x':
+		scanner.weekYearLetter, scanner.weekYear = letter, number
+	default:
+		scanner.weekLetter, scanner.week, isValid = letter, number, isValid && number <= 53 && (number > 0 || letter == 'U' || letter == 'u')
+	}
+	return selectValue(isValid, parseValid, selectValue(measureSign(text) > 0, parseUnsupported, parseInvalid))
+}
+
+// applyWeek replaces the date if the text has a week and a weekday.
+func (scanner *dateScanner) applyWeek() parseStatus {
+	if scanner.weekLetter == 0 || scanner.weekday == 0 {
+		return parseValid
+	}
+	year := selectValue(scanner.weekYearLetter == 0, scanner.fields[0], scanner.weekYear)
+	if scanner.weekYearLetter != map[byte]byte{'V': 'X', 'v': 'x'}[scanner.weekLetter] {
+		return parseInvalid
+	} else if year < 1000 || year >= maxYear {
+		return parseUnsupported
+	}
+	// Week 1 begins on the first Sunday, or on the Monday of the week with January 4.
+	date := makeDate(year, 1, 7)
+	dayOffset := scanner.weekday%7 - int(date.Weekday())
+	if scanner.weekLetter == 'u' || scanner.weekLetter == 'v' {
+		date = makeDate(year, 1, 4)
+		dayOffset = scanner.weekday - 1 - (int(date.Weekday())+6)%7
+	}
+	date = date.AddDate(0, 0, 7*(scanner.week-1)+dayOffset)
+	copy(scanner.fields[:], []int{date.Year(), int(date.Month()), date.Day()})
+	return parseValid
 }
 
 func (scanner *dateScanner) scanSpecifier(letter byte) parseStatus {
@@ -153,6 +199,9 @@ func (scanner *dateScanner) scanSpecifier(letter byte) parseStatus {
 		}
 		scanner.fields[index], scanner.rest = number, rest
 		return selectValue(isValid, parseValid, selectValue(measureSign(text) > 0, parseUnsupported, parseInvalid))
+	}
+	if _, isWeekPart := weekModes[letter]; scanner.acceptsWeeks && (isWeekPart || letter == 'w') {
+		return scanner.scanWeekPart(letter)
 	}
 	scanner.rest = strings.TrimLeftFunc(text, unicode.IsLetter)
 	word := text[:len(text)-len(scanner.rest)]
@@ -172,6 +221,8 @@ func (scanner *dateScanner) scanSpecifier(letter byte) parseStatus {
 			name := selectValue(isMonth, makeDate(2000, number, 1), makeDate(2000, 1, number)).Format(dateLayouts[letter])
 			if strings.HasPrefix(strings.ToLower(name), strings.ToLower(word)) {
 				matchCount, scanner.fields[1] = matchCount+1, selectValue(isMonth, number, scanner.fields[1])
+				// January 3, 2000 was a Monday.
+				scanner.weekday = selectValue(isMonth, scanner.weekday, (number+4)%7+1)
 			}
 		}
 		isValid = matchCount == 1
@@ -182,7 +233,7 @@ func (scanner *dateScanner) scanSpecifier(letter byte) parseStatus {
 }
 
 func parseFormattedDate(in *invocation) any {
-	scanner, status := dateScanner{rest: in.getText(0)}, parseValid
+	scanner, status := dateScanner{rest: in.getText(0), acceptsWeeks: !in.operands[1].isInTable}, parseValid
 	for letter, isSpecifier := range splitFormat(in.getText(1)) {
 		scanner.rest = strings.TrimLeft(scanner.rest, whitespace)
 		switch {
@@ -194,6 +245,9 @@ func parseFormattedDate(in *invocation) any {
 		case strings.IndexByte(whitespace, letter) < 0:
 			status = parseInvalid
 		}
+	}
+	if status == parseValid {
+		status = scanner.applyWeek()
 	}
 	if in.result.kind == kindTime {
 		copy(scanner.fields[:], []int{1970, 1, 1})

@@ -2,13 +2,16 @@ package scalar
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 type existingDefinitionKey struct{}
@@ -21,10 +24,45 @@ func WithExistingDefinition(ctx *sql.Context) *sql.Context {
 // IsExistingDefinition reports whether ctx comes from WithExistingDefinition.
 func IsExistingDefinition(ctx *sql.Context) bool { return ctx.Value(existingDefinitionKey{}) != nil }
 
+func isNewDefinition(ctx *sql.Context) bool {
+	return !isDefinition(ctx) && !hasDumpMode(ctx) && !IsExistingDefinition(ctx)
+}
+
+// roundComparedConstants changes a new CHECK. A statement compares an exact number with a constant such as PI() only to the
+// digits of their scales, and a stored expression to all. With a cast to that scale, both agree.
+func roundComparedConstants(ctx *sql.Context, tree ast.Expr, columns sql.Schema) {
+	if !isNewDefinition(ctx) {
+		return
+	}
+	ctx = WithColumnDefaultSettings(ctx)
+	_ = sqlparse.Walk(func(node ast.SQLNode) (bool, error) {
+		syntax, isComparison := node.(*ast.ComparisonExpr)
+		if !isComparison {
+			return true, nil
+		}
+		// formatDefinition reports an error.
+		bound, _ := bindTreeOverColumns(ctx, syntax, columns)
+		if negation, isNegation := bound.(*expression.Not); isNegation {
+			bound = negation.Child
+		}
+		if compared, isPlain := bound.(*comparison); isPlain && compared.rules[0].tolerance != 0 && syntax.Operator != ast.InStr && syntax.Operator != ast.NotInStr {
+			scale, _ := findFixedScale(compared.operands[0], compared.operands[1])
+			for index, side := range []*ast.Expr{&syntax.Left, &syntax.Right} {
+				if own, other := compared.operands[index], compared.operands[1-index]; own.isConstant && own.differsInDefinition() && other.isColumn && other.kind.isExact() {
+					decimal := &ast.ConvertType{Type: "decimal", Length: ast.NewIntVal(fmt.Append(nil, maxPrecision)), Scale: ast.NewIntVal(fmt.Append(nil, scale))}
+					*side = &ast.ConvertExpr{Name: "cast", Expr: *side, Type: decimal}
+				}
+			}
+		}
+		// A nested comparison would be bound once for each level.
+		return false, nil
+	}, tree)
+}
+
 // checkDefinitionValues rejects a new CHECK or index expression that would have other values than in a statement.
 // An existing one is still printed, copied, and restored from a dump.
 func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) error {
-	if isDefinition(ctx) || hasDumpMode(ctx) || IsExistingDefinition(ctx) {
+	if !isNewDefinition(ctx) {
 		return nil
 	}
 	bound, err := bindTreeOverColumns(WithColumnDefaultSettings(ctx), tree, columns)

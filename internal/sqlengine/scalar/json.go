@@ -161,11 +161,14 @@ func inferJSONValueType(ctx *sql.Context, bound *call) (sql.Type, error) {
 // maxJSONValueLength is the length of the type that JSON_VALUE returns.
 const maxJSONValueLength = 512
 
-// tryParseDocument converts the first argument. Only a lack of resources, a cancellation or errUnpairedSurrogate fails the call.
+// tryParseDocument converts the first argument. Only a lack of resources, a cancellation or an unsupported text fails the call.
 func (in *invocation) tryParseDocument() (types.JSONDocument, error) {
 	parser := evaluation{ctx: in.ctx}
 	document, _ := parser.convertToDocument(in.values[0], &in.operands[0]).(types.JSONDocument)
 	if errors.Is(parser.err, sqlmemory.ErrExhausted) || in.isCancelled() {
+		in.setError(parser.err)
+	} else if sqlerror.NotSupported.Matches(parser.err) && !in.operands[0].isInTable {
+		// The text may be valid.
 		in.setError(parser.err)
 	} else if errors.Is(parser.err, errUnpairedSurrogate) {
 		// An index on this call holds the value for a valid document.
@@ -174,15 +177,20 @@ func (in *invocation) tryParseDocument() (types.JSONDocument, error) {
 	return document, parser.err
 }
 
-func extractScalarText(in *invocation) any {
+// extractElement returns the element for JSON_VALUE, or nil.
+func (in *invocation) extractElement() any {
 	document, err := in.tryParseDocument()
 	if err != nil {
 		return in.addWarning(codeInvalidJSONText, "%v", err)
 	}
-	var target any
 	if matches := in.parsePath(in.getText(1), false).appendMatches(nil, document.Val); len(matches) > 0 {
-		target = matches[0]
+		return matches[0]
 	}
+	return nil
+}
+
+func extractScalarText(in *invocation) any {
+	target := in.extractElement()
 	text, isText := target.(string)
 	if temporal, isTemporal := target.(jsonTemporal); isTemporal {
 		text = temporal.String()

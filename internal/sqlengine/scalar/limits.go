@@ -135,6 +135,8 @@ type measuredRegexp struct {
 	programLength int
 	// hasEmptyMatch is set if the pattern matches an empty part of some text.
 	hasEmptyMatch bool
+	// repeatsEmptyChoice is the result of that function.
+	repeatsEmptyChoice bool
 }
 
 func compileRegexp(source string) (compiled measuredRegexp, err error) {
@@ -146,7 +148,7 @@ func compileRegexp(source string) (compiled measuredRegexp, err error) {
 		return compiled, &syntax.Error{Code: syntax.ErrLarge}
 	}
 	compiled.Regexp, err = regexp.Compile(source)
-	compiled.hasEmptyMatch = hasEmptyMatch(tree)
+	compiled.hasEmptyMatch, compiled.repeatsEmptyChoice = hasEmptyMatch(tree), repeatsEmptyChoice(tree, false)
 	return compiled, err
 }
 

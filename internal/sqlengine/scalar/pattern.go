@@ -132,6 +132,9 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 			}
 			in.lastPattern = pattern
 		}
+		if in.lastPattern.repeatsEmptyChoice && in.name != "regexp_like" && !in.operands[1].isInTable {
+			return in.rejectValue("the regular expression %.64q, which repeats an alternative that may be empty; write + for * in it", source)
+		}
 		offset := 0
 		if index := slices.Index(in.classes, classInteger); index >= 0 {
 			position := in.getCount(index)
@@ -160,11 +163,17 @@ func (search regexpSearch) findOccurrence(in *invocation, occurrence int) []int 
 }
 
 func replaceMatches(in *invocation, search regexpSearch) any {
-	if search.pattern.hasEmptyMatch && (!in.operands[1].isInTable || search.pattern.MatchString("")) {
-		return in.rejectValue("REGEXP_REPLACE with the pattern %.64q, which matches an empty string; write + for *", in.getText(1))
+	if search.pattern.hasEmptyMatch && in.operands[1].isInTable && search.pattern.MatchString("") {
+		return in.rejectValue("REGEXP_REPLACE in a table definition with the pattern %.64q, which matches an empty string; write + for *", in.getText(1))
 	}
 	result, copiedLength, replacement, occurrence := []byte(search.skipped), 0, in.getText(2), in.requireSmallCount(in.getCount(4))
-	for index, match := range search.findMatches(in, selectValue(occurrence == 0, math.MaxInt, max(occurrence, 1))) {
+	maxCount := selectValue(occurrence == 0, math.MaxInt, max(occurrence, 1))
+	matches := search.findMatches(in, maxCount)
+	if search.pattern.hasEmptyMatch && !in.operands[1].isInTable {
+		// MySQL replaces nothing in an empty string.
+		matches = selectValue(search.text == "", nil, search.addAdjacentEmptyMatches(in, matches, maxCount))
+	}
+	for index, match := range matches {
 		if occurrence != 0 && index+1 != max(occurrence, 1) {
 			continue
 		}

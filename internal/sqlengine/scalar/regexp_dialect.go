@@ -63,6 +63,17 @@ func replaceRegexpTokens(source string, replace func(token string, isInBrackets 
 	})
 }
 
+// repeatsEmptyChoice reports whether an iteration may prefer an empty match to a longer one. ICU then ends the repetition, and RE2 does not.
+func repeatsEmptyChoice(tree *syntax.Regexp, isRepeated bool) bool {
+	if isRepeated && hasEmptyMatch(tree) && (tree.Op == syntax.OpAlternate || tree.Flags&syntax.NonGreedy != 0) {
+		return true
+	}
+	if tree.Op == syntax.OpStar || tree.Op == syntax.OpPlus || tree.Op == syntax.OpRepeat {
+		isRepeated = hasEmptyMatch(tree.Sub[0])
+	}
+	return slices.ContainsFunc(tree.Sub, func(child *syntax.Regexp) bool { return repeatsEmptyChoice(child, isRepeated) })
+}
+
 // hasEmptyMatch assumes that every assertion, such as \b, holds.
 func hasEmptyMatch(tree *syntax.Regexp) bool {
 	switch tree.Op {

@@ -26,7 +26,12 @@ func IsRestoringDump(ctx *sql.Context) bool {
 
 func hasDumpMode(ctx *sql.Context) bool {
 	mode, _ := ctx.GetSessionVariable(ctx, "sql_mode")
-	return mode == "NO_AUTO_VALUE_ON_ZERO"
+	if mode == "NO_AUTO_VALUE_ON_ZERO" {
+		return true
+	}
+	// --compatible=ansi adds that mode.
+	modes := sql.LoadSqlMode(ctx)
+	return modes.ModeEnabled("NO_AUTO_VALUE_ON_ZERO") && modes.ModeEnabled("ANSI") && !modes.Strict()
 }
 
 // readRestoredValue returns text outside the character set of column, or a date in the year 0.

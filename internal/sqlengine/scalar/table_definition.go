@@ -108,6 +108,7 @@ func parenthesizeOperation(tree ast.Expr, text string) string {
 
 // FormatCheck validates a CHECK constraint over columns and returns its text for a table descriptor.
 func FormatCheck(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (string, error) {
+	roundComparedConstants(ctx, tree, columns)
 	text, bound, err := formatDefinition(ctx, sqlparse.Printer{}, tree, columns)
 	if err != nil {
 		return "", err

@@ -22,11 +22,12 @@ func parseWithFunctionSpellings(ctx context.Context, statement *Statement) (ast.
 	return ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
 }
 
-// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM, CAST, GROUPING and EXPLAIN that the grammar lacks.
-// It adds a nesting level only to a generation expression, where the grammar requires parentheses around a condition.
+// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM, CAST, GROUPING, JSON_VALUE, EXISTS and EXPLAIN that the grammar lacks.
+// It adds a nesting level only where the grammar requires parentheses around a condition: to a generation expression, and to EXISTS as an operand.
 func rewriteFunctionSpellings(source *source) {
+	const operators = "!|=|<|>|+|-|*|/|%|&|^|~"
 	definesColumns := source.matchesAt(0, "CREATE|ALTER", "TABLE") && source.countMatches("SELECT") == 0
-	// delimiters has, for each open parenthesis, the token indexes of itself and of its commas, FROM and FOR.
+	// delimiters has, for each open parenthesis, the token indexes of itself and of its commas, FROM, FOR and RETURNING.
 	var delimiters [][]int
 	for index := range source.tokens {
 		switch text, last := source.getToken(index), len(delimiters)-1; {
@@ -34,12 +35,17 @@ func rewriteFunctionSpellings(source *source) {
 			delimiters = append(delimiters, []int{index})
 		case text == ")" && last >= 0:
 			rewriteSubstring(source, delimiters[last][0], delimiters[last][1:])
+			rewriteReturning(source, delimiters[last][0], delimiters[last][1:], index)
+			if start := delimiters[last][0] - 1; source.matchesAt(start, "EXISTS") && !source.matchesAt(start-2, "IF", "NOT") && (source.matchesAt(start-1, operators) || source.matchesAt(index+1, operators)) {
+				source.replaceTokens(start, 1, "(EXISTS")
+				source.replaceTokens(index, 1, "))")
+			}
 			if definesColumns && source.matchesAt(delimiters[last][0]-1, "AS") {
 				source.replaceTokens(delimiters[last][0], 1, "((")
 				source.replaceTokens(index, 1, "))")
 			}
 			delimiters = delimiters[:last]
-		case last >= 0 && (text == "," || source.matchesAt(index, "FROM|FOR")):
+		case last >= 0 && (text == "," || source.matchesAt(index, "FROM|FOR|RETURNING")):
 			delimiters[last] = append(delimiters[last], index)
 		case source.matchesAt(index, "TRIM", "(", "LEADING|TRAILING|BOTH", "FROM"):
 			source.replaceTokens(index+3, 1, "' ' FROM")
@@ -64,5 +70,24 @@ func rewriteSubstring(source *source, parenthesisIndex int, separatorIndexes []i
 	}
 	for _, index := range separatorIndexes {
 		source.replaceTokens(index, 1, ",")
+	}
+}
+
+// ReturningFunction has the arguments of JSON_VALUE, and a cast of NULL to the type after RETURNING.
+const ReturningFunction = "json_value returning"
+
+// rewriteReturning replaces the RETURNING of a call of JSON_VALUE, unless ON EMPTY or ON ERROR follows.
+func rewriteReturning(source *source, parenthesisIndex int, separatorIndexes []int, endIndex int) {
+	if !source.matchesAt(parenthesisIndex-1, "JSON_VALUE") || len(separatorIndexes) != 2 || !source.matchesAt(separatorIndexes[1], "RETURNING") {
+		return
+	}
+	switch start := separatorIndexes[1]; {
+	case source.matchesAt(start+1, "CHAR", "(", "512", ")", ")"):
+		// MySQL prints this default in every view and table.
+		source.replaceTokens(start, endIndex-start, " ")
+	case !source.matchesAt(endIndex-2, "ON"):
+		source.replaceTokens(parenthesisIndex-1, 1, QuoteIdentifier(ReturningFunction))
+		source.replaceTokens(start, 1, ", CAST(NULL AS")
+		source.replaceTokens(endIndex, 1, "))")
 	}
 }

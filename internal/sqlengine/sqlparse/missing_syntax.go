@@ -115,8 +115,8 @@ func convertSyntaxError(source *source, cause error) error {
 	switch keyword, _, end := source.findWrite(); {
 	case keyword == "DELETE" && source.matchesAt(end, "IGNORE"):
 		return sqlerror.NewNotSupported("DELETE IGNORE; omit IGNORE")
-	case source.countMatches("JSON_VALUE") > 0 && source.countMatches("RETURNING")+source.countMatches("ON", "EMPTY|ERROR") > 0:
-		return sqlerror.NewNotSupported("RETURNING, ON EMPTY and ON ERROR in JSON_VALUE; use CAST and COALESCE")
+	case source.countMatches("JSON_VALUE") > 0 && source.countMatches("ON", "EMPTY|ERROR") > 0:
+		return sqlerror.NewNotSupported("ON EMPTY and ON ERROR in JSON_VALUE; use COALESCE")
 	case source.matchesAt(0, "DO") && len(source.tokens) > 1:
 		return sqlerror.NewNotSupported("DO; use SELECT")
 	case strings.HasSuffix(message, "near ':='") && source.hasOperator("@"):

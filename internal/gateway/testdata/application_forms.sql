@@ -1,0 +1,41 @@
+-- The results are those of MySQL 8.4, except for error 1235.
+CREATE TABLE t (id INT PRIMARY KEY, n INT)
+INSERT INTO t VALUES (1, 9), (2, 2), (3, 7)
+SELECT RAND(42), RAND(n) FROM t => 0.6629110161800972,0.406868412538309 | 0.15164413689788817,0.6555866465490187 | 0.7694876666827943,0.9065021936842261
+PREPARE page FROM 'SELECT id FROM t ORDER BY RAND(?) LIMIT 2'
+SET @seed = 3
+EXECUTE page USING @seed => 3 | 2
+EXECUTE page USING @seed => 3 | 2
+SELECT id, RAND(3) FROM t ORDER BY n LIMIT 1 => 2,0.9057697559760601
+SELECT id, RAND(3) FROM t ORDER BY RAND(3) LIMIT 1 => 3,0.14808605345719125
+SELECT id FROM t WHERE RAND(3) < 0.5 AND n < 8 => error 1235
+SELECT RAND(4) r FROM t HAVING r < 0.5 => error 1235
+CREATE TABLE seeded (v DOUBLE DEFAULT (RAND(1))) => error 1235
+
+SELECT REGEXP_REPLACE('007', '^0*', ''), REGEXP_REPLACE('abbc', 'b*', '-'), REGEXP_REPLACE('', 'x*', '-'), REGEXP_REPLACE('abbc', 'b*', '-', 1, 3) => 7,-a--c-,,abb-c
+SELECT REGEXP_SUBSTR('aab', '(a*|b)+') => error 1235
+
+SELECT STR_TO_DATE('200442 Monday', '%X%V %W'), STR_TO_DATE('202053 0', '%x%v %w'), STR_TO_DATE('202100 Fri', '%Y%U %a'), STR_TO_DATE('200442 Monday', '%X%v %W') => 2004-10-18,2021-01-03,2021-01-01,NULL
+
+CREATE TABLE documents (id INT PRIMARY KEY, body JSON, label VARCHAR(20) AS (json_value(`body`, _utf8mb4'$' returning char(512))))
+INSERT INTO documents (id, body) VALUES (1, '2.5'), (2, '"12"'), (3, '"12x"'), (4, 'true'), (5, '[1]'), (6, '-300'), (7, '""')
+CREATE VIEW numbers AS SELECT id, JSON_VALUE(body, '$' RETURNING SIGNED) a, JSON_VALUE(body, '$' RETURNING UNSIGNED) b, JSON_VALUE(body, '$' RETURNING DECIMAL(4,2)) c, JSON_VALUE(body, '$' RETURNING DOUBLE) d FROM documents
+SELECT a, b, c, d FROM numbers ORDER BY id => 2,2,2.50,2.5 | 12,12,12.00,12 | NULL,NULL,NULL,NULL | 1,1,1.00,1 | NULL,NULL,NULL,NULL | -300,NULL,NULL,-300 | NULL,NULL,NULL,0
+SELECT label FROM documents WHERE id = 3 => 12x
+SELECT JSON_VALUE('1.00000000000000000001', '$') => error 1235
+SELECT JSON_VALID('1.00000000000000000001') => error 1235
+
+SELECT !EXISTS (SELECT 1), EXISTS (SELECT 1) + 1, 1 = EXISTS (SELECT 1 FROM t WHERE !EXISTS (SELECT 1)) => 0,2,0
+
+CREATE TABLE angles (angle DECIMAL(7,6) CHECK (angle <= PI() AND -PI() < angle))
+INSERT INTO angles VALUES (3.141593), (-3.141592)
+INSERT INTO angles VALUES (3.141594) => error 3819
+INSERT INTO angles VALUES (-3.141593) => error 3819
+
+-- Literals and parameters have the collation of the PREPARE.
+SET @lower = 'a' COLLATE utf8mb4_bin, @upper = 'A'
+PREPARE comparison FROM 'SELECT ? = ?, ''a'' = ''A'''
+EXECUTE comparison USING @lower, @upper => 1,1
+SET NAMES utf8mb4 COLLATE utf8mb4_bin
+EXECUTE comparison USING @lower, @upper => 1,1
+SELECT 'a' = 'A' => 0
