@@ -12,6 +12,6 @@ That covers the rules that only decide whether a row converts, because a gateway
 **Safety.** The field is written with the change and never modified. It is set only when no node of format 6 remains, and such a node ignores nothing while it is unset. So all nodes apply one function to each row.
 The simulation has no conversion of types and no second release, so the test uses real processes.
 
-**Cost.** A job that 23a1ea9f has planned ends with that release's values.
+**Cost.** Until the upgrade is finalized, a new gateway refuses a change that `DependsOnRules`. A job that 23a1ea9f has planned ends with that release's values.
 
-**Tests.** The script, and `TestConversionsFollowRulesOfChange`.
+**Tests.** The script, `unfinalized_upgrade_converts_as_released` and `TestConversionsFollowRulesOfChange`.

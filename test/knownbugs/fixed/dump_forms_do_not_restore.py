@@ -1,4 +1,5 @@
 """Two dumps that exit with 0 do not restore. --control omits --compatible=ansi, and writes NOT for the ! of MariaDB's view text."""
+# requires: mariadb mariadb-dump
 from connectors_support import dump_database, restore_dump
 from reproduction import run_reproduction
 
