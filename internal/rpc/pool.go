@@ -82,6 +82,7 @@ type monitoredSocket struct {
 	*SecureConn
 	silentTickCount atomic.Int32
 	readCount       atomic.Uint64
+	pathCheckCount  atomic.Int32
 	// hasUnansweredCall keeps the socket monitored after a caller has timed out.
 	hasUnansweredCall atomic.Bool
 }

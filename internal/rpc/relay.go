@@ -29,6 +29,8 @@ const (
 	relayRetryInterval = 2 * time.Second
 	// directRetryInterval separates the attempts to replace a relayed connection by a direct one.
 	directRetryInterval = 2 * time.Second
+	// maxPathCheckCount limits the further dials for a Bulk connection that receives data although only relays reach its peer.
+	maxPathCheckCount = 8
 )
 
 var relayedConnectionCount = promauto.NewGauge(prometheus.GaugeOpts{
@@ -133,11 +135,23 @@ func (pool *Pool) watchBulkConnections(address string) (closeSilentConnections f
 		readCount = socket.readCount.Load()
 	}
 	return func() {
-		if pool.uploads.closeConnections(address); socket == nil || socket.readCount.Load() != readCount {
+		if pool.uploads.closeConnections(address); socket == nil {
 			return
 		}
-		if _, isRelayed := socket.NetConn().(relayTunnel); !isRelayed {
+		switch _, isRelayed := socket.NetConn().(relayTunnel); {
+		case isRelayed:
+		case socket.readCount.Load() == readCount:
 			_ = socket.NetConn().Close()
+		case socket.pathCheckCount.Add(1) <= maxPathCheckCount:
+			// If only the sending direction has failed, late responses still arrive, and no other dial may follow.
+			go func() {
+				if connection, err := pool.dialNode(pool.lifetime, address, GRPCProtocol); err == nil {
+					if _, isRelayed := connection.NetConn().(relayTunnel); !isRelayed {
+						socket.pathCheckCount.Store(0)
+					}
+					_ = connection.NetConn().Close()
+				}
+			}()
 		}
 	}
 }
