@@ -9,3 +9,10 @@
 - **Tests.** The scripts and `TestInterruptedScansVisitEachRowOnce`. The first script took 37 s of its 48 s alone, and exceeded its limit, with 70% validated, while it shared four cores with other scripts.
   Updates double the time also for 23a1ea9f with a retention of 10 minutes (23 s and 48 s), so the limit of twice the idle time is close.
 - **Still open.** An import's check has no checkpoint and no wait reason, so a new owner repeats it.
+
+## One slice still outlasted the retention
+
+- **Found by** that script, which failed once on a busy host. Beside four busy loops on three cores, a slice took 1 to 2 s, and 13 of 39 lost their snapshot and were repeated. A slower worker would never progress.
+- **Fix.** Each scan starts with a slice of 32 rows, which is one round of lookups, and doubles it. Under the same load none was repeated, and 32,301 instead of 26,239 rows were checked in 50 s, in one run each.
+- **Remains.** The script compares with one earlier run, so it also fails if the host becomes much busier between the two: workers yield the CPU by design.
+- **Test.** The last case of `TestInterruptedScansVisitEachRowOnce`.

@@ -14,6 +14,9 @@ import (
 // maxSliceRowCount bounds the parent lookups that the loss of a snapshot discards, and by which a checkpoint is late.
 const maxSliceRowCount = 1024
 
+// firstSliceRowCount takes one round of lookups, so that a scan progresses even if a full slice outlasts its snapshot. The next slices double.
+const firstSliceRowCount = maxConcurrentReads
+
 var errSliceDue = errors.New("the scan ends before this slice")
 
 // ScanRows calls visitRows with consecutive rows at the validator's timestamp, which nothing holds. It returns the key at which
@@ -24,6 +27,7 @@ func (validator *ForeignKeyValidator) ScanRows(ctx context.Context, kv *kvclient
 ) (nextKey []byte, rowCount uint64, err error) {
 	var merger entries.ChunkMerger
 	var unvisitedKey []byte
+	sliceRowCount := firstSliceRowCount
 	visitSlice := func() error {
 		if unvisitedKey = bytes.Clone(rows.Keys.At(0)); rowCount > 0 && isDue() {
 			return errSliceDue
@@ -31,15 +35,16 @@ func (validator *ForeignKeyValidator) ScanRows(ctx context.Context, kv *kvclient
 			return err
 		}
 		unvisitedKey, rowCount = nil, rowCount+uint64(rows.Len())
+		sliceRowCount = min(2*sliceRowCount, maxSliceRowCount)
 		rows.Reset()
 		kvclient.CountTransfer(ctx)
 		return nil
 	}
 	addRows := func(source *block.Rows, firstRow, endRow int) (err error) {
 		for firstRow < endRow && err == nil {
-			sliceEndRow := min(endRow, firstRow+maxSliceRowCount-rows.Len())
+			sliceEndRow := min(endRow, firstRow+sliceRowCount-rows.Len())
 			rows.AppendRange(source, firstRow, sliceEndRow)
-			if firstRow = sliceEndRow; rows.Len() == maxSliceRowCount {
+			if firstRow = sliceEndRow; rows.Len() == sliceRowCount {
 				err = visitSlice()
 			}
 		}

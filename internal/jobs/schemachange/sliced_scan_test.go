@@ -67,4 +67,15 @@ func TestInterruptedScansVisitEachRowOnce(t *testing.T) {
 		}
 		require.Equal(t, expectedKeys, actualKeys)
 	}
+
+	// The snapshot is lost after 100 lookups.
+	lookupCount := 0
+	_, rowCount, err := validator.ScanRows(t.Context(), kv, kvclient.ScanOptions{Span: keys.MakeKeyspaceSpan(table.KeyspaceId)}, new(block.Rows), func() bool { return false }, func(rows *block.Rows) error {
+		if lookupCount += rows.Len(); lookupCount > 100 {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, "timestamp=%d", timestamp)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Positive(t, rowCount)
 }
