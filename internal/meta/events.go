@@ -31,14 +31,17 @@ func (leader *leader) recordEvents(ctx context.Context, nodeName string) error {
 	var records atomic.Pointer[[]node.Record]
 	records.Store(new([]node.Record))
 	leader.runtime.Go(func() {
-		node.WatchRecords(ctx, leader.runtime, leader.meta.KV, func(current []node.Record) { records.Store(&current) })
+		node.WatchRecords(ctx, leader.runtime, leader.meta.KV, func(current []node.Record) {
+			records.Store(&current)
+			leader.registry.SetStoppedNames(listStoppedNames(current))
+		})
 	})
 	observations := observeTakeover(nodeName, leader.oracle.GetPredecessorEndTime(), leader.runtime.Now())
 	for {
 		if err := cmp.Or(recorder.RecordChanges(ctx, observations), concurrency.SleepUntilTick(ctx, leader.runtime, observationInterval)); err != nil {
 			return err
 		}
-		observations = append(observeNodes(*records.Load()), observeStores(leader.registry.ListStores(), *records.Load())...)
+		observations = append(observeNodes(*records.Load()), observeStores(leader.registry.ListStores())...)
 		// A new leader first takes every store for alive.
 		if health := leader.health.Load(); health.GetUnavailableRangeCount() > 0 || leader.runtime.GetUptime()-startUptime > 2*registry.LivenessTimeout {
 			observations = append(observations, observeRanges(health))
@@ -85,11 +88,16 @@ func observeCondition(subject, name, problem string) events.Observation {
 	return makeNodeObservation(subject, name, problem, cmp.Or(problem, "is healthy again"), problem != "")
 }
 
-func observeStores(stores []registry.Store, records []node.Record) (observations []events.Observation) {
-	isStopped := map[string]bool{}
+func listStoppedNames(records []node.Record) (names []string) {
 	for _, record := range records {
-		isStopped[record.Name] = record.IsStopped
+		if record.IsStopped {
+			names = append(names, record.Name)
+		}
 	}
+	return names
+}
+
+func observeStores(stores []registry.Store) (observations []events.Observation) {
 	for _, store := range stores {
 		var problem string
 		switch {
@@ -101,7 +109,7 @@ func observeStores(stores []registry.Store, records []node.Record) (observations
 			problem = "was replaced by another disk"
 		case store.IsLost:
 			problem = "is presumed lost, and its replicas are being replaced"
-		case !store.IsAlive && isStopped[store.Name]:
+		case store.IsStopped:
 			problem = stoppedProblem
 		case !store.IsAlive:
 			problem = "is dead"

@@ -80,7 +80,7 @@ func summarizeStores(stores []registry.Store) string {
 		}
 		recoveringCount, unreachableIDs := len(store.Statistics.GetRecoveringRangeIds()), store.Statistics.GetUnreachableStoreIds()
 		if !store.IsAlive || store.Refusal.Cause != "" || store.Statistics.GetIsDiskStalled() || recoveringCount+len(unreachableIDs) > 0 {
-			summary = fmt.Appendln(summary, store.StoreId, store.IsAlive, store.IsLost, store.IsReplaced, store.IsLossAccepted, store.Refusal.Cause,
+			summary = fmt.Appendln(summary, store.StoreId, store.IsAlive, store.IsStopped, store.IsLost, store.IsReplaced, store.IsLossAccepted, store.Refusal.Cause,
 				store.Statistics.GetIsDiskStalled(), recoveringCount, store.Statistics.GetAwaitedStoreIds(), unreachableIDs)
 		}
 	}

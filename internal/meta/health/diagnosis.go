@@ -66,6 +66,8 @@ func (store *storeView) describeFailure() (cause, remedy string) {
 		return fmt.Sprintf("the disk %s was replaced", name), fmt.Sprintf("start %s on its previous data directory", store.Name)
 	case store.IsAlive:
 		return fmt.Sprintf("the disk of %s is stalled or full", name), "check the disk of " + name
+	case store.IsStopped:
+		return name + " was stopped", "start " + name
 	default:
 		return name + " is dead", "start " + name
 	}
@@ -130,7 +132,7 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 			result.addFinding("", "if it stays down, see `rangefill cluster confirm-disk --help`")
 			result.addFinding("", fmt.Sprintf("if it is gone for good, `rangefill cluster remove-node %s` accepts the loss of any write that only it held", store.FormatName()))
 		}
-	case !slices.ContainsFunc(downStores, func(store *storeView) bool { return store.Refusal == registry.OldMetaRefusal }):
+	case !slices.ContainsFunc(downStores, func(store *storeView) bool { return store.IsStopped || store.Refusal == registry.OldMetaRefusal }):
 		result.addFinding("", "if the quorum is gone for good, `rangefill range recover` continues from a surviving replica")
 	}
 	return result.makeProblem(isUnavailable)

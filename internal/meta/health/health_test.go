@@ -35,9 +35,10 @@ func TestProblemsNameCauseAndRemedy(t *testing.T) {
 		isUnavailable bool
 		cause, remedy string
 	}{
-		"one dead store":  {func(stores []registry.Store) { stores[0].IsAlive = false }, false, "s1 is dead", "start s1"},
-		"one lost store":  {func(stores []registry.Store) { stores[0].IsAlive, stores[0].IsLost = false, true }, false, "s1 is dead", "wait for the repair"},
-		"two dead stores": {func(stores []registry.Store) { stores[0].IsAlive, stores[1].IsAlive = false, false }, true, "s1 is dead; s2 is dead", "range recover"},
+		"one dead store":    {func(stores []registry.Store) { stores[0].IsAlive = false }, false, "s1 is dead", "start s1"},
+		"one lost store":    {func(stores []registry.Store) { stores[0].IsAlive, stores[0].IsLost = false, true }, false, "s1 is dead", "wait for the repair"},
+		"two dead stores":   {func(stores []registry.Store) { stores[0].IsAlive, stores[1].IsAlive = false, false }, true, "s1 is dead; s2 is dead", "range recover"},
+		"one stopped store": {func(stores []registry.Store) { stores[0].IsAlive, stores[0].IsStopped = false, true }, false, "s1 was stopped", "start s1"},
 		"partition beside a dead store": {func(stores []registry.Store) {
 			stores[0].IsAlive, stores[1].Statistics.UnreachableStoreIds = false, []uint64{1, 3}
 			stores[2].Statistics.UnreachableStoreIds = []uint64{1, 2}

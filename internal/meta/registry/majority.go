@@ -76,13 +76,19 @@ func (registry *Registry) describeAbsentVoters(isPresent func(*storeState) bool)
 	voters := maps.Clone(registry.getCurrentVoters())
 	maps.Copy(voters, registry.voters.Next)
 	var names []string
+	areAllStopped := true
 	for _, address := range registry.addresses {
 		if _, isVoter := voters[address.StoreId]; isVoter && !address.IsLossAccepted && !isPresent(registry.stores[address.StoreId]) {
 			names = append(names, Store{StoreAddress: address}.FormatName())
+			areAllStopped = areAllStopped && registry.isStopped(address)
 		}
 	}
 	if len(names) > maxNameCount {
 		names = slices.Replace(names, maxNameCount, len(names), "...")
 	}
-	return "start the others (" + strings.Join(names, ", ") + "), or give them up with `rangefill cluster remove-node` or `rangefill range recover`"
+	remedy := "start the others (" + strings.Join(names, ", ") + ")"
+	if areAllStopped {
+		return remedy
+	}
+	return remedy + ", or give them up with `rangefill cluster remove-node` or `rangefill range recover`"
 }

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -89,6 +90,8 @@ type Store struct {
 	ProcessID uint64
 	// Refusal is set while a process asks to serve as this store and is refused.
 	Refusal Refusal
+	// IsStopped is set if the store is not alive and its node was stopped on request. It affects only diagnoses.
+	IsStopped bool
 }
 
 // FormatName returns the name by which FindByName finds the store.
@@ -150,6 +153,8 @@ type Registry struct {
 	config    Config
 	logger    *slog.Logger
 	clusterID string
+	// stoppedNames is nil until the first call of SetStoppedNames.
+	stoppedNames atomic.Pointer[[]string]
 
 	// writeMutex serializes the durable changes. It is acquired before condition.
 	writeMutex concurrency.Mutex
@@ -410,9 +415,18 @@ func (registry *Registry) ListStores() []Store {
 		if refused := registry.refusals[address.Name]; refused.storeID == address.StoreId && registry.isCurrent(refused) {
 			stores[index].Refusal = refused.Refusal
 		}
+		stores[index].IsStopped = registry.isStopped(address)
 	}
 	return stores
 }
+
+func (registry *Registry) isStopped(address *pb.StoreAddress) bool {
+	names := registry.stoppedNames.Load()
+	return names != nil && !address.IsAlive && !address.IsReplaced && slices.Contains(*names, address.Name)
+}
+
+// SetStoppedNames replaces the names of the nodes that were stopped on request.
+func (registry *Registry) SetStoppedNames(names []string) { registry.stoppedNames.Store(&names) }
 
 // WaitForCurrentLiveness returns once each store is dead or has sent another request, so that
 // one that was killed a moment ago is not taken for a live one.
