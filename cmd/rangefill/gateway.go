@@ -25,7 +25,7 @@ func newGatewayCommand() *cobra.Command {
 		client := admin.NewClient(environment.Meta, environment.Config.JoinAddresses, environment.Config.CertsDirectory)
 		page := dashboard.New(client, &http.Client{Transport: &http.Transport{TLSClientConfig: environment.Credentials.MakeTLSConfig()}})
 		page.RegisterHandlers(environment.Mux)
-		dashboard.RegisterStatementHandlers(environment.Mux, client, statementstats.NewCollector(environment.Meta.KV, environment.Credentials))
+		page.RegisterStatementHandlers(environment.Mux, statementstats.NewCollector(environment.Meta.KV, environment.Credentials))
 		go page.Run(ctx)
 		return gateway.Run(ctx, environment, options)
 	})

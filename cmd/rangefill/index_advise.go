@@ -38,14 +38,14 @@ ranked by rows saved, and DROP INDEX for redundant and unused indexes that enfor
 		if err != nil {
 			return err
 		}
-		return printReport(command, advice, func(output io.Writer) { printAdvice(output, advice, unusedDuration) })
+		return printReport(command, advice, func(output io.Writer) { printAdvice(output, advice) })
 	})
 	command.Flags().DurationVar(&unusedDuration, "unused-for", advisor.DefaultUnusedDuration, "how long an index must have no read before the script drops it")
 	return addJSONFlag(command)
 }
 
-// printAdvice prints an SQL script, which drops an unused index only after unusedDuration without a read.
-func printAdvice(output io.Writer, advice *advisor.Advice, unusedDuration time.Duration) {
+// printAdvice prints an SQL script, in which a tentative drop is a comment.
+func printAdvice(output io.Writer, advice *advisor.Advice) {
 	printComment := func(format string, arguments ...any) { printRow(output, "-- "+fmt.Sprintf(format, arguments...)) }
 	formatPeriod := func(start time.Time) string {
 		return fmt.Sprintf("in the %s since %s", formatSeconds(time.Since(start).Seconds()), start.Format(time.RFC3339))
@@ -79,7 +79,7 @@ func printAdvice(output io.Writer, advice *advisor.Advice, unusedDuration time.D
 	for _, index := range advice.Unused {
 		printRow(output)
 		printComment("Unused: no read %s.", formatPeriod(index.UnusedSince))
-		if time.Since(index.UnusedSince) < unusedDuration {
+		if index.IsTentative {
 			printComment("%s; if that period covers all of your statements", index.Statement)
 		} else {
 			printRow(output, index.Statement+";")

@@ -78,6 +78,9 @@ func formatSeconds(seconds float64) string {
 }
 
 func formatJobState(job *queue.JobStatus) string {
+	if job.IsMismatched {
+		return job.State + " (the index is MISMATCHED)"
+	}
 	if job.IsFinished() {
 		return job.State
 	}

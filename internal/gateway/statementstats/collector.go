@@ -28,9 +28,11 @@ const (
 
 // Report holds the statistics of one or all gateways.
 type Report struct {
-	// ObservedSince is the earliest start of a gateway that has answered.
+	// ObservedSince is the latest start of a gateway that has answered. Earlier statements may be missing.
 	ObservedSince time.Time
-	Variants      []*Variant
+	// FirstStartTime is the earliest start of such a gateway. Only CollectReport sets it.
+	FirstStartTime time.Time `json:"-"`
+	Variants       []*Variant
 	// EvictedCount counts the variants that gateways have discarded for lack of space.
 	EvictedCount uint64
 	// Warnings say what the report lacks.
@@ -71,7 +73,7 @@ func (collector *Collector) CollectReport(ctx context.Context) (*Report, error) 
 	if err != nil {
 		return nil, fmt.Errorf("list the gateways: %w", err)
 	}
-	total, variantsByID := &Report{ObservedSince: time.Now(), Warnings: []string{}}, map[uint64]*Variant{}
+	total, variantsByID := &Report{FirstStartTime: time.Now(), Warnings: []string{}}, map[uint64]*Variant{}
 	var mutex sync.Mutex
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRequestCount)
@@ -89,6 +91,10 @@ func (collector *Collector) CollectReport(ctx context.Context) (*Report, error) 
 		})
 	}
 	err = requests.Wait()
+	total.ObservedSince = cmp.Or(total.ObservedSince, total.FirstStartTime)
+	if slices.ContainsFunc(total.Variants, func(variant *Variant) bool { return variant.FirstSeen.Before(total.ObservedSince) }) {
+		total.Warnings = append(total.Warnings, fmt.Sprintf("a gateway started at %s, so earlier statements are counted only for the others", total.ObservedSince.UTC().Format(time.RFC3339)))
+	}
 	if slices.Sort(total.Warnings); total.EvictedCount > 0 {
 		total.Warnings = append(total.Warnings, fmt.Sprintf("a gateway keeps %d entries, and %d with little total latency were evicted", setCount*setSize, total.EvictedCount))
 	}
@@ -116,8 +122,11 @@ func (collector *Collector) requestReport(ctx context.Context, gateway node.Reco
 }
 
 func (report *Report) addReport(other *Report, variantsByID map[uint64]*Variant) {
-	if report.EvictedCount += other.EvictedCount; other.ObservedSince.Before(report.ObservedSince) {
+	if report.EvictedCount += other.EvictedCount; other.ObservedSince.After(report.ObservedSince) {
 		report.ObservedSince = other.ObservedSince
+	}
+	if other.ObservedSince.Before(report.FirstStartTime) {
+		report.FirstStartTime = other.ObservedSince
 	}
 	for _, variant := range other.Variants {
 		if known := variantsByID[variant.ID]; known != nil {

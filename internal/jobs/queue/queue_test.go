@@ -153,3 +153,13 @@ func TestMirrorHidesUnactivatedSubtasks(t *testing.T) {
 		require.Nil(t, state.GetJob(jobID).GetSubtask(3).Record)
 	})
 }
+
+func TestStatusReportsMismatchOfVerification(t *testing.T) {
+	for _, isVerified := range []bool{false, true} {
+		job := &Job{Record: &pb.Job{
+			Kind: pb.JobKind_JOB_KIND_INDEX_VERIFY, State: pb.JobState_JOB_STATE_SUCCEEDED, Indexes: testIndexes, Counters: &pb.JobCounters{},
+			Details: &pb.Job_VerificationResult{VerificationResult: &pb.VerificationResult{IsVerified: isVerified}},
+		}}
+		require.Equal(t, !isVerified, job.makeStatus(statusEnvironment{}).IsMismatched)
+	}
+}

@@ -24,11 +24,15 @@ type JobStatus struct {
 	Kind    string   `json:"kind"`
 	Table   string   `json:"table"`
 	Indexes []string `json:"indexes"`
+	// IndexKeyspaceIDs identify Indexes, whose names may change or be reused.
+	IndexKeyspaceIDs []uint32 `json:"-"`
 	// State is queued, running, paused, rolling_back, rolled_back, or succeeded, for which an index build has public.
 	State string `json:"state"`
 	// Phase is plan, scan, ingest, validate or finalize.
 	Phase string `json:"phase"`
 	Error string `json:"error"`
+	// IsMismatched is set if a verification has completed and found that the index differs from its table.
+	IsMismatched bool `json:"is_mismatched,omitempty"`
 	// RowsTotal is an estimate until the scan is complete.
 	RowsTotal                uint64 `json:"rows_total"`
 	RowsScanned              uint64 `json:"rows_scanned"`
@@ -147,6 +151,12 @@ func (client *Client) listStatuses(ctx context.Context, activePrefix, finishedPr
 		}
 		environment.workerCount = len(workers)
 	}
+	if activePrefix != statusPrefix && slices.ContainsFunc(activeJobs, (*Job).isRestoringIndexes) {
+		if state, err = client.readState(ctx, statusPrefix); err != nil {
+			return nil, err
+		}
+	}
+	environment.activeJobs = state.ListJobs()
 	statuses := []*JobStatus{}
 	for _, job := range jobs {
 		statuses = append(statuses, job.makeStatus(environment))
@@ -158,6 +168,8 @@ type statusEnvironment struct {
 	now         time.Time
 	rowLimit    uint64
 	workerCount int
+	// activeJobs includes the index jobs of each reported restore.
+	activeJobs []*Job
 }
 
 // MakeSummary returns a copy of the job's record that includes the counters and events of its
@@ -200,11 +212,12 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 		ActiveSubtasks: []SubtaskStatus{}, Subtasks: []SubtaskStatus{}, Events: []EventStatus{},
 	}
 	for _, index := range summary.Indexes {
-		status.Indexes = append(status.Indexes, index.Name)
+		status.Indexes, status.IndexKeyspaceIDs = append(status.Indexes, index.Name), append(status.IndexKeyspaceIDs, index.KeyspaceId)
 		if index.IsUnique {
 			uniqueCount++
 		}
 	}
+	status.IsMismatched = summary.GetVerificationResult() != nil && !summary.GetVerificationResult().IsVerified
 	status.RowsValidated = counters.ValidatedEntryCount / max(uniqueCount, 1)
 	status.RowsTotal = status.RowsScanned
 	if status.Phase == "plan" || status.Phase == "scan" || summary.Failure != nil {
@@ -226,11 +239,14 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 	} else if summary.Kind == pb.JobKind_JOB_KIND_BACKUP {
 		job.fillCopyForecast(status, environment, pb.SubtaskKind_SUBTASK_KIND_SCAN)
 	} else if summary.Kind == pb.JobKind_JOB_KIND_RESTORE {
-		job.fillCopyForecast(status, environment, pb.SubtaskKind_SUBTASK_KIND_LOAD)
+		job.fillRestoreForecast(status, environment)
 	} else {
 		job.fillForecast(status, environment, int(uniqueCount))
 	}
 	status.WaitReason = job.getWaitReason(status, environment)
+	if job.isRestoringIndexes() && job.Record.State == pb.JobState_JOB_STATE_RUNNING && environment.workerCount > 0 {
+		status.WaitReason = cmp.Or(describeIndexJobs(job.listIndexJobStatuses(environment)), status.WaitReason)
+	}
 	return status
 }
 

@@ -50,6 +50,8 @@ type Status struct {
 	MajorityProblem string `json:"majority_problem,omitempty"`
 	// Warning says why the fields that come from the meta nodes are missing, or is empty.
 	Warning string `json:"warning,omitempty"`
+	// Tables are the descriptors from which the fields above were derived.
+	Tables []catalog.Table `json:"-"`
 }
 
 // RangeProblem describes the ranges that are unavailable, or under-replicated, for one cause.
@@ -197,7 +199,7 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	status.RangeCount, status.MajorityProblem = view.stores.GetRangeCount(), view.stores.GetMajorityProblem()
 	status.ClusterVersion, status.UnverifiedIndexes = view.version, listUnverifiedIndexes(view.tables)
 	status.UnverifiedTables, status.SuspectTables = listUnverifiedTables(view.tables, view.rowRecords), listSuspectTables(view.tables, view.version)
-	status.AppendLimits = listAppendLimits(view.tables, view.stores.GetStores())
+	status.Tables, status.AppendLimits = view.tables, listAppendLimits(view.tables, view.stores.GetStores())
 	status.ProtectedSnapshots = listProtectedSnapshots(view.protections)
 	status.addRangeHealth(view.stores.GetHealth())
 	for index := range status.Nodes {

@@ -21,7 +21,7 @@ const DefaultUnusedDuration = 35 * 24 * time.Hour
 
 // Advice is the result of `index advise`.
 type Advice struct {
-	// ObservedSince is the start of the statement statistics.
+	// ObservedSince is the time since which the statistics include all gateways.
 	ObservedSince  time.Time `json:"observed_since"`
 	ExecutionCount uint64    `json:"execution_count"`
 	// Proposals are ordered by descending RowsSaved.
@@ -37,7 +37,7 @@ func MakeAdvice(ctx context.Context, client *admin.Client, report *statementstat
 	if err != nil {
 		return nil, fmt.Errorf("list the tables: %w", err)
 	}
-	usage, err := readIndexUsage(ctx, client.Meta.KV, report, unusedDuration)
+	usage, err := readIndexUsage(ctx, client.Meta.KV, tables, report, unusedDuration)
 	if err != nil {
 		return nil, fmt.Errorf("list the read times of indexes: %w", err)
 	}
@@ -54,7 +54,7 @@ func MakeAdvice(ctx context.Context, client *admin.Client, report *statementstat
 		advice.Proposals = advice.Proposals[:maxProposalCount]
 	}
 	for _, proposal := range advice.Proposals {
-		proposal.EntryWritesPerSecond = float64(proposal.countEntryWrites(report.Variants)) / time.Since(report.ObservedSince).Abs().Seconds()
+		proposal.EntryWritesPerSecond = float64(proposal.countEntryWrites(report.Variants)) / time.Since(report.FirstStartTime).Abs().Seconds()
 		if err := proposal.estimateBuild(ctx, client.Meta); err != nil {
 			advice.Warnings = append(advice.Warnings, fmt.Sprintf("no estimate for %s: %v", proposal.Statement, err))
 		}

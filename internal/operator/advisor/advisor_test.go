@@ -10,8 +10,10 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/statementstats"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -31,20 +33,27 @@ func makeTable(indexNames ...string) catalog.Table {
 	return catalog.Table{Table: table}
 }
 
+func setRewriteTime(table *pb.Table, rewriteTime time.Time) {
+	table.Indexes[0].PublicTimestamp = keys.MakeTimestamp(rewriteTime)
+	table.SwitchTimestamp = table.Indexes[0].PublicTimestamp + 1
+}
+
 func TestRemovals(t *testing.T) {
 	for name, test := range map[string]struct {
 		indexNames, expected string
 		adjustInput          func(*pb.Table, *indexUsage)
 	}{
-		"duplicates":  {"a A e", "A:a e:PRIMARY a:", func(*pb.Table, *indexUsage) {}},
-		"chain":       {"a ab abc", "ab:abc a:abc", func(_ *pb.Table, usage *indexUsage) { usage.readTimes[metakv.MakeReadTimeKey(0)] = time.Now() }},
-		"old read":    {"a", "a:", func(_ *pb.Table, usage *indexUsage) { usage.readTimes[metakv.MakeReadTimeKey(0)] = time.Unix(1, 0) }},
-		"order":       {"a ab", "ab: a:", func(_ *pb.Table, usage *indexUsage) { usage.isReadInOrder[0] = true }},
-		"unique":      {"a ab", "ab:", func(table *pb.Table, _ *indexUsage) { table.Indexes[0].IsUnique = true }},
-		"invisible":   {"a ab", "ab: a:", func(table *pb.Table, _ *indexUsage) { table.Indexes[1].IsInvisible = true }},
-		"sharded":     {"a ab", "ab: a:", func(table *pb.Table, _ *indexUsage) { table.Indexes[1].ShardCount = 8 }},
-		"being built": {"a ab", "a:", func(table *pb.Table, _ *indexUsage) { table.Indexes[1].State = pb.IndexState_INDEX_STATE_WRITE_ONLY }},
-		"counter":     {"a b", "b:", func(table *pb.Table, _ *indexUsage) { table.Columns[0].IsAutoIncrement = true }},
+		"duplicates":     {"a A e", "A:a e:PRIMARY a:", func(*pb.Table, *indexUsage) {}},
+		"chain":          {"a ab abc", "ab:abc a:abc", func(_ *pb.Table, usage *indexUsage) { usage.readTimes[metakv.MakeReadTimeKey(0)] = time.Now() }},
+		"old read":       {"a", "a:", func(_ *pb.Table, usage *indexUsage) { usage.readTimes[metakv.MakeReadTimeKey(0)] = time.Unix(1, 0) }},
+		"order":          {"a ab", "ab: a:", func(_ *pb.Table, usage *indexUsage) { usage.isReadInOrder[0] = true }},
+		"unique":         {"a ab", "ab:", func(table *pb.Table, _ *indexUsage) { table.Indexes[0].IsUnique = true }},
+		"invisible":      {"a ab", "ab: a:", func(table *pb.Table, _ *indexUsage) { table.Indexes[1].IsInvisible = true }},
+		"sharded":        {"a ab", "ab: a:", func(table *pb.Table, _ *indexUsage) { table.Indexes[1].ShardCount = 8 }},
+		"being built":    {"a ab", "a:", func(table *pb.Table, _ *indexUsage) { table.Indexes[1].State = pb.IndexState_INDEX_STATE_WRITE_ONLY }},
+		"counter":        {"a b", "b:", func(table *pb.Table, _ *indexUsage) { table.Columns[0].IsAutoIncrement = true }},
+		"recent rewrite": {"a", "", func(table *pb.Table, _ *indexUsage) { setRewriteTime(table, time.Now()) }},
+		"old rewrite":    {"a", "a:", func(table *pb.Table, _ *indexUsage) { setRewriteTime(table, time.Now().Add(-2*time.Hour)) }},
 		"foreign key": {"a ab b c", "c:", func(table *pb.Table, _ *indexUsage) {
 			table.ForeignKeys = []*pb.ForeignKey{{ColumnNames: []string{"A"}, Parent: table.GetTableName(), ParentColumnNames: []string{"b"}}}
 		}},
@@ -59,6 +68,19 @@ func TestRemovals(t *testing.T) {
 		}
 		require.Equal(t, test.expected, strings.Join(actual, " "), name)
 	}
+}
+
+func TestRewrittenIndexKeepsItsReadsInOrder(t *testing.T) {
+	table := makeTable("a", "ab")
+	report := &statementstats.Report{Variants: []*statementstats.Variant{{
+		Keys: []statementstats.Key{{Index: "a", KeyspaceID: 99, IsOrdered: true}}, Counters: statementstats.Counters{LastSeen: time.Now()},
+	}}}
+	usage, err := readIndexUsage(t.Context(), metakvtest.NewMemory(concurrency.System), []catalog.Table{table}, report, time.Hour)
+	require.NoError(t, err)
+	redundant, unused := usage.listRemovals(table, nil)
+	require.Empty(t, redundant)
+	require.Len(t, unused, 1)
+	require.Equal(t, "ab", unused[0].Index)
 }
 
 func TestMergedIndexesServeEveryCandidate(t *testing.T) {

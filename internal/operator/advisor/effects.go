@@ -3,7 +3,6 @@ package advisor
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"rangefill/internal/gateway/statementstats"
@@ -16,17 +15,14 @@ type Effect struct {
 	After  statementstats.Summary  `json:"after"`
 }
 
-// ListEffects returns the shapes that have read one of indexNames of a build that ended at endTime, by descending earlier total latency.
-func ListEffects(variants []*statementstats.Variant, qualifiedTableName string, indexNames []string, endTime time.Time) []Effect {
-	isBuiltIndex := func(key statementstats.Key) bool {
-		return strings.EqualFold(key.Database+"."+key.Table, qualifiedTableName) && slices.Contains(indexNames, key.Index)
-	}
+// ListEffects returns the shapes that have read an index in keyspaceIDs of a build that ended at endTime, by descending earlier total latency.
+func ListEffects(variants []*statementstats.Variant, keyspaceIDs []uint32, endTime time.Time) []Effect {
+	isBuiltIndex := func(key statementstats.Key) bool { return slices.Contains(keyspaceIDs, key.KeyspaceID) }
 	effects := []Effect{}
 	for _, shape := range statementstats.GroupByShape(variants) {
 		var before, after []*statementstats.Variant
 		for _, variant := range shape {
-			// An earlier index may have had the same name.
-			if slices.ContainsFunc(variant.Keys, isBuiltIndex) && variant.LastSeen.After(endTime) {
+			if slices.ContainsFunc(variant.Keys, isBuiltIndex) {
 				after = append(after, variant)
 			} else if len(variant.Keys) > 0 && variant.FirstSeen.Before(endTime) {
 				before = append(before, variant)

@@ -25,6 +25,8 @@ type Removal struct {
 	ReplacedBy string `json:"replaced_by,omitempty"`
 	// UnusedSince starts the period in which no statement has read an unused index.
 	UnusedSince time.Time `json:"unused_since,omitzero"`
+	// IsTentative is set if that period is too short for Statement to be offered as runnable.
+	IsTentative bool `json:"is_tentative,omitempty"`
 }
 
 // indexUsage says when and how statements have read indexes.
@@ -39,12 +41,16 @@ type indexUsage struct {
 	minReadTime time.Time
 }
 
-func readIndexUsage(ctx context.Context, metadata metakv.Store, report *statementstats.Report, unusedDuration time.Duration) (*indexUsage, error) {
-	usage := &indexUsage{map[string]time.Time{}, map[uint32]bool{}, map[uint64][]statementstats.Candidate{}, report.ObservedSince, time.Now().Add(-unusedDuration)}
+func readIndexUsage(ctx context.Context, metadata metakv.Store, tables []catalog.Table, report *statementstats.Report, unusedDuration time.Duration) (*indexUsage, error) {
+	usage := &indexUsage{map[string]time.Time{}, map[uint32]bool{}, map[uint64][]statementstats.Candidate{}, report.FirstStartTime, time.Now().Add(-unusedDuration)}
 	entries, _, err := metadata.List(ctx, metakv.ReadTimePrefix)
 	for _, entry := range entries {
 		seconds, _ := metakv.DecodeNumber(entry)
 		usage.readTimes[entry.Key] = time.Unix(int64(seconds), 0)
+	}
+	tablesByID := map[uint64]catalog.Table{}
+	for _, table := range tables {
+		tablesByID[table.TableId] = table
 	}
 	// The stored times survive restarts, and the statistics are more recent.
 	for _, variant := range report.Variants {
@@ -52,12 +58,32 @@ func readIndexUsage(ctx context.Context, metadata metakv.Store, report *statemen
 			usage.candidates[candidate.TableID] = append(usage.candidates[candidate.TableID], candidate)
 		}
 		for _, key := range variant.Keys {
-			timeKey := metakv.MakeReadTimeKey(key.KeyspaceID)
+			keyspaceID := findCurrentKeyspace(tablesByID[key.TableID], key)
+			timeKey := metakv.MakeReadTimeKey(keyspaceID)
 			usage.readTimes[timeKey] = getLatestTime(usage.readTimes[timeKey], variant.LastSeen)
-			usage.isReadInOrder[key.KeyspaceID] = usage.isReadInOrder[key.KeyspaceID] || key.IsOrdered
+			usage.isReadInOrder[keyspaceID] = usage.isReadInOrder[keyspaceID] || key.IsOrdered
 		}
 	}
 	return usage, err
+}
+
+// findCurrentKeyspace returns the keyspace of key, or if table no longer has that, the one of the index with the same name.
+func findCurrentKeyspace(table catalog.Table, key statementstats.Key) uint32 {
+	keyspaceID := key.KeyspaceID
+	for _, index := range table.GetIndexes() {
+		if index.KeyspaceId == key.KeyspaceID {
+			return key.KeyspaceID
+		} else if index.Name == key.Index {
+			keyspaceID = index.KeyspaceId
+		}
+	}
+	return keyspaceID
+}
+
+// mayHaveLostReadTime reports whether a rewrite or a bulk load may have moved index to a new keyspace, which has no read time.
+func mayHaveLostReadTime(table catalog.Table, index *pb.Index) bool {
+	return index.PublicTimestamp <= table.SwitchTimestamp && table.SwitchTimestamp > 0 ||
+		index.PublicTimestamp <= table.ReadableTimestamp && uint64(table.KeyspaceId) != table.TableId
 }
 
 func getLatestTime(times ...time.Time) time.Time {
@@ -129,7 +155,11 @@ func (usage *indexUsage) listRemovals(table catalog.Table, foreignKeyColumns [][
 		}):
 			// The statement that needs the index has not run since its build.
 		case readTime.IsZero():
-			unused = append(unused, makeRemoval(table, index, "", getLatestTime(usage.observedSince, keys.GetWallTime(max(index.PublicTimestamp, table.ReadableTimestamp)))))
+			removal := makeRemoval(table, index, "", getLatestTime(usage.observedSince, keys.GetWallTime(max(index.PublicTimestamp, table.ReadableTimestamp))))
+			removal.IsTentative = removal.UnusedSince.After(usage.minReadTime)
+			if !mayHaveLostReadTime(table, index) || keys.GetWallTime(index.PublicTimestamp).Before(usage.minReadTime) {
+				unused = append(unused, removal)
+			}
 		case readTime.Before(usage.minReadTime):
 			unused = append(unused, makeRemoval(table, index, "", readTime))
 		}
@@ -139,5 +169,5 @@ func (usage *indexUsage) listRemovals(table catalog.Table, foreignKeyColumns [][
 
 func makeRemoval(table catalog.Table, index *pb.Index, replacedBy string, unusedSince time.Time) Removal {
 	statement := fmt.Sprintf("DROP INDEX %s ON %s", sqlparse.QuoteIdentifier(index.Name), quoteTableName(table))
-	return Removal{statement, table.GetQualifiedName(), index.Name, replacedBy, unusedSince}
+	return Removal{Statement: statement, Table: table.GetQualifiedName(), Index: index.Name, ReplacedBy: replacedBy, UnusedSince: unusedSince}
 }

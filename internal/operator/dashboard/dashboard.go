@@ -96,16 +96,20 @@ func (dashboard *Dashboard) serveBuildHistory(writer http.ResponseWriter, reques
 	_ = json.NewEncoder(writer).Encode(points)
 }
 
+// getState returns the state from which getView makes its result.
+func (dashboard *Dashboard) getState(ctx context.Context) clusterState {
+	dashboard.getView(context.WithoutCancel(ctx))
+	dashboard.mutex.Lock()
+	defer dashboard.mutex.Unlock()
+	return dashboard.state
+}
+
 // serveJob reports one job with its events, also one that the view omits.
 func (dashboard *Dashboard) serveJob(writer http.ResponseWriter, request *http.Request) {
-	dashboard.getView(context.WithoutCancel(request.Context()))
-	dashboard.mutex.Lock()
-	state := dashboard.state
-	dashboard.mutex.Unlock()
+	state := dashboard.getState(request.Context())
 	for _, job := range state.jobs {
 		if strconv.FormatUint(job.ID, 10) == request.PathValue("id") {
-			result := jobView{JobStatus: *job, Maps: makeMaps(job.Subtasks)}
-			result.Subtasks, result.ActiveSubtasks = nil, nil
+			result := makeJobView(job, mapIndexesByKeyspace(state.status.Tables))
 			writer.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(writer).Encode(result)
 			return

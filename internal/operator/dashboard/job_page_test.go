@@ -33,7 +33,7 @@ func TestBrowserShowsEachJobKindAndKeepsTheFocus(t *testing.T) {
 	browser, now := browsertest.FindBrowser(t), time.Now()
 	nodes := []admin.NodeStatus{{Name: "worker-1", Role: "worker", State: "dead"}, {Name: "worker-2", Role: "worker", State: "stopped"}}
 	state := clusterState{status: admin.Status{Nodes: nodes}, jobs: []*queue.JobStatus{
-		{ID: 1, Kind: "index_build", State: "public", Table: "d.t", Indexes: []string{"old"}, CreatedAt: now.Add(-time.Minute), RowsScanned: 5000},
+		{ID: 1, Kind: "index_build", State: "public", Table: "d.t", Indexes: []string{"old"}, IndexKeyspaceIDs: []uint32{9}, CreatedAt: now.Add(-time.Minute), RowsScanned: 5000},
 		{ID: 2, Kind: "index_drop", State: "succeeded", Table: "d.t", Indexes: []string{"old"}, CreatedAt: now},
 		{ID: 3, Kind: "index_verify", State: "succeeded", Table: "d.t", Indexes: []string{"other"}, CreatedAt: now},
 		{ID: 4, Kind: "table_change", State: "rolled_back", Table: "d.t", Error: "invalid row", CreatedAt: now},
@@ -50,7 +50,7 @@ func TestBrowserShowsEachJobKindAndKeepsTheFocus(t *testing.T) {
 	defer server.Close()
 	page := browser.RenderPage(server.URL)
 	for _, expected := range []string{
-		"focus=A", `"bad">dead: </span>worker-1`, `"warning">stopped: </span>worker-2`, "dropped since: old",
+		"focus=A", `"bad">dead: </span>worker-1`, `"warning">stopped: </span>worker-2`, "dropped or rebuilt since: old",
 		"Job 2: index drop old on d.t", "Job 3: index verify other on d.t", "Job 4: table change on d.t",
 		"Job 5: backup", "&lt;b&gt;manifest", "Job 6: restore", "7Krows written", "Job 7: import on d.u", "survey1 subtasks", "There is no job 999.",
 	} {

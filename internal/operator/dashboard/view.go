@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/jobs/queue"
@@ -28,6 +27,7 @@ type view struct {
 	RangeCount            uint64               `json:"range_count"`
 	RangeProblems         []admin.RangeProblem `json:"range_problems"`
 	UnavailableRangeCount uint64               `json:"unavailable_range_count"`
+	DataProblems          []notice             `json:"data_problems"`
 	Jobs                  []jobView            `json:"jobs"`
 	Nodes                 []nodeView           `json:"nodes"`
 	Points                []point              `json:"points"`
@@ -38,8 +38,8 @@ type view struct {
 type jobView struct {
 	queue.JobStatus
 	Maps []keyspaceMap `json:"maps"`
-	// DroppedIndexes are those of a build that a later job has dropped.
-	DroppedIndexes []string `json:"dropped_indexes,omitempty"`
+	// IndexChanges says what has become of the indexes of a finished build.
+	IndexChanges []notice `json:"index_changes,omitempty"`
 }
 
 // keyspaceMap shows the subtasks of one phase in key order.
@@ -70,12 +70,12 @@ type nodeView struct {
 func makeView(state clusterState, points []point) *view {
 	result := &view{
 		Version: node.GetVersion(), Points: points, RangeCount: state.status.RangeCount,
-		UnavailableRangeCount: state.status.UnavailableRangeCount, RangeProblems: state.status.RangeProblems,
+		UnavailableRangeCount: state.status.UnavailableRangeCount, RangeProblems: state.status.RangeProblems, DataProblems: listDataProblems(state.status),
 	}
 	if state.err != nil {
 		result.Error = state.err.Error()
 	}
-	claims, finishedCounts := map[string][]string{}, map[string]int{}
+	claims, finishedCounts, indexes := map[string][]string{}, map[string]int{}, mapIndexesByKeyspace(state.status.Tables)
 	for _, job := range slices.SortedStableFunc(slices.Values(state.jobs), func(left, right *queue.JobStatus) int { return getEndTime(right).Compare(getEndTime(left)) }) {
 		if job.IsFinished() {
 			if finishedCounts[job.Kind+job.State]++; finishedCounts[job.Kind+job.State] > maxFinishedJobCount {
@@ -90,8 +90,8 @@ func makeView(state clusterState, points []point) *view {
 				result.Events = append(result.Events, events.Event{Time: event.Time, Kind: event.Kind, Message: fmt.Sprintf("job %d: %s", job.ID, event.Message)})
 			}
 		}
-		summary := jobView{JobStatus: *job, Maps: makeMaps(job.Subtasks), DroppedIndexes: listDroppedIndexes(job, state.jobs)}
-		summary.Subtasks, summary.ActiveSubtasks, summary.Events = nil, nil, nil
+		summary := makeJobView(job, indexes)
+		summary.Events = nil
 		result.Jobs = append(result.Jobs, summary)
 	}
 	compareTimes := func(left, right events.Event) int { return left.Time.Compare(right.Time) }
@@ -111,14 +111,14 @@ func makeView(state clusterState, points []point) *view {
 	return result
 }
 
-func listDroppedIndexes(build *queue.JobStatus, jobs []*queue.JobStatus) []string {
-	return slices.DeleteFunc(slices.Clone(build.Indexes), func(name string) bool {
-		return build.State != "public" || !slices.ContainsFunc(jobs, func(job *queue.JobStatus) bool {
-			// A build that replaces an index creates the drop of its predecessor before it ends.
-			return job.Kind == "index_drop" && job.State == "succeeded" && job.CreatedAt.After(getEndTime(build).Add(time.Millisecond)) &&
-				job.Table == build.Table && slices.Contains(job.Indexes, name)
-		})
-	})
+// makeJobView takes the result of mapIndexesByKeyspace.
+func makeJobView(job *queue.JobStatus, indexes map[uint32]currentIndex) jobView {
+	result := jobView{JobStatus: *job, Maps: makeMaps(job.Subtasks)}
+	result.Subtasks, result.ActiveSubtasks = nil, nil
+	if job.State == "public" {
+		result.IndexChanges = listIndexChanges(job, indexes)
+	}
+	return result
 }
 
 func makeMaps(allSubtasks []queue.SubtaskStatus) []keyspaceMap {

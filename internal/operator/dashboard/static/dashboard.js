@@ -81,10 +81,18 @@ const createHistoryLink = (job) => createElement("a", { href: `#job-${job.id}`, 
 const isFinished = (job) => ["public", "succeeded", "rolled_back"].includes(job.state);
 const formatKind = (job) => job.kind.replaceAll("_", " ");
 
+// createResult describes a finished job, or what has become of the indexes that it built.
+function createResult(job) {
+  if (job.state === "rolled_back") return createText("bad", "rolled back");
+  if (job.is_mismatched) return createText("bad", "found a mismatch");
+  if (!job.index_changes) return createText("good", job.state);
+  return createElement("span", {}, job.index_changes.flatMap((change, index) => [index ? "; " : "", createText(change.class, change.summary)]));
+}
+
 function createJobDetails(job) {
   const rowCounts = [["rows in total", job.rows_total], ["rows read", job.rows_scanned], ["rows written", job.rows_ingested], ["rows validated", job.rows_validated]];
   const figures = [
-    ...isFinished(job) ? [["result", job.state]] : [
+    ...isFinished(job) ? [["result", createResult(job)]] : [
       ["state", `${job.state}: ${job.phase}`],
       ["of all phases", formatPercent(job.progress)],
       ["remaining", job.eta_seconds ? formatSeconds(job.eta_seconds) : "unknown"],
@@ -110,8 +118,7 @@ function renderJobs(jobs) {
   const finishedRows = jobs.filter(isFinished).map((job) => [
     createHistoryLink(job), formatDateTime(Date.parse(job.created_at) + 1000 * job.elapsed_seconds),
     formatKind(job), job.table, job.indexes?.join(", ") ?? "", job.rows_scanned ? formatCount(job.rows_scanned) : "", formatSeconds(job.elapsed_seconds),
-    job.state === "rolled_back" ? createText("bad", `rolled back: ${job.error}`) :
-      job.dropped_indexes ? createText("muted", `dropped since: ${job.dropped_indexes.join(", ")}`) : createText("good", job.state),
+    job.state === "rolled_back" ? createText("bad", `rolled back: ${job.error}`) : createResult(job),
   ]);
   replaceContent("jobs",
     activeJobs.length ? activeJobs : createElement("p", { class: "muted" }, "No job is running. CREATE INDEX starts one."),
@@ -224,6 +231,7 @@ function listAlerts(view) {
   return [
     view.error && "the meta nodes do not answer",
     view.unavailable_range_count && `${formatCount(view.unavailable_range_count)} ranges are unavailable`,
+    ...(view.data_problems ?? []).map((problem) => problem.summary),
     errorShare > MAX_ERROR_SHARE && `${formatPercent(errorShare)} of statements fail`,
     latest.stalled_count && `${formatCount(latest.stalled_count)} statements are stalled, for up to ${formatSeconds((latest.longest_stall_ms ?? 0) / 1000)}`,
     problemCount && `${problemCount} of ${view.nodes.length} nodes need attention`,
@@ -234,11 +242,12 @@ function renderView(view) {
   const points = view.points ?? [], alerts = listAlerts(view), problems = view.range_problems ?? [];
   const nodeProblems = [...Map.groupBy(view.nodes.filter((node) => node.problem), (node) => node.problem)].map(([problem, nodes]) =>
     createElement("p", {}, createText(getProblemClass(problem), `${problem}: `), nodes.map((node) => node.name).join(", ")));
+  const dataProblems = (view.data_problems ?? []).map((problem) => createElement("p", {}, createText(problem.class, `${problem.summary}: `), problem.details));
   replaceContent("summary",
     alerts.length ? createText("bad", alerts.join(" · ")) : createText("good", `all ${view.nodes.length} nodes are healthy`),
     ` · ${formatCount(view.range_count)} ranges · ${formatCount(points.at(-1)?.statements_per_second ?? 0)} statements/s · ${view.version}`);
-  document.getElementById("problems").parentElement.hidden = problems.length + nodeProblems.length === 0;
-  replaceContent("problems", nodeProblems, problems.map((problem) => createElement("p", {},
+  document.getElementById("problems").parentElement.hidden = problems.length + nodeProblems.length + dataProblems.length === 0;
+  replaceContent("problems", dataProblems, nodeProblems, problems.map((problem) => createElement("p", {},
     createText(problem.is_unavailable ? "bad" : "warning", `${formatCount(problem.range_count)} ${problem.is_unavailable ? "unavailable" : "under-replicated"} ranges: `),
     `${problem.cause}. `, createText("muted", problem.remedy && `Remedy: ${problem.remedy}`))));
   renderJobs(view.jobs ?? []);

@@ -32,8 +32,9 @@ function createAdvice(advice) {
   ]);
   const removals = [
     ...advice.redundant_indexes.map((index) => ["redundant", index, `${index.replaced_by} begins with the same parts`]),
-    ...advice.unused_indexes.map((index) => ["unused", index, `no read since ${formatDateTime(index.unused_since)}`]),
-  ].map(([reason, index, evidence]) => [reason, createElement("div", {}, createCode(index.statement), createText("muted", ` ${evidence}`))]);
+    ...advice.unused_indexes.map((index) => ["unused", index, `no read since ${formatDateTime(index.unused_since)}${index.is_tentative ? "; drop it only if that period covers all of your statements" : ""}`]),
+  ].map(([reason, index, evidence]) => [reason, createElement("div", {},
+    createCode(index.is_tentative ? `-- ${index.statement}` : index.statement), createText("muted", ` ${evidence}`))]);
   return [
     ...createWarnings(advice.warnings),
     proposals.length ? createTable(["Rows saved", "Build time", "Size per replica", "Entry writes/s", "Index to create"], proposals) :
