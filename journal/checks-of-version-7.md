@@ -8,13 +8,13 @@
 | `test/chaos -full`, one seed, six cores | 66d5be16 | 231 tests and subtests passed. The removals of `transaction_identity` and `oracle_confirmation` did not fail their named tests, so `make chaos` stopped before its other commands. |
 | 103 scripts and 41 checks of earlier releases' bugs | 8c28366c | All passed. |
 
-`transaction_identity` now has a directed test. `oracle_confirmation` is unexplained. The deposed leader may learn of the election before it answers.
+Both were [faults of the tests](undetected-safeguard-removals.md).
 
 ## Tests that failed in `make test`
 
 | Test | Cause | Change |
 |---|---|---|
-| `TestSimulationFailsWithoutSafeguard/common_exclusive_timestamp` | The serial order prevents the same orphan. My first guess, to remove `commit_validation` too, found no violation. | It runs without prefix markers, as before a finalization, and first requires 160 seeds to pass with the safeguard. |
+| `TestSimulationFailsWithoutSafeguard/common_exclusive_timestamp` | I took it that the serial order prevents the same orphan, which [was wrong](undetected-safeguard-removals.md). My first guess, to remove `commit_validation` too, found no violation. | It runs without prefix markers, as before a finalization, and first requires 160 seeds to pass with the safeguard. |
 | `TestPreviousReleaseWorksUntilFinalization` | A restarted meta node had not registered yet, so the refusal named it too. | It repeats the command, which must fail each time, until only the two old nodes are named. |
 | `TestMajorityRestartsAfterTotalOutage` | The test stopped a new node before it had first been ready, so it had no restart proof (1 of 60 runs). | It waits until all three have registered (0 of 112). |
 | Package `meta/member`: etcd could not decode a pair, in two runs at a load over 40 | Not shown. Tests damage a running member's file at offsets that they have read earlier, and a commit may reuse a free page meanwhile. About 90 later runs had neither a reused page nor the failure. | The offset is read again before the write. The cause was [reproduced later](bugs/member-tests-damage-moved-record.md). |

@@ -10,3 +10,4 @@ so the segment's rows before that key were never visited. Its test had only bulk
 **Fix.** The validator merges a chunk's blocks into key order before it slices them, with the merger that backups use. Every row before the next key has then been visited.
 
 **Tests.** The script, and `TestInterruptedScansVisitEachRowOnce`, which now has rows in both places and fails without the merge.
+So does the scenario `sliced_validations` (`slice_order`), which interrupts the validator's scans beside writers, range changes and collection.

@@ -15,6 +15,9 @@ import (
 
 const staleReadMessage = "a read missed an acknowledged write"
 
+// packetFilterDelay is well below the timeout after which a leader without a quorum steps down.
+const packetFilterDelay = 40 * time.Millisecond
+
 // The gateway still has the follower's token, so the deposed oracle grants it an old timestamp.
 func TestDeposedMetaLeaderCausesNoStaleRead(t *testing.T) {
 	runDeposedLeaderCases(t, node.RoleMeta)
@@ -70,6 +73,8 @@ func (cluster *testCluster) readFromDeposedLeader(leader *nodeController, areFol
 	if !areFollowersReachable {
 		heals = append(heals, partitionNetwork([]*nodeController{gateway}, listOthers(leader.Role)))
 	}
+	// A node filters its etcd sockets in the background. Paused before that, it would find the new term in them when it continues.
+	cluster.sleep(packetFilterDelay)
 	resumeLeader, resumeGateway := leader.pause(), gateway.pause()
 	cluster.executeAll(cluster.openSession(1, false), updates...)
 

@@ -28,6 +28,7 @@ var safeguardTests = map[faults.Safeguard]struct{ name, expectedFailure string }
 	faults.ActivationTimestamp:   {"TestSnapshotOlderThanIndexDoesNotUseIt", "an old snapshot read the index"},
 	faults.GarbageCollectionHold: {"TestGarbageCollectionBetweenScanAndIngestResurrectsNothing", wrongEntryPattern},
 	faults.ReadTracking:          {"TestOnePhaseCommitAfterBuildMaintainsIndex", wrongEntryPattern},
+	faults.TransactionIdentity:   {"TestEarlyFailureRollsBackNoOtherCommit", lostPartMessage},
 	faults.FollowerConfirmation:  {"TestDeposedRangeLeaderCausesNoStaleRead/reachable_followers", staleReadMessage},
 	faults.OracleConfirmation:    {"TestDeposedMetaLeaderCausesNoStaleRead/reachable_followers", staleReadMessage},
 	faults.StagedReadTracking:    {"TestParallelCommitAcrossValidationAddsNoDuplicate/txn.before_commit_primary", "a unique index has a duplicate"},
@@ -49,23 +50,4 @@ func TestRemovedSafeguardFailsNamedTest(t *testing.T) {
 			require.Regexp(t, test.expectedFailure, string(output), "%s fails for another reason", test.name)
 		})
 	}
-}
-
-// The race that TransactionIdentity prevents is too narrow for random faults, so a test of package txn arranges it.
-func TestRemovedTransactionIdentityFailsDirectedTest(t *testing.T) {
-	requireFullRun(t)
-	t.Parallel()
-	runTest := func(disabledSafeguard faults.Safeguard) (string, error) {
-		command := exec.CommandContext(t.Context(), "go", "test", "-v", "-count=1", "-tags=gms_pure_go,faultinject", "rangefill/internal/cluster/txn",
-			"-run=^TestOnePhaseCommit$/^an_early_failure_rolls_back_no_other_commit$")
-		command.Env = append(os.Environ(), faults.DisabledSafeguardsVariable+"="+string(disabledSafeguard))
-		output, err := command.CombinedOutput()
-		return string(output), err
-	}
-	output, err := runTest("")
-	require.NoError(t, err, output)
-	require.Contains(t, output, "--- PASS: TestOnePhaseCommit/an_early_failure")
-	output, err = runTest(faults.TransactionIdentity)
-	require.Error(t, err, "the test passes without the safeguard")
-	require.Contains(t, output, "the reader resolved the lock without asking the primary key")
 }

@@ -43,6 +43,8 @@ type Workload struct {
 	RowsPerRange int
 	// BlockScanProbability replaces a transaction with compareBlockScans.
 	BlockScanProbability float64
+	// ScansSlices validates the table continuously, in scans that end at random slices.
+	ScansSlices bool
 	// ReadsPast compares past snapshots of the table and its indexes continuously.
 	ReadsPast bool
 	// ShardCount is that of the table and of the built indexes.
@@ -212,7 +214,7 @@ type Statistics struct {
 	RewriteCount, RewriteRollbackCount, CopiedWriteCount                              int
 	AbandonedForwardCount, ResolvedForwardCount                                       int
 	BackupCount, DroppedTableBackupCount, RestoreCount                                int
-	IncrementCount, MovedWriteCount, PastComparisonCount                              int
+	IncrementCount, MovedWriteCount, PastComparisonCount, InterruptedScanCount        int
 	StepCount, SimulatedSeconds                                                       int
 }
 

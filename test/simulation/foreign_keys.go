@@ -87,17 +87,19 @@ func (attempt *transaction) deleteChildlessParent(ctx context.Context) error {
 	if tuples, err := attempt.BatchGet(ctx, childKeys); err != nil || slices.ContainsFunc(tuples, func(tuple []byte) bool { return tuple != nil }) {
 		return err
 	}
-	attempt.startOverlappingChild(ctx)
+	commitChild := attempt.startOverlappingChild(ctx)
 	attempt.BeginStatement()
 	parent, err := attempt.readLockedRow(ctx, parentRowID, txn.LockOptions{})
 	if parent == nil {
 		return err
 	}
+	attempt.gateway.world.beforePrewrite[attempt.GetStartTimestamp()] = commitChild
 	return attempt.writeRow(ctx, parentRowID, parent, nil, true)
 }
 
-// startOverlappingChild returns once toggleChild has its commit timestamp. It commits only after attempt has validated its reads.
-func (attempt *transaction) startOverlappingChild(ctx context.Context) {
+// startOverlappingChild returns once toggleChild has its commit timestamp. It commits during commitChild, which
+// belongs between attempt's search for a common timestamp and its first lock.
+func (attempt *transaction) startOverlappingChild(ctx context.Context) (commitChild func()) {
 	gateway := attempt.gateway
 	hasTimestamp, mayCommit, hasEnded := gateway.NewEvent(), gateway.NewEvent(), gateway.NewEvent()
 	makeHandOver := func(reached, awaited concurrency.Event) func() {
@@ -108,7 +110,6 @@ func (attempt *transaction) startOverlappingChild(ctx context.Context) {
 			_ = awaited.Wait(ctx)
 		}
 	}
-	attempt.onCommitTimestamp = makeHandOver(mayCommit, hasEnded)
 	gateway.tasks.Go(func() {
 		_ = gateway.runAutocommit(ctx, func(child *transaction) error {
 			child.onCommitTimestamp = makeHandOver(hasTimestamp, mayCommit)
@@ -118,6 +119,7 @@ func (attempt *transaction) startOverlappingChild(ctx context.Context) {
 		hasEnded.Set()
 	})
 	_ = hasTimestamp.Wait(ctx)
+	return makeHandOver(mayCommit, hasEnded)
 }
 
 // toggleChild deletes a child, or inserts one if the parent exists.

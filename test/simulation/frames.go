@@ -87,6 +87,10 @@ var errStoreUnreachable = errors.New("the store does not accept connections")
 // SendKV implements kvclient.Transport.
 func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	client, world := transport.client, transport.client.world
+	if delayPrewrite := world.beforePrewrite[request.GetPrewrite().GetStartTimestamp()]; delayPrewrite != nil {
+		delete(world.beforePrewrite, request.GetPrewrite().StartTimestamp)
+		delayPrewrite()
+	}
 	if prewrite := request.GetPrewrite(); prewrite.GetIsStaged() && len(prewrite.SecondaryKeys) == 0 && world.drawFault(world.config.PausedStagingProbability) {
 		world.callAfter(0, func() {
 			world.healAfter(world.drawDuration(3*time.Second, 5*time.Second), "pause", client.name, client.pauseTasks())

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/faults"
 )
 
@@ -127,6 +126,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SpareRemoval:             "slow_and_large_transactions",
 
 		faults.CommonExclusiveTimestamp: "foreign_keys",
+		faults.SliceOrder:               "sliced_validations",
 		faults.RepeatedCommitConflict:   "paused_parallel_commits",
 	} {
 		t.Run(string(safeguard), func(t *testing.T) {
@@ -136,13 +136,6 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 				}
 				runInChildProcess(t)
 				return
-			}
-			if safeguard == faults.CommonExclusiveTimestamp {
-				// Once the upgrade to version 7 is finalized, the serial order also prevents this orphan.
-				clusterversion.PrefixMarkers.MinVersion = clusterversion.Current + 1
-				setThreadCount(min(runtime.NumCPU(), 12))
-				_, violations := runSeeds(1, 10*earlySeedCount, scenarios[scenarioName].runSeed)
-				require.Empty(t, violations, "with the safeguard")
 			}
 			defer faults.DisableSafeguard(safeguard)()
 			// Most fail on an early seed, so more threads would only run seeds that are not needed.

@@ -92,6 +92,14 @@ var scenarios = map[string]scenario{
 		getCounts: getForeignKeyCounts,
 	},
 	"new_foreign_keys_with_slow_writers": {faults: Faults{ChurnInterval: 300 * time.Millisecond}, adjust: makeForeignKeyAdjustment(0.4), getCounts: getForeignKeyCounts},
+	"sliced_validations": {
+		faults: Faults{ChurnInterval: 300 * time.Millisecond, FaultInterval: 2 * time.Second, StoreWeight: 1, LostResolveProbability: 0.3},
+		adjust: func(config *Config) {
+			config.ScansSlices, config.IsBulkLoaded, config.RowsPerRange, config.ShardCount = true, true, 10, 0
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 4
+		},
+		getCounts: func(total Statistics) []int { return []int{total.InterruptedScanCount} },
+	},
 	"rewrites": {
 		faults: Faults{
 			ChurnInterval: 300 * time.Millisecond, FaultInterval: 3 * time.Second, WorkerWeight: 3, StoreWeight: 1, MetaWeight: 1, GatewayWeight: 2,

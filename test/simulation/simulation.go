@@ -69,6 +69,8 @@ type world struct {
 	// redoneEntries holds those for which a redo has been sent.
 	redoneEntries  map[redoneEntry]bool
 	orphanGateways map[uint64]*kvTransport
+	// beforePrewrite has, by start timestamp, the functions that delay the first prewrite of a transaction.
+	beforePrewrite map[uint64]func()
 
 	areFaultsActive, isSequenceActive, isReadOnly bool
 	// faultEndTimers heal the faults.
@@ -124,7 +126,7 @@ func (world *world) reportViolation(format string, arguments ...any) {
 
 func newWorld(config Config) *world {
 	world := &world{
-		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler), appliedEntries: map[uint64][]*pb.AppliedRecord{},
+		scheduler: newScheduler(config.Seed), config: config, logger: slog.New(slog.DiscardHandler), appliedEntries: map[uint64][]*pb.AppliedRecord{}, beforePrewrite: map[uint64]func(){},
 		listeners: map[string]*listener{}, blockedLinks: map[link]int{}, orphanGateways: map[uint64]*kvTransport{}, redoneEntries: map[redoneEntry]bool{}, forceTimes: map[uint64]time.Duration{}, encoders: map[uint32]*rowcodec.IndexEncoder{}, finishedJobIDs: map[uint64]bool{},
 	}
 	if config.LogOutput != nil {
@@ -242,6 +244,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	}
 	if world.config.AddsForeignKeys {
 		world.startClient(checker.cycleChildTables)
+	}
+	if world.config.ScansSlices {
+		world.startClient(checker.runSlicedScans)
 	}
 	if world.config.ReadsPast {
 		world.startClient(checker.runPastReads)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"rangefill/internal/encoding/block"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -42,6 +43,11 @@ func (merger *ChunkMerger) VisitRows(chunk *pb.ScanChunk, visit func(rows *block
 	}
 	if rowCount != chunk.RowCount {
 		return fmt.Errorf("%w: row_count=%d (expected %d)", ErrChunkRowCount, rowCount, chunk.RowCount)
+	}
+	for ; len(cursors) > 0 && faults.IsDisabled(faults.SliceOrder); cursors = cursors[1:] {
+		if err := visit(cursors[0].rows, 0, cursors[0].rows.Len()); err != nil {
+			return err
+		}
 	}
 	for slices.SortFunc(cursors, compareCursors); len(cursors) > 0; {
 		first, endRow := &cursors[0], cursors[0].rows.Len()

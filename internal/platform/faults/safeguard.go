@@ -130,6 +130,9 @@ const (
 	// ImmediateRetry affects speed only. Without it, a stale epoch is followed by 2/4/8/16 s backoff.
 	ImmediateRetry Safeguard = "immediate_retry"
 
+	// Without SliceOrder, a validation visits the blocks of a chunk one after another.
+	SliceOrder Safeguard = "slice_order"
+
 	ParentLeaseWait         Safeguard = "parent_lease_wait"
 	ValidationRepublication Safeguard = "validation_republication"
 	ParentRepublication     Safeguard = "parent_republication"
