@@ -9,3 +9,5 @@
   A killed statement fails with 1317 and its transaction continues. A killed `COMMIT` rolls back, since no commit timestamp was accepted. `TestKillInterruptsRenewalOfExpiredLease` shows both.
 - **Still open.** A lease that an index change has superseded, and that then expires, is not renewed. The change cannot tell a gateway that is starved for 10 s from a dead one, and may have gone on.
   `busy_host_expires_schema_lease` therefore still fails. Two further steps were not built: a renewal that is conditional on the lease's record, which helps only if the waiting change is later still, and a TTL that grows with the gateway's delays, which would lengthen every wait for a dead one.
+  A second review found that no rule for leases can close this. A change may wait at most one TTL for an unreachable gateway, and cannot tell it from a starved one, so after that time the transaction's version is unusable.
+  A growing TTL would break that bound. Only a commit that [derives its entries again](../index-changes-and-transactions.md#options) under the current indexes, and repeats itself after each expiry, would keep both promises. That was not built either.
