@@ -91,6 +91,10 @@ func (leader *leader) createRanges(request *pb.CreateKeyspaceRequest) error {
 		err = leader.registry.AdvancePosition()
 	}
 	if err == nil {
+		// A copy of etcd from before the keyspace's record would issue its id again.
+		_, err = leader.registry.PersistPosition(ctx, leader.registry.GetRevision())
+	}
+	if err == nil {
 		err = faults.Reach(ctx, "meta.create_keyspace")
 	}
 	if err != nil {

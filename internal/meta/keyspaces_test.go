@@ -29,6 +29,8 @@ type fakeStores struct {
 	pb.UnimplementedRangeAdminServer
 	mutex  sync.Mutex
 	routes map[uint64][]*pb.RangeRoute
+	// durableRevision is the greatest that a heartbeat has reported.
+	durableRevision int64
 }
 
 func (stores *fakeStores) CreateRanges(_ context.Context, request *pb.CreateRangesRequest) (*pb.AdminResponse, error) {
@@ -55,6 +57,9 @@ func (stores *fakeStores) sendHeartbeats(ctx context.Context, cluster *testClust
 		for _, route := range unreported[:min(pageLength, len(unreported))] {
 			request.Reports = append(request.Reports, &pb.RangeReport{Route: route})
 		}
+		stores.mutex.Lock()
+		stores.durableRevision = max(stores.durableRevision, position.GetRevision())
+		stores.mutex.Unlock()
 		response, err := cluster.client.Heartbeat(ctx, request)
 		if status.Code(err) == codes.ResourceExhausted {
 			continue
@@ -253,4 +258,24 @@ func BenchmarkLargeCluster(b *testing.B) {
 		cluster.stopNode(cluster.findLeader())
 		measureStep("refill_ms", func() { cluster.waitForRangeCount(rangeCount + 2) })
 	}
+}
+
+func TestIDsAreUsedOnlyOnceStoresHavePersistedThem(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, meta.Options{})
+	stores := cluster.startFakeStores(3)
+	requireDurableCounter := func(key string) {
+		counter, err := cluster.client.KV.Get(cluster.ctx, key)
+		require.NoError(t, err)
+		stores.mutex.Lock()
+		defer stores.mutex.Unlock()
+		require.GreaterOrEqual(t, stores.durableRevision, counter.ModRevision, key)
+	}
+	cluster.createKeyspace(0, 1)
+	// This creation takes its range id from the leader's batch.
+	cluster.createKeyspace(0, 1)
+	requireDurableCounter(metakv.KeyspaceCounterKey)
+	_, err := cluster.client.AllocateRangeIDs(cluster.ctx, 1)
+	require.NoError(t, err)
+	requireDurableCounter(metakv.RangeCounterKey)
 }

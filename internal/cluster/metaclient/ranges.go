@@ -89,7 +89,8 @@ type rangeIDCache struct {
 	nextID, endID uint64
 }
 
-// AllocateRangeIDs reserves the range ids [firstID, firstID + count).
+// AllocateRangeIDs reserves the range ids [firstID, firstID + count). It returns once the stores would refuse a copy of etcd
+// that issues them again, and so waits while they have not confirmed its history.
 func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID uint64, err error) {
 	cache := &client.rangeIDs
 	cache.mutex.Lock()
@@ -100,6 +101,13 @@ func (client *Client) AllocateRangeIDs(ctx context.Context, count int) (firstID 
 	}
 	cache.mutex.Unlock()
 	if firstID, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.RangeCounterKey, uint64(count)+rangeIDBatchSize); err != nil {
+		return 0, err
+	}
+	counter, err := client.KV.Get(ctx, metakv.RangeCounterKey)
+	if err == nil {
+		err = client.PersistPosition(ctx, &pb.PersistPositionRequest{Revision: counter.ModRevision})
+	}
+	if err != nil {
 		return 0, err
 	}
 	cache.mutex.Lock()
@@ -123,8 +131,11 @@ func (client *Client) SkipForgottenIDs(ctx context.Context, position *pb.MetaPos
 		_, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.KeyspaceCounterKey, max(position.LastKeyspaceId, lastKeyspaceID)-lastKeyspaceID+SkippedKeyspaceIDCount)
 	}
 	if err == nil {
-		_, err = client.AllocateRangeIDs(ctx, int(max(position.LastRangeId, lastRangeID)-lastRangeID)+rangeIDCount)
+		_, err = metakv.AllocateIDs(ctx, client.Runtime, client.KV, metakv.RangeCounterKey, max(position.LastRangeId, lastRangeID)-lastRangeID+rangeIDCount)
 	}
+	client.rangeIDs.mutex.Lock()
+	defer client.rangeIDs.mutex.Unlock()
+	client.rangeIDs.endID = 0
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
@@ -168,7 +169,8 @@ func (client *Client) runRecoveryRound(ctx context.Context, recoveredIDs map[uin
 	}
 	for _, descriptor := range survey.ranges {
 		if descriptor.RangeId == 0 {
-			if descriptor.RangeId, err = client.Meta.AllocateRangeIDs(ctx, 1); err != nil {
+			// An unconfirmed history persists no position. Its confirmation covers this id.
+			if descriptor.RangeId, err = metakv.AllocateIDs(ctx, client.Meta.Runtime, client.Meta.KV, metakv.RangeCounterKey, 1); err != nil {
 				return err
 			}
 		}
