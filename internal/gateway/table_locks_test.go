@@ -33,6 +33,18 @@ func TestTableLocksExclude(t *testing.T) {
 			require.Empty(fixture, <-result)
 		}
 	}
+	for name, statement := range map[string]string{
+		"drop_view": "DROP VIEW outer_view", "replace_view": "CREATE OR REPLACE VIEW inner_view AS SELECT 2 AS total", "drop_view_database": "DROP DATABASE drop_view_database",
+	} {
+		tests[name] = func(fixture *fixture) {
+			fixture.execute("CREATE VIEW inner_view AS SELECT 1 AS total", "CREATE VIEW outer_view AS SELECT total FROM inner_view", "LOCK TABLES outer_view READ")
+			result := fixture.startWaiter(fixture.Context(), statement)
+			require.Equal(fixture, "1", fixture.query("SELECT total FROM outer_view"))
+			require.Empty(fixture, result)
+			fixture.execute("UNLOCK TABLES")
+			require.Empty(fixture, <-result)
+		}
+	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			fixture := newFixture(t, cluster, name)

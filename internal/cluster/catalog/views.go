@@ -85,8 +85,8 @@ func (catalog *Catalog) ScanViews(ctx context.Context, database string, consume 
 	}
 }
 
-// ListBaseTables returns the table with a name, or else the tables that the view with that name reads. It fails with ErrTableNotFound.
-func (catalog *Catalog) ListBaseTables(ctx context.Context, database, name string) (tables []Table, _ error) {
+// ListBaseTables returns the table with a name, or else the tables that the view with that name reads, and all views on the way. It fails with ErrTableNotFound.
+func (catalog *Catalog) ListBaseTables(ctx context.Context, database, name string) (tables []Table, views []ViewLock, _ error) {
 	sources, isListed := []*pb.ViewSource{{Database: database, Name: name}}, map[string]bool{}
 	for index := 0; index < len(sources); index++ {
 		database, name = sources[index].Database, sources[index].Name
@@ -98,13 +98,14 @@ func (catalog *Catalog) ListBaseTables(ctx context.Context, database, name strin
 		view, viewError := catalog.FindView(ctx, database, name)
 		// A later source may be a system table.
 		if viewError != nil || !errors.Is(err, ErrTableNotFound) || view.View == nil && index == 0 {
-			return nil, cmp.Or(viewError, err)
+			return nil, nil, cmp.Or(viewError, err)
 		}
 		if key := makeViewKey(database, name); !isListed[key] {
 			isListed[key], sources = true, append(sources, view.GetSources()...)
+			views = append(views, ViewLock(makeViewLockPrefix(database, name)))
 		}
 	}
-	return tables, nil
+	return tables, views, nil
 }
 
 // requireNoView returns the condition that no view has the name. It fails with ErrTableExists.
@@ -143,6 +144,12 @@ func (catalog *Catalog) WriteView(ctx context.Context, replaced View, definition
 	if err != nil {
 		return err
 	}
+	if replaced.View != nil {
+		isUnlocked, err := catalog.requireUnlockedViews(ctx, makeViewLockPrefix(replaced.Database, replaced.Name))
+		if conditions = append(conditions, isUnlocked); err != nil {
+			return err
+		}
+	}
 	err = catalog.commitViews(ctx, conditions, write)
 	if errors.Is(err, txn.ErrOutcomeUnknown) {
 		if stored, readError := catalog.store.Get(ctx, write.Key); readError == nil && string(stored.Value) == string(write.Value) {
@@ -157,7 +164,11 @@ func (catalog *Catalog) DropViews(ctx context.Context, views []View) error {
 	var pending change
 	isReleased := map[string]bool{}
 	for _, view := range views {
-		pending.conditions = append(pending.conditions, view.requireCurrent())
+		isUnlocked, err := catalog.requireUnlockedViews(ctx, makeViewLockPrefix(view.Database, view.Name))
+		if err != nil {
+			return err
+		}
+		pending.conditions = append(pending.conditions, view.requireCurrent(), isUnlocked)
 		pending.operations = append(pending.operations, metakv.Delete(makeViewKey(view.Database, view.Name)))
 		if releaseKey := makeNameReleaseKey(makeNameKey(view.Database, view.Name)); !isReleased[releaseKey] {
 			isReleased[releaseKey], pending.operations = true, append(pending.operations, metakv.Put(releaseKey, nil))

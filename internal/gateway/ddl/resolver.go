@@ -66,6 +66,9 @@ func (resolver Resolver) waitForDatabaseUnlock(ctx *sql.Context, database string
 	if err := resolver.rejectUnderTableLocks("DROP DATABASE"); err != nil {
 		return nil, err
 	}
+	if err := resolver.Catalog.WaitForViewUnlock(ctx, database); err != nil {
+		return nil, err
+	}
 	return resolver.listUnlockedTables(ctx, true, func() ([]catalog.Table, error) { return resolver.Catalog.ListTables(ctx, database) })
 }
 

@@ -18,12 +18,15 @@ func (session *Session) runAsLockClient(ctx *sql.Context, run func(*sql.Context)
 	return run(ctx.WithContext(catalog.WithLockClient(ctx.Context, client)))
 }
 
-func (session *Session) acquireTableLocks(ctx *sql.Context, isWriteByTableID map[uint64]bool) (err error) {
+func (session *Session) acquireTableLocks(ctx *sql.Context, isWriteByTableID map[uint64]bool, views []catalog.ViewLock) (err error) {
 	if session.tableLocks, err = session.executor.cluster.Catalog.NewTableLocks(ctx, isWriteByTableID); err != nil {
 		return err
 	}
 	session.namedLocks.TableLockHolderID = session.tableLocks.GetHolderID()
-	if err = session.runAsLockClient(ctx, func(ctx *sql.Context) error { return session.tableLocks.AcquireAll(ctx) }); err != nil {
+	if err = session.runAsLockClient(ctx, func(ctx *sql.Context) error { return session.tableLocks.AcquireAll(ctx) }); err == nil {
+		err = session.tableLocks.LockViews(ctx, views)
+	}
+	if err != nil {
 		session.releaseTableLocks()
 	}
 	return err

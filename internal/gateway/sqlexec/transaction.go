@@ -158,17 +158,18 @@ func (session *Session) lockTables(ctx *sql.Context, lock *ast.LockTables) error
 	}
 	// A name may pass to another table during the wait, but not once its table is locked.
 	var acquired map[uint64]bool
+	var acquiredViews []catalog.ViewLock
 	for {
-		requested, err := session.resolveTableLocks(ctx, lock)
-		if err == nil && maps.Equal(requested, acquired) {
+		requested, views, err := session.resolveTableLocks(ctx, lock)
+		if err == nil && maps.Equal(requested, acquired) && slices.Equal(views, acquiredViews) {
 			return nil
 		}
 		if session.releaseTableLocks(); err != nil {
 			return err
 		}
-		acquired = requested
-		if err := session.acquireTableLocks(ctx, requested); errors.Is(err, catalog.ErrTableNotFound) {
-			acquired = nil
+		acquired, acquiredViews = requested, views
+		if err := session.acquireTableLocks(ctx, requested, views); errors.Is(err, catalog.ErrTableNotFound) {
+			acquired, acquiredViews = nil, nil
 		} else if err != nil {
 			return err
 		}
@@ -179,35 +180,37 @@ func isWriteLock(request *ast.TableAndLockType) bool {
 	return request.Lock == ast.LockWrite || request.Lock == ast.LockLowPriorityWrite
 }
 
-// resolveTableLocks returns by table id whether lock requests a WRITE lock.
-func (session *Session) resolveTableLocks(ctx *sql.Context, lock *ast.LockTables) (map[uint64]bool, error) {
+// resolveTableLocks returns by table id whether lock requests a WRITE lock, and the distinct views that it uses.
+func (session *Session) resolveTableLocks(ctx *sql.Context, lock *ast.LockTables) (_ map[uint64]bool, views []catalog.ViewLock, _ error) {
 	isWriteByTableID := map[uint64]bool{}
 	for _, request := range lock.Tables {
 		aliased, _ := request.Table.(*ast.AliasedTableExpr)
 		name, isNamed := aliased.Expr.(ast.TableName)
 		if !isNamed {
-			return nil, sqlerror.NewNotSupported("locking a derived table")
+			return nil, nil, sqlerror.NewNotSupported("locking a derived table")
 		}
 		database, err := session.newResolver().CheckTablePrivilege(ctx, name, ast.AuthType_LOCK)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		tables, err := session.executor.cluster.Catalog.ListBaseTables(ctx, database, name.Name.String())
+		tables, usedViews, err := session.executor.cluster.Catalog.ListBaseTables(ctx, database, name.Name.String())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		views = append(views, usedViews...)
 		for _, table := range tables {
 			subject := sql.PrivilegeCheckSubject{Database: table.Database, Table: table.Name}
 			if !session.account.CanSee(subject) {
 				// Only a view leads to such a table.
-				return nil, sqlerror.NewInvalidView(database + "." + name.Name.String())
+				return nil, nil, sqlerror.NewInvalidView(database + "." + name.Name.String())
 			} else if err := session.account.RequirePrivileges(subject, sql.PrivilegeType_LockTables); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			isWriteByTableID[table.TableId] = isWriteByTableID[table.TableId] || isWriteLock(request)
 		}
 	}
-	return isWriteByTableID, nil
+	slices.Sort(views)
+	return isWriteByTableID, slices.Compact(views), nil
 }
 
 func (session *Session) unlockTables(ctx *sql.Context) error {
