@@ -58,6 +58,10 @@ func TestEngineQuerySuites(t *testing.T) {
 		harness.resetData(t, setup.SimpleSetup...)
 		harness.runQueries(t, slices.Concat(queries.QueryTests, queries.FunctionQueryTests, queries.KeylessQueries))
 	})
+	t.Run("views", func(t *testing.T) {
+		harness.resetData(t, setup.MydbData, setup.MytableData, []setup.SetupScript{{"CREATE VIEW myview2 AS SELECT * FROM myview WHERE i = 1"}})
+		harness.runQueries(t, queries.ViewTests)
+	})
 	t.Run("joins and indexes", func(t *testing.T) {
 		harness.resetData(t, slices.Concat(setup.ComplexIndexSetup, [][]setup.SetupScript{
 			setup.MytableData, setup.Pk_tablesData, setup.OthertableData, setup.NiltableData, setup.XyData, setup.FooData, setup.EmptytableData,
@@ -176,8 +180,9 @@ var skipReasons = []skipReason{
 	makeSkip(`desc limit \d\) union select j from a`, "the suite applies the LIMIT of an operand to the whole UNION"),
 	makeSkip(`^Insert Ignore works correctly with ON DUPLICATE UPDATE`, "the suite expects warning 1105 for a truncated string"),
 	makeSkip(`^alter auto_increment value to float`, "the table option AUTO_INCREMENT must be an integer"),
-	makeSkip(`myview|_view\b`, "the harness does not create the views of the suite"),
-	makeSkip(`show create view`, "the suite omits the clauses that MySQL prints before VIEW"),
+	makeSkip(`show create (view|table myview)`, "the suite omits the clauses that MySQL prints before VIEW"),
+	makeSkip(`select \* from information_schema.views`, "the suite expects a view's original text, which MySQL does not keep"),
+	makeSkip(`\nselect rand\((100|i)\)( from mytable order by i)?$`, "the suite expects the numbers of package rand, not MySQL's"),
 	makeSkip(`\nshow (extended )?full (columns|fields)`, "the suite expects no privileges, unlike MySQL"),
 	makeSkip(`vector|\bpoint\(`, "vector and spatial values are not supported"),
 	makeSkip(`\nflush \w+ logs`, "there are no logs to flush, so the statement is rejected"),
@@ -187,7 +192,6 @@ var skipReasons = []skipReason{
 		"the suite expects another value than MySQL's"),
 	makeSkip(`\nselect (ln\(|log10\(|log2\(|log\(3, |tan\(|cot\()i\) from mytable`, "the suite expects the last digit of package math, not MySQL's"),
 	makeSkip(`global variables like '%mode'|^Test that INSERT IGNORE properly addresses data conversion`, "the default sql_mode and the numbers of warnings are MySQL's"),
-	makeSkip(`add primary key`, "the primary key cannot be changed"),
 	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),
 	makeSkip(`show full processlist`, "the suite's own harness has an empty process list"),
 	makeSkip(`version\(\)|variable_name > 'version'`, "the version names rangefill"),

@@ -24,7 +24,6 @@ func TestSignedEntriesOfUnsignedExpressionAreOutdated(t *testing.T) {
 	require.Equal(t, "[[difference] [nested]]", harness.run(ctx, selectOutdated))
 }
 
-// This test is an expected failure: it asserts that the bug is present.
 func TestKnownBugRejectedValueOfOldExpressionFailsRestore(t *testing.T) {
 	t.Parallel()
 	harness := newHarness(t)
@@ -32,6 +31,7 @@ func TestKnownBugRejectedValueOfOldExpressionFailsRestore(t *testing.T) {
 	ctx := harness.NewContext()
 	const insertion = "INSERT INTO t VALUES (1, 5, '0000-00-00')"
 	require.Empty(t, harness.run(ctx, "SET @old_time_zone = @@time_zone, sql_mode = 'NO_AUTO_VALUE_ON_ZERO'"))
+	var failures []string
 	for clause, expected := range map[string]string{
 		"KEY ((YEAR(d)))":                 "",
 		"KEY ((DATEDIFF(d, d)))":          "error 1235",
@@ -50,5 +50,9 @@ func TestKnownBugRejectedValueOfOldExpressionFailsRestore(t *testing.T) {
 		definition := strings.ReplaceAll(rows[0][1].(string), "NOT ENFORCED", "")
 		require.Empty(t, harness.run(ctx, "DROP TABLE t", definition), clause)
 		require.Equal(t, expected, harness.run(ctx, insertion), clause)
+		if expected != "" {
+			failures = append(failures, clause+": "+expected)
+		}
 	}
+	t.Skipf("expected failure: a stored row does not restore under %q", failures)
 }
