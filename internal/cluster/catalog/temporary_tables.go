@@ -25,6 +25,23 @@ func MakeTemporaryName(randomID uint64) string { return fmt.Sprintf("_rangefill_
 // IsTemporaryName recognizes a result of MakeTemporaryName.
 func IsTemporaryName(name string) bool { return temporaryNamePattern.MatchString(name) }
 
+// IsUnfinishedCopy reports whether a statement was filling a past version of a table. A copy that the acceptance of an old meta has
+// kept has such a name too, and no claim.
+func (catalog *Catalog) IsUnfinishedCopy(ctx context.Context, version *pb.Table) (bool, error) {
+	if !IsTemporaryName(version.Name) {
+		return false, nil
+	}
+	claim, err := catalog.store.Get(ctx, temporaryNamePrefix+escapeName(version.Database)+"/"+escapeName(version.Name))
+	if err != nil || claim.Exists() {
+		return true, err
+	}
+	// A claim is deleted only after its table has lost the name.
+	if _, err = catalog.GetTable(ctx, version.Database, version.Name); errors.Is(err, ErrTableNotFound) || errors.Is(err, ErrDatabaseNotFound) {
+		return true, nil
+	}
+	return false, err
+}
+
 // ClaimTemporaryName makes the gateways drop the table that has a name after endClaim, or after the death of this process.
 // The name must be random, so that no other table ever has it.
 func (catalog *Catalog) ClaimTemporaryName(ctx context.Context, database, name string) (endClaim func(), _ error) {

@@ -24,7 +24,9 @@ func readDefinitions(ctx context.Context, driver *owner.Driver) (manifest *pb.Ba
 	if err = cmp.Or(err, faults.Reach(ctx, "owner.after_backup_snapshot")); err != nil {
 		return nil, err
 	}
-	tables = slices.DeleteFunc(tables, func(table *pb.Table) bool { return catalog.IsTemporaryName(table.Name) })
+	if tables, err = removeUnfinishedCopies(ctx, driver.Catalog, tables); err != nil {
+		return nil, err
+	}
 	clock, err := driver.Catalog.ReadClockHistory(ctx)
 	if err != nil {
 		return nil, err
@@ -85,6 +87,17 @@ func listDatabasesAndViews(ctx context.Context, driver *owner.Driver) (manifest 
 	manifest.Views, err = driver.Catalog.ListViews(ctx)
 	manifest.Views = slices.DeleteFunc(manifest.Views, func(view *pb.View) bool { return !hasDatabase(manifest, view.Database) })
 	return manifest, err
+}
+
+func removeUnfinishedCopies(ctx context.Context, source *catalog.Catalog, tables []*pb.Table) (remaining []*pb.Table, _ error) {
+	for _, table := range tables {
+		if isUnfinished, err := source.IsUnfinishedCopy(ctx, table); err != nil {
+			return nil, err
+		} else if !isUnfinished {
+			remaining = append(remaining, table)
+		}
+	}
+	return remaining, nil
 }
 
 func hasDatabase(manifest *pb.BackupManifest, name string) bool {
