@@ -28,13 +28,23 @@ Found by reading [the first fix](as-of-misses-commits-after-failover.md), which 
 - From that write, or the last anchor, until the timestamps have passed all that the forgotten oracle can have granted.
 - From 2 s before the end of the copy until the first of the 16 anchors, unless the copy has that anchor.
 
-Anchors after the forgotten timestamps stay, so the acceptance of a store that returns days later removes nothing. An oracle of 23a1ea9f recorded no anchors, so its times are converted as after an upgrade.
+Anchors after the forgotten timestamps stay, so the acceptance of a store that returns days later removes nothing. An oracle of 23a1ea9f recorded no anchors, so its forgotten failovers remain unknown.
 
 **Cost.** Up to 384 bytes in each heartbeat and its response.
 
+## Failovers under 23a1ea9f
+
+An independent model tester saw a time from before an upgrade miss commits. That release stored no anchors, and rejecting all its times would end the retention.
+
+**Fix.** The first oracle after such a leader reads the takeovers from the event log. Each adds at most 2 s to the lead, which shrinks by a tenth of the time. It marks a stall from 10 s before each event until that lead is gone.
+
+**Limits.** The log has the last 2,000 events, and lacks a leader that died before its first. Steps of the clock under that release are unknown. While a node of it still leads, `AS OF` has its bug.
+
+**Cost.** About 30 s around each such failover or restart are error 1210.
+
 ## Tests
 
-`TestReadJustAfterClockStepSeparatesCommits`, `TestRestoredHistorySeparatesForgottenTimestamps` and `old_meta_makes_as_of_early`. The simulation reads at timestamps and restores no copy, so these are directed tests.
+`TestReadJustAfterClockStepSeparatesCommits`, `TestRestoredHistorySeparatesForgottenTimestamps`, `TestUpgradeRejectsTimesJustAfterEarlierFailovers`, `old_meta_makes_as_of_early` and `upgrade_keeps_as_of_early`. The simulation reads at timestamps and restores no copy, so these are directed tests.
 
 The generated test found two mistakes in the fix. A stall absorbed the last anchor, whose jump was then missing. An oracle that started on the copy, behind the forgotten timestamps, was taken for one from before the copy.
 The older generated test found that the millisecond in which an offset reaches 0 had both kinds of counter, which misplaced a grant by 10 us.

@@ -30,6 +30,8 @@ const (
 	boundKey     = oraclePrefix + "clock-bound"
 
 	maxAnchorCount = 4096
+	// maxTakeoverDuration is assumed to bound the time from an oracle's start to the event of its takeover.
+	maxTakeoverDuration = 10 * time.Second
 	// recentAnchorCount limits the anchors in each heartbeat of a store.
 	recentAnchorCount = 16
 	// maxAnchorAge exceeds the longest retention of a table.
@@ -99,13 +101,14 @@ func Read(ctx context.Context, metadata metakv.Store) (history History, err erro
 	return history, err
 }
 
-// ReadBound returns the Bound that an oracle has last stored, or 0.
-func ReadBound(ctx context.Context, metadata metakv.Store) (uint64, error) {
+// ReadBound returns the Bound that an oracle has last stored and its etcd revision, or zeros.
+func ReadBound(ctx context.Context, metadata metakv.Store) (bound uint64, revision int64, _ error) {
 	entry, err := metadata.Get(ctx, boundKey)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return metakv.DecodeNumber(entry)
+	bound, err = metakv.DecodeNumber(entry)
+	return bound, entry.ModRevision, err
 }
 
 // PutBound returns the operation that stores Bound. It belongs to every write of the oracle.
@@ -148,6 +151,35 @@ func (history *History) AddAnchor(anchor Anchor) {
 		anchors[0].StallTimestamp = 1
 	}
 	history.Anchors = anchors
+}
+
+// AddTakeovers marks the times at which oracles that stored no anchors may have been ahead of the wall clock. They have followed the one
+// that stored lastBound, if that is not 0, and takeoverTimes ascend. It returns where the stall of an anchor at now must start, or 0.
+func (history *History) AddTakeovers(takeoverTimes []time.Time, lastBound uint64, now time.Time) (stallTimestamp uint64) {
+	var stored Anchor
+	var minTime time.Time
+	if len(history.Anchors) > 0 {
+		stored, minTime = history.Anchors[len(history.Anchors)-1], history.GetWallTime(lastBound).Add(-2*ReservationDuration)
+	}
+	// lead is the most by which an oracle can have been ahead.
+	lead := stored
+	for _, takeoverTime := range takeoverTimes {
+		if takeoverTime.Before(minTime) {
+			continue
+		}
+		startTime := takeoverTime.Add(-maxTakeoverDuration)
+		lead = Anchor{WallNanoseconds: takeoverTime.UnixNano(), Offset: max(lead.GetOffset(startTime), 0) + ReservationDuration}
+		end := Anchor{
+			WallNanoseconds: takeoverTime.Add(SlewDivisor * lead.Offset).UnixNano(),
+			// The stall must not absorb the stored anchor.
+			StallTimestamp: max(keys.MakeTimestamp(startTime.Add(min(stored.GetOffset(startTime), 0))), stored.getTimestamp()+1),
+		}
+		if !end.getWallTime().Before(now) {
+			return end.StallTimestamp
+		}
+		history.AddAnchor(end)
+	}
+	return 0
 }
 
 // RestoreAnchors adds what a forgotten oracle has recorded since this history was copied. encodedAnchors is complete from its first

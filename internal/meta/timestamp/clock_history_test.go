@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -270,4 +272,56 @@ func TestRestoredHistorySeparatesForgottenTimestamps(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An oracle of 23a1ea9f is one whose anchors and bound are discarded. Odd seeds have started with a later release.
+func TestUpgradeRejectsTimesJustAfterEarlierFailovers(t *testing.T) {
+	for seed := range uint64(60) {
+		synctest.Test(t, func(t *testing.T) {
+			random, store := rand.New(rand.NewPCG(seed, 0)), metakvtest.NewMemory(concurrency.System)
+			var takeoverTimes, wallTimes []time.Time
+			var timestamps []uint64
+			for index := range 8 {
+				config := Config{Runtime: concurrency.System, Store: store, ListTakeoverTimes: func(context.Context) []time.Time { return takeoverTimes }}
+				if isReleased := index < 7 && (index > 1 || seed%2 == 0); isReleased {
+					config.Store, config.ListTakeoverTimes = releasedStore{store}, nil
+				}
+				ctx, cancel := context.WithCancel(t.Context())
+				oracle, err := Start(ctx, config)
+				require.NoError(t, err)
+				go func() { _ = oracle.Run(ctx) }()
+				if index > 0 {
+					takeoverTimes = append(takeoverTimes, time.Now().Add(time.Duration(random.IntN(500))*time.Millisecond))
+				}
+				for range 5 + random.IntN(1+random.IntN(2)*2000) {
+					time.Sleep(100 * time.Millisecond)
+					timestamp, err := oracle.GrantTentatively(1)
+					require.NoError(t, err)
+					wallTimes, timestamps = append(wallTimes, time.Now().Add(50*time.Millisecond)), append(timestamps, timestamp)
+				}
+				cancel()
+				time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
+			}
+			history, err := clockhistory.Read(t.Context(), store)
+			require.NoError(t, err)
+			for index, wallTime := range wallTimes[:len(wallTimes)-1] {
+				timestamp, err := history.GetTimestamp(wallTime)
+				if err != nil {
+					require.True(t, slices.ContainsFunc(takeoverTimes, func(takeover time.Time) bool {
+						return wallTime.After(takeover.Add(-11*time.Second)) && wallTime.Before(takeover.Add(140*time.Second))
+					}), "seed=%d wall_time=%s: %v", seed, wallTime, err)
+					continue
+				}
+				require.Less(t, timestamps[index], timestamp, "seed=%d wall_time=%s", seed, wallTime)
+				require.LessOrEqual(t, timestamp, timestamps[index+1], "seed=%d wall_time=%s", seed, wallTime)
+			}
+		})
+	}
+}
+
+// releasedStore writes only the keys that 23a1ea9f has.
+type releasedStore struct{ metakv.Store }
+
+func (store releasedStore) Commit(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) (metakv.CommitResult, error) {
+	return store.Store.Commit(ctx, conditions, slices.DeleteFunc(operations, func(operation metakv.Operation) bool { return strings.Contains(operation.Key, "clock-") })...)
 }

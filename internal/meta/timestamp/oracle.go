@@ -62,6 +62,8 @@ type Config struct {
 	// ReadAsLeader is a linearizable read of Store that fails unless this node leads. It is slower,
 	// and decides when ConfirmLeadership reports false.
 	ReadAsLeader func(ctx context.Context, key string) ([]byte, error)
+	// ListTakeoverTimes, if set, returns when earlier leaders have replaced another, in order. It is called only after one that stored no anchors.
+	ListTakeoverTimes func(ctx context.Context) []time.Time
 }
 
 // Oracle grants timestamps until another oracle starts. It is safe for concurrent use.
@@ -105,16 +107,20 @@ func Start(ctx context.Context, config Config) (*Oracle, error) {
 	if err != nil {
 		return nil, err
 	}
-	previousBound, err := clockhistory.ReadBound(ctx, config.Store)
+	previousBound, boundRevision, err := clockhistory.ReadBound(ctx, config.Store)
 	if err != nil {
 		return nil, err
+	}
+	// The predecessor may have stalled after its last write. An outdated bound is from before an oracle that stored none.
+	stallTimestamp := max(previousBound, keys.AddDuration(highWaterMark, -reservationDuration))
+	if boundRevision < entry.ModRevision && config.ListTakeoverTimes != nil {
+		stallTimestamp = min(stallTimestamp, cmp.Or(history.AddTakeovers(config.ListTakeoverTimes(ctx), previousBound, config.Runtime.Now()), stallTimestamp))
 	}
 	firstTimestamp := max(highWaterMark, keys.MakeTimestamp(config.Runtime.Now()))
 	oracle := &Oracle{
 		config: config, writer: writer, inheritedMark: highWaterMark, isWriteDue: config.Runtime.NewSignal(), nextTimestamp: firstTimestamp,
 		physicalTime: clockhistory.GetPrecisePhysicalTime(firstTimestamp), lastReadTime: concurrency.GetMonotonicTime(config.Runtime), history: history,
-		// The predecessor may have stalled after its last write. An outdated bound is from before an oracle that stored none.
-		stallTimestamp: max(previousBound, keys.AddDuration(highWaterMark, -reservationDuration)),
+		stallTimestamp: stallTimestamp,
 	}
 	oracle.addAnchor(config.Runtime.Now())
 	return oracle, oracle.extendHighWaterMark(ctx)
