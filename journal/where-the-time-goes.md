@@ -1,0 +1,10 @@
+# Where the time of the full-size build goes
+
+## Questions
+
+One host cannot hold 300 stores, and has no round trip between its nodes.
+
+1. At the full size, how far is a build under 50,000 writes/s from the limit of its hardware, and what do its machines do meanwhile?
+2. Does the [overload of the last run](separate-machines.md#300-stores) recur after the fixes of admission, staging and watches, under the same faults?
+
+A cluster of a tenth of the size comes first, to test the scripts and the faults.

@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""Prints one JSON line per second with this machine's counters, its nodes' metrics and where their goroutines wait.
+
+Usage: record.py ROLE HTTP_ADDRESS... > timeline.jsonl. RANGEFILL_CERTS_DIR names the credentials.
+A line omits the metrics that have not changed. report.py reads the files of all machines.
+"""
+
+import collections
+import http.client
+import json
+import os
+import pathlib
+import re
+import ssl
+import sys
+import time
+
+METRIC_PATTERN = re.compile(
+    r"^(?:rangefill_)?((?:process_cpu|process_resident|worker_|owner_is|store_b|store_admission|meta_build|meta_is|meta_timestamp_batch|meta_scheduler_op"
+    r"|gateway_(?:wait|shed|retries|forwards)|kvclient|txn_|rpc_susp|raft_(?:event_loop|sync|elections|awake|peer))\w*(?<!_bucket)(?:\{.*\})?) (\S+)$",
+    re.MULTILINE,
+)
+# A goroutine is counted if its stack has one of these functions: it runs a subtask or a statement.
+WORK_PATTERN = re.compile(r"worker\.\(\*Execution\)\.run\b|sqlexec\.\(\*Session\)")
+STACK_INTERVAL_SECONDS = 2
+STACK_DEPTH = 3
+SECTOR_BYTES = 512
+
+
+def read_machine_counters() -> dict[str, int]:
+    user, nice, system, idle, iowait, irq, softirq, steal = map(int, pathlib.Path("/proc/stat").read_text().split()[1:9])
+    counters = collections.Counter(busy_ticks=user + nice + system + irq + softirq, idle_ticks=idle + iowait, stolen_ticks=steal)
+    for fields in map(str.split, pathlib.Path("/proc/diskstats").read_text().splitlines()):
+        if re.fullmatch(r"[sv]d[a-z]|nvme\d+n\d+", fields[2]):
+            counters.update(disk_read_bytes=int(fields[5]) * SECTOR_BYTES, disk_written_bytes=int(fields[9]) * SECTOR_BYTES, disk_busy_milliseconds=int(fields[12]))
+    for line in pathlib.Path("/proc/net/dev").read_text().splitlines()[2:]:
+        name, fields = line.split(":")
+        if name.strip() != "lo":
+            counters.update({f"received_bytes {name.strip()}": int(fields.split()[0]), f"sent_bytes {name.strip()}": int(fields.split()[8])})
+    return counters
+
+
+def fetch_page(connection: http.client.HTTPSConnection, path: str) -> str:
+    """Returns an empty text while the node is dead or paused."""
+    try:
+        connection.request("GET", path)
+        return connection.getresponse().read().decode()
+    except (OSError, http.client.HTTPException):
+        connection.close()
+        return ""
+
+
+def count_stacks(profile: str) -> dict[str, int]:
+    """Counts the working goroutines of a goroutine profile by their innermost functions outside internal/platform."""
+    counts: collections.Counter[str] = collections.Counter()
+    for stack in filter(WORK_PATTERN.search, profile.split("\n\n")):
+        functions = re.findall(r"\trangefill/internal/(?!platform/)\w+/(?:\w+/)*(\w+\.[^\s+]+)", stack)
+        counts[" < ".join(functions[:STACK_DEPTH])] += int(re.search(r"^(\d+) @", stack, re.MULTILINE)[1])
+    return counts
+
+
+def create_tls_context() -> ssl.SSLContext:
+    certs_directory = pathlib.Path(os.environ["RANGEFILL_CERTS_DIR"])
+    context = ssl.create_default_context(cafile=certs_directory / "ca.crt")
+    # All nodes share one certificate, which names no host.
+    context.check_hostname = False
+    context.load_cert_chain(certs_directory / "node.crt", certs_directory / "node.key")
+    return context
+
+
+def record_timeline(role: str, addresses: list[str]) -> None:
+    context = create_tls_context()
+    connections = {address: http.client.HTTPSConnection(address, context=context, timeout=1) for address in addresses}
+    previous_metrics: dict[str, dict[str, float]] = {address: {} for address in addresses}
+    while True:
+        time.sleep(1 - time.time() % 1)
+        record = {"second": int(time.time()), "role": role, "machine": read_machine_counters(), "metrics": {}}
+        for address, connection in connections.items():
+            metrics = {name: round(float(value), 3) for name, value in METRIC_PATTERN.findall(fetch_page(connection, "/metrics"))}
+            record["metrics"][address] = dict(metrics.items() - previous_metrics[address].items())
+            previous_metrics[address].update(metrics)
+            if role in ("worker", "gateway") and record["second"] % STACK_INTERVAL_SECONDS == 0:
+                record["stacks"] = count_stacks(fetch_page(connection, "/debug/pprof/goroutine?debug=1"))
+        print(json.dumps(record, sort_keys=True), flush=True)
+
+
+if __name__ == "__main__":
+    record_timeline(sys.argv[1], sys.argv[2:])
