@@ -54,8 +54,6 @@ type Client struct {
 	newestTimestamp atomic.Uint64
 	minRoundTrip    atomic.Int64
 	stagingTimeout  stagingTimeout
-	// lastCommitUptime is 0 until a transaction has committed writes.
-	lastCommitUptime atomic.Int64
 
 	mutex sync.Mutex
 	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.
@@ -197,10 +195,4 @@ func (counter *taskCounter) waitUntilIdle(ctx context.Context) {
 	counter.condition.Lock()
 	defer counter.condition.Unlock()
 	_ = counter.condition.WaitUntil(ctx, func() bool { return counter.count == 0 })
-}
-
-// HasCommittedWithin reports whether a transaction of this client has committed writes in the last duration.
-func (client *Client) HasCommittedWithin(duration time.Duration) bool {
-	commitUptime := time.Duration(client.lastCommitUptime.Load())
-	return commitUptime != 0 && client.runtime.GetUptime()-commitUptime < duration
 }

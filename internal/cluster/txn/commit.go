@@ -54,11 +54,12 @@ func (transaction *Transaction) Commit(ctx context.Context, checkTimestamp func(
 		transaction.releaseKeys()
 		return transaction.validateWithoutWrites(ctx)
 	}
+	queuedRowKeys := transaction.retry.RowKeys
 	err := transaction.finishWrites(ctx, writes, checkTimestamp)
 	commitCounter.WithLabelValues(getOutcomeLabel(err)).Inc()
 	transaction.recordReadOutcome(err)
-	if err == nil {
-		transaction.client.lastCommitUptime.Store(int64(transaction.client.runtime.GetUptime()))
+	if err == nil && len(queuedRowKeys) > 0 {
+		transaction.client.queues.hotRows.recordProgress(queuedRowKeys[0])
 	}
 	return err
 }

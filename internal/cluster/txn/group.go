@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxGroupDuration limits how long a group accepts members, from the end of its first one.
-	maxGroupDuration = 100 * time.Millisecond
+	// maxGroupDuration limits how long a group accepts members, from the end of its first one. Only a backlog reaches it.
+	// Members run only in this time, so it must not be much shorter than a commit, or the backlog never drains.
+	maxGroupDuration = 500 * time.Millisecond
 	maxGroupBytes    = 32 << 20
 )
 

@@ -25,6 +25,8 @@ type HotRows struct {
 		// expiry is a duration since creationTime.
 		expiry atomic.Int64
 	}
+	// progressUptimes is indexed like slots. Rows that share an element also share their progress.
+	progressUptimes [hotRowSlotCount]atomic.Int64
 }
 
 // GetHotRows returns the client's set.
@@ -47,4 +49,16 @@ func (rows *HotRows) SetHot(rowKey []byte, isHot bool) {
 	}
 	slot.expiry.Store(int64(rows.runtime.Now().Sub(rows.creationTime) + hotDuration))
 	slot.hash.Store(hash)
+}
+
+// recordProgress follows a commit of rowKey, and its leader's answer to a writer that waits for its lock.
+func (rows *HotRows) recordProgress(rowKey []byte) {
+	rows.progressUptimes[xxh3.Hash(rowKey)%hotRowSlotCount].Store(int64(rows.runtime.GetUptime()))
+}
+
+// HasProgressWithin reports whether, in the last duration, a queued writer of the row with that xxh3 hash has committed
+// or has waited at a responsive leader. Another client would then not serve the row's writers sooner.
+func (rows *HotRows) HasProgressWithin(rowHash uint64, duration time.Duration) bool {
+	progressUptime := time.Duration(rows.progressUptimes[rowHash%hotRowSlotCount].Load())
+	return progressUptime != 0 && rows.runtime.GetUptime()-progressUptime < duration
 }

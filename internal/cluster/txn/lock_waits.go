@@ -118,6 +118,9 @@ func (transaction *Transaction) lockFirstRange(ctx context.Context, request kvcl
 	}()
 	for hasWaited := false; ; hasWaited = true {
 		response, rest, err := transaction.sendLockRequest(ctx, request)
+		if err == nil && transaction.retry.IsGroupable && (hasWaited || response.IsQueued) {
+			client.queues.hotRows.recordProgress(transaction.retry.RowKeys[0])
+		}
 		switch {
 		case err != nil:
 			return rest, convertError(err)

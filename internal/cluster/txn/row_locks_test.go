@@ -138,6 +138,7 @@ func TestRowLocks(t *testing.T) {
 		"youngest of a deadlock is the victim": testDeadlockOfThreeRanges,
 		"only a live client keeps its locks":   testRowLeases,
 		"outage releases the locks of a retry": testOutageReleasesRetryLocks,
+		"queued writer shows progress":         testProgressOfQueuedWriter,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -30,8 +30,6 @@ type peerMonitor struct {
 	isProbing atomic.Bool
 	// isOverdue is set while a probe has been unanswered for the timeout.
 	isOverdue atomic.Bool
-	// commitTime is when a probe last found the peer committing transactions.
-	commitTime atomic.Pointer[time.Time]
 	// suspicionTime is the first failure since the last response, or nil.
 	suspicionTime atomic.Pointer[time.Time]
 	// timeout belongs to the goroutine that has set isProbing.
@@ -91,10 +89,7 @@ func (monitor *peerMonitor) runProbe(connection grpc.ClientConnInterface) {
 	results := make(chan error, 1)
 	go func() {
 		// It ends with any response, or when the connection is reset.
-		response, err := grpc_health_v1.NewHealthClient(connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{Service: commitHealthService})
-		if response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
-			monitor.commitTime.Store(new(time.Now()))
-		}
+		_, err := grpc_health_v1.NewHealthClient(connection).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{})
 		results <- err
 	}()
 	for silence := time.Duration(0); ; {

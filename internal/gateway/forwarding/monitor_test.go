@@ -58,7 +58,7 @@ func TestSecondFailureOfOwnerIsSuspectedAgain(t *testing.T) {
 	require.NoError(t, err)
 	server := grpc.NewServer()
 	defer server.Stop()
-	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), func(time.Duration) bool { return true }})
+	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), func(uint64, time.Duration) bool { return true }})
 	go func() { _ = server.Serve(listener) }()
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)

@@ -31,17 +31,8 @@ import (
 // A home is probed once a response takes probeDelay. While the probe is overdue, it is avoided and its statements are abandoned.
 const probeDelay = 100 * time.Millisecond
 
-// A gateway that responds may still be unable to reach a row's stores. If it has completed no statement
-// for the row in stallTimeout, the waiting ones are abandoned and it is avoided for avoidanceDuration.
-//
-// One that commits other rows gets contentionTimeout instead. It is probably queued at the row's leader
-// behind the gateways that avoid it, and each further one that avoided it would lengthen that queue.
-const (
-	contentionTimeout = 10 * time.Second
-	stallTimeout      = 2 * time.Second
-	avoidanceDuration = 5 * time.Second
-	rowSlotCount      = 64
-)
+// A statement runs on its sender after maxHomeCount homes have stalled.
+const maxHomeCount = 5
 
 var forwardCount = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "rangefill_gateway_forwards_total", Help: "Statements sent to the home gateway of a hot row, by outcome.",
@@ -76,20 +67,6 @@ func (target *peer) addSharedCall() *sharedCall {
 			return call
 		}
 	}
-}
-
-// rowProgress holds the times at which a peer last completed a statement, and last stalled.
-type rowProgress struct {
-	successTime, stallTime atomic.Pointer[time.Time]
-}
-
-func isWithin(event *atomic.Pointer[time.Time], duration time.Duration) bool {
-	eventTime := event.Load()
-	return eventTime != nil && time.Since(*eventTime) < duration
-}
-
-func (target *peer) getProgress(rowKey []byte) *rowProgress {
-	return &target.rows[xxh3.Hash(rowKey)%rowSlotCount]
 }
 
 // NewRouter returns a router that knows no other gateway until Run.
@@ -147,27 +124,22 @@ func (target *peer) checkAvailability(rowKey []byte) bool {
 	return !target.monitor.isOverdue.Load() && !isWithin(&target.getProgress(rowKey).stallTime, avoidanceDuration)
 }
 
-// watchStatement returns once the statement has finished, or is to be abandoned.
-func (target *peer) watchStatement(ctx context.Context, progress *rowProgress) {
-	for waitDuration := probeDelay; !target.monitor.checkOverdue(target.connection); waitDuration += probeInterval {
-		timeout := stallTimeout
-		if isWithin(&target.monitor.commitTime, recentCommitDuration/2) {
-			timeout = contentionTimeout
-		}
-		if waitDuration >= timeout && !isWithin(&progress.successTime, timeout) {
-			progress.stallTime.Store(new(time.Now()))
-			return
-		}
-		if concurrency.SleepUntilTick(ctx, concurrency.System, probeInterval) != nil {
-			return
+// Forward sends the request that makeRequest returns to the home of rowKey. It returns nil if nothing
+// has run: this gateway is the home, the home is unreachable, or the request is nil. The end of ctx
+// interrupts the statement, whose outcome is still awaited.
+//
+// An abandoned statement has no effect, and goes to the next home. The senders agree on that one, so that
+// a stall leaves only a few gateways in the queue at the row's leader.
+func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest func() *pb.ForwardRequest) (response *pb.ForwardResponse) {
+	for range maxHomeCount {
+		if response = router.forwardOnce(ctx, rowKey, makeRequest); response.GetOutcome() != pb.ForwardOutcome_FORWARD_OUTCOME_ABANDONED || ctx.Err() != nil {
+			break
 		}
 	}
+	return response
 }
 
-// Forward sends the request that makeRequest returns to the home of rowKey. It returns nil if nothing
-// was sent: this gateway is the home, the home is unreachable, or the request is nil. The end of ctx
-// interrupts the statement, whose outcome is still awaited.
-func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest func() *pb.ForwardRequest) *pb.ForwardResponse {
+func (router *Router) forwardOnce(ctx context.Context, rowKey []byte, makeRequest func() *pb.ForwardRequest) *pb.ForwardResponse {
 	home := router.findHome(rowKey)
 	if home == nil {
 		return nil
@@ -188,9 +160,8 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 		// Delete with clusterversion.Oldest, under which only the home knows the outcome.
 		abandon = interrupt
 	}
-	progress := home.getProgress(rowKey)
 	defer time.AfterFunc(probeDelay, func() {
-		home.watchStatement(streamContext, progress)
+		home.watchStatement(streamContext, rowKey)
 		abandon()
 	}).Stop()
 	var stream callStream
@@ -208,7 +179,7 @@ func (router *Router) Forward(ctx context.Context, rowKey []byte, makeRequest fu
 	defer context.AfterFunc(ctx, call.Interrupt)()
 	response := call.WaitForOutcome(router.transactions)
 	if response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_SUCCEEDED {
-		progress.successTime.Store(new(time.Now()))
+		home.getProgress(rowKey).progressTime.Store(new(time.Now()))
 	}
 	forwardCount.WithLabelValues(response.Outcome.String()).Inc()
 	return response

@@ -18,27 +18,6 @@ import (
 // workerCount goroutines keep the deep stacks that the SQL engine needs. Further requests get their own.
 const workerCount = 256
 
-// The health of commitHealthService is SERVING if the gateway has committed within recentCommitDuration.
-const (
-	commitHealthService  = "commits"
-	recentCommitDuration = time.Second
-)
-
-type healthServer struct {
-	*health.Server
-	hasCommittedWithin func(time.Duration) bool
-}
-
-func (server healthServer) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	switch {
-	case request.Service != commitHealthService:
-		return server.Server.Check(ctx, request)
-	case server.hasCommittedWithin(recentCommitDuration):
-		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
-	}
-	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
-}
-
 // refuseOtherReleases makes a sender of another release run its statement itself.
 func refuseOtherReleases(backend Backend) Backend {
 	return func(ctx context.Context, request *pb.ForwardRequest, proposeResponse Proposer) *pb.ForwardResponse {
@@ -53,7 +32,7 @@ func refuseOtherReleases(backend Backend) Backend {
 // statements, and waits up to drainTimeout for the running ones.
 func (router *Router) StartServer(listener net.Listener, backend Backend) (stop func(drainTimeout time.Duration)) {
 	server := grpc.NewServer(rpc.GetServerOptions()...)
-	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), router.transactions.HasCommittedWithin})
+	grpc_health_v1.RegisterHealthServer(server, healthServer{health.NewServer(), router.transactions.GetHotRows().HasProgressWithin})
 	home := sharedHome{&Home{Runtime: concurrency.System, Backend: refuseOtherReleases(backend), IsUnresponsive: router.isUnresponsive}, make(chan func())}
 	for range workerCount {
 		go home.runWorker()
