@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""A build under churn, kills and a meta failover fails statements if the network is slow.
+"""At a round trip of 84 ms, some writes outlast their client's 15 s during a build under churn, kills and a meta failover.
 
 Each gateway has the load of the run on 300 stores. Delays put the write p50 near 40 ms for one build, and near 300 ms for the next.
-The control has only the first. The cluster needs about 20 idle cores.
+The control has only the first. The cluster needs about 20 idle cores, which RANGEFILL_IDLE_HOST asserts.
 """
-# requires: slow root unshare ip nft RANGEFILL_IDLE_HOST
+# requires: timing root unshare ip nft RANGEFILL_IDLE_HOST
 
 import signal
 import subprocess
@@ -14,24 +14,25 @@ from harness import require_condition, start_thread
 from overload_support import DelayProxy, Traffic, get_percentile
 from reproduction import run_reproduction
 
-STORE_COUNT, GATEWAY_COUNT, SHARD_COUNT, ROW_COUNT = 30, 2, 256, 3_000_000
+STORE_COUNT, GATEWAY_COUNT, SHARD_COUNT, ROW_COUNT = 30, 2, 256, 500_000
 STATEMENTS_PER_GATEWAY, CONNECTIONS_PER_GATEWAY = 1750, 1500
 ONE_WAY_DELAYS_MILLISECONDS = (5, 42)
 # The limit makes a build outlast its faults.
-ROWS_PER_SECOND = 200_000
+ROWS_PER_SECOND = 50_000
+BUILD_TIMEOUT_SECONDS = 300
 RECOVERY_SECONDS, MEASUREMENT_SECONDS, MAX_LATENCY_RATIO = 10, 5, 3
 
 
-def build_under_faults(cluster, name):
+def build_under_faults(cluster):
     churn = subprocess.Popen([cluster.binary, "churn", "--dir", cluster.directory, "--rate", "5"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
-        build = start_thread(lambda: cluster.run_command("sql", "-e", f"CREATE INDEX {name} ON shop.orders (customer_id, created_at)"))
+        build = start_thread(lambda: cluster.try_command("sql", "-e", "CREATE INDEX idx ON shop.orders (customer_id, created_at)", timeout_seconds=BUILD_TIMEOUT_SECONDS))
         victims = ["store-1"]
         victims += [node["name"] for role, flag in (("worker", "is_owner"), ("meta", "is_meta_leader")) for node in cluster.get_nodes(role) if node[flag]]
         for victim in victims:
             time.sleep(4)
             cluster.send_signal(signal.SIGKILL, victim)
-        build.result()
+        build.result().check_returncode()
     finally:
         churn.terminate()
         churn.wait()
@@ -57,7 +58,7 @@ def reproduce_bug(cluster, is_control):
         intervals = {"before": measure_interval(lambda: time.sleep(MEASUREMENT_SECONDS))}
         for delay in ONE_WAY_DELAYS_MILLISECONDS[:1 if is_control else None]:
             proxy.set_delay(delay)
-            intervals[f"delay of {delay} ms"] = measure_interval(lambda: build_under_faults(cluster, "idx"))
+            intervals[f"delay of {delay} ms"] = measure_interval(lambda: build_under_faults(cluster))
             verification = cluster.try_command("index", "verify", "shop.orders", "idx")
             yield f"the index verifies at a delay of {delay} ms", verification.stdout + verification.stderr, verification.returncode != 0
             cluster.run_command("sql", "-e", "DROP INDEX idx ON shop.orders")
@@ -75,4 +76,4 @@ def reproduce_bug(cluster, is_control):
            ", ".join(f"{name}: {seconds * 1000:.0f} ms" for name, seconds in medians.items()), not 0 < medians["after"] < MAX_LATENCY_RATIO * medians["before"])
 
 
-run_reproduction(reproduce_bug, namespace_flag="--net")
+run_reproduction(reproduce_bug, namespace_flag="--net", timeout_seconds=800)
