@@ -19,7 +19,8 @@ TICKS_PER_SECOND = 100
 MEGABYTE = 1e6
 FAILED = -1
 STACK_ROW_COUNT = 8
-PHASES = ("scan", "combine", "ingest")
+# The end of the name of the counter of each phase's output on the stores.
+STORE_COUNTERS = {"scan": 'kind="run"}', "ingest": 'kind="segment"}'}
 
 
 @dataclasses.dataclass
@@ -108,6 +109,10 @@ def print_waits(machines: list[Machine], role: str, seconds: range) -> None:
     print_table(f"Share | Where the {total.total() / max(len(samples), 1):.1f} tasks of a {role} were", rows)
 
 
+def find_last_second(machine: Machine, counter_suffix: str, seconds: range) -> int:
+    return max((second for second in seconds for name, increase in machine.increases.get(second, {}).items() if increase and name.endswith(counter_suffix)), default=seconds.start)
+
+
 def print_phase(machines: list[Machine], phase: str, build: range) -> None:
     """A worker has finished a phase with its last checkpoint in it."""
     counter = f'worker_checkpoint_rows_total{{phase="{phase}"}}'
@@ -120,10 +125,13 @@ def print_phase(machines: list[Machine], phase: str, build: range) -> None:
     start, (half, most, last) = min(seconds[0] for seconds in active_seconds.values()), (int(get_percentile(ends, share)) for share in (0.5, 0.9, 1))
     print(f"\n### {phase}: first checkpoint at {start - build.start} s; workers finished at {half - build.start} (50%), {most - build.start} (90%) and {last - build.start} s (last)")
     bulk, whole = range(start, most + 1), range(start, last + 1)
-    share = statistics.mean(max(machine.gauges.get(second, {}).get("meta_build_share", 0) for machine in machines) for second in bulk)
+    meta_gauges = [machine.gauges[second] for machine in machines if machine.role == "meta" for second in bulk if second in machine.gauges]
+    share = statistics.mean(gauges["meta_build_share"] for gauges in meta_gauges if gauges["meta_is_leader"])
     total = sum((worker.sum_increases(whole) for worker in workers), collections.Counter())
     stages = {name.split('"')[3]: round(value) for name, value in total.items() if name.startswith(f'worker_stage_seconds_total{{phase="{phase}"')}
     print(f"\nMean pacing share {share:.2f}; {total['process_cpu_seconds_total'] * 1e9 / total[counter]:.0f} ns of worker CPU per row; subtask seconds {stages}")
+    store_ends = collections.Counter(find_last_second(machine, STORE_COUNTERS[phase], build) - build.start for machine in machines if machine.role == "store")
+    print("\nStores' machines received their last file at", ", ".join(f"{get_percentile(store_ends, share)} s ({share:.0%})" for share in (0.5, 0.9, 1)))
     print_usage(machines, bulk)
     print_waits(machines, "worker", bulk)
     print_waits(machines, "worker", range(most, last + 1))
@@ -148,7 +156,7 @@ def print_report(directories: list[pathlib.Path]) -> None:
             print(f"\n## {name}")
             print_usage(machines, seconds)
             print_waits(machines, "gateway", seconds)
-            for phase in PHASES:
+            for phase in STORE_COUNTERS:
                 print_phase(machines, phase, seconds)
 
 
