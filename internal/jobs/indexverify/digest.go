@@ -110,7 +110,7 @@ func (digester *spanDigester) addRows(stored *block.Rows) error {
 		digester.addEntry(stored.Keys.At(0))
 		return nil
 	} else if err != nil {
-		for single := range entries.SplitSingleRows(stored) {
+		for single := range entries.SplitRows(stored, 1) {
 			if err := digester.addRows(single); err != nil {
 				return err
 			}

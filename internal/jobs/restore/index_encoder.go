@@ -48,7 +48,7 @@ func (encoder *placeholderEncoder) AppendIndexEntries(position int, destination 
 	case rows.Len() == 1:
 		destination.Append(encoder.GetIndexEncoder(position).AppendPlaceholderEntry(nil, rows.Keys.At(0)))
 	default:
-		for single := range entries.SplitSingleRows(rows) {
+		for single := range entries.SplitRows(rows, 1) {
 			if err := encoder.AppendIndexEntries(position, destination, single); err != nil {
 				return err
 			}
