@@ -109,7 +109,7 @@ if the current directories are gone and 'rangefill cluster status' names this co
 
 func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResponse) {
 	if keyspaceIDs := differences.UnlistedKeyspaceIds; len(keyspaceIDs) > 0 {
-		fmt.Fprintf(output, "No table or index will have these keyspace ids, whose data the stores keep for `rangefill cluster export-keyspace`: %v.\n", keyspaceIDs)
+		fmt.Fprintf(output, "No table or index will have these keyspace ids, whose data the stores keep: %v. `rangefill cluster export-keyspace` prints it.\n", keyspaceIDs)
 	}
 	if names := differences.RedefinedTables; len(names) > 0 {
 		fmt.Fprintf(output, "These tables get the later definitions that the stores keep: %s.\n", escapeText(strings.Join(names, ", ")))

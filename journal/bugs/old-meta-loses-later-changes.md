@@ -29,4 +29,5 @@ That command also reaches orphaned data (`orphaned_rows_are_unreachable`). Attac
 | `old_meta_deletes_finished_table_copy` | The gateways dropped the temporary table of a `CREATE TABLE ... SELECT` that had succeeded. | The acceptance ends the copy's claims, and names those tables. |
 | `old_meta_misreads_retained_table`, `second_old_meta_undoes_column_change` | A table that had left the list, by a drop under a retention or by an earlier acceptance, came back with a narrow type. | A store keeps an entry while it keeps the keyspace. |
 | `old_meta_leaves_foreign_key_without_index` | A foreign key lacked its index, so writes failed. | Parents are listed too, and a listed table gains its later indexes. |
+| `TestIndexWhoseNameLaterIndexHasTakenKeepsItsKeyspace` | A renamed index whose name a new one had taken was announced as orphaned, but kept: only a second pass added it again. | One pass repeats itself after it displaces an index. |
 | `old_meta_ends_retained_snapshots` | `AS OF` a time before an adopted change failed. | The copy's definition enters the history. |

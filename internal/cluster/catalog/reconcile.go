@@ -108,6 +108,10 @@ func (plan *reconciliation) addLaterIndexes(next *pb.Table, replaced *pb.Replace
 			continue
 		}
 		next.Indexes = append(slices.DeleteFunc(next.Indexes, func(index *pb.Index) bool { return index == previous }), later.CloneVT())
+		if previous != nil {
+			// The list may have previous under another name. The keyspace id of a name only rises, so this ends.
+			plan.addLaterIndexes(next, replaced)
+		}
 	}
 }
 

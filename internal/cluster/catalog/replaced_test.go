@@ -72,3 +72,13 @@ func TestTablesOfUnfinishedRestoreDoNotBlockAcceptance(t *testing.T) {
 		require.False(t, held.IsOffline)
 	})
 }
+
+// The announcement applies the list once, and the acceptance until nothing changes.
+func TestIndexWhoseNameLaterIndexHasTakenKeepsItsKeyspace(t *testing.T) {
+	next := &pb.Table{KeyspaceId: 1, Indexes: []*pb.Index{{Name: "first", KeyspaceId: 2}, {Name: "second", KeyspaceId: 3}}}
+	later := &pb.Table{Indexes: []*pb.Index{{Name: "former", KeyspaceId: 2}, {Name: "first", KeyspaceId: 3}, {Name: "second", KeyspaceId: 4}}}
+	new(reconciliation).addLaterIndexes(next, &pb.ReplacedTable{Definition: later})
+	for _, index := range later.Indexes {
+		require.Equal(t, index.KeyspaceId, next.FindIndex(index.Name).GetKeyspaceId(), index.Name)
+	}
+}
