@@ -11,3 +11,5 @@ An independent model tester found five, each with exit status 0.
 | An export cut with `split`, whose header is not in table order | Exchanged columns in the later parts | Each file was read by itself. | A file without a header is an error beside such a header. The findings have new fields for it, since an earlier worker fails on more kinds of evidence. |
 
 **Tests.** `TestMisreadableFilesAreRejected`, `TestFileWithoutHeaderIsAmbiguousBesideReorderedOne`, `import_accepts_misread_input`, `import_exchanges_columns_of_split_file`.
+
+A generator of file variants later found that a file with CR line ends and an LF in a quoted field was rejected with "no header names the columns". The error now names the line ends (`TestLineFeedInFieldOfCarriageReturnFileIsNamed`).

@@ -77,3 +77,8 @@ func TestFileWithoutHeaderIsAmbiguousBesideReorderedOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"1|200|100", "2|200|100"}, rows)
 }
+
+func TestLineFeedInFieldOfCarriageReturnFileIsNamed(t *testing.T) {
+	_, err := importRows(t, makeTable(t, "id int", "note text"), Format{}, "id,note\r1,\"a\nb\"\r2,c\r")
+	require.ErrorContains(t, err, errMixedLineEnds.Error())
+}

@@ -213,11 +213,16 @@ func (layout *layout) checkEncoding(data []byte, lineCount int64) error {
 	return nil
 }
 
+func (layout *layout) hasCarriageReturnInFirstLine(data []byte) bool {
+	line, _, _ := bytes.Cut(data, []byte{'\n'})
+	unquotedText, _, _ := bytes.Cut(bytes.TrimRight(line, "\r"), []byte{'"'})
+	return bytes.IndexByte(unquotedText, '\r') >= 0 && layout.Backslash != backslashEscape
+}
+
 // checkFirstLine rejects the start of a file whose encoding or line ends differ from the detected ones.
 func (layout *layout) checkFirstLine(codec *rowcodec.Table, data []byte) error {
 	line, remaining, _ := bytes.Cut(data, []byte{'\n'})
-	unquotedText, _, _ := bytes.Cut(bytes.TrimRight(line, "\r"), []byte{'"'})
-	if len(bytes.TrimSpace(remaining)) == 0 && bytes.IndexByte(unquotedText, '\r') >= 0 && layout.Backslash != backslashEscape {
+	if len(bytes.TrimSpace(remaining)) == 0 && layout.hasCarriageReturnInFirstLine(data) {
 		return &InputError{Path: layout.path, Line: 1, Err: errMixedLineEnds}
 	}
 	mayHoldZeroBytes := layout.Encoding != "" || slices.ContainsFunc(codec.Columns, isBinary)
@@ -277,6 +282,9 @@ func (reader *Reader) readLayout(ctx context.Context, fileIndex int64, reserveMe
 	}
 	result.hasCRLFLines = result.Backslash == backslashEscape && hasMostlyCRLFLines(data)
 	skippedLineCount, err := detectLayout(input.codec, result, data)
+	if inputErr, isInputError := errors.AsType[*InputError](err); isInputError && inputErr.Line == 0 && result.hasCarriageReturnInFirstLine(data) {
+		inputErr.Line, inputErr.Err = 1, errMixedLineEnds
+	}
 	if err != nil {
 		return nil, err
 	}
