@@ -75,6 +75,7 @@ All counts are measured.
 |---|---|---|---|
 | 23a1ea9f | 800 | 45 | 94% |
 | fe7abcb2 | 32,000 | 0 | 93% |
+| bfd0c7ad and 9cd0aba4, with new seeds | 20,000 and 80,000 | 0 | 93% |
 | 1996def4, on stores that lose every row lock | 8,000 | 0 | 81% |
 
 It also found two mistakes of mine: a write that changed nothing escaped the check for [moved rows](bugs/moved-row-loses-update.md), and a retry locked a nil key.
@@ -105,4 +106,13 @@ sysbench ran with `--threads=16 --time=6 --table-size=10000 --rand-type=special 
 | `oltp_write_only` | 3,040 (8); 3,970 (11); 5,278 (18) | 3,629 (18); 4,982 (14); 3,649 (12) |
 
 An independent model tester measured single runs of 712fcd1f. Beside small writers, 9 to 17% of the transactions with a scanning write or a copy got 1213, against none before and at most 0.5% on MySQL.
-Autocommit `INSERT IGNORE` of hot duplicates was six times slower, and `UPDATE ... LIMIT 1` on a queue four times. TPC-C was not run.
+Autocommit `INSERT IGNORE` of hot duplicates was six times slower, and `UPDATE ... LIMIT 1` on a queue four times.
+
+These were measured later, on four cores of a shared host, and not alternately. TPC-C is `go-tpc tpcc run --warehouses 2 -T 8 --time 20s` (1.0.7); it counts as failed the eight transactions that its end interrupts, and logged no 1213.
+
+| Workload | 23a1ea9f | Now |
+|---|---|---|
+| TPC-C: new orders (failed) | 2,095 (3); 1,970 (1); 1,624 (5) | 1,620 (5); 1,706 (3); 1,151 (1) |
+| 4 workers with `SKIP LOCKED` beside a producer, commits in 6 s (errors 1213) | 1,890 (0) | 1,847 (0) |
+
+Seven workloads with bulk updates, copies and scans ran beside up to eight writers, and retried each transaction on a random gateway. None needed more than three attempts or 0.8 s. Three further ones [starved](bugs/retried-transaction-starves.md).

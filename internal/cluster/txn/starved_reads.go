@@ -1,6 +1,6 @@
 package txn
 
-// A transaction can fail in every attempt if some writers always change what it reads while others always read what it writes.
+// A transaction can fail in every attempt if other writers always change what it reads.
 // A gateway remembers the reads of such failures. The next open transactions with one of them first lock that read's table.
 
 import (
@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// A read is starved after starvedFailureCount failures without a commit, or after one if its transaction has read minLargeRowCount rows.
-	starvedFailureCount, minLargeRowCount = 3, 1000
+	// A read is starved after starvedFailureCount failures without a commit. Concurrent check-then-inserts cause many of those in passing.
+	starvedFailureCount = 9
+	// The lack of a serial order counts serialFailureWeight times, and suffices if the transaction has read minLargeRowCount rows.
+	serialFailureWeight, minLargeRowCount = 3, 1000
 	starvationDuration                    = 10 * time.Minute
 	maxLockedCommitCount                  = 32
 	maxStarvedReadCount                   = 4096
@@ -59,7 +61,8 @@ func (starved *starvedReads) isStarved(shape uint64, uptime time.Duration) bool 
 
 // recordReadOutcome is given the result of the commit of an interactive transaction.
 func (transaction *Transaction) recordReadOutcome(err error) {
-	if err != nil && !errors.Is(err, errNoSerialOrder) || transaction.interactive == nil || !transaction.HasReadRecords() {
+	lacksSerialOrder := errors.Is(err, errNoSerialOrder)
+	if err != nil && !lacksSerialOrder && !errors.Is(err, errReadChanged) && !errors.Is(err, errPhantom) || transaction.interactive == nil || !transaction.HasReadRecords() {
 		return
 	}
 	starved, records, addedCount := &transaction.client.starved, transaction.latestReads.listUnlockedRecords(), 1
@@ -67,8 +70,10 @@ func (transaction *Transaction) recordReadOutcome(err error) {
 	for _, record := range records {
 		rowCount, shapes[record.shape] = rowCount+record.rowCount, true
 	}
-	if rowCount >= minLargeRowCount {
+	if lacksSerialOrder && rowCount >= minLargeRowCount {
 		addedCount = starvedFailureCount
+	} else if lacksSerialOrder {
+		addedCount = serialFailureWeight
 	}
 	starved.mutex.Lock()
 	defer starved.mutex.Unlock()
