@@ -131,6 +131,8 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 		if store := downStores[0]; store.Refusal.Cause == "" {
 			result.addFinding("", "if it stays down, see `rangefill cluster confirm-disk --help`")
 			result.addFinding("", fmt.Sprintf("if it is gone for good, `rangefill cluster remove-node %s` accepts the loss of any write that only it held", store.FormatName()))
+		} else if store.Refusal != registry.OldMetaRefusal {
+			result.addFinding("", "if the restarted store's disk is no copy, `rangefill cluster confirm-disk` on it avoids any loss")
 		}
 	case !slices.ContainsFunc(downStores, func(store *storeView) bool { return store.IsStopped || store.Refusal == registry.OldMetaRefusal }):
 		result.addFinding("", "if the quorum is gone for good, `rangefill range recover` continues from a surviving replica")

@@ -43,6 +43,10 @@ func TestProblemsNameCauseAndRemedy(t *testing.T) {
 			stores[0].IsAlive, stores[1].Statistics.UnreachableStoreIds = false, []uint64{1, 3}
 			stores[2].Statistics.UnreachableStoreIds = []uint64{1, 2}
 		}, true, "s2 cannot reach", "check the network"},
+		"restart beside an old disk": {func(stores []registry.Store) {
+			stores[0].IsAlive, stores[0].Refusal = false, registry.Refusal{Cause: "its disk is old"}
+			stores[1].Statistics = &pb.StoreStatistics{RecoveringRangeIds: []uint64{7}, AwaitedStoreIds: []uint64{1}}
+		}, true, "s2 has restarted", "confirm-disk"},
 		"restart beside a replaced disk": {func(stores []registry.Store) {
 			stores[0].IsAlive, stores[0].IsLost, stores[0].IsReplaced = false, true, true
 			stores[1].Statistics = &pb.StoreStatistics{RecoveringRangeIds: []uint64{7}, AwaitedStoreIds: []uint64{1}}
