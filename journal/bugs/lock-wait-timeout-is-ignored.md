@@ -5,6 +5,8 @@
 - **Fix.** `catalog.WaitWithLockTimeout` surrounds each wait that precedes any effect: for a table lock, for older writers and for an earlier job. It gives 1205, and marks an interruption as without effect, which gives 1317.
   A statement watches its own job, and starts the rollback once that has waited as long for the same writers or lock. An index drop is irreversible, so with a timeout it first waits for the open writers.
   A `DROP TABLE` that has started completes despite `KILL QUERY`.
+- **Gaps of the first version,** found by another model tester (`lock_wait_timeout_has_gaps`). A new foreign key waited for its parent's writers without a limit, and `LOCK TABLES` and `TRUNCATE` aborted the writer.
+  A drop could time out after it had aborted the writer. With a session's own timeout, these now wait for the open writers first, and no wait after `EndRetention` has a timeout.
 - **Changed.** As in MySQL, a wait for a table lock now ends with 1205 after the default of a year, not with 1213 after 2 minutes.
-- **Remains.** A writer that begins after the start of an index drop delays it without a limit. The rollback of a timed-out job waits for the same writer, and later changes of the table wait for it.
+- **Remains.** A writer that begins after the start of an index drop delays it without a limit, and one that begins after the first wait of another drop or of a lock is aborted after a TTL. The rollback of a timed-out job waits for the same writer, and later changes of the table wait for it.
 - **Tests.** The script, and `schema_change_waits_are_bounded`, which asserts no speed.

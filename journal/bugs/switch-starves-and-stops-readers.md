@@ -14,7 +14,7 @@
 2. A transaction with a pin continues. Its gateway then also delays the table that it pinned first, so finitely many such transactions follow.
 3. The switch publishes the tables again until no lease of the previous versions was retained. The pause that follows finds no writer.
 
-The delay lasts at most twice the longest earlier wait for writers, and a failed attempt is followed by as long a time without one. All tables are paused in one transaction. The pause grows only after one that failed without a writer.
+The delay lasts at most three times the longest earlier wait for writers without a delay, or a time that doubles up to 10 s. A failed attempt is followed by as long a time without one. All tables are paused in one transaction. The pause grows only after one that failed without a writer.
 
 **Safety** is unchanged: the delay is advisory, and the publication has the same conditions after the same wait. A gateway of 23a1ea9f ignores the key, so its writers of over 750 ms can starve a switch until it is upgraded.
 
@@ -26,6 +26,9 @@ The delay lasts at most twice the longest earlier wait for writers, and a failed
 
 **Cost.** Writers wait for as long as the slowest overlapping transaction, as in MySQL, and so do those of tables that transactions write before the changed one.
 The first attempt can still stop reads for 750 ms. A cycle through a named lock or through two connections of one client lasts until the delay's timeout.
+
+**A regression of the first version.** Its timeout was twice the last attempt's duration, which such a cycle doubled without a limit; an independent model tester saw writers stop for 25 s (`write_delay_doubles_without_limit`).
+A failed attempt now measures the writers again after the delay has ended, and a statement fails with 1205 after 8 attempts.
 
 **Tests.** The scripts: `ADD COLUMN` took 4.2 s, and the slowest read 0.7 s. `TestPauseAdaptsToOverlappingWriters` now requires success and the readers' bound for 1 minute too.
 `TestSwitchDelaysWritersAtTheirFirstTable`, `TestWriteDelayEndsWhileWriterStaysOpen` and `TestPauseAdaptsToSlowPublication`.

@@ -172,7 +172,7 @@ func (catalog *Catalog) publishDrops(ctx context.Context, tables []Table, pendin
 			return err
 		}
 	}
-	if _, err := catalog.waitForWriters(ctx, tables); err != nil {
+	if _, err := catalog.waitForWriters(withoutLockTimeout(ctx), tables); err != nil {
 		return err
 	}
 	pending.otherVersions = versions[1:]

@@ -198,7 +198,8 @@ func (linker linker) linkParent(ctx context.Context, version versionChange, pare
 	if err := checkParent(parent, err); err != nil || parent.Table == nil || !hasNewKey || faults.IsDisabled(faults.ParentLeaseWait) {
 		return err
 	}
-	return linker.catalog.WaitForOlderLeases(ctx, parent.TableId, parent.Version)
+	_, err = linker.catalog.waitForWriters(ctx, []Table{parent})
+	return err
 }
 
 // convertToFailure makes a violated rule roll a job back.

@@ -17,11 +17,14 @@ const (
 	maxPauseTimeout = 10 * time.Second
 )
 
+// maxFailureCount is the number of failed attempts after which a statement's switch fails. That of a job continues.
+const maxFailureCount = 8
+
 // Pause adapts the timeouts over the attempts of one switch. The zero value precedes the first attempt.
 type Pause struct {
 	// FailureCount is the number of attempts that have failed after they delayed statements.
 	FailureCount int
-	// writerDuration is how long the last attempt that failed because of writers waited for them.
+	// writerDuration is the longest wait for writers. It excludes write delays, for whose end a writer's client may be waiting.
 	writerDuration time.Duration
 	// pauseDuration is how long the last pause took that failed without a writer.
 	pauseDuration time.Duration
@@ -32,7 +35,7 @@ func (pause *Pause) getTimeout() time.Duration {
 }
 
 func (pause *Pause) getWriteDelayTimeout() time.Duration {
-	return max(2*pause.writerDuration, minPauseTimeout)
+	return max(3*pause.writerDuration, min(minPauseTimeout<<min(pause.FailureCount, maxFailureCount), maxPauseTimeout))
 }
 
 func (pause *Pause) recordFailure(table Table, duration time.Duration, hadWriters bool) {

@@ -94,6 +94,9 @@ func (catalog *Catalog) attemptSwitch(ctx context.Context, prepared []Table, pen
 		published, err = catalog.switchInPause(ctx, prepared, pending, pause, makeVersions)
 	}
 	if pause.FailureCount > failureCount {
+		if pause.FailureCount >= maxFailureCount && getLockClient(ctx).Timeout != 0 {
+			return Table{}, fmt.Errorf("%w: %s", txn.ErrLockTimeout, pause.DescribeFailure())
+		}
 		delay := switchRetryDelay
 		if failureCount > 0 {
 			delay = max(delay, catalog.runtime.GetUptime()-startUptime)
@@ -109,12 +112,15 @@ func (catalog *Catalog) switchAfterWriters(ctx context.Context, prepared []Table
 		return Table{}, err
 	}
 	defer endDelay()
-	startUptime := catalog.runtime.GetUptime()
 	drained, isDrained, err := catalog.drainWriters(ctx, prepared, pending.conditions, pause.getWriteDelayTimeout(), endDelay)
 	if err != nil {
 		return Table{}, err
 	}
 	if !isDrained {
+		startUptime := catalog.runtime.GetUptime()
+		if _, err := catalog.PrepareSwitches(ctx, drained); err != nil && !errors.Is(err, ErrConflict) {
+			return Table{}, err
+		}
 		pause.recordFailure(prepared[0], catalog.runtime.GetUptime()-startUptime, true)
 		return Table{}, fmt.Errorf("%w: a writer of %s has outlasted the write delay", ErrConflict, prepared[0].GetQualifiedName())
 	}

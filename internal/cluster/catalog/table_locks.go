@@ -69,6 +69,11 @@ func WithLockClient(ctx context.Context, client LockClient) context.Context {
 	return context.WithValue(ctx, lockClientKey{}, client)
 }
 
+// withoutLockTimeout is for a wait after EndRetention, which takes at most one TTL and has already failed the writers.
+func withoutLockTimeout(ctx context.Context) context.Context {
+	return WithLockClient(ctx, LockClient{})
+}
+
 func getLockClient(ctx context.Context) LockClient {
 	client, _ := ctx.Value(lockClientKey{}).(LockClient)
 	return client
@@ -101,6 +106,9 @@ func (locks *TableLocks) AcquireAll(ctx context.Context) error {
 		return err
 	}
 	tableIDs := slices.Sorted(maps.Keys(locks.isWriteByTableID))
+	if err := catalog.WaitForOpenWriters(ctx, tableIDs...); err != nil {
+		return err
+	}
 	writableTableIDs := slices.DeleteFunc(slices.Clone(tableIDs), func(tableID uint64) bool { return !locks.isWriteByTableID[tableID] })
 	versions := make([]uint64, len(tableIDs))
 	for index, tableID := range tableIDs {

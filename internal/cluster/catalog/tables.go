@@ -316,7 +316,11 @@ func (catalog *Catalog) publishVersion(ctx context.Context, current Table, next 
 	if err := catalog.prepareRetention(ctx, &pending, current, next); err != nil {
 		return Table{}, err
 	}
-	if err := catalog.WaitForOlderLeases(ctx, current.TableId, current.Version); err != nil {
+	waitContext := ctx
+	if !isIndexChange(current.Table, next) {
+		waitContext = withoutLockTimeout(ctx)
+	}
+	if _, err := catalog.waitForWriters(waitContext, []Table{current}); err != nil {
 		return Table{}, err
 	}
 	next = next.CloneVT()

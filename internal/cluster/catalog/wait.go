@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ const (
 	// maxWaitInterval bounds one wait for an expiry, in case the oracle runs faster than the local clock.
 	maxWaitInterval      = time.Second
 	maxNamedGatewayCount = 8
+	// defaultLockTimeout is the default and the maximum of lock_wait_timeout.
+	defaultLockTimeout = 365 * 24 * time.Hour
 )
 
 func makeTableLeasePrefix(tableID uint64) string { return makeIDKey(leasePrefix, tableID) + "/" }
@@ -97,6 +100,32 @@ func (catalog *Catalog) waitForWriters(ctx context.Context, tables []Table) (had
 		})
 	})
 	return slices.Contains(isRetained, true), err
+}
+
+// WaitForOpenWriters applies a LockClient's own timeout before a change that would abort the writers of tables, or that cannot be
+// undone once it waits for them. It fails as WaitWithLockTimeout does.
+func (catalog *Catalog) WaitForOpenWriters(ctx context.Context, tableIDs ...uint64) error {
+	if timeout := getLockClient(ctx).Timeout; timeout == 0 || timeout >= defaultLockTimeout {
+		return nil
+	}
+	// The timeout applies to each table, since many take longer without any writer.
+	client := getLockClient(ctx)
+	return catalog.WaitWithLockTimeout(withoutLockTimeout(ctx), func(ctx context.Context) error {
+		return catalog.runInParallel(WithLockClient(ctx, client), len(tableIDs), func(ctx context.Context, index int) error {
+			for {
+				table, err := catalog.GetTableByID(ctx, tableIDs[index])
+				// The change waits for a lock or a replacement itself, which excludes other writers.
+				if err == nil && !table.IsOffline && len(table.Locks) == 0 {
+					_, err = catalog.PrepareSwitches(ctx, []Table{table})
+				}
+				if errors.Is(err, ErrTableNotFound) {
+					return nil
+				} else if !errors.Is(err, ErrConflict) {
+					return err
+				}
+			}
+		})
+	})
 }
 
 // WaitWithLockTimeout runs a wait for other sessions that precedes any effect of a change. It fails with txn.ErrLockTimeout

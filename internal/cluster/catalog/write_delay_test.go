@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -84,5 +85,35 @@ func TestPauseAdaptsToSlowPublication(t *testing.T) {
 		var pause Pause
 		require.ErrorIs(t, fixture.switchToSameDefinition(fixture.ctx, fixture.prepareOrders(), &pause), ErrConflict)
 		require.NoError(t, fixture.switchToSameDefinition(fixture.ctx, fixture.prepareOrders(), &pause))
+	})
+}
+
+// Each client writes on a second connection before it ends its first transaction.
+func TestWriteDelayStaysBoundedInCycleOfOneClient(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		manager, _ := fixture.startGateway(false)
+		ctx, cancel := context.WithCancel(fixture.ctx)
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer cancel()
+		for range 3 {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					outer := fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true)
+					time.Sleep(101 * time.Millisecond)
+					startTime := time.Now()
+					fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true).Release()
+					assert.LessOrEqual(t, time.Since(startTime), maxPauseTimeout+time.Second)
+					outer.Release()
+				}
+			})
+			time.Sleep(33 * time.Millisecond)
+		}
+		var pause Pause
+		err := ErrConflict
+		for errors.Is(err, ErrConflict) && pause.FailureCount <= maxFailureCount {
+			err = fixture.switchToSameDefinition(WithLockClient(fixture.ctx, LockClient{Timeout: defaultLockTimeout}), fixture.prepareOrders(), &pause)
+		}
+		require.ErrorIs(t, err, txn.ErrLockTimeout)
 	})
 }

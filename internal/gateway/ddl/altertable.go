@@ -39,7 +39,7 @@ func (change *Change) alterIndexes(ctx *sql.Context, statement *sqlparse.Stateme
 	}
 	table, err := change.waitForJobs(ctx, alter.Table, privilege, pb.JobKind_JOB_KIND_TABLE_CHANGE)
 	if err == nil && len(clauses[ast.CreateStr]) < clauseCount {
-		err = change.waitForOpenWriters(ctx, table.TableId)
+		err = change.waitForOpenWriters(ctx, table)
 	}
 	if err != nil {
 		return err

@@ -35,6 +35,9 @@ func (change *Change) changeDatabase(ctx *sql.Context, tree *ast.DBDDL) error {
 		if err == nil {
 			err = tables.CheckDroppable(dropContext, dropped)
 		}
+		if err == nil {
+			err = change.waitForOpenWriters(ctx, dropped...)
+		}
 		if err != nil {
 			return err
 		}

@@ -73,6 +73,9 @@ func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Sta
 		case ast.TruncateStr:
 			table, err := change.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
 			if err == nil {
+				err = change.waitForOpenWriters(ctx, table)
+			}
+			if err == nil {
 				_, err = change.Catalog.TruncateTable(allowOrphans(ctx), table)
 			}
 			return err

@@ -20,6 +20,9 @@ func (change *Change) dropTables(ctx *sql.Context, drop *ast.DDL) error {
 	if ctx = allowOrphans(ctx); err == nil {
 		err = change.Catalog.CheckDroppable(ctx, tables)
 	}
+	if err == nil {
+		err = change.waitForOpenWriters(ctx, tables...)
+	}
 	if err != nil {
 		return err
 	}

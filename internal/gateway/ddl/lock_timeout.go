@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
@@ -14,24 +12,14 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
-const (
-	// defaultLockTimeout is the default and the maximum of lock_wait_timeout.
-	defaultLockTimeout  = 365 * 24 * time.Hour
-	pollsPerLockTimeout = 4
-)
+const pollsPerLockTimeout = 4
 
-// waitForOpenWriters applies a session's own LockTimeout before a change that cannot be undone once it waits for the table's writers.
-func (change *Change) waitForOpenWriters(ctx *sql.Context, tableID uint64) error {
-	if change.LockTimeout >= defaultLockTimeout {
-		return nil
+func (change *Change) waitForOpenWriters(ctx context.Context, tables ...catalog.Table) error {
+	var tableIDs []uint64
+	for _, table := range tables {
+		tableIDs = append(tableIDs, table.TableId)
 	}
-	return change.repeatAttempts(ctx, func() error {
-		table, err := change.Catalog.GetTableByID(ctx, tableID)
-		if err == nil {
-			_, err = change.prepareSwitch(ctx, table)
-		}
-		return err
-	})
+	return change.Catalog.WaitForOpenWriters(ctx, tableIDs...)
 }
 
 // failBlockedJob starts the rollback of a job once it has waited LockTimeout for the same writers or table lock, and returns its failure.
