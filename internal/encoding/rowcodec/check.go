@@ -2,6 +2,7 @@ package rowcodec
 
 import (
 	"fmt"
+	"slices"
 
 	"rangefill/internal/rpc/pb"
 )
@@ -29,6 +30,17 @@ func (table *Table) CompileChecks() ([]*Check, error) {
 		checks = append(checks, &Check{name: descriptor.Name, text: descriptor.Expression, violation: violation, result: result})
 	}
 	return checks, nil
+}
+
+// CompileGeneratedChecks returns the results of CompileChecks that read a generated column.
+func (table *Table) CompileGeneratedChecks() ([]*Check, error) {
+	if len(table.generated) == 0 {
+		return nil, nil
+	}
+	checks, err := table.CompileChecks()
+	return slices.DeleteFunc(checks, func(check *Check) bool {
+		return !slices.ContainsFunc(check.violation.columnIndexes, func(columnIndex uint32) bool { return table.Descriptor.Columns[columnIndex].IsGenerated() })
+	}), err
 }
 
 // CheckRow fails if the constraint is false or warns for fields, which is indexed by column. NULL passes.

@@ -2,9 +2,11 @@ package sqltable
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -80,8 +82,8 @@ func (table *Table) WatchCascades(watch func(Cascade) error) {
 
 func (enforcer *enforcer) checkCascade(ctx *sql.Context, action *rowOperation) error {
 	schema, isZoned := action.editor.schema, action.after != nil && scalar.GetTimeZone(ctx) != nil
-	if !isZoned && enforcer.watchCascade == nil {
-		return nil
+	if err := enforcer.checkGeneratedValues(action); err != nil || !isZoned && enforcer.watchCascade == nil {
+		return err
 	}
 	cascade := Cascade{Table: schema.Descriptor, ChangedColumns: listChangedColumns(action.before, action.after)}
 	if isZoned {
@@ -110,6 +112,34 @@ func (enforcer *enforcer) checkZonedInputs(schema *Schema, columnIndexes []int) 
 		if description, isInput := enforcer.zonedInputs[schema][columnIndex]; isInput {
 			return sqlerror.NewNotSupported("a cascade into table %s outside UTC, because it changes %s, which depends on the time zone; SET time_zone = '+00:00'",
 				schema.Descriptor.Name, description)
+		}
+	}
+	return nil
+}
+
+// checkGeneratedValues fails if action violates a CHECK through a generated column. MySQL stores such a row, which no dump or backup restores.
+func (enforcer *enforcer) checkGeneratedValues(action *rowOperation) (err error) {
+	schema := action.editor.schema
+	if action.after == nil || len(schema.Descriptor.Checks) == 0 {
+		return nil
+	}
+	checks, isCached := enforcer.generatedChecks[schema]
+	if !isCached {
+		if checks, err = schema.Codec.CompileGeneratedChecks(); err != nil {
+			return err
+		} else if enforcer.generatedChecks == nil {
+			enforcer.generatedChecks = map[*Schema][]*rowcodec.Check{}
+		}
+		enforcer.generatedChecks[schema] = checks
+	}
+	for _, check := range checks {
+		err := check.CheckRow(action.after)
+		if violation, isViolation := errors.AsType[*rowcodec.CheckViolationError](err); isViolation {
+			err = sql.ErrCheckConstraintViolated.New(violation.Name)
+		}
+		// A row that was already invalid stays changeable.
+		if err != nil && check.CheckRow(action.before) == nil {
+			return err
 		}
 	}
 	return nil

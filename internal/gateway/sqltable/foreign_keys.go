@@ -11,6 +11,7 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
+	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -29,6 +30,12 @@ func (operation *rowOperation) selectChangedValues(lookup *rowcodec.Lookup, fiel
 		return nil
 	}
 	return lookup.SelectValues(fields)
+}
+
+func (operation *rowOperation) changesPrimaryKey() bool {
+	return operation.before != nil && operation.after != nil && slices.ContainsFunc(operation.editor.schema.Descriptor.PrimaryKey, func(part *pb.KeyPart) bool {
+		return !isEqualField(operation.before[part.ColumnIndex], operation.after[part.ColumnIndex])
+	})
 }
 
 // mayRemoveReferencedValue needs no lease on the child tables.
@@ -56,6 +63,8 @@ type enforcer struct {
 	watchCascade func(Cascade) error
 	// zonedInputs caches scalar.ListZonedInputs.
 	zonedInputs map[*Schema]map[int]string
+	// generatedChecks caches rowcodec.Table.CompileGeneratedChecks.
+	generatedChecks map[*Schema][]*rowcodec.Check
 }
 
 type savedChange struct {
@@ -145,6 +154,10 @@ func (enforcer *enforcer) requireParents(ctx *sql.Context, operation *rowOperati
 			return rowcodec.MakeMissingIndexError(declared.child.Descriptor, declared.descriptor)
 		}
 		values := operation.selectChangedValues(declared.lookup, operation.after)
+		if operation.cause == nil && operation.changesPrimaryKey() {
+			// InnoDB inserts every entry of the row again.
+			values = declared.lookup.SelectValues(operation.after)
+		}
 		if values == nil || operation.cause != nil && operation.causingKey.Descriptor == declared.descriptor {
 			continue
 		}

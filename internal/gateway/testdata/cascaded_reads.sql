@@ -1,4 +1,4 @@
--- The results are those of MySQL 8.4, except for error 1235.
+-- The results are those of MySQL 8.4, except for errors 1235 and 3819.
 CREATE TABLE users (id INT PRIMARY KEY, n INT)
 CREATE TABLE posts (id INT PRIMARY KEY, author INT, editor INT, FOREIGN KEY (author) REFERENCES users (id) ON DELETE CASCADE ON UPDATE CASCADE, FOREIGN KEY (editor) REFERENCES users (id) ON DELETE SET NULL ON UPDATE CASCADE)
 CREATE TABLE comments (post INT, FOREIGN KEY (post) REFERENCES posts (id) ON DELETE CASCADE)
@@ -29,3 +29,18 @@ ROLLBACK
 REPLACE INTO users VALUES (1, (SELECT COUNT(*) FROM posts))
 REPLACE INTO users SELECT id + 10, author FROM posts
 SELECT SUM(n) FROM users => 12
+-- MySQL lets a cascade violate this constraint, and then cannot restore its dump.
+CREATE TABLE shelves (id INT PRIMARY KEY)
+CREATE TABLE boxes (id INT PRIMARY KEY, shelf INT, doubled INT AS (shelf * 2), CHECK (doubled < 10), FOREIGN KEY (shelf) REFERENCES shelves (id) ON UPDATE CASCADE)
+INSERT INTO shelves VALUES (1)
+INSERT INTO boxes (id, shelf) VALUES (1, 1)
+UPDATE shelves SET id = 7 => error 3819
+UPDATE shelves SET id = 4
+SELECT * FROM boxes => 1,4,8
+-- A new primary key checks the row's parents again.
+UPDATE boxes SET id = 2
+SET foreign_key_checks = 0
+INSERT INTO boxes (id, shelf) VALUES (3, 3)
+SET foreign_key_checks = 1
+UPDATE boxes SET shelf = 3 WHERE id = 3
+UPDATE boxes SET id = 4 WHERE id = 3 => error 1452
