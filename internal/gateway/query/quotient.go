@@ -207,7 +207,7 @@ func (binder *binder) addUnroundedColumns(table *source) *source {
 	if isBlock {
 		binder.recordMergedItems(body, isMerged(binder.ctx, body) && !query.isVolatile)
 	}
-	if !isBlock || !getSlots(query.outputs).Intersects(binder.quotients) || query.isVolatile || body.hasLimit || len(body.windows) > 0 {
+	if !isBlock || !getSlots(query.outputs).Intersects(binder.quotients) || query.isVolatile || body.hasLimit && !body.hasImpliedLimit || len(body.windows) > 0 {
 		return table
 	}
 	isMerged := isMerged(binder.ctx, body)
@@ -224,7 +224,8 @@ func (binder *binder) addUnroundedColumns(table *source) *source {
 			added.value, added.output = scalar.NewUnrounded(selected.value), binder.addColumnFor(visible.Name, selected.value)
 		}
 		switch {
-		case added.output == nil:
+		case added.output == nil, !isMerged && selected.value != nil && hasSubquery(binder.ctx, selected.value):
+			// MySQL pushes no condition on a subquery's result.
 			continue
 		case !isMerged && (body.isGrouped() && !selected.hasAggregate || body.isDistinct):
 			binder.pushedColumns[visible] = nil
@@ -268,6 +269,13 @@ func (binder *binder) isPushedDown(names *scope, conjunct *predicate) bool {
 // isMerged reports whether MySQL merges a derived table into its query instead of materializing it.
 func isMerged(ctx *sql.Context, body *block) bool {
 	return body.isSelectProjectJoin() && len(body.from.sources) > 0 && !slices.ContainsFunc(body.items, func(selected *item) bool { return hasCorrelatedSubquery(ctx, selected) })
+}
+
+func hasSubquery(ctx *sql.Context, value sql.Expression) bool {
+	return transform.InspectExpr(ctx, value, func(_ *sql.Context, node sql.Expression) bool {
+		_, isSubquery := node.(accesspath.Subquery)
+		return isSubquery
+	})
 }
 
 func hasCorrelatedSubquery(ctx *sql.Context, selected *item) bool {

@@ -56,6 +56,8 @@ type block struct {
 	order         []sortKey
 	offset, limit int64
 	hasLimit      bool
+	// hasImpliedLimit is set if hasLimit only keeps the query of a view with ALGORITHM=TEMPTABLE from being merged.
+	hasImpliedLimit bool
 	// countsRows is SQL_CALC_FOUND_ROWS.
 	countsRows bool
 	// limiter is nil until a block with LIMIT is planned.

@@ -171,7 +171,7 @@ func (binder *binder) bindView(view *pb.View, alias string) (created *source) {
 		bound := binder.bindViewQuery(openView{View: view})
 		if body, isBlock := bound.body.(*block); isBlock && view.Algorithm == "TEMPTABLE" {
 			// As in MySQL, a derived table with a limit is not merged.
-			body.hasLimit = true
+			body.hasLimit, body.hasImpliedLimit = true, !body.hasLimit
 		}
 		created = binder.addUnroundedColumns(makeViewTable(view, bound, alias))
 		return listAccesses(binder.tables[tableCount:]), nil

@@ -308,6 +308,10 @@ func inferRoundedType(ctx *sql.Context, bound *call) (sql.Type, error) {
 func defineRounding(parameters string, mode apd.Rounder, roundToWhole func(float64) float64) *definition {
 	return defineFunction(parameters, inferRoundedType, func(in *invocation) any {
 		scale := in.getCount(1)
+		if in.result.kind == kindDecimal && !in.operands[0].isInDefinition {
+			// MySQL keeps no digit beyond the scale of the result.
+			scale = min(scale, in.result.scale)
+		}
 		if in.result.kind != kindDouble {
 			rounded := roundDecimal(in.convertToDecimal(in.values[0], &in.operands[0]), max(min(scale, maxScale), -maxIntermediateDigits), mode)
 			if in.result.kind == kindDecimal {

@@ -77,6 +77,12 @@ func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) 
 		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where it would have another value than in a statement; "+
 			`list the characters of [:punct:], \v or \0, and count the occurrences of a pattern that matches no empty string`, ast.String(tree))
 	}
+	if err == nil && transform.InspectExpr(ctx, bound, func(ctx *sql.Context, node sql.Expression) bool {
+		rounding, isCall := node.(*call)
+		return isCall && rounding.dropsQuotientDigits(ctx)
+	}) {
+		return sqlerror.NewNotSupported("%.80s in a table definition, because MySQL rounds a quotient to at most its own scale; write that scale, or CAST the quotient", ast.String(tree))
+	}
 	if err != nil || !transform.InspectExpr(ctx, bound, isJSONValueCall) {
 		return err
 	}
@@ -112,4 +118,14 @@ func hasOtherValueInDefinition(ctx *sql.Context, node sql.Expression) bool {
 
 func isSum(_ *sql.Context, node sql.Expression) bool {
 	return operand{source: node}.isCallOf("+", "-")
+}
+
+// dropsQuotientDigits reports whether a statement's ROUND or TRUNCATE may keep fewer digits of a quotient than a table definition does.
+func (bound *call) dropsQuotientDigits(ctx *sql.Context) bool {
+	if bound.name != "round" && bound.name != "truncate" || len(bound.operands) < 2 || bound.result.kind != kindDecimal || bound.operands[0].isInDefinition {
+		return false
+	}
+	requested, isConstant := evaluateConstant(ctx, &bound.operands[1], classInteger).(int64)
+	return (!isConstant || requested > int64(bound.result.scale) || bound.operands[1].variesByExecution(ctx)) &&
+		transform.InspectExpr(ctx, bound.operands[0].source, func(_ *sql.Context, node sql.Expression) bool { return operand{source: node}.isCallOf("/") })
 }

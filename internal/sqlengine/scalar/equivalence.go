@@ -21,7 +21,8 @@ func isSameNode(ctx *sql.Context, left, right sql.Expression) bool {
 	switch node := left.(type) {
 	case *call:
 		other, isCall := right.(*call)
-		return isCall && node.isSameOperation(other) && (!other.isStatementRegexp() || other.operands[1].isConstant && !other.hasDialectPattern(ctx))
+		return isCall && node.isSameOperation(other) && !other.dropsQuotientDigits(ctx) &&
+			(!other.isStatementRegexp() || other.operands[1].isConstant && !other.hasDialectPattern(ctx))
 	case *comparison:
 		other, isComparison := right.(*comparison)
 		return isComparison && node.operator == other.operator && slices.Equal(node.rules, other.rules) &&

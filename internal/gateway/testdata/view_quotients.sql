@@ -1,0 +1,19 @@
+-- The results are those of MySQL 8.4, except for the error.
+CREATE TABLE r (id INT PRIMARY KEY, n INT, d INT, price DECIMAL(6,2), label VARCHAR(30))
+INSERT INTO r VALUES (1, 1, 3, 1.5, NULL)
+CREATE VIEW nested AS SELECT (SELECT n / d FROM r other WHERE other.id = r.id) x, n / d y FROM r
+SELECT COUNT(*) FROM nested WHERE x = 0.3333 => 1
+SELECT COUNT(*) FROM nested WHERE y = 0.3333 => 0
+CREATE ALGORITHM = TEMPTABLE VIEW materialized AS SELECT n / d x FROM r
+SELECT x * 3000 FROM materialized WHERE x > 0.3333 => 999.9000
+CREATE ALGORITHM = TEMPTABLE VIEW limited AS SELECT n / d x FROM r LIMIT 5
+SELECT COUNT(*) FROM limited WHERE x > 0.3333 => 0
+UPDATE r SET label = ROUND(price, 7)
+SELECT label, ROUND(n / d, 7) * 1e4, TRUNCATE(n / d, 7) * 1e4 FROM r => 1.50,3333,3333
+-- A table definition would keep more digits. One from a dump does, so no query uses its index.
+CREATE INDEX by_ratio ON r ((TRUNCATE(2 * n / d, 7))) ~> error .*its own scale
+CREATE INDEX by_share ON r ((ROUND(n / d, 2)))
+EXPLAIN SELECT id FROM r WHERE ROUND(n / d, 2) = 0.33 ~> by_share
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'
+CREATE INDEX by_ratio ON r ((TRUNCATE(2 * n / d, 7)))
+SELECT id FROM r FORCE INDEX (by_ratio) WHERE TRUNCATE(2 * n / d, 7) = 0.6666 => 1
