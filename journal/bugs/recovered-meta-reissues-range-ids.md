@@ -12,7 +12,10 @@ Found by an independent model tester: `recovered_meta_reissues_range_ids`.
 | Rejected | Why |
 |---|---|
 | Skipping ids at each recovery | It misses a restored copy, and nothing bounds what a survivor has missed. |
-| The same wait for blocks of `AUTO_INCREMENT` values | An insert would wait for a sync on every store. In two runs with a forgotten block, tables with a primary key, a plain key and no key kept all rows, with distinct ids. By reading, the values of deleted rows can still be issued again. |
+| The same wait for blocks of `AUTO_INCREMENT` values | An insert would wait for a sync on every store. In two runs with a forgotten block, tables with a primary key, a plain key and no key kept all rows, with distinct ids. |
+
+**Open.** The value of a row that was inserted and deleted within the forgotten second is issued again (`recovered_meta_reissues_deleted_id`), as it is after `accept-old-meta`.
+Continuing after the table's greatest value cannot see that row, and a margin on every counter would exhaust small types. Only the rejected wait would prevent it; it was not built.
 
 **Cost.** Each new keyspace, each `range split` command, and each 256 splits of the scheduler wait for one sync on a majority of the stores. It was not timed.
 
