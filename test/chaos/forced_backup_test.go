@@ -14,13 +14,13 @@ func TestBackupAndPastSnapshotOutlastForcedCommit(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
 	cluster, restorePower := startClusterWithUndecidedCommit(t)
-	// Its range may have two replicas on the stopped stores.
-	cluster.executeAll(cluster.openSession(0, false), "DROP TABLE shop.orders")
 	cluster.runCommand("backup", "retain", "--table", "shop.pairs", "--for", "1h")
 	url, asOf := objectstore.MakeFileURL(t.TempDir()), " AS OF '"+time.Now().UTC().Format("2006-01-02 15:04:05.000")+"+00:00'"
 	cluster.runCommand("backup", "create", "--to", url)
 	restorePower()
 	cluster.runCommand("backup", "restore", "--from", url, "--table", "shop.pairs", "--as", "shop.restored")
+	cluster.runCommand("backup", "restore", "--from", url, "--table", "shop.orders", "--as", "shop.restored_orders")
+	require.Equal(t, cluster.options.rowCount, cluster.checkReplicas("shop.restored_orders").RowCount)
 	for _, table := range []string{"shop.restored", "shop.pairs" + asOf} {
 		for _, key := range []string{"PRIMARY", "idx_amount"} {
 			amounts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT amount FROM "+table+" FORCE INDEX ("+key+") WHERE amount > 0")

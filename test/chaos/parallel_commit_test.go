@@ -161,6 +161,10 @@ func startClusterWithUndecidedCommit(t *testing.T) (_ *testCluster, restorePower
 	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
 	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
+	// Only the index loses its quorum.
+	orders, err := cluster.client.GetTable(cluster.makeStepContext(), history.Table)
+	require.NoError(t, err)
+	cluster.moveFirstRange(t, orders.KeyspaceId, "store-1,store-2,store-3")
 	cluster.separatePairsIndex(t)
 	cluster.obtainLowWaterMarks(session)
 	gateway.setTriggers(faults.Trigger{Point: "txn.before_resolve_secondaries", Action: faults.ActionError})
@@ -191,11 +195,14 @@ func TestRowOutlivesItsGatewayAndIndex(t *testing.T) {
 func (cluster *testCluster) separatePairsIndex(t *testing.T) {
 	table, err := cluster.client.GetTable(cluster.makeStepContext(), "shop.pairs")
 	require.NoError(t, err)
-	for keyspaceID, storeNames := range map[uint32]string{table.KeyspaceId: "store-1,store-2,store-3", table.Indexes[0].KeyspaceId: "store-3,store-4,store-5"} {
-		reports, err := cluster.listRanges(cluster.makeStepContext(), keyspaceID)
-		require.NoError(t, err)
-		cluster.runCommand("range", "move", fmt.Sprint(reports[0].Route.Range.RangeId), "--to", storeNames)
-	}
+	cluster.moveFirstRange(t, table.KeyspaceId, "store-1,store-2,store-3")
+	cluster.moveFirstRange(t, table.Indexes[0].KeyspaceId, "store-3,store-4,store-5")
+}
+
+func (cluster *testCluster) moveFirstRange(t *testing.T, keyspaceID uint32, storeNames string) {
+	reports, err := cluster.listRanges(cluster.makeStepContext(), keyspaceID)
+	require.NoError(t, err)
+	cluster.runCommand("range", "move", fmt.Sprint(reports[0].Route.Range.RangeId), "--to", storeNames)
 }
 
 // obtainLowWaterMarks raises the amount of row 2 by 5, after which the leaders of table and index stage locks.

@@ -131,6 +131,14 @@ func TestWorkersDestroyedBetweenPhases(t *testing.T) {
 func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
+	t.Run("paused successor", func(t *testing.T) { checkOwnerFailover(t, true) })
+	t.Run("immediate successor", func(t *testing.T) { checkOwnerFailover(t, false) })
+}
+
+// checkOwnerFailover kills the owner. A successor is elected within about 1 s, so only with isSuccessorPaused
+// do the next checkpoints commit without an owner's help.
+func checkOwnerFailover(t *testing.T, isSuccessorPaused bool) {
+	t.Parallel()
 	const minActiveCount = 300
 	cluster := startCluster(t, clusterOptions{
 		rowCount: 1_000_000, rangeCount: 200, workerCount: 4, leaseTTL: node.DefaultLeaseTTL,
@@ -142,9 +150,11 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	build.waitUntil("300 subtasks are in flight and some are done", func(status *queue.JobStatus) bool {
 		return len(status.ActiveSubtasks) >= minActiveCount && status.RowsScanned >= 300_000
 	})
-	// A successor is elected within about 1 s. Its writes are paused, so that the next checkpoints commit without an owner's help.
 	survivors := slices.DeleteFunc(cluster.getControllers(node.RoleWorker), func(worker *nodeController) bool { return worker == owner })
-	waitForPausedSuccessor := cluster.armTrigger(faults.Trigger{Point: "owner.before_write", Action: faults.ActionPause}, survivors...)
+	var waitForPausedSuccessor func() *nodeController
+	if isSuccessorPaused {
+		waitForPausedSuccessor = cluster.armTrigger(faults.Trigger{Point: "owner.before_write", Action: faults.ActionPause}, survivors...)
+	}
 	require.Same(t, owner, cluster.findOwner(cluster.makeStepContext()), "the owner changed before its crash")
 	interruptedCounts := map[string]int{}
 	defer build.crashWorker(owner, interruptedCounts)()
@@ -153,7 +163,9 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 	withoutOwner := build.waitUntil("100 more checkpoints commit", func(status *queue.JobStatus) bool {
 		return status.CheckpointCount >= atCrash.CheckpointCount+100
 	})
-	waitForPausedSuccessor()
+	if isSuccessorPaused {
+		waitForPausedSuccessor()
+	}
 	for _, worker := range survivors {
 		worker.setTriggers()
 	}
@@ -161,11 +173,20 @@ func TestOwnerFailoverWithHundredsOfSubtasksInFlight(t *testing.T) {
 		successor := cluster.findOwner(ctx)
 		return expectTrue(successor != nil && successor != owner, "none is")
 	})
-	afterFailover, doneCount := build.getStatus(), 0
+	// Further checkpoints give the successor's first write time to take effect.
+	atTakeover, doneCount := build.getStatus(), 0
+	afterFailover := build.waitUntil("100 checkpoints commit under the successor", func(status *queue.JobStatus) bool {
+		return status.CheckpointCount >= atTakeover.CheckpointCount+100
+	})
 	require.GreaterOrEqual(t, len(afterFailover.Subtasks), len(withoutOwner.Subtasks))
 	for position, subtask := range withoutOwner.Subtasks {
 		if subtask.State == "done" {
 			doneCount++
+			require.Equal(t, subtask, afterFailover.Subtasks[position])
+		}
+	}
+	for position, subtask := range atCrash.Subtasks {
+		if subtask.State == "done" {
 			require.Equal(t, subtask, afterFailover.Subtasks[position])
 		}
 	}

@@ -156,7 +156,36 @@ func TestConcurrentInsertsOfOneValueDuringUniqueBuild(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
 	// The stores lose every row lock, so that only the commit keeps the second insert out.
-	environment := []string{fmt.Sprintf("%s=%s,%s", faults.DisabledSafeguardsVariable, faults.RowLocks, os.Getenv(faults.DisabledSafeguardsVariable))}
+	t.Run("lost row locks", func(t *testing.T) {
+		environment := []string{fmt.Sprintf("%s=%s,%s", faults.DisabledSafeguardsVariable, faults.RowLocks, os.Getenv(faults.DisabledSafeguardsVariable))}
+		checkConcurrentInserts(t, environment, func(cluster *testCluster, first, second *history.Session, insertion string) error {
+			cluster.executeAll(second, insertion)
+			cluster.executeAll(first, "COMMIT")
+			_, err := second.Execute(cluster.makeStepContext(), "COMMIT")
+			return err
+		})
+	})
+	t.Run("row locks", func(t *testing.T) {
+		checkConcurrentInserts(t, nil, func(cluster *testCluster, first, second *history.Session, insertion string) error {
+			ctx, result := cluster.makeStepContext(), make(chan error, 1)
+			go func() {
+				_, err := second.Execute(ctx, insertion)
+				result <- err
+			}()
+			cluster.sleep(500 * time.Millisecond)
+			require.Empty(t, result, "the second insert has not waited for the first")
+			cluster.executeAll(first, "COMMIT")
+			err := <-result
+			cluster.executeAll(second, "COMMIT")
+			return err
+		})
+	})
+}
+
+// checkConcurrentInserts calls runSecondInsert in each phase of a build, while both sessions have a transaction and the first has
+// inserted the value. runSecondInsert commits both, and returns the error of the second.
+func checkConcurrentInserts(t *testing.T, environment []string, runSecondInsert func(cluster *testCluster, first, second *history.Session, insertion string) error) {
+	t.Parallel()
 	cluster := startCluster(t, clusterOptions{rowCount: 1000, rangeCount: 1, workerCount: 1, environment: environment})
 	sessions := []*history.Session{cluster.openSession(0, false), cluster.openSession(1, false)}
 	cluster.executeAll(sessions[0], "CREATE TABLE shop.pairs (id BIGINT PRIMARY KEY, amount BIGINT)", "INSERT INTO shop.pairs VALUES (0, 0)")
@@ -169,11 +198,10 @@ func TestConcurrentInsertsOfOneValueDuringUniqueBuild(t *testing.T) {
 			build = cluster.startBuildStatement(createPairsIndexStatement, "idx_amount")
 		}
 		wait()
-		for position, session := range sessions {
-			cluster.executeAll(session, "BEGIN", fmt.Sprintf("INSERT INTO shop.pairs VALUES (%d, %d)", 1+2*round+position, 1+round))
-		}
-		cluster.executeAll(sessions[0], "COMMIT")
-		_, err := sessions[1].Execute(cluster.makeStepContext(), "COMMIT")
+		const insertion = "INSERT INTO shop.pairs VALUES (%d, %d)"
+		cluster.executeAll(sessions[0], "BEGIN", fmt.Sprintf(insertion, 1+2*round, 1+round))
+		cluster.executeAll(sessions[1], "BEGIN")
+		err := runSecondInsert(cluster, sessions[0], sessions[1], fmt.Sprintf(insertion, 2+2*round, 1+round))
 		require.NotZero(t, history.GetErrorNumber(err), "both inserts committed at %s: error=%v", point, err)
 	}
 	worker.setTriggers()
