@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -95,6 +96,26 @@ func TestMajorityRestartsAfterTotalOutage(t *testing.T) {
 	cluster.startNode(2)
 	cluster.requireValue("key", "saved")
 	require.Greater(t, cluster.getTimestamp(), timestamp)
+}
+
+// A founding member may not have started etcd yet. It then has no log to vote with, so the restart may need all three.
+func TestMembersRestartAfterOutageDuringFoundation(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, meta.Options{})
+	cluster.putValue("key", "saved")
+	timestamp := cluster.getTimestamp()
+	for index := range 3 {
+		cluster.stopNode(index)
+	}
+	for _, index := range []int{0, 2, 1} {
+		cluster.startNode(index)
+	}
+	cluster.requireValue("key", "saved")
+	require.Greater(t, cluster.getTimestamp(), timestamp)
+	cluster.waitUntil("all members are alive", func() bool {
+		records, _ := node.ListRecords(cluster.ctx, cluster.client.KV)
+		return len(records) == 3 && !slices.ContainsFunc(records, func(record node.Record) bool { return !record.IsAlive })
+	})
 }
 
 func TestEmptyDiskRejoinsAsNewMember(t *testing.T) {
