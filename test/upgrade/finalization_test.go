@@ -8,14 +8,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
@@ -144,14 +145,12 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	restartNodes(previous, "")
 	restartNodes(current, "meta-1 meta-2 meta-3 store-1 store-2 worker-1")
 	// A node registers after it is ready, which a change of the meta leader can delay by seconds.
-	for deadline := time.Now().Add(progressTimeout); ; time.Sleep(pollInterval) {
-		output, err := current.makeCommand(t, "cluster finalize-upgrade").CombinedOutput()
-		require.Error(t, err, "%s", output)
-		if strings.Contains(string(output), "without cluster_version=7: gateway-1, store-3;") {
-			break
-		}
-		require.True(t, time.Now().Before(deadline), "%s", output)
-	}
+	meta := clustertest.ConnectMeta(t, current.Cluster)
+	require.Eventually(t, func() bool {
+		records, _ := node.ListRecords(t.Context(), meta.KV)
+		return len(slices.DeleteFunc(records, func(record node.Record) bool { return record.MaxClusterVersion != clusterversion.Current })) >= 6
+	}, progressTimeout, pollInterval, "the restarted nodes have not registered")
+	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: gateway-1, store-3;")
 	restartNodes(current, "store-3 gateway-1")
 	for index, err := range current.createGatedObjects(t) {
 		assert.ErrorContains(t, err, "finalize-upgrade", "statement_index=%d", index)

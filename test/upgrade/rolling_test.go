@@ -35,6 +35,9 @@ type recordedUpgrade struct {
 	client       *history.Cluster
 	monitor      *history.AvailabilityMonitor
 	restartTimes map[string]time.Time
+	recorder     *history.Recorder
+	// gatewayRestarts has an interval around each restart of a gateway.
+	gatewayRestarts []history.Interval
 }
 
 // replaceBinary runs `cluster upgrade` for zone, or for all nodes if that is empty.
@@ -43,9 +46,15 @@ func (upgrade *recordedUpgrade) replaceBinary(t *testing.T, target versionedClus
 	command.Args, command.Stderr = append(command.Args, "--binary", target.binaryPath), os.Stderr
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
+	startTime := upgrade.recorder.GetElapsedTime()
 	require.NoError(t, command.Start())
+	// A line may be read after the next restart has begun, so an interval begins two lines earlier.
+	lineTimes := []time.Duration{startTime, startTime}
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		name, _, _ := strings.Cut(lines.Text(), " ")
+		if lineTimes = append(lineTimes, upgrade.recorder.GetElapsedTime()); strings.HasPrefix(name, "gateway-") {
+			upgrade.gatewayRestarts = append(upgrade.gatewayRestarts, history.Interval{Call: lineTimes[len(lineTimes)-3], Return: lineTimes[len(lineTimes)-1]})
+		}
 		upgrade.checkStalls(t, fmt.Sprintf("restart of %s, is_upgrade=%t", name, target == upgrade.current), name)
 	}
 	require.NoError(t, command.Wait())
@@ -118,7 +127,7 @@ func checkRollingUpgrade(t *testing.T, release string) {
 	})
 	require.NoError(t, err)
 	defer recorder.Stop()
-	upgrade := recordedUpgrade{current: current, client: client, monitor: recorder.ProbeAvailability(8), restartTimes: map[string]time.Time{}}
+	upgrade := recordedUpgrade{current: current, client: client, recorder: recorder, monitor: recorder.ProbeAvailability(8), restartTimes: map[string]time.Time{}}
 	const index = "idx_customer"
 	recorder.ProbeIndex(history.IndexProbe{Name: index, Expression: "customer_id", Columns: "id, customer_id, created_at"})
 	require.NoError(t, client.Jobs.SetRowLimit(ctx, uint64(rowCount/250)))
@@ -158,7 +167,11 @@ func checkRollingUpgrade(t *testing.T, release string) {
 	require.NoError(t, err)
 	t.Log(recorded.Summarize())
 	// Check expects crashes, whereas a gateway that stops gracefully interrupts statements with this error.
-	recorded.ProbeErrors = slices.DeleteFunc(recorded.ProbeErrors, func(failure history.ProbeError) bool { return failure.Number == shutdownErrorNumber })
+	recorded.ProbeErrors = slices.DeleteFunc(recorded.ProbeErrors, func(failure history.ProbeError) bool {
+		return failure.Number == shutdownErrorNumber && slices.ContainsFunc(upgrade.gatewayRestarts, func(restart history.Interval) bool {
+			return failure.Call <= restart.Return && restart.Call <= failure.Return
+		})
+	})
 	require.NoError(t, history.Check(recorded))
 	require.NotEmpty(t, recorded.Comparisons)
 	_, err = client.CheckReplicas(ctx, history.Table)
