@@ -54,9 +54,9 @@ func (state *copier) copyNode(source sql.Expression) sql.Expression {
 	case unrounded:
 		return unrounded{state.copyNode(node.call).(*call)}
 	case *call:
-		copied := *node
-		copied.operands, state.hasFailed = state.copyOperands(node.operands), state.hasFailed || node.function.isVolatile
-		return &copied
+		state.hasFailed = state.hasFailed || node.function.isVolatile
+		// An execution writes lastPattern.
+		return &call{name: node.name, function: node.function, operands: state.copyOperands(node.operands), classes: node.classes, shared: node.shared, result: node.result}
 	case *comparison:
 		copied := comparison{
 			operator: node.operator, results: node.results, rules: node.rules, isConstantList: node.isConstantList,
