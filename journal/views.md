@@ -14,8 +14,8 @@ A view costs round trips to etcd, and its plan is not cached. A point `SELECT` t
 (measured: three medians of 300 alternating statements from one client, on a local cluster on a busy 32-core host). A cache under a lease, as for accounts, is untried.
 
 In `test/peers -features` it took 13 times as long as in MySQL, the largest ratio of any query. A statement first requested a lease on a table of that name, and a gateway makes one such request per name
-at a time, so its sessions queued. A gateway now remembers which names were views, and reads their key first. That read is still linearizable, and an absent key leads to the request for a lease.
-The shortcut is not used for `AS OF`, or if the transaction has used a table of that name.
+at a time, so its sessions queued. In an experiment, a gateway remembered which names were views, and read their key first. That read was still linearizable, and an absent key led to the request for a lease.
+The shortcut was not used for `AS OF`, or if the transaction had used a table of that name. 16e70fcd removed it, because it was not fully tested.
 
 | Point reads per second; three alternating runs of 1 s at a load average of 90 on 32 cores | 1 client | 32 clients |
 |---|---|---|
