@@ -7,6 +7,9 @@
   A `DROP TABLE` that has started completes despite `KILL QUERY`.
 - **Gaps of the first version,** found by another model tester (`lock_wait_timeout_has_gaps`). A new foreign key waited for its parent's writers without a limit, and `LOCK TABLES` and `TRUNCATE` aborted the writer.
   A drop could time out after it had aborted the writer. With a session's own timeout, these now wait for the open writers first, and no wait after `EndRetention` has a timeout.
+- **A wrong answer of the first version,** found by the same tester (`timed_out_change_rejects_writes`). After 1205, the job's constraint rejected valid rows until the blocker ended, because the rollback waits for it too.
+  Every job now waits for the open writers before its submission, and the error follows only once no version enforces the job. With a writer that began later, the reply is thus late (`rollback_outlasts_lock_wait_timeout`, open).
+  Not built: a writer that is about to reject a row could ignore the constraint of a job that is rolling back.
 - **Changed.** As in MySQL, a wait for a table lock now ends with 1205 after the default of a year, not with 1213 after 2 minutes.
 - **Remains.** A writer that begins after the start of an index drop delays it without a limit, and one that begins after the first wait of another drop or of a lock is aborted after a TTL. The rollback of a timed-out job waits for the same writer, and later changes of the table wait for it.
 - **Tests.** The script, and `schema_change_waits_are_bounded`, which asserts no speed.

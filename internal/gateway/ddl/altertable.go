@@ -38,7 +38,7 @@ func (change *Change) alterIndexes(ctx *sql.Context, statement *sqlparse.Stateme
 		return sqlerror.DowngradeError(ctx, true, sqlerror.IllegalOption, fmt.Errorf("the indexes of %s are always maintained", table.Name))
 	}
 	table, err := change.waitForJobs(ctx, alter.Table, privilege, pb.JobKind_JOB_KIND_TABLE_CHANGE)
-	if err == nil && len(clauses[ast.CreateStr]) < clauseCount {
+	if err == nil {
 		err = change.waitForOpenWriters(ctx, table)
 	}
 	if err != nil {

@@ -102,6 +102,9 @@ func (change *Change) prepareSwitch(ctx *sql.Context, tables ...catalog.Table) (
 }
 
 func (change *Change) runChangeJob(ctx *sql.Context, table catalog.Table, tableChange *pb.TableChange) error {
+	if err := change.waitForOpenWriters(ctx, table); err != nil {
+		return err
+	}
 	job := &pb.Job{Kind: pb.JobKind_JOB_KIND_TABLE_CHANGE, Details: &pb.Job_TableChange{TableChange: tableChange}}
 	jobID, err := change.Jobs.SubmitJob(change.ConnectionContext, table.Table, job)
 	if err != nil {

@@ -59,12 +59,32 @@ func (change *Change) failBlockedJob(ctx context.Context, tableID, jobID uint64)
 	return failure
 }
 
-// waitForUnblockedJob is Jobs.Wait, but does not wait for a rollback that LockTimeout has caused or exceeded.
+// isEnforced reports whether a gateway may still reject a row because of a job that is rolling back. It is true after an error.
+func (change *Change) isEnforced(ctx context.Context, tableID, jobID uint64) bool {
+	jobs, jobError := change.Jobs.ListActiveJobs(ctx, tableID)
+	table, err := change.Catalog.GetTableByID(ctx, tableID)
+	position := slices.IndexFunc(jobs, func(job *pb.Job) bool { return job.Id == jobID })
+	if jobError != nil || err != nil || position < 0 {
+		return true
+	}
+	isWritten := func(index *pb.Index) bool {
+		return index.State > pb.IndexState_INDEX_STATE_DELETE_ONLY && slices.ContainsFunc(jobs[position].Indexes, index.HasSameKeyspace)
+	}
+	return table.Change.GetJobId() == jobID && table.Change.State > pb.IndexState_INDEX_STATE_DELETE_ONLY ||
+		slices.ContainsFunc(table.Indexes, isWritten) || change.Catalog.WaitForGateways(ctx, tableID, table.Version) != nil
+}
+
+// waitForUnblockedJob is Jobs.Wait, but waits for a rollback that LockTimeout has caused or exceeded only while the job rejects rows.
 func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID uint64) error {
 	waitContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		if failure := change.failBlockedJob(waitContext, tableID, jobID); failure != nil {
+			for change.isEnforced(waitContext, tableID, jobID) {
+				if concurrency.Sleep(waitContext, concurrency.System, change.LockTimeout/pollsPerLockTimeout) != nil {
+					return
+				}
+			}
 			cancel(failure)
 		}
 	}()
