@@ -30,7 +30,7 @@ func newGatewayCommand() *cobra.Command {
 		return gateway.Run(ctx, environment, options)
 	})
 	command.Flags().BoolVar(&options.RequiresTLS, "require-tls", false, "refuse SQL connections without TLS")
-	addByteSizeFlag(command, &options.MaxHeapBytes, "max-heap-bytes", "live memory above which large statements fail; the process may take twice as much (default: half of the available memory, at most 4GiB)")
+	addByteSizeFlag(command, &options.MaxHeapBytes, "max-heap-bytes", "live memory above which large statements fail; the process may take twice as much (default: 40% of the available memory, at most 4GiB)")
 	command.Flags().IntVar(&options.MaxConnectionCount, "max-connections", 0, "SQL connections above which new ones are refused (default: one per 384KiB of --max-heap-bytes, at most 10000)")
 	return command
 }

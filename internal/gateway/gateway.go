@@ -48,7 +48,7 @@ const (
 type Options struct {
 	// RequiresTLS refuses connections without TLS, which is otherwise offered.
 	RequiresTLS bool
-	// MaxHeapBytes is the live heap above which statements are interrupted. 0 = half of the
+	// MaxHeapBytes is the live heap above which statements are interrupted. 0 = two fifths of the
 	// available memory, at most maxDefaultHeapBytes.
 	MaxHeapBytes uint64
 	// MaxConnectionCount includes the connections that have not authenticated. 0 = derived from MaxHeapBytes.
@@ -120,15 +120,22 @@ func applyLimits(options *Options, executor *sqlexec.Executor) error {
 	if options.MaxConnectionCount < 0 {
 		return fmt.Errorf("max-connections=%d, expected a positive number", options.MaxConnectionCount)
 	}
-	options.MaxHeapBytes = cmp.Or(options.MaxHeapBytes, uint64(min(node.GetAvailableMemoryBytes()/2, maxDefaultHeapBytes)))
+	options.MaxHeapBytes = cmp.Or(options.MaxHeapBytes, chooseMaxHeapBytes(uint64(node.GetAvailableMemoryBytes())))
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, int(min(options.MaxHeapBytes/heapBytesPerConnection+1, maxDefaultConnectionCount)))
 	// The last third is for sessions, transactions, caches and errors of estimation.
 	executor.Memory.LimitBytes = int64(options.MaxHeapBytes / 3 * 2)
+	maxHeapBytes := options.MaxHeapBytes
+	executor.Memory.IsHeapExceeded = func() bool { return measureHeapExcess(maxHeapBytes) > 0 }
 	executor.CacheMemory.LimitBytes = int64(options.MaxHeapBytes / 8)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(options.MaxHeapBytes/2*3) + node.GetHeapReserveBytes())
 	}
 	return sql.SystemVariables.AssignValues(map[string]any{"max_connections": int64(options.MaxConnectionCount)})
+}
+
+// chooseMaxHeapBytes leaves a fifth of availableBytes free when the process takes twice the result.
+func chooseMaxHeapBytes(availableBytes uint64) uint64 {
+	return min(availableBytes/5*2, maxDefaultHeapBytes)
 }
 
 // redirectLibraryLogs quiets the engine and its parser, which log ordinary client errors.

@@ -50,24 +50,32 @@ type runningStatement struct {
 // collection, without bound. It covers the memory that package sqlmemory does not account for, and
 // runs until ctx ends.
 func (server *server) watchConnections(ctx context.Context, getRoundTrip func() time.Duration) {
-	liveHeap, reserveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, node.GetHeapReserveBytes()
-	getHeapUtilization := func() float64 {
-		metrics.Read(liveHeap)
-		return float64(int64(liveHeap[0].Value.Uint64())-reserveBytes) / float64(server.options.MaxHeapBytes)
-	}
 	for concurrency.SleepUntilTick(ctx, concurrency.System, watchInterval) == nil {
 		for _, queue := range []*admissionQueue{server.readQueue, server.writeQueue} {
 			queue.handleTick(time.Duration(getUptime()), getRoundTrip())
 		}
-		if len(server.checkConnections()) == 0 || getHeapUtilization() <= 1 {
+		if len(server.checkConnections()) == 0 {
 			continue
 		}
-		// The figure dates from the last collection, and may include a statement that has ended.
-		runtime.GC()
-		if excess := getHeapUtilization() - 1; excess > 0 {
+		if excess := measureHeapExcess(server.options.MaxHeapBytes); excess > 0 {
 			server.interruptLargest(server.checkConnections(), min(2*excess, 1))
 		}
 	}
+}
+
+// measureHeapExcess returns the share of maxHeapBytes by which the live memory exceeds it. That is at most 0 within the limit.
+func measureHeapExcess(maxHeapBytes uint64) float64 {
+	readExcess := func() float64 {
+		liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(liveHeap)
+		return float64(int64(liveHeap[0].Value.Uint64())-node.GetHeapReserveBytes())/float64(maxHeapBytes) - 1
+	}
+	if excess := readExcess(); excess <= 0 {
+		return excess
+	}
+	// The figure dates from the last collection, and may include a statement that has ended.
+	runtime.GC()
+	return readExcess()
 }
 
 // interruptLargest interrupts a fraction of statements: first those with the most accounted memory,

@@ -31,10 +31,11 @@ const (
 	maxMatchListBytes = 128 << 20
 )
 
-// checkAfterValue sets the context's error if value may be large.
+// checkAfterValue sets the context's error, or that of exhausted memory, if value may be large.
 func (state *evaluation) checkAfterValue(value any) {
-	if getValueBytes(value) >= minCheckedValueBytes {
+	if byteCount := getValueBytes(value); byteCount >= minCheckedValueBytes {
 		state.setError(state.ctx.Err())
+		state.setError(sqlmemory.RecordValue(state.ctx, int64(byteCount)))
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // statement neither touches the shared counter nor fails when large ones have exhausted the budget.
 const chunkBytes = 256 << 10
 
+// heapCheckBytes is the size of the values that an account produces between two checks of the heap.
+const heapCheckBytes = 4 << 20
+
 // ErrExhausted is the error of a statement for which the gateway has no memory.
 var ErrExhausted = sqlerror.OutOfMemory.New(
 	"Out of memory for statements, sorts, groups and joins; send or read fewer rows, add an index, or raise the gateway's --max-heap-bytes")
@@ -21,8 +24,10 @@ var ErrExhausted = sqlerror.OutOfMemory.New(
 // Budget is the memory that accounts share. It is safe for concurrent use.
 type Budget struct {
 	// LimitBytes is set before the first reservation. 0 = unlimited.
-	LimitBytes    int64
-	reservedBytes atomic.Int64
+	LimitBytes int64
+	// IsHeapExceeded, unless nil, reports whether the live memory of the process exceeds its limit. It may block for a collection.
+	IsHeapExceeded func() bool
+	reservedBytes  atomic.Int64
 }
 
 func (budget *Budget) tryReserve(byteCount int64) bool {
@@ -37,12 +42,14 @@ func (budget *Budget) tryReserve(byteCount int64) bool {
 	}
 }
 
-// Account is one holder's part of a budget. Only GetUsedBytes and ReserveValue may be called concurrently.
+// Account is one holder's part of a budget. Only GetUsedBytes, ReserveValue and RecordValue may be called concurrently.
 type Account struct {
 	Budget    *Budget
 	usedBytes atomic.Int64
 	// valueBytes is the greatest argument of ReserveValue.
 	valueBytes atomic.Int64
+	// producedBytes sums the arguments of RecordValue.
+	producedBytes atomic.Int64
 }
 
 // AddBytes records an allocation, or returns ErrExhausted and records nothing.
@@ -62,6 +69,7 @@ func (account *Account) ReleaseBytes(byteCount int64) {
 
 // ReleaseAll empties the account.
 func (account *Account) ReleaseAll() {
+	account.producedBytes.Store(0)
 	if account.ReleaseBytes(account.GetUsedBytes()); account.valueBytes.Load() > 0 {
 		account.Budget.tryReserve(-account.valueBytes.Swap(0))
 	}
@@ -90,6 +98,19 @@ type accountKey struct{}
 // WithAccount returns a context for which ChargeContext uses account.
 func WithAccount(ctx context.Context, account *Account) context.Context {
 	return context.WithValue(ctx, accountKey{}, account)
+}
+
+// RecordValue follows the allocation of an intermediate value, and returns ErrExhausted if the heap is exceeded. The account
+// of ctx reserves only its largest value, but an argument list or a row may hold any number of them.
+func RecordValue(ctx context.Context, byteCount int64) error {
+	account, ok := ctx.Value(accountKey{}).(*Account)
+	if !ok || account.Budget == nil || account.Budget.IsHeapExceeded == nil {
+		return nil
+	}
+	if totalBytes := account.producedBytes.Add(byteCount); totalBytes/heapCheckBytes != (totalBytes-byteCount)/heapCheckBytes && account.Budget.IsHeapExceeded() {
+		return ErrExhausted
+	}
+	return nil
 }
 
 // ChargeContext is AddBytes on the account of ctx, if it has one. The account's owner releases the bytes.
