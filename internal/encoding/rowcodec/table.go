@@ -73,7 +73,7 @@ func (table *Table) EncodeFields(ctx context.Context, values []any) ([][]byte, e
 		return nil, fmt.Errorf("row has %d values, expected %d", len(values), len(table.Columns))
 	}
 	fields := make([][]byte, len(table.Columns))
-	buffer := make([]byte, 0, FixedFieldBytes*len(fields))
+	buffer, storedBytes := make([]byte, 0, FixedFieldBytes*len(fields)), 0
 	for index, column := range table.Columns {
 		if values[index] == nil || column.Descriptor.IsGenerated() {
 			continue
@@ -84,6 +84,9 @@ func (table *Table) EncodeFields(ctx context.Context, values []any) ([][]byte, e
 			return nil, err
 		}
 		fields[index] = buffer[start:len(buffer):len(buffer)]
+		if storedBytes, err = table.AddStoredBytes(storedBytes, column, fields[index]); err != nil {
+			return nil, err
+		}
 	}
 	return fields, table.GenerateColumns(fields, values)
 }

@@ -52,6 +52,16 @@ func (table *Table) MakeTuple(fields [][]byte) ([]byte, error) {
 	return tuple, table.checkTupleSize(len(tuple))
 }
 
+// AddStoredBytes adds the stored size of a field to sizeBytes. It returns a *SizeError once no tuple could hold the
+// sum, so that the rest of such a row is never copied. MakeTuple makes the exact check.
+func (table *Table) AddStoredBytes(sizeBytes int, column *Column, field []byte) (int, error) {
+	// A tuple may omit a column of the primary key.
+	if sizeBytes += len(column.getStoredField(field)); sizeBytes > keys.MaxRestoredValueBytes+keys.MaxKeyBytes {
+		return 0, table.checkTupleSize(sizeBytes)
+	}
+	return sizeBytes, nil
+}
+
 func (table *Table) checkTupleSize(sizeBytes int) error {
 	if sizeBytes > keys.MaxValueBytes {
 		return &SizeError{"row of table " + table.Descriptor.Name, sizeBytes, keys.MaxValueBytes}

@@ -57,7 +57,8 @@ func (binder *binder) bindAggregate(names *scope, syntax ast.Expr) sql.Expressio
 	} else {
 		call = binder.bindAggregateCall(&inner, syntax.(*ast.FuncExpr))
 	}
-	if slots := call.findSlots(); !slots.Empty() && !slots.Intersects(names.block.getOwnSlots()) {
+	// getOwnSlots takes time in proportion to the earlier aggregates, so it comes last.
+	if slots := call.findSlots(); !slots.Empty() && !slots.Intersects(names.block.from.getSlots()) && !slots.Intersects(names.block.getOwnSlots()) {
 		checkError(sqlerror.NewNotSupported("%s, an aggregate of only the columns of an enclosing query; compute it in a derived table", ast.String(syntax)))
 	}
 	if !names.isAfterGrouping() {

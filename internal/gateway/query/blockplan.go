@@ -106,8 +106,9 @@ func (stages *stages) addProjection(current stage) {
 	}
 }
 
-func (stages *stages) addWindows() {
+func (stages *stages) addWindows(ctx *sql.Context) {
 	for _, call := range slices.Backward(stages.block.windows) {
+		checkError(ctx.Err())
 		stages.needed = stages.needed.Union(call.reads).Difference(sql.NewColSet(call.output.slot))
 		live := stages.getLiveSlots()
 		stages.addStage(sql.ColSet{}, func(input operator) operator { return &window{input, call, live} })
@@ -166,7 +167,7 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 	sortsBeforeWindows := block.sortsBeforeWindows()
 	if sortsBeforeWindows {
 		rowLimit = 0
-		stages.addWindows()
+		stages.addWindows(planner.ctx)
 	}
 	if len(block.order) > 0 {
 		live, sortLimit := stages.getLiveSlots(), rowLimit
@@ -195,7 +196,7 @@ func (block *block) makePlan(planner *planner, consumer request) subplan {
 	}
 	stages.addProjection(beforeSorting)
 	if !sortsBeforeWindows {
-		stages.addWindows()
+		stages.addWindows(planner.ctx)
 	}
 	stages.addStage((&joinGroup{conjuncts: block.having}).getReferences(), func(input operator) operator { return makeFilter(input, block.having) })
 	stages.addProjection(beforeHaving)

@@ -175,6 +175,8 @@ func (block *block) findItem(name *ast.ColName, location clause) (found *item) {
 
 // referToItem makes the plan compute an item before the clause that refers to it.
 func referToItem(ctx *sql.Context, names *scope, target *item) *column {
+	// The search for target has passed all items, and a statement may have as many references.
+	checkError(ctx.Err())
 	required := beforeSorting
 	switch {
 	case !names.isAfterGrouping():

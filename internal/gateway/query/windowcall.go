@@ -11,6 +11,9 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
+// maxWindowCallCount bounds a block. Each call keeps the results of the earlier ones, so time and memory are quadratic.
+const maxWindowCallCount = 4096
+
 // windowCall is one call with OVER.
 type windowCall struct {
 	name string
@@ -90,7 +93,9 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 		}
 	}
 	call.reads = call.reads.Union(findKeySlots(call.partition)).Union(findKeySlots(call.order))
-	names.block.windows = append(names.block.windows, call)
+	if names.block.windows = append(names.block.windows, call); len(names.block.windows) > maxWindowCallCount {
+		checkError(sqlerror.TooManyColumns.New("Too many columns: a SELECT may call %d window functions", maxWindowCallCount))
+	}
 	return readFunctionResult(binder.ctx, call.output)
 }
 

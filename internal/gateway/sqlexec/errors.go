@@ -54,6 +54,7 @@ var engineErrorCodes = []struct {
 	{sql.ErrSystemVariableGlobalOnly, 1229},
 	{sql.ErrSystemVariableReadOnly, mysql.ERIncorrectGlobalLocalVar},
 	{sql.ErrInvalidSystemVariableValue, sqlerror.WrongVariableValue},
+	{sql.ErrInvalidIdentifier, sqlerror.IdentifierTooLong},
 	{sql.ErrDuplicateColumn, sqlerror.DuplicateColumn},
 	{sql.ErrInvalidTimeZone, sqlerror.UnknownTimeZone},
 	{sql.ErrUnknownSystemVariable, mysql.ERUnknownSystemVariable},

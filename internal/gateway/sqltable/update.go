@@ -104,13 +104,21 @@ func addWarning(ctx *sql.Context, ignored error) {
 // row, it sets the unassigned ON UPDATE columns and the generated columns in the copy and in values.
 func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql.Row, assignedColumns []int) (after [][]byte, isChanged bool, err error) {
 	after = slices.Clone(before)
-	for _, index := range assignedColumns {
+	storedBytes := 0
+	for position, index := range assignedColumns {
 		column := schema.Codec.Columns[index]
 		if column.Descriptor.IsGenerated() {
 			continue
 		}
 		if after[index] = nil; values[index] != nil {
 			if after[index], err = column.AppendField(ctx, nil, values[index]); err != nil {
+				return nil, false, err
+			}
+		}
+		// A column may be assigned several times. Short fields are not counted, which keeps that search rare.
+		const minCountedFieldBytes = 4096
+		if len(after[index]) >= minCountedFieldBytes && !slices.Contains(assignedColumns[:position], index) {
+			if storedBytes, err = schema.Codec.AddStoredBytes(storedBytes, column, after[index]); err != nil {
 				return nil, false, err
 			}
 		}

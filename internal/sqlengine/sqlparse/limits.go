@@ -19,6 +19,8 @@ const (
 	// maxTreeDepth bounds the recursion of the parser, the planner and the evaluator. Go cannot
 	// recover from a stack overflow.
 	maxTreeDepth = 20_000
+	// maxParenthesisDepth is the parser's own limit.
+	maxParenthesisDepth = 199
 	// maxCommonTableDepth bounds the summed depths of all common tables, each of which the planner can nest in another.
 	maxCommonTableDepth = 5 * maxTreeDepth
 	// maxTokenizerDepth bounds the tokenizer's own recursion. See estimateTokenizerDepth.
@@ -166,7 +168,7 @@ func (levels nestingLevels) addToken(previousToken, token int) nestingLevels {
 		level.endItem()
 	case token == ast.FROM, token == ast.WITH, token == ast.UPDATE:
 		level.hasTableList = true
-	case token == ast.SELECT:
+	case token == ast.SELECT, (token == ast.ORDER || token == ast.GROUP) && previousToken != ast.FOR:
 		level.hasTableList = false
 	case token == ast.ID, token == '.', token == ast.STRING, token == ast.INTEGRAL, token == ast.FLOAT, token == ast.VALUE_ARG:
 	default:

@@ -109,10 +109,12 @@ func parseAliasedDelete(ctx context.Context, statement *Statement) ast.Statement
 	return tree
 }
 
-// convertSyntaxError returns error 1235 if the parser's error is caused by valid syntax, and otherwise 1064.
+// convertSyntaxError returns error 1235 or 1436 if the parser's error is caused by valid syntax, and otherwise 1064.
 func convertSyntaxError(source *source, cause error) error {
 	message := strings.TrimPrefix(cause.Error(), "Code: INVALID_ARGUMENT\n")
 	switch keyword, _, end := source.findWrite(); {
+	case strings.HasPrefix(message, "max nesting level reached"):
+		return sqlerror.StatementTooDeep.New("The statement nests more than %d pairs of parentheses", maxParenthesisDepth)
 	case keyword == "DELETE" && source.matchesAt(end, "IGNORE"):
 		return sqlerror.NewNotSupported("DELETE IGNORE; omit IGNORE")
 	case source.countMatches("JSON_VALUE") > 0 && source.countMatches("ON", "EMPTY|ERROR") > 0:
