@@ -107,10 +107,26 @@ func (client *Client) isRemovalConfirmed(ctx context.Context, stores []registry.
 	return !isUnconfirmed.Load()
 }
 
+// waitForRegistrations returns the stores once each of names is refused, has sent a heartbeat or counts as dead. A new meta leader presumes
+// a store to be alive before it has heard from it.
+func (client *Client) waitForRegistrations(ctx context.Context, names []string) ([]registry.Store, error) {
+	for {
+		stores, err := client.listStores(ctx)
+		if err != nil || !slices.ContainsFunc(stores, func(store registry.Store) bool {
+			return slices.Contains(names, store.Name) && store.IsAlive && store.Statistics == nil && store.Refusal.Cause == ""
+		}) {
+			return stores, err
+		}
+		if err := concurrency.Sleep(ctx, concurrency.System, drainPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // AcceptOldDisks checks all names, calls onChecked, and lets the stores serve the old disks for which they
 // are refused. It skips those that already serve, so it can be repeated after an interruption.
 func (client *Client) AcceptOldDisks(ctx context.Context, names []string, onChecked func(), onAccepted func(name string, tables *pb.AcceptOldDiskResponse)) error {
-	stores, err := client.listStores(ctx)
+	stores, err := client.waitForRegistrations(ctx, names)
 	if err != nil {
 		return err
 	}
