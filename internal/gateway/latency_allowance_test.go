@@ -98,3 +98,12 @@ func TestAllowanceNeedsUniformDelayWithoutTimeouts(t *testing.T) {
 		require.Equal(t, window.isExpected, allowance.allowedLatency > 0, name)
 	}
 }
+
+func TestKnownBugVerySlowDisksLeaveFewestSlots(t *testing.T) {
+	const connectionCount, latency = 500, 1200 * time.Millisecond
+	model := clusterModel{1, connectionCount, time.Millisecond, func(int) time.Duration { return latency }}
+	throughput, _ := model.runClosedLoop(time.Minute)
+	expectedThroughput := 0.9 * connectionCount / latency.Seconds()
+	require.Less(t, throughput, expectedThroughput, "the bug is fixed; move this case to TestLatencyThatSlotsDoNotCauseCostsNoThroughput")
+	t.Skipf("expected failure: statements_per_second=%.0f, expected at least %.0f", throughput, expectedThroughput)
+}
