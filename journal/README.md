@@ -152,6 +152,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [independent-reading](independent-reading.md): orphans from staged commits, and the other rules that a second reader has checked.
 - [lock-probes](lock-probes.md): why the lock sweep compares start sequences.
 - [separate-machines](separate-machines.md): weak scaling from 6 to 54 stores, wide rows and repair, with real round trips.
+- [where-the-time-goes](where-the-time-goes.md): the build of 12 billion rows beside its hardware's limit, by phase, tail and wait.
+- [undetected-safeguard-removals](undetected-safeguard-removals.md): three removals of a safeguard that no test noticed.
 - [operations-checks](operations-checks.md): the accuracy of the ETA and of estimates, and the documented commands.
 - [migration-tools](migration-tools.md): `GET_LOCK`, `READ COMMITTED` and `SERIALIZABLE`, and trials with killed tools.
 - [dashboard-incidents](dashboard-incidents.md): errors, stalls, outages and stored charts on the dashboard.

@@ -181,7 +181,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Damaged databases needed an operator](damaged-databases-need-operator.md)
 - [The repair of two damaged stores stopped both](damage-repair-stops-both-stores.md)
 - [A compaction stopped two damaged stores](compaction-stops-damaged-stores.md)
-- [A damaged store reclaims almost no space (open)](failed-compaction-retains-all-space.md)
+- [A damaged store reclaims almost no space](failed-compaction-retains-all-space.md)
 - [A rebuild discarded the ingested segment that a peer needed](rebuild-discards-shared-ingest.md)
 - [A missing format marker needed an operator](missing-format-marker-needs-operator.md)
 - [A rebuilt replica kept waiting for a snapshot](rebuilt-replica-stays-blocked.md)
@@ -380,6 +380,62 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A nested view had the wrong `CURRENT_USER()`, and `EXPLAIN` showed a view's text](views-expose-account-and-text.md)
 - [A write landed in another transaction than its client believed](write-lands-in-other-transaction.md)
 - [Exemptions from the time zone checks accepted wrong rows](zone-exemptions-accept-wrong-rows.md)
-- [A parent's index drop rolls back a child's import (open)](parent-index-change-fails-child-import.md)
+- [A parent's index drop rolls back a child's import](parent-index-change-fails-child-import.md)
 - [`ADD FOREIGN KEY` skipped rows, and accepted an orphan](sliced-validation-skips-rows.md)
-- [A truncated run passes the audit (open)](truncated-run-copy-passes-audit.md)
+- [A truncated run passes the audit](truncated-run-copy-passes-audit.md)
+- [`accept-old-disk` skipped a store that had not registered yet](accept-old-disk-skips-late-store.md)
+- [Admitted limits of security and memory](admitted-security-limits.md)
+- [The differences that earlier entries admitted](admitted-sql-differences.md)
+- [Copied advice failed for a name with adjacent spaces](advice-collapses-spaces.md)
+- [The page proposed an index that was just built](advice-proposes-built-index.md)
+- [AS OF converted a time without the latest anchors](as-of-lacks-anchors.md)
+- [A backup had views from after its snapshot](backup-has-later-views.md)
+- [A backup omitted a table that accept-old-meta had kept](backup-omits-kept-table-copy.md)
+- [A build's page described another index](build-page-describes-another-index.md)
+- [A cascade computed a unique virtual column in UTC](cascade-ignores-time-zone.md)
+- [Backups of two clusters to one URL were not ordered](clusters-share-backup-url.md)
+- [Renaming a referenced column failed if a child table had a child](column-rename-fails-with-grandchild.md)
+- [A commit could copy a torn regular expression](copied-call-races-with-pattern.md)
+- [A crash made an import decode a compressed file from its start](crash-restarts-compressed-input.md)
+- [One bit of etcd's applied index stopped the cluster](damaged-applied-index-stops-cluster.md)
+- [The dashboard showed a mismatched index as healthy](dashboard-shows-mismatched-index-as-healthy.md)
+- [A `DELETE` counted one reference to a common table twice](delete-counts-common-table-twice.md)
+- [`DELETE ... LIMIT` on a table that references itself followed the wrong plan](delete-limit-depends-on-plan.md)
+- [On full disks, the seventh `DROP TABLE` does not return (open)](drop-waits-after-last-spare-log.md)
+- [A restored view read a later column instead of its alias](dumped-view-reads-later-column.md)
+- [A large generated column exceeded a worker's memory](generated-column-exceeds-worker-memory.md)
+- [After one stall, the writes of hot rows never recovered](hot-row-collapses-after-stall.md)
+- [Small files took a worker far above its memory budget](import-input-exceeds-worker-memory.md)
+- [An import missed a change that updated no file time](import-misses-untimed-change.md)
+- [One statement took twelve times a gateway's memory limit](large-values-exceed-gateway-memory.md)
+- [Limits differed from the manual](limits-differ-from-manual.md)
+- [lock_wait_timeout limited no wait](lock-wait-timeout-is-ignored.md)
+- [`LOCK TABLES` on a view does not protect its definition (open)](locked-view-is-replaced.md)
+- [Long select lists outlasted their timeout](long-select-lists-outlast-timeout.md)
+- [Tests of a meta node damaged a record that had moved](member-tests-damage-moved-record.md)
+- [The page of a missing job showed two errors](missing-job-page-shows-two-errors.md)
+- [`accept-old-disk` served a half-filled table](old-disk-serves-half-filled-table.md)
+- [An oversized row took five times its size before error 1118](oversized-row-is-copied-before-refusal.md)
+- [An owner's crash repeated an import's foreign key check](owner-crash-repeats-foreign-key-check.md)
+- [A table with 520 child tables could not be changed](parent-of-many-tables-exceeds-etcd-limit.md)
+- [A prepared statement took a later collation, and a rejected write ended `READ ONLY`](prepared-statement-takes-later-collation.md)
+- [A plain read made a `READ COMMITTED` transaction fail](read-committed-plain-read-conflicts.md)
+- [The stores accepted a survivor of meta that had forgotten a drop](recovered-meta-forgets-drop.md)
+- [`recover-meta` issued range ids again](recovered-meta-reissues-range-ids.md)
+- [A restore of large definitions never ended](restore-of-large-definitions-never-ends.md)
+- [A restore reported 100% while its index job was paused](restore-reports-completion-before-indexes.md)
+- [A retried transaction starved beside small writers](retried-transaction-starves.md)
+- [The space check refused a rewrite of large rows that fitted](rewrite-of-large-rows-is-refused.md)
+- [A busy index was listed as unused after a rewrite](rewritten-index-is-listed-as-unused.md)
+- [A failed AWS profile made writes anonymous](s3-write-without-credentials.md)
+- [The statistics claimed a period that a restart had lost](statistics-claim-period-of-restarted-gateway.md)
+- [A stopped store was also reported as dead](stopped-store-is-reported-as-dead.md)
+- [Defaults and generated columns rounded a `DOUBLE` into `YEAR` and `BIT`](stored-expression-rounds-double.md)
+- [A subquery missed the cascades of its own statement](subquery-misses-cascade.md)
+- [ALTER TABLE and RENAME starved, and stopped readers meanwhile](switch-starves-and-stops-readers.md)
+- [An unavailable range stops the collection of every table](unavailable-range-stops-collection.md)
+- [An upgrade did not name what 23a1ea9f had damaged](upgrade-keeps-damaged-data.md)
+- [A rewrite during an upgrade published an index with deleted rows](upgrade-mixes-column-conversions.md)
+- [The scans of ALTER TABLE ignored the row limit](validation-ignores-row-limit.md)
+- [A locked view could be dropped or replaced](view-changes-under-table-lock.md)
+- [A string that a view computes from a number has its creator's collation (open)](view-keeps-creator-collation.md)
