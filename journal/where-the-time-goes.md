@@ -9,4 +9,6 @@ One host cannot hold 300 stores, and has no round trip between its nodes.
 
 3. Added after the first run: does the [fix for hot rows](bugs/hot-row-collapses-after-stall.md) end the collapse at the full size, which 30 stores did not show? What write rate is then sustained?
 
+4. Added after the second cluster failed to load in time: the same question on half of the stores, with all 40 gateways and their load. Does loading show a regression?
+
 A cluster of a tenth of the size comes first, to test the scripts and the faults.
