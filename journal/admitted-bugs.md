@@ -115,9 +115,9 @@ The five scripts in this table belong to [suites outside the repository](final-c
 
 | Test | State |
 |---|---|
-| `make chaos` had no complete passing run | Open. On 46bd6704 the commands for the simulation and the upgrade passed, as did 216 scripts of fixed bugs, and 34 of the 37 open bugs showed; three depend on a race. The binary of the other 27 was deleted during the run. |
+| `make chaos` had no complete passing run | Open. On 46bd6704 the commands for the simulation and the upgrade passed, as did 216 scripts of fixed bugs, and 34 of the 37 open bugs showed; three depend on a race. The binary of the other 27 was deleted during the run; they passed on e9d3fbe2. |
 | The removal of `transaction_identity` failed no test | [Fixed](undetected-safeguard-removals.md): e657e1cc, `TestEarlyFailureRollsBackNoOtherCommit`. |
-| `TestIndexChangesFailNoTransaction` | The cause is the open `busy_host_expires_schema_lease`. |
+| `TestIndexChangesFailNoTransaction` | The cause is the open `busy_host_expires_schema_lease`. Tried: the long form passed once on 86d78257. |
 | `TestLaterOfTwoMetaRecoveriesPrevails`, once | Not reproduced. Tried 12 runs on one busy core, which passed in 14 to 42 s. The failure was at a load average of 600; its cause is not shown. |
 | The rolling upgrade, once | It exceeded a limit on time, for an idle machine, at a load average of 70 or more. It passed on 46bd6704. |
 | `TestOwnerFailoverWithHundredsOfSubtasksInFlight` | The test was wrong. It now requires its pause (482ddd07), and also runs without one (2d80bbb7); tried. |
