@@ -80,11 +80,11 @@ The hypervisor stole 1.0 of the median store machine's 8 cores, and 4.8 of the w
 
 ## What stands in the way
 
-The machines mostly wait, and the tail is 5%. **Pacing accounts for 146 of the 170 s above the limit.** It left 86% of the slots empty during the scan, while the workers were 84% idle and the disks 70%.
-It protects a p99 that, on these machines, is as high without the build once the index exists. The build with faults was faster because the controller took the collapse for its baseline.
+The machines mostly wait, and the tail is 5%. **Traffic adds 146 of the 170 s above the limit, mostly through pacing.** That left 86% of the slots empty during the scan, while the workers were 84% idle and the disks 70%.
+It protects a p99 that, on these machines, is as high without the build once the index exists. The build with faults was probably faster because the controller took the collapse for its baseline.
 [Earlier attempts](latency-attribution.md) to separate the build's delay from unrelated delay failed; this is the first thing to change.
 
-The other 24 s are the idle build's. Its subtasks wait for a store in 75 to 90% of their time, with links under half full, so it needs more transfers in flight, or a scan that overlaps the ingest. Planning takes 4 s. No speed work was done here.
+The other 24 s are the idle build's. Its subtasks spend 75 to 90% of their time in stages that wait for a store, with links under half full, so it needs more transfers in flight, or a scan that overlaps the ingest. Planning takes 4 s. No speed work was done here.
 
 ## The collapse
 
