@@ -425,6 +425,9 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A restore of large definitions never ended](restore-of-large-definitions-never-ends.md)
 - [A restore reported 100% while its index job was paused](restore-reports-completion-before-indexes.md)
 - [A retried transaction starved beside small writers](retried-transaction-starves.md)
+- [One burst of conflicts locked a whole table](one-burst-locks-table.md)
+- [An update was lost if its moved row was found before the plain read](moved-row-found-before-plain-read.md)
+- [A write through a join starved after a plain read](join-write-starves-after-plain-read.md) (partly open)
 - [The space check refused a rewrite of large rows that fitted](rewrite-of-large-rows-is-refused.md)
 - [A busy index was listed as unused after a rewrite](rewritten-index-is-listed-as-unused.md)
 - [A failed AWS profile made writes anonymous](s3-write-without-credentials.md)

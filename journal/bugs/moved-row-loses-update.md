@@ -23,7 +23,7 @@ An independent model tester found that a row without another unique key was stil
 | Fail whenever a read row and another, written one have both changed | Not built. A transaction that reads one hot row and increments another would starve. |
 | **The same, if one condition matches both** | Chosen. |
 
-**Rule** (`moved_row_search`). After a plain read of a table, the transaction keeps the conditions of its writes and locking reads on that table. The commit fails if one of them matches
+**Rule** (`moved_row_search`). Once it has a snapshot, the transaction keeps the conditions of its writes and locking reads by table. The commit fails if one of them matches
 the snapshot's version of a read row that has since changed, and the latest version of a written row that has changed too. The 64th condition matches every row.
 My first version also counted a read row that the transaction had written itself, and failed `lost_locks/latest_reads`.
 

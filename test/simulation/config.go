@@ -63,6 +63,8 @@ type Workload struct {
 	AddsForeignKeys bool
 	// MovesRows changes the primary keys of a second table's rows, beside transactions that increment them.
 	MovesRows bool
+	// WritesBeforePlainRead makes those transactions also write a moved row before they record their plain read.
+	WritesBeforePlainRead bool
 	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
 	SwitchStallProbability float64
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.

@@ -108,6 +108,18 @@ func (table *movedTable) moveRow(ctx context.Context) {
 
 var errRowAbsent = errors.New("the row does not exist")
 
+// rewriteMovedRow writes the unchanged latest version of the row with name, unless that has the key readKey.
+func (table *movedTable) rewriteMovedRow(ctx context.Context, transaction *txn.Transaction, readKey []byte, name int) error {
+	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
+	transaction.BeginStatement()
+	return visitPairs(ctx, transaction.Scan(keys.MakeKeyspaceSpan(table.codec.Descriptor.KeyspaceId), txn.ScanOptions{}), func(rowKey, tuple []byte) error {
+		if table.decodeItem(tuple).name != name || slices.Equal(rowKey, readKey) {
+			return nil
+		}
+		return transaction.Put(rowKey, tuple)
+	})
+}
+
 func (table *movedTable) incrementRow(ctx context.Context) error {
 	transaction, err := table.transactions.BeginInteractive(ctx, func(uint64) error { return nil })
 	if err != nil {
@@ -119,10 +131,15 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 	if !isFound {
 		return cmp.Or(err, errRowAbsent)
 	}
-	transaction.SetUniqueFields(keyspaceID, nil)
-	transaction.RecordSnapshotRow(readKey)
 	next := table.decodeItem(shown)
 	next.value++
+	if table.world.config.WritesBeforePlainRead {
+		if err := table.rewriteMovedRow(ctx, transaction, readKey, next.name); err != nil {
+			return err
+		}
+	}
+	transaction.SetUniqueFields(keyspaceID, nil)
+	transaction.RecordSnapshotRow(readKey)
 	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
 
 	transaction.BeginStatement()

@@ -73,6 +73,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.BackdatedMarkerCheck:     "serial_order",
 		faults.MovedRowCheck:            "moved_rows",
 		faults.MovedRowSearch:           "moved_rows",
+		faults.MovedRowRepeatedWrite:    "rewritten_moved_rows",
 		faults.DeadlockDetection:        "lock_waits",
 		faults.LockedRowRejection:       "lock_waits",
 		faults.SharedRowCheck:           "lost_row_locks",

@@ -256,6 +256,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
 	},
+	"rewritten_moved_rows": {
+		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
+		adjust: func(config *Config) {
+			config.MovesRows, config.WritesBeforePlainRead, config.SessionCount, config.RowCount = true, true, 0, 4
+		},
+		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
+	},
 	"lock_waits": {
 		adjust: func(config *Config) {
 			config.LockingProbability, config.RowCount, config.SessionCount, config.LargeTransactionProbability = 0.6, 6, 4, 0

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
@@ -36,6 +37,7 @@ type interactiveState struct {
 	minSerialTimestamp uint64
 	// reusedTimestamp is set by ReuseTimestamp for the current statement.
 	reusedTimestamp uint64
+	beginUptime     time.Duration
 	snapshotRows    snapshotRows
 	passedRows      passedRows
 }
@@ -45,7 +47,7 @@ type interactiveState struct {
 func (client *Client) BeginInteractive(ctx context.Context, checkTimestamp func(timestamp uint64) error) (*Transaction, error) {
 	transaction, err := client.Begin(ctx)
 	if err == nil {
-		transaction.interactive = &interactiveState{checkTimestamp: checkTimestamp, minTimestamp: transaction.identity.timestamp}
+		transaction.interactive = &interactiveState{checkTimestamp: checkTimestamp, minTimestamp: transaction.identity.timestamp, beginUptime: client.runtime.GetUptime()}
 	}
 	return transaction, err
 }

@@ -33,15 +33,20 @@ func (transaction *Transaction) SetUniqueFields(keyspaceID uint32, fieldIndexes 
 // maxSearchCount conditions are kept for each table, and are the bits of a uint64. The last one matches every row.
 const maxSearchCount = 64
 
+// HasSnapshot reports whether an interactive transaction has taken the snapshot of its plain reads.
+func (transaction *Transaction) HasSnapshot() bool {
+	return transaction.interactive != nil && transaction.interactive.snapshotTimestamp != 0
+}
+
 // RecordSearch precedes a write or a locking read that can find a row of a keyspace without naming its primary key.
-// mayMatch is as in ReadRecord. It has no effect before SetUniqueFields.
+// mayMatch is as in ReadRecord. It has no effect unless HasSnapshot.
 func (transaction *Transaction) RecordSearch(keyspaceID uint32, mayMatch func(tuple []byte) bool) {
-	if transaction.interactive == nil || faults.IsDisabled(faults.MovedRowSearch) {
+	if !transaction.HasSnapshot() || faults.IsDisabled(faults.MovedRowSearch) {
 		return
 	}
 	rows := &transaction.interactive.snapshotRows
 	searches := rows.searches[keyspaceID]
-	if _, isTableRead := rows.uniqueFields[keyspaceID]; !isTableRead || len(searches) == maxSearchCount {
+	if len(searches) == maxSearchCount {
 		return
 	}
 	if len(searches) == maxSearchCount-1 {
@@ -64,9 +69,11 @@ func matchSearches(searches []ReadRecord, mask uint64, tuple []byte) (matches ui
 }
 
 // recordUnreadWrite follows a write of an existing row, even one that changes nothing.
-func (rows *snapshotRows) recordUnreadWrite(rowKey []byte) {
+// isRepeated is set if the transaction has already changed the row, whose plain reads have then not shown the snapshot's version.
+func (rows *snapshotRows) recordUnreadWrite(rowKey []byte, isRepeated bool) {
 	keyspaceID := keys.GetKeyspaceID(rowKey)
-	_, isRead := rows.byKey[string(rowKey)]
+	timestamp, isRead := rows.byKey[string(rowKey)]
+	isRead = isRead && (!isRepeated || timestamp == 0)
 	if _, isTableRead := rows.uniqueFields[keyspaceID]; isTableRead && !isRead {
 		if rows.unreadKeys == nil {
 			rows.unreadKeys = map[uint32][][]byte{}

@@ -87,6 +87,16 @@ func (transaction *Transaction) RecordLockedRow(rowKey []byte, isUniqueLookup bo
 	}
 }
 
+// ExpireLockedRows undoes the RecordLockedRow calls of a keyspace. It precedes a plain read of columns that those reads have not
+// returned, which may show such a row under its earlier key.
+func (transaction *Transaction) ExpireLockedRows(keyspaceID uint32) {
+	if state := transaction.interactive; state != nil {
+		maps.DeleteFunc(state.snapshotRows.byKey, func(rowKey string, timestamp uint64) bool {
+			return timestamp == 0 && keys.GetKeyspaceID([]byte(rowKey)) == keyspaceID
+		})
+	}
+}
+
 // LockReadRow is Lock for a locking read, whose result depends on no earlier read of the snapshot.
 func (transaction *Transaction) LockReadRow(key []byte) error {
 	return transaction.addWrite(write{key: key, operation: pb.Operation_OPERATION_LOCK, isRow: true, readTimestamp: transaction.getStatementTimestamp()})
@@ -115,13 +125,18 @@ func (state *interactiveState) findSnapshotRead(rowKey []byte) (timestamp uint64
 func (transaction *Transaction) getReadTimestamp(added, previous write) uint64 {
 	timestamp, state := transaction.identity.timestamp, transaction.interactive
 	if previous.key != nil && (previous.operation != pb.Operation_OPERATION_LOCK || state == nil) {
+		// The previous write may have preceded the plain read from which this one derives.
+		if state != nil && added.isRow && added.readTimestamp == 0 && !previous.isNewRow && previous.readTimestamp > state.snapshotTimestamp &&
+			!faults.IsDisabled(faults.MovedRowRepeatedWrite) {
+			state.snapshotRows.recordUnreadWrite(added.key, true)
+		}
 		return cmp.Or(previous.readTimestamp, timestamp)
 	}
 	bounds := [4]uint64{previous.readTimestamp, added.readTimestamp}
 	if state != nil && added.isRow && added.readTimestamp == 0 {
 		bounds[2], bounds[3] = state.reusedTimestamp, state.findSnapshotRead(added.key)
 		if !added.isNewRow {
-			state.snapshotRows.recordUnreadWrite(added.key)
+			state.snapshotRows.recordUnreadWrite(added.key, false)
 		}
 	}
 	for _, bound := range bounds {

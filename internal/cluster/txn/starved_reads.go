@@ -41,7 +41,11 @@ type readFailures struct {
 	lastUptime                    time.Duration
 }
 
-func (failures readFailures) addFailures(addedCount int, uptime time.Duration) readFailures {
+func (failures readFailures) addFailures(addedCount int, beginUptime, uptime time.Duration) readFailures {
+	// A transaction that began before the last counted failure is no retry of it, and may have lost to the same commit.
+	if beginUptime < failures.lastUptime && addedCount < starvedFailureCount {
+		return failures
+	}
 	if uptime-failures.lastUptime >= starvationDuration {
 		failures = readFailures{}
 	}
@@ -83,7 +87,7 @@ func (transaction *Transaction) recordReadOutcome(err error) {
 	for shape := range shapes {
 		switch failures := starved.byShape[shape]; {
 		case err != nil:
-			starved.byShape[shape] = failures.addFailures(addedCount, transaction.client.runtime.GetUptime())
+			starved.byShape[shape] = failures.addFailures(addedCount, transaction.interactive.beginUptime, transaction.client.runtime.GetUptime())
 		case failures.remainingLockCount > 0:
 			failures.remainingLockCount--
 			starved.byShape[shape] = failures

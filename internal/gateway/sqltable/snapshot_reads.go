@@ -21,6 +21,9 @@ type snapshotReads struct {
 	// schema is that of the last read.
 	schema        *Schema
 	columnIndexes []int
+	// rereadIndexes has the columns that all reads accepted by RecordReturnedColumns have returned, if hasReread.
+	rereadIndexes []int
+	hasReread     bool
 	// hasScan is set by any read other than by primary key. It may have shown the absence of any row.
 	hasScan bool
 }
@@ -39,6 +42,10 @@ func (reader *Reader) startSnapshotRead(ctx context.Context) error {
 	for _, index := range reader.options.ColumnIndexes {
 		if !slices.Contains(reads.columnIndexes, index) {
 			reads.columnIndexes = append(reads.columnIndexes, index)
+		}
+		if reads.hasReread && !slices.Contains(reads.rereadIndexes, index) {
+			reads.hasReread = false
+			transaction.started.ExpireLockedRows(reads.schema.Descriptor.KeyspaceId)
 		}
 	}
 	reads.hasScan = reads.hasScan || !reader.path.IsRowKeyList
@@ -93,20 +100,6 @@ func (transaction *Transaction) checkMovedValue(ctx context.Context, key *access
 	}
 }
 
-// recordSearch is called for a new reader of the latest commits. Its condition may find a row that the snapshot has shown under
-// another primary key. A unique value cannot follow such a row without a trace, for which the commit looks in any case.
-func (reader *Reader) recordSearch() {
-	statement, schema := reader.statement, reader.table.schema
-	transaction, condition := statement.transaction, reader.options.Condition
-	if _, isTableRead := transaction.snapshotReads[schema.Descriptor.TableId]; !isTableRead || condition == nil || reader.table.IsPast() || reader.isSingleLookup() {
-		return
-	}
-	if !slices.Contains(statement.searchConditions, condition) {
-		statement.searchConditions = append(statement.searchConditions, condition)
-		transaction.started.RecordSearch(schema.Descriptor.KeyspaceId, transaction.makeTupleTest(schema, reader.options.ColumnIndexes, condition.CopyFilter()))
-	}
-}
-
 func (reader *Reader) recordSnapshotRow(rowKey []byte) {
 	reader.recordsSnapshotRows = reader.recordsSnapshotRows && reader.statement.transaction.started.RecordSnapshotRow(rowKey)
 }
@@ -151,10 +144,17 @@ func (table *Table) RecordReturnedColumns(columnIndexes []int) {
 			columnIndexes = append(columnIndexes, int(part.Descriptor.ColumnIndex))
 		}
 	}
-	reads := statement.transaction.snapshotReads[table.schema.Descriptor.TableId]
-	if !slices.ContainsFunc(reads.columnIndexes, func(index int) bool { return !slices.Contains(columnIndexes, index) }) {
-		statement.rereadRows = append(statement.rereadRows, statement.lookedUpRows[table])
+	isOmitted := func(index int) bool { return !slices.Contains(columnIndexes, index) }
+	reads, isTableRead := statement.transaction.snapshotReads[table.schema.Descriptor.TableId]
+	if !isTableRead || slices.ContainsFunc(reads.columnIndexes, isOmitted) {
+		return
 	}
+	statement.rereadRows = append(statement.rereadRows, statement.lookedUpRows[table])
+	if !reads.hasReread {
+		reads.hasReread, reads.rereadIndexes = true, slices.Clone(columnIndexes)
+	}
+	reads.rereadIndexes = slices.DeleteFunc(reads.rereadIndexes, isOmitted)
+	statement.transaction.snapshotReads[table.schema.Descriptor.TableId] = reads
 }
 
 // recordOverwrittenRow precedes the change of an existing row by REPLACE or an upsert, whose client may believe that it is absent.

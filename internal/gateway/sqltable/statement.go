@@ -67,8 +67,7 @@ type Statement struct {
 	firstRow        StoredRow
 	readRecords     []readRecord
 	lookedUpRows    map[*Table]lookedUpRows
-	// searchConditions lists the conditions for which recordSearch has run.
-	searchConditions []Condition
+	searches        []*search
 	// rereadRows are the rows that RecordReturnedColumns has accepted.
 	rereadRows   []lookedUpRows
 	completeRead completeRead

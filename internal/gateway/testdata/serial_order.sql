@@ -256,3 +256,50 @@ b> UPDATE cards SET v = v + 1 WHERE code = 6
 UPDATE cards SET v = v + 1 WHERE code = 6
 COMMIT
 SELECT v FROM cards WHERE code = 6 => 3
+
+-- A locking read that has returned a moved row does not cover a later plain read of other columns, which shows the old key.
+CREATE TABLE parts (id INT PRIMARY KEY, name VARCHAR(9), v INT, w INT, KEY (name))
+INSERT INTO parts VALUES (1, 'a', 0, 0), (2, 'b', 100, 0)
+BEGIN
+SELECT name FROM parts WHERE id = 1 => a
+b> UPDATE parts SET id = 3, v = 150 WHERE id = 2
+SELECT id, name FROM parts WHERE name = 'b' FOR UPDATE => 3,b
+SELECT v FROM parts WHERE name = 'b' => 100
+UPDATE parts SET v = 101 WHERE id = 3
+COMMIT => error 1213
+
+-- It does cover a plain read of the columns that it has returned.
+BEGIN
+SELECT name FROM parts WHERE id = 1 => a
+b> DELETE FROM parts WHERE id = 1
+b> INSERT INTO parts VALUES (4, 'c', 0, 0)
+SELECT * FROM parts WHERE name = 'c' FOR UPDATE => 4,c,0,0
+SELECT v FROM parts WHERE id = 3 => 150
+UPDATE parts SET v = 1 WHERE id = 4
+COMMIT
+
+-- A second write of a moved row conflicts also if the plain read has shown both of its keys.
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> UPDATE parts SET id = 5, v = 200 WHERE id = 3
+UPDATE parts SET w = 1 WHERE name = 'b'
+SELECT MIN(v) FROM parts WHERE name = 'b' => 150
+UPDATE parts SET v = 151 WHERE id = 5
+COMMIT => error 1213
+
+-- A condition with a variable matches the rows in the part of the index that it has read, whatever their case.
+SET @name = 'b'
+BEGIN
+SELECT v FROM parts WHERE id = 5 => 200
+b> REPLACE INTO parts VALUES (5, 'd', 0, 0)
+b> REPLACE INTO parts VALUES (4, 'B', 250, 0)
+UPDATE parts FORCE INDEX (name) SET v = 201 WHERE name = @name
+COMMIT => error 1213
+
+-- A read that passes no primary key on finds no row for a later write.
+CREATE TABLE part_sums (v INT)
+BEGIN
+SELECT v FROM parts WHERE id = 5 => 0
+b> UPDATE parts SET v = v + 1
+INSERT INTO part_sums SELECT SUM(v) FROM parts
+UPDATE parts SET v = v + 1 WHERE id = 4
+COMMIT

@@ -146,6 +146,8 @@ const (
 	MovedRowCheck Safeguard = "moved_row_check"
 	// Without MovedRowSearch, that check needs evidence of the move in the versions of the two rows.
 	MovedRowSearch Safeguard = "moved_row_search"
+	// Without MovedRowRepeatedWrite, that check covers only the first write of each row.
+	MovedRowRepeatedWrite Safeguard = "moved_row_repeated_write"
 	// Without CommitValidation, recorded reads count as unchanged at the commit timestamp.
 	CommitValidation Safeguard = "commit_validation"
 	// Without PendingWriteCheck, that validation ignores the writes that are still locks.
