@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/faults"
 )
 
@@ -150,6 +151,19 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 			t.Logf("%.300s", violations[0])
 		})
 	}
+}
+
+// TestSafeguardsPreventOrphansWithoutPrefixMarkers covers a cluster whose upgrade is not finalized, and which thus has no serial order.
+func TestSafeguardsPreventOrphansWithoutPrefixMarkers(t *testing.T) {
+	const seedCount = 160
+	if os.Getenv(childVariable) == "" {
+		runInChildProcess(t)
+		return
+	}
+	clusterversion.PrefixMarkers.MinVersion = clusterversion.Current + 1
+	setThreadCount(min(runtime.NumCPU(), 12))
+	_, violations := runSeeds(1, seedCount, scenarios["foreign_keys"].runSeed)
+	require.Empty(t, violations)
 }
 
 const childVariable = "RANGEFILL_SAFEGUARD_CHILD"
