@@ -410,7 +410,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [One statement took twelve times a gateway's memory limit](large-values-exceed-gateway-memory.md)
 - [Limits differed from the manual](limits-differ-from-manual.md)
 - [lock_wait_timeout limited no wait](lock-wait-timeout-is-ignored.md)
-- [`LOCK TABLES` on a view does not protect its definition (open)](locked-view-is-replaced.md)
+- [`LOCK TABLES` on a view did not protect its definition](locked-view-is-replaced.md)
 - [Long select lists outlasted their timeout](long-select-lists-outlast-timeout.md)
 - [Tests of a meta node damaged a record that had moved](member-tests-damage-moved-record.md)
 - [The page of a missing job showed two errors](missing-job-page-shows-two-errors.md)
@@ -435,6 +435,8 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A stopped store was also reported as dead](stopped-store-is-reported-as-dead.md)
 - [Defaults and generated columns rounded a `DOUBLE` into `YEAR` and `BIT`](stored-expression-rounds-double.md)
 - [A subquery missed the cascades of its own statement](subquery-misses-cascade.md)
+- [A `DELETE` with a subquery on a table with replies was rejected](delete-with-subquery-is-refused.md)
+- [A purge in batches deleted one row instead of its `LIMIT`](delete-limit-stops-early.md)
 - [ALTER TABLE and RENAME starved, and stopped readers meanwhile](switch-starves-and-stops-readers.md)
 - [An unavailable range stops the collection of every table](unavailable-range-stops-collection.md)
 - [An upgrade did not name what 23a1ea9f had damaged](upgrade-keeps-damaged-data.md)

@@ -14,4 +14,6 @@ It also stops without a `LIMIT`, and leaves matching rows. That is not copied: M
 
 **Remaining difference.** 17 of those 400 statements, on 20 rows, still differ. In each, a secondary key has the order and MySQL's costs choose a sort or another key, so both results are MySQL's.
 
+**Later.** Preferring a key that `WHERE` restricts [stopped ordinary purges early](delete-limit-stops-early.md), and was undone.
+
 **Tests.** The script, and `testdata/own_cascades.sql` of `TestGateway`.

@@ -52,7 +52,7 @@ func (binder *binder) watchSubqueries(names scope) {
 	for _, inner := range binder.subqueries {
 		body, isBlock := inner.body.(*block)
 		if isBlock {
-			watcher.addConjuncts(&body.from)
+			watcher.addConjuncts(&body.from, nil)
 		}
 		isJoined := isBlock && body.isSelectProjectJoin() && !names.block.hasLimit && len(names.block.order) == 0 &&
 			slices.ContainsFunc(names.block.from.conjuncts, func(conjunct *predicate) bool { return getTestedSubquery(conjunct) == inner })
@@ -99,10 +99,17 @@ func (watcher *cascadeWatcher) addTables(tables []*source) {
 	}
 }
 
-func (watcher *cascadeWatcher) addConjuncts(group *joinGroup) {
+// addConjuncts records those of group, and outerConjuncts, which filter the view or derived table that has group as its FROM.
+func (watcher *cascadeWatcher) addConjuncts(group *joinGroup, outerConjuncts []*predicate) {
+	conjuncts := slices.Concat(group.conjuncts, outerConjuncts)
 	for _, member := range group.sources {
-		if watcher.conjuncts[member] = group.conjuncts; member.group != nil {
-			watcher.addConjuncts(member.group)
+		if watcher.conjuncts[member] = conjuncts; member.group != nil {
+			watcher.addConjuncts(member.group, nil)
+		} else if member.derived != nil && member.commonTable == nil {
+			// A selected column keeps its slot.
+			if body, isBlock := member.derived.body.(*block); isBlock && body.isSelectProjectJoin() {
+				watcher.addConjuncts(&body.from, conjuncts)
+			}
 		}
 	}
 }
@@ -114,7 +121,8 @@ func (watcher *cascadeWatcher) checkCascade(cascade sqltable.Cascade) error {
 			columnIndex = descriptor.FindColumn(cascade.Table.Columns[columnIndex].Name)
 			return columnIndex < 0 || watcher.readSlots.Contains(table.columns[columnIndex].slot)
 		}
-		if descriptor.TableId == cascade.Table.TableId && (cascade.ChangedColumns == nil || slices.ContainsFunc(cascade.ChangedColumns, isRead)) && !watcher.followsKeys(table, cascade.Keys) {
+		if descriptor.TableId == cascade.Table.TableId && (cascade.ChangedColumns == nil || slices.ContainsFunc(cascade.ChangedColumns, isRead)) &&
+			!slices.ContainsFunc(cascade.KeyPaths, func(keys []*pb.ForeignKey) bool { return watcher.followsKeys(table, keys) }) {
 			return sqlerror.NewNotSupported("a write whose cascade changes table %s, which it reads again for later rows; select the rows first, and write them by their primary key", descriptor.Name)
 		}
 	}

@@ -7,27 +7,18 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/scalar"
 )
 
-// predictSort reports whether MySQL sorts the rows. It reads a key that WHERE restricts, if there is one.
-// Where its statistics choose among keys, this assumes the one that has the order.
+// predictSort reports whether MySQL must sort the rows, because no key has their order.
+// If one has, MySQL's statistics choose between that key and a sort, and a wrongly predicted sort would leave matching rows.
 func (guard *cascadeGuard) predictSort() bool {
 	constantSlots := findConstantSlots(guard.matches, guard.table.source)
 	order, _ := partitionSlice(guard.matches.order, func(key sortKey) bool { return !constantSlots.Contains(getColumnSlot(key.value)) })
 	keys, _ := partitionSlice(guard.table.table.GetSchema().GetDeclaredKeys(), func(key *accesspath.Key) bool { return !key.Descriptor.IsInvisible })
-	restricted, _ := partitionSlice(keys, func(key *accesspath.Key) bool {
-		return slices.ContainsFunc(guard.matches.from.conjuncts, func(conjunct *predicate) bool {
-			return restrictsSlot(conjunct.Expression, guard.getPartSlot(key.Parts[0]))
-		})
-	})
-	if len(restricted) > 0 {
-		keys = restricted
-	}
 	return len(order) > 0 && !slices.ContainsFunc(keys, func(key *accesspath.Key) bool { return guard.hasOrder(key, order, constantSlots) })
 }
 
@@ -50,24 +41,6 @@ func (guard *cascadeGuard) getPartSlot(part *rowcodec.KeyPart) slot {
 		return 0
 	}
 	return guard.table.columns[part.Descriptor.ColumnIndex].slot
-}
-
-// restrictsSlot reports whether condition limits a scan of a key that begins with columnSlot.
-func restrictsSlot(condition sql.Expression, columnSlot slot) bool {
-	isColumn := func(operand sql.Expression) bool {
-		return columnSlot != 0 && getColumnSlot(operand) == columnSlot
-	}
-	restricts := func(operand sql.Expression) bool { return restrictsSlot(operand, columnSlot) }
-	switch node := condition.(type) {
-	case *expression.And, *expression.Not:
-		return slices.ContainsFunc(node.Children(), restricts)
-	case *expression.Or:
-		return restricts(node.LeftChild) && restricts(node.RightChild)
-	case *expression.IsNull:
-		return isColumn(node.Child)
-	}
-	bounds := scalar.ListBounds(condition, isColumn)
-	return len(bounds) > 0 && findSlots(bounds[0].Value).Empty()
 }
 
 // hasOrder reports whether a scan of key in one of its directions returns the rows in order.

@@ -3,6 +3,7 @@ package sqltable
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -67,8 +68,8 @@ func listChangedColumns(before, after [][]byte) (columnIndexes []int) {
 // Cascade is the action of a foreign key on one row of Table.
 type Cascade struct {
 	Table *pb.Table
-	// Keys begins with that foreign key, and ends with the one that references the row that the statement itself has changed.
-	Keys []*pb.ForeignKey
+	// KeyPaths has chains of foreign keys that lead from that row to the row that the statement itself has changed.
+	KeyPaths [][]*pb.ForeignKey
 	// ChangedColumns is nil for a deletion.
 	ChangedColumns []int
 }
@@ -94,10 +95,32 @@ func (enforcer *enforcer) checkCascade(ctx *sql.Context, action *rowOperation) e
 	if enforcer.watchCascade == nil {
 		return nil
 	}
-	for current := action; current.cause != nil; current = current.cause {
-		cascade.Keys = append(cascade.Keys, current.causingKey.Descriptor)
+	var err error
+	if cascade.KeyPaths, err = enforcer.listKeyPaths(ctx, action); err != nil {
+		return err
 	}
 	return enforcer.watchCascade(cascade)
+}
+
+// listKeyPaths returns the chain of keys that has caused action, and a further one for each row on it that also references the statement's row directly.
+func (enforcer *enforcer) listKeyPaths(ctx *sql.Context, action *rowOperation) (paths [][]*pb.ForeignKey, err error) {
+	root := action
+	for root.cause != nil {
+		root = root.cause
+	}
+	var causingKeys []*pb.ForeignKey
+	for current := action; current != root && err == nil; current = current.cause {
+		err = enforcer.visitSearches(ctx, []*rowOperation{root}, func(_ *rowOperation, search *childSearch) error {
+			key := search.key
+			if key.child.hasVersionOf(current.editor.schema.Descriptor) && key.Child.EncodeRow(current.before) == search.prefix &&
+				(current.after == nil || key.Child.EncodeRow(current.after) == search.prefix) {
+				paths = append(paths, append(slices.Clip(causingKeys), key.Descriptor))
+			}
+			return nil
+		})
+		causingKeys = append(causingKeys, current.causingKey.Descriptor)
+	}
+	return append(paths, causingKeys), err
 }
 
 // checkZonedInputs rejects a change of columnIndexes for which MySQL would compute a stored value in the zone of the session.

@@ -44,3 +44,15 @@ INSERT INTO boxes (id, shelf) VALUES (3, 3)
 SET foreign_key_checks = 1
 UPDATE boxes SET shelf = 3 WHERE id = 3
 UPDATE boxes SET id = 4 WHERE id = 3 => error 1452
+-- A reply passes if it belongs to the deleted topic, also through a view. Reply 6 belongs to another topic than its parent.
+CREATE TABLE topics (id INT PRIMARY KEY)
+CREATE TABLE replies (id INT PRIMARY KEY, topic INT, parent INT, FOREIGN KEY (topic) REFERENCES topics (id) ON DELETE CASCADE, FOREIGN KEY (parent) REFERENCES replies (id) ON DELETE CASCADE)
+CREATE VIEW all_replies AS SELECT * FROM replies
+CREATE VIEW first_replies AS SELECT * FROM replies ORDER BY id LIMIT 3
+INSERT INTO topics VALUES (1), (2), (3)
+INSERT INTO replies VALUES (1, 1, NULL), (2, 1, 1), (3, 1, 2), (4, 2, NULL), (5, 2, 4), (6, 3, 4)
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM replies WHERE topic = topics.id) < 3 => error 1235
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM all_replies WHERE topic = topics.id) < 3 => error 1235
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM first_replies WHERE topic = topics.id) = 3 => error 1235
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM all_replies WHERE topic = topics.id) = 3
+SELECT id FROM replies ORDER BY id => 4 | 5 | 6

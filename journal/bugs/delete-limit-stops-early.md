@@ -1,0 +1,14 @@
+# A purge in batches deleted one row instead of its `LIMIT`
+
+**Found by** an independent model tester: `delete_limit_stops_early`. A regression of [an earlier fix](delete-limit-depends-on-plan.md), in no release.
+
+**Symptom.** On a table that cascades to itself, `DELETE ... WHERE day < 18 ORDER BY id LIMIT 1000` left most matching rows if `day` had a key. MySQL deleted them all.
+
+**Cause.** `predictSort` assumed that MySQL reads any key that `WHERE` restricts and then sorts, so the statement stopped at the first row that a cascade had deleted. MySQL often scans the key that has the order instead.
+
+**Fix.** The assumption is deleted. A statement stops only if no key has its order, so that MySQL must sort.
+
+**Cost.** If MySQL's costs choose a sort although a key has the order, it stops, and this server continues up to the `LIMIT`. That was so for 16 of 600 random statements; none deleted fewer rows than MySQL.
+`delete_limit_passes_cascaded_row` stays open for it. MySQL's choice depends on InnoDB's statistics, and an error would reject the ordinary purge.
+
+**Test.** The script.
