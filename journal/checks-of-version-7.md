@@ -20,3 +20,13 @@ Both were [faults of the tests](undetected-safeguard-removals.md).
 | Package `meta/member`: etcd could not decode a pair, in two runs at a load over 40 | Not shown. Tests damage a running member's file at offsets that they have read earlier, and a commit may reuse a free page meanwhile. About 90 later runs had neither a reused page nor the failure. | The offset is read again before the write. The cause was [reproduced later](bugs/member-tests-damage-moved-record.md). |
 
 No independent reader has checked these four changes.
+
+## The cost of the later fixes
+
+`rangefill bench --scenario live --rows 100000000`, alternately on an idle 32-core AMD EPYC virtual machine. The differences are inside the release's spread.
+
+| | 23a1ea9f | 96996fbc |
+|---|---|---|
+| Build, s | 7.12, 6.20, 4.16 | 5.06, 6.29, 6.06 |
+| Write p50 with the index, ms | 3.57, 3.67, 3.50 | 3.64, 3.71, 3.39 |
+| Guard held | 1 of 3 | 3 of 3 |
