@@ -89,17 +89,26 @@ func (catalog *Catalog) HasOlderWriters(ctx context.Context, table Table) bool {
 }
 
 // waitForWriters is WaitForOlderLeases for each of tables, within the timeout of the LockClient. It reports whether a lease was retained.
+// The timeout restarts if only unretained leases remain: those of unresponsive gateways, which expire within one TTL.
 func (catalog *Catalog) waitForWriters(ctx context.Context, tables []Table) (hadWriters bool, _ error) {
 	isRetained := make([]bool, len(tables))
-	err := catalog.WaitWithLockTimeout(ctx, func(ctx context.Context) error {
-		return catalog.runInParallel(ctx, len(tables), func(ctx context.Context, index int) error {
-			return catalog.waitForLeases(ctx, tables[index].TableId, tables[index].Version, func(records []leaseRecord) []leaseRecord {
-				isRetained[index] = isRetained[index] || includesRetainedLease(records)
-				return records
+	for {
+		lastRecords := make([][]leaseRecord, len(tables))
+		err := catalog.WaitWithLockTimeout(ctx, func(ctx context.Context) error {
+			return catalog.runInParallel(ctx, len(tables), func(ctx context.Context, index int) error {
+				return catalog.waitForLeases(ctx, tables[index].TableId, tables[index].Version, func(records []leaseRecord) []leaseRecord {
+					isRetained[index] = isRetained[index] || includesRetainedLease(records)
+					if ctx.Err() == nil {
+						lastRecords[index] = records
+					}
+					return records
+				})
 			})
 		})
-	})
-	return slices.Contains(isRetained, true), err
+		if remaining := slices.Concat(lastRecords...); !errors.Is(err, txn.ErrLockTimeout) || len(remaining) == 0 || includesRetainedLease(remaining) {
+			return slices.Contains(isRetained, true), err
+		}
+	}
 }
 
 // WaitForOpenWriters applies a LockClient's own timeout before a change that would abort the writers of tables, or that cannot be
