@@ -70,6 +70,9 @@ It is a job; see 'rangefill job'. An interrupt cancels it.`,
 		}
 		return printReport(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "Restored %s rows of %d tables from backup %s in %s.\n", formatCount(report.RowCount), report.TableCount, report.Name, formatSeconds(seconds))
+			if details.SourceTable != nil {
+				fmt.Fprintln(output, "--table restores no foreign keys. If the table had any, add them with ALTER TABLE.")
+			}
 			if report.HasOtherAccounts {
 				fmt.Fprintln(output, "The accounts were not restored, because the cluster has its own.")
 			}

@@ -237,7 +237,7 @@ func checkClusterRoundTrip(t *testing.T, fixture backupFixture) {
 	require.Equal(t, expected, fixture.describeQueries(queries))
 	fixture.requireSQLError("INSERT INTO unused.aliases VALUES (3)", "1452")
 	fixture.requireSQLError("DELETE FROM unused.changed", "1451")
-	fixture.run("backup", "restore", "--from", url, "--table", "unused.aliases", "--as", "unused.old_aliases")
+	require.Contains(t, fixture.run("backup", "restore", "--from", url, "--table", "unused.aliases", "--as", "unused.old_aliases"), "restores no foreign keys")
 	fixture.execute("INSERT INTO unused.old_aliases VALUES (3)")
 	fixture.checkRestoredExample()
 
