@@ -411,6 +411,9 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Limits differed from the manual](limits-differ-from-manual.md)
 - [lock_wait_timeout limited no wait](lock-wait-timeout-is-ignored.md)
 - [`LOCK TABLES` on a view did not protect its definition](locked-view-is-replaced.md)
+- [The rename of one table ignored lock_wait_timeout](rename-ignores-lock-wait-timeout.md)
+- [A dead idle gateway failed schema changes with 1205](dead-gateway-fails-ddl-with-lock-timeout.md)
+- [The restore of one table omitted its foreign keys silently](table-restore-omits-foreign-keys-silently.md)
 - [Long select lists outlasted their timeout](long-select-lists-outlast-timeout.md)
 - [Tests of a meta node damaged a record that had moved](member-tests-damage-moved-record.md)
 - [The page of a missing job showed two errors](missing-job-page-shows-two-errors.md)

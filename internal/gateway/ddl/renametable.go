@@ -29,6 +29,9 @@ func (change *Change) renameTable(ctx *sql.Context, rename *ast.DDL) error {
 	}
 	_, database, err := change.authorizeRename(ctx, rename.FromTables[0], rename.ToTables[0])
 	if err == nil {
+		err = change.waitForOpenWriters(ctx, table)
+	}
+	if err == nil {
 		_, err = change.Catalog.RenameTable(ctx, table, database, rename.ToTables[0].Name.String())
 	}
 	if isFailure(err, pb.FailureKind_FAILURE_KIND_OUTDATED_DEFINITION) {
