@@ -414,6 +414,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [The rename of one table ignored lock_wait_timeout](rename-ignores-lock-wait-timeout.md)
 - [A dead idle gateway failed schema changes with 1205](dead-gateway-fails-ddl-with-lock-timeout.md)
 - [The restore of one table omitted its foreign keys silently](table-restore-omits-foreign-keys-silently.md)
+- [An old `import` command hangs after `finalize-upgrade` (open)](old-import-command-hangs-after-finalize.md)
 - [Long select lists outlasted their timeout](long-select-lists-outlast-timeout.md)
 - [Tests of a meta node damaged a record that had moved](member-tests-damage-moved-record.md)
 - [The page of a missing job showed two errors](missing-job-page-shows-two-errors.md)
