@@ -15,3 +15,6 @@ Every release computes the same value for that text, so it needs no cluster vers
 **Cost.** `SHOW CREATE TABLE` prints the added call. A value between 2155 and 2156 becomes 2155, where MySQL fails.
 
 **Tests.** The script, and `testdata/truncated_doubles.sql` of `TestGateway`.
+
+**A regression**, found by an independent model tester. The added `floor` stayed after `MODIFY` made the operand a `DECIMAL`, so 21.7 became 2021 instead of 2022.
+The stored text does not show who wrote the call, so it cannot be removed. That change is now error 1235 unless the statement also declares the generated column again. The same test covers it.

@@ -168,6 +168,7 @@ func (editor *definitionEditor) addExpressions() error {
 }
 
 // addTruncations applies addTruncation to the generated columns whose operands the statement makes floating-point.
+// It rejects the opposite change, because the stored text does not show whether the user wrote the truncation.
 func (editor *definitionEditor) addTruncations() error {
 	sourceColumns, sourceErr := describeColumns(editor.source)
 	targetColumns, targetErr := describeColumns(editor.target)
@@ -175,8 +176,14 @@ func (editor *definitionEditor) addTruncations() error {
 		return err
 	}
 	for sourceIndex, column := range editor.successors {
-		if source := editor.source.Columns[sourceIndex]; source.IsGenerated() && column.GetGenerationExpression() != "" &&
-			addTruncation(editor.ctx, source, sourceColumns) == source.GenerationExpression {
+		source := editor.source.Columns[sourceIndex]
+		if !source.IsGenerated() || column.GetGenerationExpression() == "" {
+			continue
+		}
+		if !slices.Contains(editor.declared.expressions.columns, column) && hasTruncation(editor.ctx, source, sourceColumns) && !hasTruncation(editor.ctx, column, targetColumns) {
+			return sqlerror.NewNotSupported("changing the floating-point operand of the generated column %s, which is stored as %.80s; MODIFY that column in the same statement", column.Name, column.GenerationExpression)
+		}
+		if addTruncation(editor.ctx, source, sourceColumns) == source.GenerationExpression {
 			column.GenerationExpression = addTruncation(editor.ctx, column, targetColumns)
 		}
 	}

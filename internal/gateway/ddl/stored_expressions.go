@@ -96,6 +96,12 @@ func addTruncation(ctx *sql.Context, column *pb.Column, columns sql.Schema) stri
 	return column.GenerationExpression
 }
 
+// hasTruncation returns scalar.HasTruncation for a generated column, which is one of columns.
+func hasTruncation(ctx *sql.Context, column *pb.Column, columns sql.Schema) bool {
+	bound, err := scalar.BindText(scalar.WithDefaultSettings(ctx), column.GenerationExpression, columns)
+	return err == nil && scalar.HasTruncation(column.GenerationExpression, bound, columns[columns.IndexOfColName(column.Name)].Type)
+}
+
 // findLastNumber returns the greatest number that follows prefix in the name of a constraint, or 0.
 func findLastNumber[Constraint interface{ GetName() string }](constraints []Constraint, prefix string) (lastNumber int) {
 	for _, constraint := range constraints {

@@ -22,6 +22,9 @@ func (binder *binder) markMaterialized(table *source) {
 	allowsMerge := isQuery || binder.subqueryDepth == 0 || binder.derivedTableDepth > 0
 	body, isBlock := table.derived.body.(*block)
 	table.hasMergedCalls = allowsMerge && isBlock && isMerged(binder.ctx, body) && !slices.ContainsFunc(body.items, func(selected *item) bool { return hasVolatileSubquery(binder.ctx, selected) })
+	if table.hasMergedCalls {
+		checkMergedSeededRandom(binder.ctx, body)
+	}
 	if !table.hasMergedCalls && table.dependencies.Empty() {
 		binder.materializedCallCount += table.derived.repeatedCallCount
 		table.requiresCache = binder.subqueryDepth > 0

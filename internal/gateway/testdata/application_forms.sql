@@ -10,10 +10,18 @@ SELECT id, RAND(3) FROM t ORDER BY n LIMIT 1 => 2,0.9057697559760601
 SELECT id, RAND(3) FROM t ORDER BY RAND(3) LIMIT 1 => 3,0.14808605345719125
 SELECT id FROM t WHERE RAND(3) < 0.5 AND n < 8 => error 1235
 SELECT RAND(4) r FROM t HAVING r < 0.5 => error 1235
+SELECT id, r FROM (SELECT id, RAND(3) r FROM t) q WHERE r < 0.5 => error 1235
+WITH q AS (SELECT id FROM t WHERE RAND(3) < 0.5) SELECT id FROM q WHERE id > 1 => error 1235
+SELECT id, r FROM (SELECT id, RAND(3) r FROM t LIMIT 9) q WHERE r < 0.5 AND id < 3 => 2,0.37307905813034536
+SELECT a.id FROM t a, t b WHERE RAND(2) < 0.6 => error 1235
+SELECT a.id FROM t a LEFT JOIN t b ON RAND(2) < 0.6 => error 1235
 CREATE TABLE seeded (v DOUBLE DEFAULT (RAND(1))) => error 1235
 
 SELECT REGEXP_REPLACE('007', '^0*', ''), REGEXP_REPLACE('abbc', 'b*', '-'), REGEXP_REPLACE('', 'x*', '-'), REGEXP_REPLACE('abbc', 'b*', '-', 1, 3) => 7,-a--c-,,abb-c
 SELECT REGEXP_SUBSTR('aab', '(a*|b)+') => error 1235
+SELECT REGEXP_REPLACE('abc', '(.*)', '[$1]'), REGEXP_REPLACE('abc', '(b*)(x)?', '[$2$1$0]') => [abc][],[]a[bb][]c[]
+SELECT REGEXP_REPLACE('a,b', '(,?)*b', '[$1]') => error 1235
+SELECT REGEXP_SUBSTR('a,b,c', '([^,]*(,|$)){2}'), REGEXP_SUBSTR('a,b,c', '(.*?(,|$)){2}'), REGEXP_SUBSTR('aab', '(a*|b){1,9}') => a,b,,a,b,,aa
 
 SELECT STR_TO_DATE('200442 Monday', '%X%V %W'), STR_TO_DATE('202053 0', '%x%v %w'), STR_TO_DATE('202100 Fri', '%Y%U %a'), STR_TO_DATE('200442 Monday', '%X%v %W') => 2004-10-18,2021-01-03,2021-01-01,NULL
 

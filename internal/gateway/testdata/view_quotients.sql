@@ -1,4 +1,4 @@
--- The results are those of MySQL 8.4, except for the error.
+-- The results are those of MySQL 8.4, except for the errors.
 CREATE TABLE r (id INT PRIMARY KEY, n INT, d INT, price DECIMAL(6,2), label VARCHAR(30))
 INSERT INTO r VALUES (1, 1, 3, 1.5, NULL)
 CREATE VIEW nested AS SELECT (SELECT n / d FROM r other WHERE other.id = r.id) x, n / d y FROM r
@@ -12,6 +12,10 @@ UPDATE r SET label = ROUND(price, 7)
 SELECT label, ROUND(n / d, 7) * 1e4, TRUNCATE(n / d, 7) * 1e4 FROM r => 1.50,3333,3333
 -- A table definition would keep more digits. One from a dump does, so no query uses its index.
 CREATE INDEX by_ratio ON r ((TRUNCATE(2 * n / d, 7))) ~> error .*its own scale
+ALTER TABLE r ADD filled DECIMAL(10,6) DEFAULT (ROUND(n / d, 6)) ~> error .*its own scale
+ALTER TABLE r ADD a DECIMAL(10,6) AS (ROUND(CAST(n / d AS DECIMAL(10,2)), 4)) STORED, ADD b DECIMAL(10,6) AS (ROUND(ROUND(n / d, 2) * 3, 4)), ADD c DECIMAL(10,6) DEFAULT (ROUND(n / d, 4))
+SELECT a, b, c FROM r => 0.330000,0.990000,0.333300
+CREATE INDEX by_nested ON r ((ROUND(ROUND(n / d, 6) * 3, 2))) ~> error .*its own scale
 CREATE INDEX by_share ON r ((ROUND(n / d, 2)))
 EXPLAIN SELECT id FROM r WHERE ROUND(n / d, 2) = 0.33 ~> by_share
 SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'

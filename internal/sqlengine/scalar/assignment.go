@@ -219,6 +219,13 @@ func AddTruncation(ctx *sql.Context, text string, source sql.Expression, columnT
 	return text
 }
 
+// HasTruncation reports whether source, whose text is text, may be a result of AddTruncation for columnType.
+func HasTruncation(text string, source sql.Expression, columnType sql.Type) bool {
+	truncation, isCall := source.(*call)
+	name := map[kind]string{kindYear: "floor", kindBit: "truncate"}[describeType(columnType).kind]
+	return isCall && truncation.name == name && strings.HasPrefix(text, name+"(") && truncation.operands[0].kind.isApproximate()
+}
+
 func (state *assigner) assignYear() any {
 	// MySQL checks the range before it truncates.
 	if number, isTruncated := state.truncateDouble(); isTruncated && (number < 0 || number > 2155) {

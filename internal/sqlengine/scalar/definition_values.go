@@ -77,10 +77,7 @@ func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) 
 		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where it would have another value than in a statement; "+
 			`list the characters of [:punct:], \v or \0, and count the occurrences of a pattern that matches no empty string`, ast.String(tree))
 	}
-	if err == nil && transform.InspectExpr(ctx, bound, func(ctx *sql.Context, node sql.Expression) bool {
-		rounding, isCall := node.(*call)
-		return isCall && rounding.dropsQuotientDigits(ctx)
-	}) {
+	if err == nil && DropsQuotientDigits(ctx, bound) {
 		return sqlerror.NewNotSupported("%.80s in a table definition, because MySQL rounds a quotient to at most its own scale; write that scale, or CAST the quotient", ast.String(tree))
 	}
 	if err != nil || !transform.InspectExpr(ctx, bound, isJSONValueCall) {
@@ -126,6 +123,19 @@ func (bound *call) dropsQuotientDigits(ctx *sql.Context) bool {
 		return false
 	}
 	requested, isConstant := evaluateConstant(ctx, &bound.operands[1], classInteger).(int64)
-	return (!isConstant || requested > int64(bound.result.scale) || bound.operands[1].variesByExecution(ctx)) &&
-		transform.InspectExpr(ctx, bound.operands[0].source, func(_ *sql.Context, node sql.Expression) bool { return operand{source: node}.isCallOf("/") })
+	return (!isConstant || requested > int64(bound.result.scale) || bound.operands[1].variesByExecution(ctx)) && hasUnroundedQuotient(bound.operands[0].source)
+}
+
+// hasUnroundedQuotient reports whether root has a division outside the operands of ROUND, TRUNCATE and a cast to DECIMAL.
+func hasUnroundedQuotient(root sql.Expression) bool {
+	described := operand{source: root}
+	return described.isCallOf("/") || !described.isCallOf("round", "truncate", "cast to decimal") && slices.ContainsFunc(root.Children(), hasUnroundedQuotient)
+}
+
+// DropsQuotientDigits reports whether root, which is bound for a statement or a default, may keep fewer digits of a quotient than in a table definition.
+func DropsQuotientDigits(ctx *sql.Context, root sql.Expression) bool {
+	return transform.InspectExpr(ctx, root, func(ctx *sql.Context, node sql.Expression) bool {
+		rounding, isCall := node.(*call)
+		return isCall && rounding.dropsQuotientDigits(ctx)
+	})
 }

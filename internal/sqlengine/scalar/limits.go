@@ -138,6 +138,8 @@ type measuredRegexp struct {
 	hasEmptyMatch bool
 	// repeatsEmptyChoice is the result of that function.
 	repeatsEmptyChoice bool
+	// ambiguousGroups is the result of listAmbiguousGroups.
+	ambiguousGroups []int
 }
 
 func compileRegexp(source string) (compiled measuredRegexp, err error) {
@@ -150,6 +152,7 @@ func compileRegexp(source string) (compiled measuredRegexp, err error) {
 	}
 	compiled.Regexp, err = regexp.Compile(source)
 	compiled.hasEmptyMatch, compiled.repeatsEmptyChoice = hasEmptyMatch(tree), repeatsEmptyChoice(tree, false)
+	compiled.ambiguousGroups = listAmbiguousGroups(tree, false)
 	return compiled, err
 }
 

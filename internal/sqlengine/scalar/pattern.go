@@ -133,7 +133,7 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 			in.lastPattern = pattern
 		}
 		if in.lastPattern.repeatsEmptyChoice && in.name != "regexp_like" && !in.operands[1].isInTable {
-			return in.rejectValue("the regular expression %.64q, which repeats an alternative that may be empty; write + for * in it", source)
+			return in.rejectValue("the regular expression %.64q, which repeats an alternative that may be empty; give the repetition a maximum, as in {1,9}", source)
 		}
 		offset := 0
 		if index := slices.Index(in.classes, classInteger); index >= 0 {
@@ -186,6 +186,8 @@ func replaceMatches(in *invocation, search regexpSearch) any {
 				group, after := readDigits(rest[1:], selectValue(search.pattern.NumSubexp() < 10, 1, 0))
 				if len(after) == len(rest)-1 || group > search.pattern.NumSubexp() {
 					return in.rejectValue(`the replacement %.64q; write \$ for a dollar sign, and use at most 9 groups`, replacement)
+				} else if !in.operands[1].isInTable && slices.Contains(search.pattern.ambiguousGroups, group) {
+					return in.rejectValue("$%d with the pattern %.64q, which repeats that group and lets it be empty; write + for * in the group", group, in.getText(1))
 				}
 				result, rest = append(result, search.text[max(match[2*group], 0):max(match[2*group+1], 0)]...), after
 			case rest[0] == '\\':

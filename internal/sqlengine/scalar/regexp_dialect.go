@@ -63,15 +63,27 @@ func replaceRegexpTokens(source string, replace func(token string, isInBrackets 
 	})
 }
 
-// repeatsEmptyChoice reports whether an iteration may prefer an empty match to a longer one. ICU then ends the repetition, and RE2 does not.
+// repeatsEmptyChoice reports whether an iteration may prefer an empty match to a longer one. ICU then ends a repetition without a maximum, and RE2 does not.
 func repeatsEmptyChoice(tree *syntax.Regexp, isRepeated bool) bool {
 	if isRepeated && hasEmptyMatch(tree) && (tree.Op == syntax.OpAlternate || tree.Flags&syntax.NonGreedy != 0) {
 		return true
 	}
 	if tree.Op == syntax.OpStar || tree.Op == syntax.OpPlus || tree.Op == syntax.OpRepeat {
-		isRepeated = hasEmptyMatch(tree.Sub[0])
+		isRepeated = (isRepeated || tree.Op != syntax.OpRepeat || tree.Max < 0) && hasEmptyMatch(tree.Sub[0])
 	}
 	return slices.ContainsFunc(tree.Sub, func(child *syntax.Regexp) bool { return repeatsEmptyChoice(child, isRepeated) })
+}
+
+// listAmbiguousGroups returns the groups in a repetition without a maximum whose iteration may be empty. ICU captures a last, empty iteration, and RE2 does not.
+func listAmbiguousGroups(tree *syntax.Regexp, isRepeated bool) (groups []int) {
+	if isRepeated && tree.Op == syntax.OpCapture {
+		groups = append(groups, tree.Cap)
+	}
+	isUnbounded := tree.Op == syntax.OpStar || tree.Op == syntax.OpPlus || tree.Op == syntax.OpRepeat && tree.Max < 0
+	for _, child := range tree.Sub {
+		groups = append(groups, listAmbiguousGroups(child, isRepeated || isUnbounded && hasEmptyMatch(child))...)
+	}
+	return groups
 }
 
 // hasEmptyMatch assumes that every assertion, such as \b, holds.
@@ -99,7 +111,8 @@ func (search regexpSearch) addAdjacentEmptyMatches(in *invocation, matches [][]i
 		}
 		_, byteCount := utf8.DecodeLastRuneInString(search.text[:end])
 		if anchored.MatchReader(cancellableText{strings.NewReader(search.text[end-byteCount:]), in}) {
-			completed = append(completed, []int{end, end})
+			// Every group of an empty match is empty or unset.
+			completed = append(completed, slices.Repeat([]int{end}, len(matches[index])))
 		}
 	}
 	return completed

@@ -1,0 +1,19 @@
+# Regressions of the fixes for `RAND(seed)`, regular expressions, `ROUND` and large rows
+
+**Found by** an independent model tester who read those fixes. The third row comes from 5,000 generated calls of `REGEXP_REPLACE`, compared with MySQL 8.4.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `RAND(seed)` selected other rows in a join and through a derived table. | MySQL merges the table and draws a number for each reference. In a join the order is that of its plan. | Error 1235. A derived table with a `LIMIT` works. |
+| `REGEXP_REPLACE('abc', '(.*)', '[$1]')` was an internal error. | An inserted empty match had no offsets for its groups. | It has them. |
+| `$1` of `(,?)*b` was `,`, and is empty in MySQL. | ICU captures a last, empty iteration. | Error 1235, except in a table definition, whose stored values depend on RE2. |
+| `([^,]*(,\|$)){2}` was rejected. | The check for empty iterations covered every repetition. ICU ends only one without a maximum. | Only those are rejected. `(^\|,)+b` is one. |
+| `ROUND(CAST(n / d AS DECIMAL(10,2)), 4)` was rejected in a definition. | The check found a division at any depth. | It stops at a cast or another rounding. |
+| `ADD COLUMN ... DEFAULT (ROUND(n / d, 6))` gave existing rows more digits than new ones. | The job evaluates it as a table definition. | Error 1235. |
+
+**Tests.** `application_forms` and `view_quotients` of `TestGateway`.
+
+## Open
+
+- `rounded_quotient_column_is_refused`. Accepting the text stores other digits than MySQL, and a lowered scale would be wrong after a `MODIFY` of an operand. A fix needs a versioned rule for stored expressions.
+- `restored_large_row_blocks_changes`. Not attempted. A rewrite applies the limit of 16 MiB to every row, and a new primary key counts as an insertion. Nothing is lost.
