@@ -3,11 +3,13 @@ package rowcodec
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/rpc/pb"
@@ -49,6 +51,10 @@ func (table *Table) NewRowValidator() (validator *RowValidator, err error) {
 		single := *table
 		single.Descriptor = &pb.Table{Name: table.Descriptor.Name, Checks: []*pb.Check{descriptor}}
 		checks, err := single.CompileChecks()
+		for _, check := range checks {
+			// A session without a strict sql_mode stores a row for which the expression warns.
+			check.violation.isStrict = false
+		}
 		if validator.checks = append(validator.checks, checks...); err != nil {
 			validator.UncheckedConstraints = append(validator.UncheckedConstraints, err)
 		}
@@ -97,7 +103,7 @@ func (validator *RowValidator) ValidateRows(stored *block.Rows, onViolation func
 		for position, columnIndex := range validator.storedColumns {
 			fields[columnIndex] = rows.Fields[position].At(row)
 		}
-		violation := validator.validateRow(fields)
+		violation := validator.ValidateRow(fields)
 		for position := knownCount; position < len(stored.Fields) && violation == nil; position++ {
 			if stored.Fields[position].At(row) != nil {
 				violation = fmt.Errorf("holds a value of an undone ADD COLUMN, which its next update deletes; save it with `rangefill cluster export-keyspace %d`", validator.table.Descriptor.KeyspaceId)
@@ -132,7 +138,8 @@ func (validator *RowValidator) describeRow(fields [][]byte) string {
 	return strings.Join(values, ", ")
 }
 
-func (validator *RowValidator) validateRow(fields [][]byte) error {
+// ValidateRow returns the first violation of fields, which is indexed by column. It may set the fields of virtual columns.
+func (validator *RowValidator) ValidateRow(fields [][]byte) error {
 	for _, columnIndex := range validator.storedColumns {
 		switch column, field := validator.table.Columns[columnIndex], fields[columnIndex]; {
 		case field == nil && !column.Descriptor.IsNullable:
@@ -171,11 +178,25 @@ func (column *Column) isValidField(assignment *compiledExpression, field []byte)
 	case column.width == 0 && column.isCertainlyValid(field):
 		return true
 	}
+	if _, isLimit := column.FindFloatLimit(field); isLimit {
+		return true
+	}
 	assigned, err := assignment.evaluateRow(evaluationLimits{}, [][]byte{field}, column)
 	if err == nil && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_FLOAT {
 		return !(&columnConversion{source: column}).isChangedValue(field, assigned)
 	}
 	return err == nil && bytes.Equal(assigned, field)
+}
+
+// FindFloatLimit returns the least or greatest value of a FLOAT(M,D) column if field stores it. Single precision may round it out of the range.
+func (column *Column) FindFloatLimit(field []byte) (limit float64, isLimit bool) {
+	modifiers := scalar.GetModifiers(column.Type)
+	if column.Type.Type() != sqltypes.Float32 || modifiers.DigitCount == 0 || len(field) != column.width {
+		return 0, false
+	}
+	value := decodeFloat(field)
+	limit = math.Copysign(math.Pow10(modifiers.DigitCount-modifiers.FractionDigitCount)-1/math.Pow10(modifiers.FractionDigitCount), value)
+	return limit, float64(float32(limit)) == value && (value > 0 || !modifiers.IsUnsigned)
 }
 
 // AppendPlaceholderEntry appends a well-formed entry with arbitrary values, for a row whose entry cannot be computed.

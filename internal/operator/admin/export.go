@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dolthub/vitess/go/sqltypes"
+
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/cluster/verify"
@@ -15,6 +17,11 @@ import (
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
+)
+
+const (
+	strictModeAssignment    = "sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO'"
+	nonStrictModeAssignment = "sql_mode = 'NO_AUTO_VALUE_ON_ZERO'"
 )
 
 // ExportKeyspace writes one snapshot of a keyspace, which need not belong to a table. With a definition, it writes INSERT statements
@@ -32,8 +39,12 @@ func (client *Client) ExportKeyspace(ctx context.Context, keyspaceID uint32, def
 		if err != nil {
 			return err
 		}
-		formatRow = func(pair *pb.KeyValue) (string, error) { return formatInsert(table, pair) }
-		if _, err := fmt.Fprintln(output, "SET time_zone = '+00:00', sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO', foreign_key_checks = 0;"); err != nil {
+		validator, err := table.NewRowValidator()
+		if err != nil {
+			return err
+		}
+		formatRow = func(pair *pb.KeyValue) (string, error) { return formatInsert(table, validator, pair) }
+		if _, err := fmt.Fprintln(output, "SET time_zone = '+00:00', "+strictModeAssignment+", foreign_key_checks = 0;"); err != nil {
 			return err
 		}
 	}
@@ -71,7 +82,7 @@ func formatStoredRow(pair *pb.KeyValue) (string, error) {
 }
 
 // formatInsert fails for a row with a value in a field that table has never had.
-func formatInsert(table *rowcodec.Table, pair *pb.KeyValue) (string, error) {
+func formatInsert(table *rowcodec.Table, validator *rowcodec.RowValidator, pair *pb.KeyValue) (string, error) {
 	stored, err := keys.SplitTuple(nil, pair.Value)
 	fieldCount := table.Descriptor.CountFields()
 	if err == nil && slices.ContainsFunc(stored[min(fieldCount, len(stored)):], func(field []byte) bool { return field != nil }) {
@@ -85,6 +96,7 @@ func formatInsert(table *rowcodec.Table, pair *pb.KeyValue) (string, error) {
 		return "", err
 	}
 	var names, literals []string
+	hasEmptyEnum := false
 	for columnIndex, column := range table.Columns {
 		if column.Descriptor.IsHidden || column.Descriptor.IsGenerated() {
 			continue
@@ -93,10 +105,16 @@ func formatInsert(table *rowcodec.Table, pair *pb.KeyValue) (string, error) {
 		if err != nil {
 			return "", err
 		}
+		hasEmptyEnum = hasEmptyEnum || column.Type.Type() == sqltypes.Enum && literal == "0"
 		names, literals = append(names, sqlparse.QuoteIdentifier(column.Descriptor.Name)), append(literals, literal)
 	}
-	return fmt.Sprintf("INSERT INTO %s.%s (%s) VALUES (%s);", sqlparse.QuoteIdentifier(table.Descriptor.Database), sqlparse.QuoteIdentifier(table.Descriptor.Name),
-		strings.Join(names, ", "), strings.Join(literals, ", ")), nil
+	statement := fmt.Sprintf("INSERT INTO %s.%s (%s) VALUES (%s);", sqlparse.QuoteIdentifier(table.Descriptor.Database), sqlparse.QuoteIdentifier(table.Descriptor.Name),
+		strings.Join(names, ", "), strings.Join(literals, ", "))
+	// A strict mode rejects the empty ENUM value. An invalid row keeps that mode, so that no value is truncated.
+	if hasEmptyEnum && validator.ValidateRow(fields) == nil {
+		return fmt.Sprintf("SET %s;\n%s\nSET %s;", nonStrictModeAssignment, statement, strictModeAssignment), nil
+	}
+	return statement, nil
 }
 
 // formatLiteral writes text in hexadecimal, which no client's character set changes.
@@ -113,6 +131,9 @@ func formatLiteral(column *rowcodec.Column, field []byte) (string, error) {
 		return fmt.Sprintf("_utf8mb4 X'%x'", column.FormatField(field)), nil
 	case kind == pb.ColumnKind_COLUMN_KIND_DECIMAL || kind == pb.ColumnKind_COLUMN_KIND_DATETIME || kind == pb.ColumnKind_COLUMN_KIND_TIME:
 		return "'" + column.FormatField(field) + "'", nil
+	}
+	if limit, isLimit := column.FindFloatLimit(field); isLimit {
+		value = limit
 	}
 	switch number := value.(type) {
 	case float32:
