@@ -33,7 +33,7 @@ A torn frame is misjudged if its old sector differs from the new one in one bit,
 That disk also results from a power loss during a write that was never acknowledged, where a confirmed disk must serve. A further copy or sync only moves the same case to the last block written (`erased_frame_copies_lose_write`).
 
 **etcd's log.** Reading etcd's decoder showed the same bug, and a wider one: a damaged length or a zeroed sector anywhere in the last file passes for a torn write, and etcd drops all later records.
-A confirmed meta node then formed a majority without them. It now ignores the confirmation unless only zeros follow the last valid record. etcd has one copy, so a really torn record is refused too, and needs all peers or `recover-meta`.
+A confirmed meta node then formed a majority without them. It now ignores the confirmation unless only zeros, or [one torn record](torn-meta-write-voids-confirmation.md), follow the last valid record.
 Flipping each bit showed that no checksum covers a record's type, so one bit makes an entry a hard state; such a record is refused too. Erasure of the whole end is not detected, but the stores then refuse a history that lacks an acknowledged change.
 
 **Tests.** `TestFlippedBitInEachCopyOfLastFrameIsDamageAndTornWriteIsNot`, `TestConfirmedDiskWithDamageToAnyByteOfLogLosesNothingOrHasNoProof`, the scenario `damaged_frame_copies`, which fails without `damaged_tail`,

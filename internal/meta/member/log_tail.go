@@ -1,8 +1,8 @@
 package member
 
 import (
-	"bufio"
-	"errors"
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -30,7 +30,7 @@ func hasPlausibleType(record *walpb.Record) bool {
 	return true
 }
 
-// checkLogTail fails unless only zeros follow the last valid record of the log in directory. etcd takes a damaged
+// checkLogTail fails unless only zeros or one torn record follow the last valid record of the log in directory. etcd takes a damaged
 // length or a zeroed sector, anywhere in its last file, for a torn write, and drops all later records.
 func checkLogTail(directory string) error {
 	names, err := fileutil.ReadDir(directory)
@@ -54,13 +54,49 @@ func checkLogTail(directory string) error {
 	if _, err := file.Seek(decoder.LastOffset(), io.SeekStart); err != nil {
 		return err
 	}
-	for reader := bufio.NewReader(file); ; {
-		if value, err := reader.ReadByte(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		} else if value != 0 {
-			return fmt.Errorf("%s has a torn or damaged record at offset=%d", file.Name(), decoder.LastOffset())
+	tail, err := io.ReadAll(file)
+	if err == nil && !isAllZeros(tail) && !isTornRecord(tail, decoder.LastOffset()) {
+		err = fmt.Errorf("%s has a damaged record at offset=%d", file.Name(), decoder.LastOffset())
+	}
+	return err
+}
+
+func isAllZeros(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
+
+// isTornRecord reports whether tail, which extends from offset to the end of the file, is one record with an unwritten sector, and zeros.
+func isTornRecord(tail []byte, offset int64) bool {
+	const (
+		sectorBytes = 512
+		// lengthBytes is the size of a frame's first field, and the alignment of frames.
+		lengthBytes = 8
+		// maxHeaderBytes covers that field, and the record's type, checksum and data length.
+		maxHeaderBytes = 24
+	)
+	if offset%lengthBytes != 0 || len(tail) < maxHeaderBytes {
+		return false
+	}
+	boundary := int(sectorBytes - offset%sectorBytes)
+	if boundary < maxHeaderBytes && isAllZeros(tail[boundary:]) {
+		return true // No entry or hard state is that short.
+	}
+	// A damaged length could include later records, so the data length must confirm it.
+	recordBytes := binary.LittleEndian.Uint64(tail) & (1<<56 - 1)
+	position, dataBytes := lengthBytes, uint64(0)
+	for range 6 { // Each of the three fields has a tag and a varint.
+		value, size := binary.Uvarint(tail[position:maxHeaderBytes])
+		if size <= 0 {
+			return false
+		}
+		position, dataBytes = position+size, value
+	}
+	end := lengthBytes + recordBytes
+	if uint64(position)+dataBytes != end || end > uint64(len(tail)) || !isAllZeros(tail[end:]) {
+		return false
+	}
+	for ; uint64(boundary) < end; boundary += sectorBytes {
+		if isAllZeros(tail[boundary:min(boundary+sectorBytes, len(tail))]) {
+			return true
 		}
 	}
+	return false
 }

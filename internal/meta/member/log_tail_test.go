@@ -54,3 +54,34 @@ func TestConfirmedDiskWithDamageToAnyByteOfLogLosesNothingOrHasNoProof(t *testin
 		}
 	}
 }
+
+func TestTornLastRecordIsNotDamageAtAnyAlignment(t *testing.T) {
+	const sectorBytes, fileBytes = 512, 4096
+	for firstDataLength := 1; firstDataLength <= sectorBytes; firstDataLength += 8 {
+		var buffer []byte
+		directory := filepath.Join(t.TempDir(), "wal")
+		log, err := wal.Create(zap.NewNop(), directory, nil)
+		require.NoError(t, err)
+		paths, err := filepath.Glob(filepath.Join(directory, "*.wal"))
+		require.NoError(t, err)
+		var endOffsets []int
+		for index, dataLength := range []int{firstDataLength, 1600} {
+			entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(index + 1)), Data: bytes.Repeat([]byte{7}, dataLength)}
+			require.NoError(t, errors.Join(log.Save(&raftpb.HardState{}, []*raftpb.Entry{entry}), os.Truncate(paths[0], fileBytes)))
+			buffer, err = os.ReadFile(paths[0])
+			require.NoError(t, err)
+			endOffsets = append(endOffsets, len(bytes.TrimRight(buffer, "\x00")))
+		}
+		require.NoError(t, log.Close())
+		checkZeroedLog := func(start, end int) error {
+			changed := bytes.Clone(buffer)
+			clear(changed[start:end])
+			require.NoError(t, os.WriteFile(paths[0], changed, 0o600))
+			return checkLogTail(directory)
+		}
+		for start := (endOffsets[0]/sectorBytes + 1) * sectorBytes; start < endOffsets[1]; start += sectorBytes {
+			require.NoError(t, checkZeroedLog(start, fileBytes), "first_data_length=%d start=%d", firstDataLength, start)
+		}
+		require.Error(t, checkZeroedLog(endOffsets[1]-100, endOffsets[1]-99), "first_data_length=%d", firstDataLength)
+	}
+}

@@ -1,0 +1,16 @@
+# A torn write made a meta node ignore `confirm-disk`
+
+Found by an independent model tester: `torn_meta_write_voids_confirmation`.
+
+**Symptom.** All machines lost power, and one stayed absent. A meta node's last write was torn, so it ignored the confirmation, and only `recover-meta` remained.
+
+**Cause.** [The check for a damaged log](damaged-last-frame-loses-write.md) refused any nonzero byte after the last valid record.
+
+**Fix.** It also accepts one record with an all-zero sector, if only zeros follow its end.
+
+**Argument.** etcd then drops only that record, and a power loss before its sync leaves the same disk. If damage has zeroed the sector, the case equals an erased end of the log, which was never detectable.
+A flipped bit in the frame's length could make one record cover acknowledged ones and the zeros after them, so the record's own data length must confirm it. A header that a sector boundary cuts cannot be compared, but is too short to hold an entry or a hard state.
+
+**Limit.** A torn write whose later sectors were stored without the record's header, or with a later record, cannot be told from a zeroed sector amid acknowledged records. It is still refused.
+
+**Tests.** The script, `TestTornLastRecordIsNotDamageAtAnyAlignment`, and the unchanged `TestConfirmedDiskWithDamageToAnyByteOfLogLosesNothingOrHasNoProof`. The simulation does not run etcd's log.
