@@ -43,7 +43,7 @@ the current directories are gone and 'rangefill cluster status' names this comma
 					escapeText(name), escapeText(strings.Join(names, ", ")))
 			}
 			if names := tables.IncompleteTables; len(names) > 0 {
-				command.PrintErrf("The copy of %s was taken while a job filled these tables, so they are renamed. Restore them, or export the orphaned rows from before a rewrite: %s.\n",
+				command.PrintErrf("The copy of %s was taken while a job filled these tables, so they may lack rows and are renamed. Rename one back if each of its ranges has a current store that ran when the job ended. Otherwise restore it, or export the orphaned rows from before a rewrite: %s.\n",
 					escapeText(name), escapeText(strings.Join(names, ", ")))
 			}
 			if names := tables.AlteredTables; len(names) > 0 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,15 +34,19 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 	for _, table := range tables {
 		// A keyspace is sealed before it is published, so this disk may lack any row of the table.
 		if slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) {
-			newName := fmt.Sprint("incomplete_", table.TableId)
-			if table.Name == newName {
+			namePrefix := fmt.Sprint("incomplete_", table.TableId)
+			if strings.HasPrefix(table.Name, namePrefix) {
 				continue
 			}
-			if _, err := leader.catalog.RenameTable(ctx, table, table.Database, newName); err != nil {
+			newName, err := leader.renameIncompleteTable(ctx, table.TableId, namePrefix)
+			outcome := table.GetQualifiedName() + " to " + newName
+			if errors.Is(err, errRenameRefused) {
+				outcome = fmt.Sprintf("%s (%v; do not use it)", table.GetQualifiedName(), err)
+			} else if err != nil {
 				return nil, status.Errorf(codes.FailedPrecondition, "rename the incomplete table %s to %s: %v", table.GetQualifiedName(), newName, err)
 			}
-			service.server.logger.Warn("an old disk has only a part of a table, which is renamed", "table", table.GetQualifiedName(), "new_name", newName)
-			response.IncompleteTables = append(response.IncompleteTables, table.GetQualifiedName()+" to "+newName)
+			service.server.logger.Warn("an old disk has only a part of a table", "table", table.GetQualifiedName(), "rename", outcome)
+			response.IncompleteTables = append(response.IncompleteTables, outcome)
 		} else if isRewrittenByTableID[table.TableId] {
 			response.RewrittenTables = append(response.RewrittenTables, table.GetQualifiedName())
 		} else if table.SwitchTimestamp > knownByID[table.TableId].GetSwitchTimestamp() && slices.Contains(keyspaceIDs, table.KeyspaceId) {
