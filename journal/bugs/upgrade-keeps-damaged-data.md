@@ -15,6 +15,6 @@ That command, and `cluster status` before it, also list every table that was alt
 | A widened column kept `code(5)` | The widening, and then a key that is declared with that prefix |
 | A number became the `SET` with that bit mask | The change, and then an `UPDATE` to those members, once the old versions are collected |
 
-Every such history has a switch, so the list omits no damaged table. A table that a backup of format 6 restores has lost its switch timestamp, and is not listed.
+Every such history has a switch, so the list has each table in which the damage arose. A table that a backup of format 6 restores, and a `CREATE TABLE ... LIKE` copy, have no switch timestamp, and are not listed.
 
 **Tests.** `upgrade_keeps_shortened_key` and `upgrade_keeps_invalid_rows`.
