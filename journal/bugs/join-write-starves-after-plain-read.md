@@ -4,9 +4,8 @@
 - **Symptom.** A transaction read one hot row, and incremented another that it found by a join, a subquery or a variable. It got 1213 in 30 of 30 attempts.
 - **Cause.** The copy of a condition omits what is not constant, and then matched every row.
 - **Fix.** A row matches only if it is also in the key spans that the statement has read, and has a key that its hash join has probed. Beyond 256 spans, all rows are in them.
-  A read that neither writes its rows nor uses a column of the primary key records no condition.
-- **Safety.** The spans and the probes come from the values that the condition had in the statement, so every version that satisfies it is in them. That includes the snapshot's version of a moved row.
-  A read without a column of the primary key cannot tell a later write the new key. That write has a condition of its own, or uses a unique value, whose move leaves a trace.
+  A read that neither writes its rows nor uses a column of the primary key has no spans. The spans count only for a written row whose key the snapshot has too.
+- **Safety.** The first argument, that the spans include the snapshot's version of a moved row, [was wrong](referenced-moved-row-loses-update.md).
 - **Test.** The script, and `TestGateway/serial_order` for moves that must still conflict. The simulation does not run this code.
 - **Cost.** Up to 16 KiB of keys for each of a table's 64 conditions.
 
@@ -15,3 +14,5 @@
 `unindexed_write_starves_after_plain_read`: a comparison of an unindexed column with a value that is not constant restricts no span, and the 64th condition matches every row.
 Ignoring those conditions would lose the update again. The table lock for starved reads cannot help, because it follows the snapshot.
 A fix has to evaluate the condition on the snapshot's versions while the statement still has its values. That was not attempted.
+
+`exists_write_starves_after_plain_read`, found by an independent model tester, has the same cause: its spans cover the table. Both are regressions against 23a1ea9f, which lost the update instead.

@@ -144,7 +144,7 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 
 	transaction.BeginStatement()
 	hasName := func(tuple []byte) bool { return table.decodeItem(tuple).name == next.name }
-	transaction.RecordSearch(keyspaceID, hasName)
+	transaction.RecordSearch(keyspaceID, hasName, nil)
 	err = visitPairs(ctx, transaction.Scan(keys.MakeKeyspaceSpan(keyspaceID), txn.ScanOptions{}), func(rowKey, tuple []byte) error {
 		if !hasName(tuple) {
 			return nil

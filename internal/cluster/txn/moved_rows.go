@@ -39,8 +39,8 @@ func (transaction *Transaction) HasSnapshot() bool {
 }
 
 // RecordSearch precedes a write or a locking read that can find a row of a keyspace without naming its primary key.
-// mayMatch is as in ReadRecord. It has no effect unless HasSnapshot.
-func (transaction *Transaction) RecordSearch(keyspaceID uint32, mayMatch func(tuple []byte) bool) {
+// mayMatch is as in ReadRecord, and isInSpans is false for a row that the statement's keys exclude. Either may be nil. It has no effect unless HasSnapshot.
+func (transaction *Transaction) RecordSearch(keyspaceID uint32, mayMatch, isInSpans func(tuple []byte) bool) {
 	if !transaction.HasSnapshot() || faults.IsDisabled(faults.MovedRowSearch) {
 		return
 	}
@@ -50,18 +50,22 @@ func (transaction *Transaction) RecordSearch(keyspaceID uint32, mayMatch func(tu
 		return
 	}
 	if len(searches) == maxSearchCount-1 {
-		mayMatch = nil
+		mayMatch, isInSpans = nil, nil
 	}
 	if rows.searches == nil {
-		rows.searches = map[uint32][]ReadRecord{}
+		rows.searches = map[uint32][]rowSearch{}
 	}
-	rows.searches[keyspaceID] = append(searches, ReadRecord{MayMatch: mayMatch})
+	rows.searches[keyspaceID] = append(searches, rowSearch{ReadRecord{MayMatch: mayMatch}, ReadRecord{MayMatch: isInSpans}})
 }
 
+// rowSearch has the arguments of RecordSearch. The spans come from the latest values, which may have followed a moved row.
+// They therefore count only for a written row whose key the snapshot has too.
+type rowSearch struct{ condition, spans ReadRecord }
+
 // matchSearches returns the bits of the searches that match tuple, among those in mask.
-func matchSearches(searches []ReadRecord, mask uint64, tuple []byte) (matches uint64) {
+func matchSearches(searches []rowSearch, mask uint64, tuple []byte, ignoresSpans bool) (matches uint64) {
 	for index := range searches {
-		if bit := uint64(1) << index; mask&bit != 0 && searches[index].isMatch(tuple) {
+		if bit := uint64(1) << index; mask&bit != 0 && (ignoresSpans || searches[index].spans.isMatch(tuple)) && searches[index].condition.isMatch(tuple) {
 			matches |= bit
 		}
 	}
@@ -120,10 +124,15 @@ func (transaction *Transaction) findMovedRow(ctx context.Context, keyspaceID uin
 	identity, hasArrived := ReadRecord{FieldIndexes: append([]int{}, uniqueFields...)}, false
 	// keysByValue has the written rows that have gained a value.
 	keysByValue := map[uint64][][]byte{}
-	var matchedSearches uint64
+	// newRowSearches match a written row whose key the snapshot lacks, and matchedSearches any other.
+	var matchedSearches, newRowSearches uint64
 	err := transaction.visitChangedRows(ctx, writtenKeys, lastTimestamp, timestamps[0], func(row *pb.KeyValue, earlier []byte) error {
 		hasArrived = hasArrived || earlier == nil || !identity.hasEqualFields(row.Value, earlier)
-		matchedSearches |= matchSearches(searches, ^matchedSearches, row.Value)
+		if earlier == nil {
+			newRowSearches |= matchSearches(searches, ^newRowSearches, row.Value, true)
+		} else {
+			matchedSearches |= matchSearches(searches, ^matchedSearches, row.Value, false)
+		}
 		for _, hash := range hashDifferingFields(row.Value, earlier) {
 			keysByValue[hash] = append(keysByValue[hash], row.Key)
 		}
@@ -137,7 +146,7 @@ func (transaction *Transaction) findMovedRow(ctx context.Context, keyspaceID uin
 				return errRowMoved
 			}
 			// A read after a write has not shown the snapshot's version, and a write after a read conflicts by itself.
-			if matchSearches(searches, matchedSearches, row.Value) != 0 && !isWritten(writes, row.Key) {
+			if matchSearches(searches, matchedSearches, row.Value, false)|matchSearches(searches, newRowSearches, row.Value, true) != 0 && !isWritten(writes, row.Key) {
 				return errRowMoved
 			}
 			for _, hash := range hashDifferingFields(row.Value, later) {

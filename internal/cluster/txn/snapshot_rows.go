@@ -29,7 +29,7 @@ type snapshotRows struct {
 	// unreadKeys has the arguments of recordUnreadWrite by keyspace id.
 	unreadKeys map[uint32][][]byte
 	// searches has the arguments of RecordSearch by keyspace id.
-	searches  map[uint32][]ReadRecord
+	searches  map[uint32][]rowSearch
 	sizeBytes int
 }
 

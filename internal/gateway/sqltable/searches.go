@@ -30,17 +30,19 @@ type search struct {
 func (reader *Reader) recordSearch() {
 	statement, schema := reader.statement, reader.table.schema
 	transaction, condition := statement.transaction, reader.options.Condition
-	if !transaction.started.HasSnapshot() || condition == nil || reader.table.IsPast() || reader.isSingleLookup() || !reader.usesPrimaryKey() {
+	if !transaction.started.HasSnapshot() || condition == nil || reader.table.IsPast() || reader.isSingleLookup() {
 		return
 	}
 	index := slices.IndexFunc(statement.searches, func(existing *search) bool { return existing.condition == condition })
 	if index < 0 {
 		added := &search{condition: condition, schema: schema, key: reader.path.Key}
 		mayMatch := transaction.makeTupleTest(schema, reader.options.ColumnIndexes, selectValue(reader.path.IsRowKeyList, condition.CopyFilter, condition.CopyCondition)())
-		transaction.started.RecordSearch(schema.Descriptor.KeyspaceId, func(tuple []byte) bool { return added.mayContainRow(tuple) && (mayMatch == nil || mayMatch(tuple)) })
+		transaction.started.RecordSearch(schema.Descriptor.KeyspaceId, mayMatch, added.mayContainRow)
 		index, statement.searches = len(statement.searches), append(statement.searches, added)
 	}
-	statement.searches[index].addSpans(reader.path)
+	if reader.usesPrimaryKey() {
+		statement.searches[index].addSpans(reader.path)
+	}
 }
 
 // usesPrimaryKey reports whether the statement writes the rows of the reader, or can pass their primary keys on.
