@@ -30,3 +30,8 @@ No independent reader has checked these four changes.
 | Build, s | 7.12, 6.20, 4.16 | 5.06, 6.29, 6.06 |
 | Write p50 with the index, ms | 3.57, 3.67, 3.50 | 3.64, 3.71, 3.39 |
 | Guard held | 1 of 3 | 3 of 3 |
+
+## A plan that depended on timing
+
+`TestGateway/costs` failed once: it chose a scan of 3,600 rows over lookups that cost as much as 3,340. By reading, the table's size had been estimated while the last locks of its `INSERT` were unresolved, and was cached. That was not reproduced.
+The script now reads the table and outlasts the cached estimate before its first plan. Its assertions are unchanged.

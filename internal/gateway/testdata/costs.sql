@@ -1,5 +1,8 @@
 CREATE TABLE t (id INT PRIMARY KEY, status INT, customer INT, note INT, KEY by_status (status), KEY by_customer (customer))
 INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 59) SELECT a.i * 60 + b.i, a.i + b.i > 0, a.i, b.i FROM n a, n b
+-- A size estimate omits the rows whose locks are not resolved yet, and is cached for under a second.
+SELECT SUM(note) FROM t FORCE INDEX (PRIMARY) => 106200
+SELECT SLEEP(1) => 0
 
 -- The key depends on the value, also in a cached plan.
 EXPLAIN SELECT SUM(note) FROM t WHERE status = 0 ~> index: by_status
