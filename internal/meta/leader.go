@@ -144,7 +144,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader.leadership = server.member.BeginLeadership(ctx)
 	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{
 		Runtime: server.runtime, Store: server.meta.KV,
-		ConfirmLeadership: leader.leadership.Confirm, ReadAsLeader: server.member.ReadAsLeader, ListTakeoverTimes: server.listTakeoverTimes,
+		ConfirmLeadership: leader.leadership.Confirm, ReadAsLeader: server.member.ReadAsLeader,
 	}); err != nil {
 		return nil, err
 	}

@@ -28,23 +28,29 @@ Found by reading [the first fix](as-of-misses-commits-after-failover.md), which 
 - From that write, or the last anchor, until the timestamps have passed all that the forgotten oracle can have granted.
 - From 2 s before the end of the copy until the first of the 16 anchors, unless the copy has that anchor.
 
-Anchors after the forgotten timestamps stay, so the acceptance of a store that returns days later removes nothing. An oracle of 23a1ea9f recorded no anchors, so its forgotten failovers remain unknown.
+Anchors after the forgotten timestamps stay, so the acceptance of a store that returns days later removes nothing.
 
 **Cost.** Up to 384 bytes in each heartbeat and its response.
 
-## Failovers under 23a1ea9f
+## The time under 23a1ea9f
 
-An independent model tester saw a time from before an upgrade miss commits. That release stored no anchors, and rejecting all its times would end the retention.
+An independent model tester saw a time from before an upgrade miss commits. That release stored no anchors.
 
-**Fix.** The first oracle after such a leader reads the takeovers from the event log. Each adds at most 2 s to the lead, which shrinks by a tenth of the time. It marks a stall from 10 s before each event until that lead is gone.
+**First fix, replaced.** The next oracle read the takeovers from the event log, and marked about 30 s around each as a stall. It missed steps of the clock, takeovers that the log lacks, and every read while 23a1ea9f still led.
 
-**Limits.** The log has the last 2,000 events, and lacks a leader that died before its first. Steps of the clock under that release are unknown. While a node of it still leads, `AS OF` has its bug.
+**No conversion exists.** That release stores timestamps, but no wall time beside any of them. A commit at wall time `w` with the oracle `d` ahead leaves the same state as a commit at `w + d` with an exact oracle, and a step of the clock makes `d` arbitrary.
 
-**Cost.** About 30 s around each such failover or restart are error 1210.
+**Fix.** All that time is one stall: from 2 s before the last stored bound, or from the beginning, until the first anchor of a later release. A reader sees from the revisions of the mark and the bound that such an oracle still leads.
+After `accept-old-meta` with a position that has no anchors, all earlier time is a stall. The search of the event log is deleted.
+
+**Safety.** Each oracle of this release writes the bound with every mark, and 23a1ea9f writes a mark before its first grant. A reader takes a timestamp and then reads both, so it sees every such oracle that has granted a lower timestamp.
+A first version started the stall at the bound. The generated test showed that a successor can grant within the 1.4 s by which the bound is ahead.
+
+**Cost.** A retained table's history from before the upgrade would be unreadable, so the session variable `as_of_accepts_estimates` reads any stall with the uncorrected conversion. The error names it. A gateway of 23a1ea9f keeps its bug until it is upgraded.
 
 ## Tests
 
-`TestReadJustAfterClockStepSeparatesCommits`, `TestRestoredHistorySeparatesForgottenTimestamps`, `TestUpgradeRejectsTimesJustAfterEarlierFailovers`, `old_meta_makes_as_of_early` and `upgrade_keeps_as_of_early`. The simulation reads at timestamps and restores no copy, so these are directed tests.
+`TestReadJustAfterClockStepSeparatesCommits`, `TestRestoredHistorySeparatesForgottenTimestamps`, `TestTimesOfEarlierReleaseAreRejected`, `old_meta_makes_as_of_early` and `upgrade_keeps_as_of_early`. The simulation reads at timestamps and restores no copy, so these are directed tests.
 
 The generated test found two mistakes in the fix. A stall absorbed the last anchor, whose jump was then missing. An oracle that started on the copy, behind the forgotten timestamps, was taken for one from before the copy.
 The older generated test found that the millisecond in which an offset reaches 0 had both kinds of counter, which misplaced a grant by 10 us.

@@ -9,7 +9,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -24,14 +23,14 @@ const (
 	// the physical part at a failover.
 	ReservationDuration = 2 * time.Second
 
+	// HighWaterMarkKey is written by the oracles of all releases.
+	HighWaterMarkKey = oraclePrefix + "high-water-mark"
 	// oraclePrefix holds all keys of the oracle.
 	oraclePrefix = "meta/timestamp-"
 	anchorsKey   = oraclePrefix + "clock-anchors"
 	boundKey     = oraclePrefix + "clock-bound"
 
 	maxAnchorCount = 4096
-	// maxTakeoverDuration is assumed to bound the time from an oracle's start to the event of its takeover.
-	maxTakeoverDuration = 10 * time.Second
 	// recentAnchorCount limits the anchors in each heartbeat of a store.
 	recentAnchorCount = 16
 	// maxAnchorAge exceeds the longest retention of a table.
@@ -77,14 +76,18 @@ type History struct {
 	Anchors []Anchor
 	// Bound is the timestamp up to which no stall can lack its anchor.
 	Bound uint64
+	// IsOutdated means that an oracle of 23a1ea9f has led since Bound was stored. It records neither failovers nor steps, so its time counts as a stall.
+	IsOutdated bool
 }
 
-// Read returns the stored history. If the oracle keeps none, its Bound is math.MaxUint64.
+// Read returns the stored history.
 func Read(ctx context.Context, metadata metakv.Store) (history History, err error) {
 	entries, _, err := metadata.List(ctx, oraclePrefix)
-	var boundRevision, lastRevision int64
+	var boundRevision, markRevision int64
 	for _, entry := range entries {
-		switch lastRevision = max(lastRevision, entry.ModRevision); entry.Key {
+		switch entry.Key {
+		case HighWaterMarkKey:
+			markRevision = entry.ModRevision
 		case anchorsKey:
 			history.Anchors = decodeAnchors(entry.Value)
 		case boundKey:
@@ -95,20 +98,17 @@ func Read(ctx context.Context, metadata metakv.Store) (history History, err erro
 			return History{}, fmt.Errorf("decode key=%q: %w", entry.Key, err)
 		}
 	}
-	if boundRevision == 0 || boundRevision < lastRevision {
-		history.Bound = math.MaxUint64
-	}
+	history.IsOutdated = boundRevision < markRevision
 	return history, err
 }
 
-// ReadBound returns the Bound that an oracle has last stored and its etcd revision, or zeros.
-func ReadBound(ctx context.Context, metadata metakv.Store) (bound uint64, revision int64, _ error) {
-	entry, err := metadata.Get(ctx, boundKey)
-	if err != nil {
-		return 0, 0, err
+// GetUnrecordedTimestamp requires IsOutdated. It returns where the stall starts: before the last write of Bound, which that write precedes.
+func (history *History) GetUnrecordedTimestamp() uint64 {
+	if len(history.Anchors) == 0 {
+		return 1
 	}
-	bound, err = metakv.DecodeNumber(entry)
-	return bound, entry.ModRevision, err
+	// The stall must not absorb the last anchor, whose timestamp may have jumped ahead of the previous one's.
+	return max(keys.AddDuration(history.Bound, -ReservationDuration), history.Anchors[len(history.Anchors)-1].getTimestamp()+1)
 }
 
 // PutBound returns the operation that stores Bound. It belongs to every write of the oracle.
@@ -153,35 +153,6 @@ func (history *History) AddAnchor(anchor Anchor) {
 	history.Anchors = anchors
 }
 
-// AddTakeovers marks the times at which oracles that stored no anchors may have been ahead of the wall clock. They have followed the one
-// that stored lastBound, if that is not 0, and takeoverTimes ascend. It returns where the stall of an anchor at now must start, or 0.
-func (history *History) AddTakeovers(takeoverTimes []time.Time, lastBound uint64, now time.Time) (stallTimestamp uint64) {
-	var stored Anchor
-	var minTime time.Time
-	if len(history.Anchors) > 0 {
-		stored, minTime = history.Anchors[len(history.Anchors)-1], history.GetWallTime(lastBound).Add(-2*ReservationDuration)
-	}
-	// lead is the most by which an oracle can have been ahead.
-	lead := stored
-	for _, takeoverTime := range takeoverTimes {
-		if takeoverTime.Before(minTime) {
-			continue
-		}
-		startTime := takeoverTime.Add(-maxTakeoverDuration)
-		lead = Anchor{WallNanoseconds: takeoverTime.UnixNano(), Offset: max(lead.GetOffset(startTime), 0) + ReservationDuration}
-		end := Anchor{
-			WallNanoseconds: takeoverTime.Add(SlewDivisor * lead.Offset).UnixNano(),
-			// The stall must not absorb the stored anchor.
-			StallTimestamp: max(keys.MakeTimestamp(startTime.Add(min(stored.GetOffset(startTime), 0))), stored.getTimestamp()+1),
-		}
-		if !end.getWallTime().Before(now) {
-			return end.StallTimestamp
-		}
-		history.AddAnchor(end)
-	}
-	return 0
-}
-
 // RestoreAnchors adds what a forgotten oracle has recorded since this history was copied. encodedAnchors is complete from its first
 // anchor until knownTimestamp, and that oracle has granted nothing from endTimestamp on. What remains unknown becomes a stall.
 func (history *History) RestoreAnchors(encodedAnchors []byte, knownTimestamp, endTimestamp uint64) {
@@ -199,7 +170,8 @@ func (history *History) RestoreAnchors(encodedAnchors []byte, knownTimestamp, en
 		// The stall must not absorb the last anchor, whose timestamp may have jumped ahead of the previous one's.
 		end.StallTimestamp = max(knownTimestamp, min(forgotten[len(forgotten)-1].getTimestamp()+1, endTimestamp))
 	} else {
-		history.Anchors = history.Anchors[:history.countAnchorsBelow(knownTimestamp)]
+		// The forgotten oracle was that of 23a1ea9f, and nothing tells since when it had led.
+		history.Anchors, end.StallTimestamp = nil, 1
 	}
 	history.AddAnchor(end)
 	for _, anchor := range later {
@@ -237,6 +209,7 @@ func (history *History) connectAnchor(anchor Anchor, earlierCount int) Anchor {
 }
 
 // StallError means that the timestamps do not tell which commits precede a wall time between StartTime and EndTime.
+// Either is the zero value if the stall has no known end in that direction.
 type StallError struct{ StartTime, EndTime time.Time }
 
 func (err StallError) Error() string {
@@ -253,18 +226,29 @@ func (history *History) findLastAnchor(isStarted func(Anchor) bool) (Anchor, []A
 	return Anchor{}, history.Anchors
 }
 
-// GetTimestamp returns the lowest timestamp that was not granted before wallTime, or a StallError. If the wall clock has shown that
-// time twice, it takes the later instant. The result is final once a timestamp and Bound have reached it before Read.
+// GetTimestamp returns the lowest timestamp that was not granted before wallTime, or an estimate with a StallError. If the wall clock has
+// shown that time twice, it takes the later instant. The result is final once a timestamp and Bound have reached it before Read.
 func (history *History) GetTimestamp(wallTime time.Time) (uint64, error) {
 	anchor, later := history.findLastAnchor(func(anchor Anchor) bool { return !anchor.getWallTime().After(wallTime) })
 	timestamp := MakePreciseTimestamp(wallTime.Add(anchor.GetOffset(wallTime)))
 	if len(later) == 0 {
+		if history.IsOutdated && timestamp > history.GetUnrecordedTimestamp() {
+			return timestamp, StallError{StartTime: history.getStallStartTime(history.GetUnrecordedTimestamp())}
+		}
 		return timestamp, nil
 	}
+	var err error
 	if stall := later[0].StallTimestamp; stall != 0 && timestamp > stall {
-		return 0, StallError{history.GetWallTime(stall - 1), later[0].getWallTime()}
+		err = StallError{history.getStallStartTime(stall), later[0].getWallTime()}
 	}
-	return min(timestamp, later[0].getTimestamp()), nil
+	return min(timestamp, later[0].getTimestamp()), err
+}
+
+func (history *History) getStallStartTime(stallTimestamp uint64) time.Time {
+	if stallTimestamp <= 1 {
+		return time.Time{}
+	}
+	return history.GetWallTime(stallTimestamp - 1)
 }
 
 // GetWallTime reverses GetTimestamp.

@@ -127,6 +127,9 @@ func (executor *Executor) defineVariables() error {
 		Name: blockScanModeVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemEnumType(blockScanModeVariable, sqltable.BlockScansAuto, sqltable.BlockScansOff, sqltable.BlockScansEager), Default: sqltable.BlockScansAuto,
 	}, &sql.MysqlSystemVariable{
+		Name: sqltable.EstimatesVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
+		Type: types.NewSystemBoolType(sqltable.EstimatesVariable), Default: int8(0),
+	}, &sql.MysqlSystemVariable{
 		Name: optimizerSwitchVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemStringType(optimizerSwitchVariable), Default: invisibleIndexesFlag + "=off",
 	}}

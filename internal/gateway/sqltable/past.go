@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -19,6 +20,9 @@ import (
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
+
+// EstimatesVariable is the system variable with which AS OF accepts a time in a clockhistory.StallError.
+const EstimatesVariable = "as_of_accepts_estimates"
 
 const (
 	// maxOracleLag is how long a statement waits for the oracle to reach a time from another clock.
@@ -84,12 +88,14 @@ func (cluster *Cluster) waitForInstant(ctx *sql.Context, instant time.Time) (pas
 			return 0, 0, clock, err
 		}
 		timestamp, err := clock.GetTimestamp(time.UnixMilli(min(max(instant.UnixMilli(), 1), maxUnixMilliseconds)))
-		if stall, isStall := errors.AsType[clockhistory.StallError](err); isStall {
-			return 0, 0, clock, sqlerror.WrongArguments.New("AS OF '%s' lies in an interruption of the meta leader; use a time up to '%s' or from '%s'",
-				formatPastTime(ctx, instant), formatPastTime(ctx, stall.StartTime.Truncate(time.Millisecond)), formatPastTime(ctx, getNextMillisecond(stall.EndTime)))
+		stall, isStall := errors.AsType[clockhistory.StallError](err)
+		if isStall {
+			if acceptsEstimates, _ := ctx.GetSessionVariable(ctx, EstimatesVariable); acceptsEstimates != int8(1) {
+				return 0, 0, clock, makeStallError(ctx, instant, stall)
+			}
 		}
-		if timestamp <= min(issued, clock.Bound) {
-			return timestamp - 1, issued, clock, err
+		if timestamp <= issued && (timestamp <= clock.Bound || isStall) {
+			return timestamp - 1, issued, clock, nil
 		}
 		delay := boundPollInterval
 		if timestamp > issued {
@@ -102,6 +108,20 @@ func (cluster *Cluster) waitForInstant(ctx *sql.Context, instant time.Time) (pas
 			return 0, 0, clock, cmp.Or(context.Cause(ctx), err)
 		}
 	}
+}
+
+func makeStallError(ctx *sql.Context, instant time.Time, stall clockhistory.StallError) error {
+	var alternatives []string
+	if !stall.StartTime.IsZero() {
+		alternatives = append(alternatives, "up to '"+formatPastTime(ctx, stall.StartTime.Truncate(time.Millisecond))+"'")
+	}
+	if stall.EndTime.IsZero() {
+		alternatives = append(alternatives, "after the next meta leader of this release has started")
+	} else {
+		alternatives = append(alternatives, "from '"+formatPastTime(ctx, getNextMillisecond(stall.EndTime))+"'")
+	}
+	return sqlerror.WrongArguments.New("AS OF '%s' lies in an interruption of the meta leader, or in a term of release 23a1ea9f; use a time %s, or SET %s = ON for a snapshot that can be seconds early or late",
+		formatPastTime(ctx, instant), strings.Join(alternatives, " or "), EstimatesVariable)
 }
 
 func (transaction *Transaction) openPastSnapshot(timestamp, issuedTimestamp uint64) *pastSnapshot {

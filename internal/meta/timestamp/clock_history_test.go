@@ -3,7 +3,6 @@ package timestamp
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -98,7 +97,7 @@ func TestHistorySeparatesTimestampsAtEveryWallTime(t *testing.T) {
 			stopOracle()
 			history, err := clockhistory.Read(t.Context(), store)
 			require.NoError(t, err)
-			require.Less(t, history.Bound, uint64(math.MaxUint64))
+			require.False(t, history.IsOutdated)
 			for index, later := range grants[1:] {
 				earlier := grants[index]
 				for _, wallTime := range []time.Time{earlier.wallTime.Add(time.Millisecond).Truncate(time.Millisecond), later.wallTime.Truncate(time.Millisecond)} {
@@ -275,45 +274,57 @@ func TestRestoredHistorySeparatesForgottenTimestamps(t *testing.T) {
 }
 
 // An oracle of 23a1ea9f is one whose anchors and bound are discarded. Odd seeds have started with a later release.
-func TestUpgradeRejectsTimesJustAfterEarlierFailovers(t *testing.T) {
+func TestTimesOfEarlierReleaseAreRejected(t *testing.T) {
 	for seed := range uint64(60) {
 		synctest.Test(t, func(t *testing.T) {
 			random, store := rand.New(rand.NewPCG(seed, 0)), metakvtest.NewMemory(concurrency.System)
-			var takeoverTimes, wallTimes []time.Time
-			var timestamps []uint64
+			runtime := &steppedRuntime{Runtime: concurrency.System}
+			// wallTime lies between the grants of earlier and later.
+			type sample struct {
+				wallTime       time.Time
+				earlier, later uint64
+				isReleased     bool
+			}
+			var samples []sample
 			for index := range 8 {
-				config := Config{Runtime: concurrency.System, Store: store, ListTakeoverTimes: func(context.Context) []time.Time { return takeoverTimes }}
-				if isReleased := index < 7 && (index > 1 || seed%2 == 0); isReleased {
-					config.Store, config.ListTakeoverTimes = releasedStore{store}, nil
+				config, isReleased := Config{Runtime: runtime, Store: store}, index < 7 && (index > 1 || seed%2 == 0)
+				if isReleased {
+					config.Store = releasedStore{store}
 				}
 				ctx, cancel := context.WithCancel(t.Context())
 				oracle, err := Start(ctx, config)
 				require.NoError(t, err)
 				go func() { _ = oracle.Run(ctx) }()
-				if index > 0 {
-					takeoverTimes = append(takeoverTimes, time.Now().Add(time.Duration(random.IntN(500))*time.Millisecond))
-				}
-				for range 5 + random.IntN(1+random.IntN(2)*2000) {
-					time.Sleep(100 * time.Millisecond)
-					timestamp, err := oracle.GrantTentatively(1)
-					require.NoError(t, err)
-					wallTimes, timestamps = append(wallTimes, time.Now().Add(50*time.Millisecond)), append(timestamps, timestamp)
+				for range 5 + random.IntN(1+random.IntN(2)*500) {
+					if isReleased && random.IntN(100) == 0 {
+						runtime.offset.Add(int64(random.IntN(5000)) * int64(time.Millisecond))
+					}
+					time.Sleep(50 * time.Millisecond)
+					earlier, earlierErr := oracle.GrantTentatively(1)
+					time.Sleep(25 * time.Millisecond)
+					wallTime := runtime.Now()
+					time.Sleep(25 * time.Millisecond)
+					if later, laterErr := oracle.GrantTentatively(1); earlierErr == nil && laterErr == nil {
+						samples = append(samples, sample{wallTime, earlier, later, isReleased})
+					}
 				}
 				cancel()
 				time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
-			}
-			history, err := clockhistory.Read(t.Context(), store)
-			require.NoError(t, err)
-			for index, wallTime := range wallTimes[:len(wallTimes)-1] {
-				timestamp, err := history.GetTimestamp(wallTime)
-				if err != nil {
-					require.True(t, slices.ContainsFunc(takeoverTimes, func(takeover time.Time) bool {
-						return wallTime.After(takeover.Add(-11*time.Second)) && wallTime.Before(takeover.Add(140*time.Second))
-					}), "seed=%d wall_time=%s: %v", seed, wallTime, err)
-					continue
+				history, err := clockhistory.Read(t.Context(), store)
+				require.NoError(t, err)
+				for position, current := range samples {
+					timestamp, err := history.GetTimestamp(current.wallTime)
+					if err != nil {
+						// The stall starts up to 2 s before the outage that precedes the earlier release.
+						precedesRelease := func(other sample) bool {
+							return other.isReleased && other.wallTime.Sub(current.wallTime) < 11*time.Second
+						}
+						require.True(t, slices.ContainsFunc(samples[position:], precedesRelease), "seed=%d wall_time=%s: %v", seed, current.wallTime, err)
+						continue
+					}
+					require.Less(t, current.earlier, timestamp, "seed=%d wall_time=%s", seed, current.wallTime)
+					require.LessOrEqual(t, timestamp, current.later, "seed=%d wall_time=%s", seed, current.wallTime)
 				}
-				require.Less(t, timestamps[index], timestamp, "seed=%d wall_time=%s", seed, wallTime)
-				require.LessOrEqual(t, timestamp, timestamps[index+1], "seed=%d wall_time=%s", seed, wallTime)
 			}
 		})
 	}

@@ -28,7 +28,7 @@ import (
 
 const (
 	writerKey           = "meta/timestamp-writer"
-	highWaterMarkKey    = "meta/timestamp-high-water-mark"
+	highWaterMarkKey    = clockhistory.HighWaterMarkKey
 	reservationDuration = clockhistory.ReservationDuration
 	extensionInterval   = 500 * time.Millisecond
 	// counterReserve is the part of a reservation that only the counter uses: 26 million timestamps.
@@ -62,8 +62,6 @@ type Config struct {
 	// ReadAsLeader is a linearizable read of Store that fails unless this node leads. It is slower,
 	// and decides when ConfirmLeadership reports false.
 	ReadAsLeader func(ctx context.Context, key string) ([]byte, error)
-	// ListTakeoverTimes, if set, returns when earlier leaders have replaced another, in order. It is called only after one that stored no anchors.
-	ListTakeoverTimes func(ctx context.Context) []time.Time
 }
 
 // Oracle grants timestamps until another oracle starts. It is safe for concurrent use.
@@ -107,14 +105,10 @@ func Start(ctx context.Context, config Config) (*Oracle, error) {
 	if err != nil {
 		return nil, err
 	}
-	previousBound, boundRevision, err := clockhistory.ReadBound(ctx, config.Store)
-	if err != nil {
-		return nil, err
-	}
-	// The predecessor may have stalled after its last write. An outdated bound is from before an oracle that stored none.
-	stallTimestamp := max(previousBound, keys.AddDuration(highWaterMark, -reservationDuration))
-	if boundRevision < entry.ModRevision && config.ListTakeoverTimes != nil {
-		stallTimestamp = min(stallTimestamp, cmp.Or(history.AddTakeovers(config.ListTakeoverTimes(ctx), previousBound, config.Runtime.Now()), stallTimestamp))
+	// The predecessor may have stalled after its last write.
+	stallTimestamp := max(history.Bound, keys.AddDuration(highWaterMark, -reservationDuration))
+	if history.IsOutdated {
+		stallTimestamp, history.IsOutdated = history.GetUnrecordedTimestamp(), false
 	}
 	firstTimestamp := max(highWaterMark, keys.MakeTimestamp(config.Runtime.Now()))
 	oracle := &Oracle{

@@ -1,12 +1,22 @@
-"""After an upgrade, AS OF a time just after a meta failover under 23a1ea9f misses an acknowledged commit. --control kills a meta follower."""
+"""AS OF a time just after a meta failover under 23a1ea9f misses an acknowledged commit, during or after an upgrade. --control kills a meta follower."""
 # requires: 23a1ea9f
 import time
 
 from backups_support import get_server_time
 from reproduction import run_reproduction
-from upgrades_support import start_previous_release, upgrade_stopped_cluster, use_binary
+from upgrades_support import start_previous_release, upgrade_nodes, upgrade_stopped_cluster, use_binary
 
 RELEASE = "RANGEFILL_RELEASED_BINARY"
+
+
+def count_rows(connection, server_time):
+    return connection.try_statement(f"SELECT COUNT(*) FROM t AS OF TIMESTAMP '{server_time}'")
+
+
+def check_count(connection, server_time, row_count, stage):
+    result = count_rows(connection, server_time)
+    is_rejected = result.error_code == 1210 and "as_of_accepts_estimates" in result.error_message
+    return f"{stage}: row_count={row_count}, or error 1210", str(result), not is_rejected and str(result) != str(row_count)
 
 
 def reproduce_bug(cluster, is_control):
@@ -14,20 +24,26 @@ def reproduce_bug(cluster, is_control):
     with use_binary(cluster, RELEASE):
         root.run_sql("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
         cluster.run_command("backup", "retain", "--table", "d.t", "--for", "24h")
+        # An estimate lies between the two insertions, also if a busy host causes further failovers.
+        time.sleep(5)
         first_time = get_server_time(root)
-        time.sleep(11)
+        time.sleep(5)
         name = next(node["name"] for node in cluster.get_nodes("meta") if node["is_meta_leader"] != is_control)
         cluster.kill_nodes(name)
         root.run_sql("INSERT INTO t VALUES (2)")
         second_time = get_server_time(root)
         cluster.run_command("cluster", "restart-node", name)
-        time.sleep(3)
+    upgrade_nodes(cluster, *(node["name"] for node in cluster.get_nodes("gateway")))
+    yield check_count(cluster.open_connection(), second_time, 2, "while 23a1ea9f leads")
     root = upgrade_stopped_cluster(cluster, variable_name=RELEASE)
-    first, second = (root.try_statement(f"SELECT COUNT(*) FROM t AS OF TIMESTAMP '{server_time}'") for server_time in (first_time, second_time))
-    yield "2 rows just after the failover, or error 1210", str(second), second.error_code != 1210 and str(second) != "2"
-    # A busy host can cause an earlier failover.
-    takeover_count = cluster.run_command("cluster", "events").count("is the meta leader")
-    yield "1 row long before the failover", f"{first}; takeover_count={takeover_count}", str(first) != "1" and takeover_count <= 3
+    yield check_count(root, second_time, 2, "after the upgrade")
+    root.run_sql("INSERT INTO t VALUES (3)")
+    time.sleep(0.01)
+    result = count_rows(root, get_server_time(root))
+    yield "3 rows at a time after the upgrade", str(result), str(result) != "3"
+    root.try_statement("SET as_of_accepts_estimates = ON")
+    result = count_rows(root, first_time)
+    yield "an estimate has 1 row long before the failover", str(result), str(result) != "1"
 
 
 run_reproduction(reproduce_bug)
