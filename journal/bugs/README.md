@@ -452,6 +452,6 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [The scans of ALTER TABLE ignored the row limit](validation-ignores-row-limit.md)
 - [A locked view could be dropped or replaced](view-changes-under-table-lock.md)
 - [A string that a view computes from a number has its creator's collation (open)](view-keeps-creator-collation.md)
-- [A `DELETE` with `EXISTS` ignores its own cascade (open)](delete-with-exists-ignores-cascade.md)
+- [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)
 - [A foreign key on a column named `position` is a syntax error (open)](foreign-key-on-keyword-column.md)
 - [A write through a join lost the update of a moved row](referenced-moved-row-loses-update.md)

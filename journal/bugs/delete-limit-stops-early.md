@@ -11,4 +11,13 @@
 **Cost.** If MySQL's costs choose a sort although a key has the order, it stops, and this server continues up to the `LIMIT`. That was so for 16 of 600 random statements; none deleted fewer rows than MySQL.
 `delete_limit_passes_cascaded_row` stays open for it. MySQL's choice depends on InnoDB's statistics, and an error would reject the ordinary purge.
 
+**No rule on the statement and the rows gives MySQL's result.** With the same 60 rows, only `n_rows` in `mysql.innodb_table_stats` was changed (measured, MySQL 8.4.2). The rows that remain:
+
+| Statement | 5 | 60 | 1,000 |
+|---|---|---|---|
+| `day IN (1, 2, 3) ORDER BY id LIMIT 5` | 50 | 58 | 58 |
+| `day < 18 ORDER BY id LIMIT 1000` | 4 | 4 | 56 |
+
+This server gives the first column. The second statement is the ordinary purge, so an error wherever the statistics decide would reject it.
+
 **Test.** The script.

@@ -9,7 +9,6 @@
 **Fix.** `listKeyPaths` also lists the keys through which a changed row references the statement's row directly. A reply of another post still fails the statement.
 The conditions apply within a view or a derived table that only selects, projects and joins. Of 2,160 random statements, most of them with cascades across posts, each gave MySQL's rows or 1235.
 
-**Not fixed.** `harmless_cascade_is_rejected`: a cascade that changes a row of another parent, or a table that the subquery joins by another key, is rejected even if no later result changes. So is a `REPLACE ... SELECT` that MySQL buffers for a `GROUP BY`.
-To tell needs a second evaluation of the subquery that reads the statement's own writes.
+**Later.** This still rejected a cascade into a row of another parent that changed no result. [A replay](delete-with-exists-ignores-cascade.md) has replaced the check.
 
 **Tests.** The script, and `testdata/cascaded_reads.sql` of `TestGateway`.

@@ -1,80 +1,170 @@
 package query
 
-// A statement does not read its own cascades. MySQL does, if it evaluates a subquery again or reads a further row to insert.
+// A statement does not read its own cascades. MySQL does, under each plan that changes a row before it reads the next.
+// So an UPDATE or a DELETE whose cascades have changed what it reads is replayed without effect: each row of the target then
+// sees the cascades of the rows before it. If the replay has the same result, MySQL's plans agree on it. Otherwise the statement fails.
 
 import (
+	"bytes"
+	"cmp"
+	"reflect"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
-// cascadeWatcher fails a statement whose cascade for one row changes what it reads for another.
+var errCascadeChangesResult = sqlerror.NewNotSupported("a write whose cascade for one row changes whether or how it writes another; select the rows first, and write them by their primary key")
+
+// cascadeWatcher records the rows that a write matches, and their cascades into the tables that it reads. Its plan runs once.
 type cascadeWatcher struct {
-	target *source
-	// tables are the stored tables that MySQL reads after it has changed a row.
-	tables []*source
-	// conjuncts has, for some of them, conditions that each row that matters satisfies.
-	conjuncts map[*source][]*predicate
+	environment Environment
+	syntax      ast.Statement
+	// target is nil for an insertion, which fails at any such cascade.
+	target *target
+	// tables are the references that a cascade may change, and readSlots the columns of them that matter.
+	tables    []*source
 	readSlots sql.ColSet
+	matches   *block
+	keys      positionKeys
+
+	rows []matchedRow
+	// rowIndexes maps the primary key of each of rows to its index.
+	rowIndexes map[string]int
+	// histories is indexed by table id.
+	histories map[uint64]*tableHistory
+	// changedTargetSlots are the columns of the target that a cascade has changed.
+	changedTargetSlots sql.ColSet
+	needsReplay        bool
+	memory             sqlmemory.Reservation
 }
 
-// watchInsertion follows the binding of a statement that has target as its first table.
+// matchedRow is a row of the target that the statement has matched.
+type matchedRow struct {
+	position
+	// values are the results of the assignments with a subquery.
+	values sql.Row
+	// isSkipped is set if an UPDATE has not changed the row. IGNORE may have undone its cascades.
+	isSkipped bool
+}
+
+// positionKeys are the order in which MySQL reads the target: ORDER BY, and then the primary key.
+type positionKeys struct {
+	order, primary []sortKey
+	// isSorted is set if MySQL evaluates WHERE for all rows before it writes one. order is then empty.
+	isSorted bool
+}
+
+// position has the encoded positionKeys of a row.
+type position struct{ order, primary []byte }
+
+func makePositionKeys(ctx *sql.Context, matches *block, table *source) positionKeys {
+	keys := positionKeys{primary: makePrimaryKeys(ctx, table), isSorted: predictSort(matches, table)}
+	if !keys.isSorted {
+		keys.order = matches.order
+	}
+	return keys
+}
+
+func makePrimaryKeys(ctx *sql.Context, table *source) (keys []sortKey) {
+	for _, part := range table.table.GetSchema().Descriptor.PrimaryKey {
+		key := makeSortKey(ctx, table.columns[part.ColumnIndex].makeField(), "")
+		key.isDescending = part.IsDescending
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func (keys positionKeys) getSlots() sql.ColSet {
+	return findKeySlots(keys.order).Union(findKeySlots(keys.primary))
+}
+
+func (keys positionKeys) encodePosition(ctx *sql.Context, row sql.Row) (encoded position, err error) {
+	if encoded.order, _, err = appendKeys(ctx, nil, keys.order, row); err == nil {
+		encoded.primary, _, err = appendKeys(ctx, nil, keys.primary, row)
+	}
+	return encoded, err
+}
+
+// listCascadedTables returns those of tables that the action of a foreign key can change.
+func listCascadedTables(tables []*source) []*source {
+	cascaded, _ := partitionSlice(tables, func(table *source) bool {
+		return table.table != nil && !table.table.IsPast() && slices.ContainsFunc(table.table.GetSchema().Descriptor.ForeignKeys, func(key *pb.ForeignKey) bool {
+			return key.OnDelete.ChangesChildren() || key.OnUpdate.ChangesChildren()
+		})
+	})
+	return cascaded
+}
+
+// watchInsertion follows the binding of a statement that has its target as its first table.
 func (binder *binder) watchInsertion(bound *insertion) {
-	if bound.isSingleRowInsert || !bound.options.IsReplace && bound.inserted == nil {
+	// MySQL buffers the rows of a query that reads the target.
+	if bound.isSingleRowInsert || !bound.options.IsReplace && bound.inserted == nil || bound.query != nil && containsTable(binder.tables[1:], bound.source) {
 		return
 	}
-	watcher := &cascadeWatcher{target: bound.source, readSlots: binder.readSlots}
-	// MySQL buffers the rows of a query that reads the target.
-	if tables := binder.tables[1:]; bound.query == nil || !containsTable(tables, bound.source) {
-		watcher.addTables(tables)
-	}
+	watcher := &cascadeWatcher{tables: listCascadedTables(binder.tables[1:]), readSlots: binder.readSlots}
 	if bound.query != nil {
 		for _, table := range watcher.tables {
 			watcher.readSlots = watcher.readSlots.Union(table.slots)
 		}
 	}
-	binder.setWatcher(watcher)
+	if len(watcher.tables) > 0 {
+		bound.watcher = watcher
+	}
 }
 
-// watchSubqueries follows the binding of an UPDATE or a DELETE. MySQL may read all rows of a join first, and turns a conjunct with EXISTS or IN into one.
-func (binder *binder) watchSubqueries(names scope) {
-	target := names.tables[0]
-	if len(names.tables) > 1 || len(binder.subqueries) == 0 || matchesOneRow(names.block, target) {
-		return
+// watchMatches follows the binding of the WHERE of an UPDATE or a DELETE of changed. It returns nil if no replay can be needed.
+func (binder *binder) watchMatches(names scope, changed *target) *cascadeWatcher {
+	matches, descriptor := names.block, changed.table.GetSchema().Descriptor
+	if !changed.table.MayCascade() || matchesOneRow(matches, changed.source) {
+		return nil
 	}
-	watcher := &cascadeWatcher{target: target, conjuncts: map[*source][]*predicate{}, readSlots: binder.readSlots}
-	for _, inner := range binder.subqueries {
-		body, isBlock := inner.body.(*block)
-		if isBlock {
-			watcher.addConjuncts(&body.from, nil)
-		}
-		isJoined := isBlock && body.isSelectProjectJoin() && !names.block.hasLimit && len(names.block.order) == 0 &&
-			slices.ContainsFunc(names.block.from.conjuncts, func(conjunct *predicate) bool { return getTestedSubquery(conjunct) == inner })
-		if inner.outerSlots.Intersects(target.slots) && !isJoined {
-			watcher.addTables(inner.tables)
-		}
+	_, isDelete := binder.syntax.(*ast.Delete)
+	others, _ := partitionSlice(binder.tables, func(table *source) bool { return table != changed.source })
+	// MySQL writes during a join only to delete from its first table, and not if the statement reads that again.
+	if position := slices.Index(matches.from.sources, changed.source); len(names.tables) > 1 &&
+		(!isDelete || position < 0 || position > 0 && matches.from.keepsOrder || containsTable(others, changed.source)) {
+		return nil
 	}
-	binder.setWatcher(watcher)
+	if !isDelete && !mayUpdateUniqueKey(changed) || len(listCascadedTables(others)) == 0 && (!isDelete || !mayUpdateItself(descriptor)) {
+		return nil
+	}
+	watcher := &cascadeWatcher{
+		environment: binder.Environment, syntax: binder.syntax, target: changed, tables: listCascadedTables(binder.tables), readSlots: binder.readSlots, matches: matches,
+		keys: makePositionKeys(binder.ctx, matches, changed.source), rowIndexes: map[string]int{}, histories: map[uint64]*tableHistory{},
+	}
+	if watcher.keys.isSorted && !slices.ContainsFunc(changed.assignments, func(current assignment) bool { return current.hasSubquery }) {
+		return nil
+	}
+	return watcher
 }
 
-// getTestedSubquery returns nil unless conjunct is EXISTS or IN.
-func getTestedSubquery(conjunct *predicate) *subquery {
-	switch test := conjunct.Expression.(type) {
-	case *existence:
-		return test.subquery
-	case *membership:
-		return test.subquery
-	}
-	return nil
+// mayUpdateUniqueKey reports false only if the assignments of changed leave every value that a foreign key can reference.
+func mayUpdateUniqueKey(changed *target) bool {
+	schema := changed.table.GetSchema()
+	return slices.ContainsFunc(schema.GetDeclaredKeys(), func(key *accesspath.Key) bool {
+		return key.Descriptor.IsUnique && slices.ContainsFunc(key.Descriptor.Parts, func(part *pb.KeyPart) bool {
+			column := schema.Descriptor.Columns[part.ColumnIndex]
+			return slices.Contains(changed.assignedColumns, int(part.ColumnIndex)) || column.IsGenerated() || column.OnUpdateExpression != ""
+		})
+	})
 }
 
-// matchesOneRow reports true only if matches, a query of table, has at most one row.
+// mayUpdateItself reports false only if no deletion from table can cascade to an update of it.
+func mayUpdateItself(table *pb.Table) bool {
+	return slices.ContainsFunc(table.ForeignKeys, func(key *pb.ForeignKey) bool {
+		return key.OnDelete == pb.ReferentialAction_REFERENTIAL_ACTION_SET_NULL || key.OnUpdate.ChangesChildren()
+	})
+}
+
+// matchesOneRow reports true only if matches has at most one row of table.
 func matchesOneRow(matches *block, table *source) bool {
 	constantSlots := findConstantSlots(matches, table)
 	return matches.hasLimit && matches.limit <= 1 || slices.ContainsFunc(table.table.GetSchema().GetDeclaredKeys(), func(key *accesspath.Key) bool {
@@ -84,77 +174,135 @@ func matchesOneRow(matches *block, table *source) bool {
 	})
 }
 
-func (binder *binder) setWatcher(watcher *cascadeWatcher) {
-	if len(watcher.tables) > 0 {
-		binder.watcher = watcher
+// runWrite runs plan, in the order of the target's primary key unless the statement has an ORDER BY or a LIMIT.
+func (watcher *cascadeWatcher) runWrite(ctx *sql.Context, plan *Plan) (result types.OkResult, err error) {
+	table, input := plan.write.getFirstTarget().table, plan.getRoot()
+	table.WatchCascades(func(cascade sqltable.Cascade) error { return watcher.recordCascade(ctx, cascade) })
+	if watcher.target != nil && len(watcher.matches.order) == 0 && !watcher.matches.hasLimit {
+		input = &sort{input: input, keys: watcher.keys.primary, live: makeSlotList(getSlots(plan.query.outputs))}
+	}
+	if result, err = plan.write.changeRows(ctx, input, plan.row); err == nil {
+		err = table.FinishCascades(ctx)
+	}
+	if err == nil && watcher.needsReplay {
+		defer restoreWarnings(ctx, ctx.Warnings())
+		err = watcher.checkReplay(ctx)
+	}
+	return result, err
+}
+
+func restoreWarnings(ctx *sql.Context, warnings []*sql.Warning) {
+	ctx.ClearWarnings()
+	for _, warning := range warnings {
+		ctx.Session.Warn(warning)
 	}
 }
 
-// addTables omits those that no cascade can change.
-func (watcher *cascadeWatcher) addTables(tables []*source) {
-	for _, table := range tables {
-		if table.table != nil && !table.table.IsPast() && len(table.table.GetSchema().Descriptor.ForeignKeys) > 0 {
-			watcher.tables = append(watcher.tables, table)
+// recordRow adds the target's row, for which assigned has the new values. watcher may be nil.
+func (watcher *cascadeWatcher) recordRow(ctx *sql.Context, row, assigned sql.Row) error {
+	if watcher == nil {
+		return nil
+	}
+	encoded, err := watcher.keys.encodePosition(ctx, row)
+	if err != nil {
+		return err
+	}
+	matched := matchedRow{position: encoded, values: watcher.target.selectSubqueryValues(assigned)}
+	watcher.rowIndexes[string(encoded.primary)], watcher.rows = len(watcher.rows), append(watcher.rows, matched)
+	return watcher.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(matched.values)+sqlmemory.EntryBytes+int64(len(encoded.order)+2*len(encoded.primary)))
+}
+
+// skipLastRow records that an UPDATE has not changed the row of the last recordRow. watcher may be nil.
+func (watcher *cascadeWatcher) skipLastRow() {
+	if watcher != nil {
+		watcher.rows[len(watcher.rows)-1].isSkipped = true
+	}
+}
+
+func (changed *target) selectSubqueryValues(assigned sql.Row) (values sql.Row) {
+	for _, current := range changed.assignments {
+		if current.hasSubquery {
+			values = append(values, assigned[current.slot])
 		}
 	}
+	return values
 }
 
-// addConjuncts records those of group, and outerConjuncts, which filter the view or derived table that has group as its FROM.
-func (watcher *cascadeWatcher) addConjuncts(group *joinGroup, outerConjuncts []*predicate) {
-	conjuncts := slices.Concat(group.conjuncts, outerConjuncts)
-	for _, member := range group.sources {
-		if watcher.conjuncts[member] = conjuncts; member.group != nil {
-			watcher.addConjuncts(member.group, nil)
-		} else if member.derived != nil && member.commonTable == nil {
-			// A selected column keeps its slot.
-			if body, isBlock := member.derived.body.(*block); isBlock && body.isSelectProjectJoin() {
-				watcher.addConjuncts(&body.from, conjuncts)
-			}
-		}
-	}
-}
-
-func (watcher *cascadeWatcher) checkCascade(cascade sqltable.Cascade) error {
+func (watcher *cascadeWatcher) recordCascade(ctx *sql.Context, cascade sqltable.Cascade) error {
+	var changed *source
 	for _, table := range watcher.tables {
 		descriptor := table.table.GetSchema().Descriptor
+		if descriptor.TableId != cascade.Table.TableId {
+			continue
+		}
 		isRead := func(columnIndex int) bool {
 			columnIndex = descriptor.FindColumn(cascade.Table.Columns[columnIndex].Name)
 			return columnIndex < 0 || watcher.readSlots.Contains(table.columns[columnIndex].slot)
 		}
-		if descriptor.TableId == cascade.Table.TableId && (cascade.ChangedColumns == nil || slices.ContainsFunc(cascade.ChangedColumns, isRead)) &&
-			!slices.ContainsFunc(cascade.KeyPaths, func(keys []*pb.ForeignKey) bool { return watcher.followsKeys(table, keys) }) {
-			return sqlerror.NewNotSupported("a write whose cascade changes table %s, which it reads again for later rows; select the rows first, and write them by their primary key", descriptor.Name)
+		// The statement itself skips a row of the target that a cascade has deleted.
+		isTarget := watcher.target != nil && table == watcher.target.source
+		for index := 0; isTarget && index < len(cascade.ChangedColumns); index++ {
+			watcher.changedTargetSlots.Add(table.columns[cascade.ChangedColumns[index]].slot)
 		}
+		changed, watcher.needsReplay = table, watcher.needsReplay || cascade.ChangedColumns == nil && !isTarget || slices.ContainsFunc(cascade.ChangedColumns, isRead)
 	}
-	return nil
+	switch {
+	case watcher.target == nil && watcher.needsReplay:
+		return sqlerror.NewNotSupported("a write whose cascade changes table %s, which it reads again for later rows; select the rows first, and insert them with VALUES", cascade.Table.Name)
+	case watcher.target == nil || changed == nil:
+		return nil
+	}
+	if watcher.histories[cascade.Table.TableId] == nil {
+		watcher.histories[cascade.Table.TableId] = &tableHistory{table: changed, primaryKeys: makePrimaryKeys(ctx, changed)}
+	}
+	return watcher.histories[cascade.Table.TableId].addCascade(ctx, watcher, cascade)
 }
 
-// followsKeys reports whether the statement reads only those rows of table that reference the target's current row through keys.
-// The cascade for one row then changes nothing that is read for another.
-func (watcher *cascadeWatcher) followsKeys(table *source, keys []*pb.ForeignKey) bool {
-	if len(keys) == 0 {
-		return false
+// checkReplay fails unless the replay matches the recorded rows, with their values.
+func (watcher *cascadeWatcher) checkReplay(ctx *sql.Context) error {
+	for _, history := range watcher.histories {
+		history.buildVersions(watcher)
 	}
-	return watcher.joinsOnKey(table, keys[0], watcher.target) || slices.ContainsFunc(watcher.tables, func(parent *source) bool {
-		return watcher.joinsOnKey(table, keys[0], parent) && watcher.followsKeys(parent, keys[1:])
+	isMatched, addedKeys := make([]bool, len(watcher.rows)), map[string]bool{}
+	replayed := &replay{watcher: watcher, histories: watcher.histories}
+	err := replayed.produceMatches(ctx, func(encoded position, values sql.Row) error {
+		switch index, isRecorded := watcher.findRow(encoded); {
+		case !isRecorded && replayed.omitsConjunct:
+			addedKeys[string(encoded.primary)] = true
+			return watcher.memory.AddBytes(ctx, sqlmemory.EntryBytes+int64(len(encoded.primary)))
+		case !isRecorded || !reflect.DeepEqual(values, watcher.rows[index].values):
+			return errCascadeChangesResult
+		default:
+			isMatched[index] = true
+			return nil
+		}
 	})
+	if err == nil && len(addedKeys) > 0 {
+		// The omitted conjunct may have rejected these rows. The cascades are not their cause if they also match without them.
+		err = (&replay{watcher: watcher}).produceMatches(ctx, func(encoded position, _ sql.Row) error {
+			delete(addedKeys, string(encoded.primary))
+			return nil
+		})
+	}
+	if err == nil && (len(addedKeys) > 0 || slices.Contains(isMatched, false)) {
+		return errCascadeChangesResult
+	}
+	return err
 }
 
-func (watcher *cascadeWatcher) joinsOnKey(child *source, key *pb.ForeignKey, parent *source) bool {
-	if !catalog.IsSameTable(key.Parent, parent.table.GetSchema().Descriptor.GetTableName()) {
-		return false
+// findRow returns the number of recorded rows that precede encoded, and whether the next one has that position.
+func (watcher *cascadeWatcher) findRow(encoded position) (index int, isRecorded bool) {
+	if index, isRecorded = watcher.rowIndexes[string(encoded.primary)]; isRecorded && bytes.Equal(watcher.rows[index].order, encoded.order) {
+		return index, true
 	}
-	hasColumn := func(operand sql.Expression, table *source, name string) bool {
-		columnIndex := table.table.GetSchema().Descriptor.FindColumn(name)
-		return columnIndex >= 0 && getColumnSlot(operand) == table.columns[columnIndex].slot
-	}
-	for position, name := range key.ColumnNames {
-		if !slices.ContainsFunc(watcher.conjuncts[child], func(conjunct *predicate) bool {
-			own, other := conjunct.splitEquality(child.slots)
-			return own != nil && hasColumn(own, child, name) && hasColumn(other, parent, key.ParentColumnNames[position])
-		}) {
-			return false
-		}
-	}
-	return true
+	index, _ = slices.BinarySearchFunc(watcher.rows, encoded, func(recorded matchedRow, encoded position) int {
+		return cmp.Or(bytes.Compare(recorded.order, encoded.order), bytes.Compare(recorded.primary, encoded.primary))
+	})
+	return index, false
+}
+
+// mayAddRow reports whether MySQL evaluates WHERE between its writes for a row at encoded that the statement has not matched.
+func (watcher *cascadeWatcher) mayAddRow(encoded position) bool {
+	hasReachedLimit := watcher.matches.hasLimit && int64(len(watcher.rows)) >= watcher.matches.limit
+	return !watcher.keys.isSorted && (!hasReachedLimit || bytes.Compare(encoded.order, watcher.rows[len(watcher.rows)-1].order) < 0)
 }

@@ -53,6 +53,9 @@ type source struct {
 	tableName  string
 	privileges []sql.PrivilegeType
 
+	// addedVersions is nil except in a replay. It returns the rows that cascades have written.
+	addedVersions *versionScan
+
 	// zonedColumns is the result of bindZonedColumns.
 	zonedColumns []zonedColumn
 
@@ -63,6 +66,8 @@ type source struct {
 	requiresCache bool
 	// cacheOwner, unless nil, is the outermost subquery in whose run dependencies are constant. derived is evaluated once in each such run.
 	cacheOwner *subquery
+	// isMerged is set if MySQL merges derived into its query.
+	isMerged bool
 	// hasMergedCalls is set if derived is volatile and MySQL merges it into its query.
 	hasMergedCalls bool
 	// requiresReevaluation is set if every run of the enclosing subquery must evaluate derived again.

@@ -280,6 +280,8 @@ func (rows *newRows) describePlan(*sql.Context) (string, []operator) {
 	return "Insert into " + rows.insertion.name, []operator{rows.input}
 }
 
+func (insertion *insertion) getFirstTarget() *target { return insertion.target }
+
 func (insertion *insertion) changeRows(ctx *sql.Context, input operator, row sql.Row) (types.OkResult, error) {
 	rowCount := 0
 	if insertion.query == nil {

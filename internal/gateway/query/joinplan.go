@@ -93,6 +93,8 @@ func (planner *planner) planSource(member *source, consumer request) subplan {
 	switch {
 	case member.group != nil:
 		return planner.planJoin(member.group, consumer, nil)
+	case member.addedVersions != nil:
+		return planner.planVersions(member, consumer, local, correlated)
 	case member.table != nil:
 		if zoned, isZoned := planner.planZonedTable(member, consumer); isZoned {
 			return zoned

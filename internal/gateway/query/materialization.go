@@ -14,13 +14,16 @@ import (
 // markMaterialized records that the volatile calls of table, such as RAND, run once in a statement,
 // if it is an uncorrelated derived table that MySQL materializes. A correlated one may get a cacheOwner later.
 func (binder *binder) markMaterialized(table *source) {
-	if table.derived == nil || !table.derived.isVolatile {
+	if table.derived == nil {
 		return
 	}
 	// MySQL merges no derived table into a subquery of a write, unless that subquery is inside a derived table.
 	_, isQuery := binder.syntax.(ast.SelectStatement)
 	allowsMerge := isQuery || binder.subqueryDepth == 0 || binder.derivedTableDepth > 0
 	body, isBlock := table.derived.body.(*block)
+	if table.isMerged = (allowsMerge || table.tableName != "") && isBlock && isMerged(binder.ctx, body); !table.derived.isVolatile {
+		return
+	}
 	table.hasMergedCalls = allowsMerge && isBlock && isMerged(binder.ctx, body) && !slices.ContainsFunc(body.items, func(selected *item) bool { return hasVolatileSubquery(binder.ctx, selected) })
 	if table.hasMergedCalls {
 		checkMergedSeededRandom(binder.ctx, body)

@@ -81,6 +81,8 @@ type anyComparison struct {
 	readsLeftSlots bool
 	// usesExtremum is set if MySQL compares only with the subquery's MIN or MAX.
 	usesExtremum bool
+	// visibility is empty except in a replay. It selects the rows of an uncorrelated subquery that the target's row sees.
+	visibility []*predicate
 }
 
 func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery, isConjunct bool) sql.Expression {
@@ -142,6 +144,7 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 	if body, isBlock := test.body.(*block); isBlock && len(body.from.sources) == 1 && body.isSelectProjectJoin() {
 		body.from.sources[0].listedBy = list
 	}
+	binder.addListVisibility(list)
 	return list
 }
 
@@ -159,7 +162,11 @@ func (test *anyComparison) String() string {
 
 // GetColumnIDs implements accesspath.Subquery.
 func (test *anyComparison) GetColumnIDs() sql.ColSet {
-	return findSlots(test.left...).Union(test.outerSlots)
+	slots := findSlots(test.left...).Union(test.outerSlots)
+	if len(test.visibility) > 0 {
+		slots.UnionWith(test.planner.replay.targetSlots)
+	}
+	return slots
 }
 
 // ListLeftOperands lets package scalar measure the expression.
@@ -200,13 +207,22 @@ func (test *anyComparison) compareRows(ctx *sql.Context, row sql.Row, candidates
 	disjunction = false
 	for _, candidate := range candidates {
 		test.resultSlots.restoreRow(row, candidate)
-		if result, err := sql.EvaluateCondition(ctx, test.comparison, row); result == decisive || err != nil {
+		if result, err := test.compareRow(ctx, row); result == decisive || err != nil {
 			return result, err
 		} else if result == nil {
 			disjunction = nil
 		}
 	}
 	return disjunction, ctx.Err()
+}
+
+func (test *anyComparison) compareRow(ctx *sql.Context, row sql.Row) (any, error) {
+	for _, conjunct := range test.visibility {
+		if isVisible, err := conjunct.Eval(ctx, row); isVisible != true {
+			return false, err
+		}
+	}
+	return sql.EvaluateCondition(ctx, test.comparison, row)
 }
 
 // membership is left IN (SELECT ...).
@@ -235,7 +251,7 @@ func (test *membership) hashRows(ctx *sql.Context, row sql.Row) error {
 		case err != nil:
 			test.inputs = nil
 			return err
-		case hasNull || slices.Contains(candidate, nil):
+		case hasNull || slices.Contains(candidate[:len(test.left)], nil):
 			test.rowsWithNull = append(test.rowsWithNull, candidate)
 		default:
 			test.rowsByKey[string(key)], test.buffer = append(test.rowsByKey[string(key)], candidate), key

@@ -60,6 +60,7 @@ type Plan struct {
 	// write is nil for a SELECT. Otherwise it runs query and changes the tables.
 	write interface {
 		changeRows(ctx *sql.Context, input operator, row sql.Row) (types.OkResult, error)
+		getFirstTarget() *target
 	}
 	defaultLimit *int64
 	// root is nil until the plan is run or described.
@@ -70,8 +71,14 @@ type Plan struct {
 // Bind resolves the names and types of a statement. It ignores INTO. The caller checks ListAccesses.
 func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *Plan, err error) {
 	defer recoverBindError(&err)
+	return bindPlan(ctx, environment, syntax, nil), nil
+}
+
+// bindPlan takes a nil replay except for cascadeWatcher.
+func bindPlan(ctx *sql.Context, environment Environment, syntax ast.Statement, replay *replay) *Plan {
 	plan := &Plan{planner: &planner{}}
 	binder := newBinder(ctx, environment, syntax, plan.planner)
+	binder.replay = replay
 	switch syntax := syntax.(type) {
 	case ast.SelectStatement:
 		plan.query = binder.bindQuery(nil, nil, syntax)
@@ -85,7 +92,7 @@ func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *P
 	case *ast.Delete:
 		plan.query, plan.write = binder.bindDelete(syntax)
 	default:
-		return nil, sqlerror.NewNotSupported("a plan for %.80s", ast.String(syntax))
+		checkError(sqlerror.NewNotSupported("a plan for %.80s", ast.String(syntax)))
 	}
 	if body, isBlock := plan.query.body.(*block); isBlock && plan.write != nil && len(body.from.sources) > 1 {
 		body.ignoreGaps()
@@ -93,7 +100,7 @@ func Bind(ctx *sql.Context, environment Environment, syntax ast.Statement) (_ *P
 	// Binding ignores the errors of constants, so a cancelled one may have chosen other types and must not be cached.
 	checkError(ctx.Err())
 	plan.row, plan.result = make(sql.Row, binder.slotCount+1), make(sql.Row, len(plan.columns))
-	return plan, nil
+	return plan
 }
 
 // Access is a reference to a table, and the privileges that it requires.
@@ -118,7 +125,7 @@ func listAccesses(tables []*source) (accesses []Access) {
 // again with other values of its parameters, except those of LIMIT. Otherwise it returns nil.
 func (plan *Plan) GetReusableSchema() *sqltable.Schema {
 	if planner := plan.planner; len(planner.tables) == 1 && planner.tables[0].table != nil && planner.tables[0].table.HasReusablePlan() &&
-		len(planner.subqueries) == 0 && !planner.readsParameters {
+		len(planner.subqueries) == 0 && !planner.readsParameters && (plan.write == nil || plan.write.getFirstTarget().watcher == nil) {
 		return planner.tables[0].table.GetSchema()
 	}
 	return nil
@@ -167,8 +174,8 @@ func (plan *Plan) ChangeRows(ctx *sql.Context) (_ types.OkResult, err error) {
 	defer recoverBindError(&err)
 	plan.planner.ctx = ctx
 	defer clear(plan.row)
-	if watcher := plan.planner.watcher; watcher != nil {
-		watcher.target.table.WatchCascades(watcher.checkCascade)
+	if changed := plan.write.getFirstTarget(); changed.watcher != nil {
+		return changed.watcher.runWrite(ctx, plan)
 	}
 	return plan.write.changeRows(ctx, plan.getRoot(), plan.row)
 }

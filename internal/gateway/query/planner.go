@@ -13,8 +13,8 @@ type boundStatement struct {
 	volatileCount int
 	// readsParameters is set if the plan depends on the value of a parameter outside LIMIT.
 	readsParameters bool
-	// watcher is nil if no cascade can change what the statement reads.
-	watcher *cascadeWatcher
+	// replay is nil unless the statement is bound for it.
+	replay *replay
 }
 
 // planner turns the bound queries of one statement into operators. It resolves no name, and reports errors as a binder does.
@@ -28,5 +28,5 @@ type planner struct {
 // readsOneTable ignores the target of an INSERT.
 func (planner *planner) readsOneTable() bool {
 	_, isInsert := planner.syntax.(*ast.Insert)
-	return len(planner.subqueries) == 0 && (len(planner.tables) == 1 || isInsert && len(planner.tables) == 2)
+	return planner.replay == nil && len(planner.subqueries) == 0 && (len(planner.tables) == 1 || isInsert && len(planner.tables) == 2)
 }

@@ -41,8 +41,9 @@ type subquery struct {
 
 func (binder *binder) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
 	firstTableIndex, tableCount := len(binder.correlatedVolatileTables), len(binder.tables)
+	created := &subquery{planner: binder.planner, rowLimit: rowLimit}
 	binder.subqueryDepth++
-	created := &subquery{boundQuery: binder.bindNestedQuery(names, names.commonTable, syntax.Select), planner: binder.planner, rowLimit: rowLimit}
+	created.boundQuery = binder.bindRepeatedQuery(func() *boundQuery { return binder.bindNestedQuery(names, names.commonTable, syntax.Select) })
 	binder.subqueryDepth--
 	created.tables = slices.Clip(binder.tables[tableCount:])
 	binder.markReevaluatedTables(created.boundQuery, true)

@@ -25,8 +25,10 @@ type target struct {
 	checks          []constraint
 	// isSingleRowInsert is set for an INSERT or a REPLACE with one row of VALUES.
 	isSingleRowInsert bool
-	// cascades is set for the first target of a DELETE.
-	cascades *cascadeGuard
+	// watcher is nil unless this is the only target, and a cascade may change what the statement reads.
+	watcher *cascadeWatcher
+	// limit is nil except for some DELETE statements.
+	limit *deletionLimit
 }
 
 // assignment stores a value in a column's slot.
@@ -36,6 +38,8 @@ type assignment struct {
 	// notNullColumn is nil if the column accepts NULL. isStrict rejects NULL under any sql_mode.
 	notNullColumn *column
 	isStrict      bool
+	// hasSubquery is set only in an UPDATE.
+	hasSubquery bool
 }
 
 type constraint struct {
@@ -263,7 +267,14 @@ func (binder *binder) bindMatches(names scope, targets []*target, clauses *ast.S
 			needed.UnionWith(findSlots(check.condition))
 		}
 	}
-	binder.watchSubqueries(names)
+	if binder.replay != nil {
+		binder.completeReplay(names.block)
+		needed.UnionWith(binder.replay.targetSlots)
+	} else if len(targets) == 1 {
+		if targets[0].watcher = binder.watchMatches(names, targets[0]); targets[0].watcher != nil {
+			needed.UnionWith(targets[0].watcher.keys.getSlots())
+		}
+	}
 	needed.ForEach(func(current slot) { matches.outputs = append(matches.outputs, &column{slot: current}) })
 	return matches
 }
@@ -295,8 +306,10 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 			index, bound.targets = len(bound.targets), append(bound.targets, newTarget(table, sql.PrivilegeType_Update))
 			binder.bindChecks(bound.targets[index])
 		}
+		binder.replay.setTarget(table)
+		subqueryCount := len(binder.subqueries)
 		added := binder.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr)
-		if bound.isJoin && findSlots(added.value).Intersects(assignedSlots) {
+		if added.hasSubquery = len(binder.subqueries) > subqueryCount; bound.isJoin && findSlots(added.value).Intersects(assignedSlots) {
 			// MySQL's join order decides whether it reads the old or the new value.
 			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that", formatName(current.Name)))
 		}
@@ -308,6 +321,8 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 	}
 	return binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
 }
+
+func (update *update) getFirstTarget() *target { return update.targets[0] }
 
 // changeRows lets an assignment see the earlier ones to its own table. A row that joins several others is updated once.
 func (update *update) changeRows(ctx *sql.Context, input operator, row sql.Row) (types.OkResult, error) {
@@ -329,11 +344,16 @@ func (update *update) changeRows(ctx *sql.Context, input operator, row sql.Row) 
 			if err := applyAssignments(ctx, changed.assignments, assigned); err != nil {
 				return err
 			}
+			if err := changed.watcher.recordRow(ctx, row, assigned); err != nil {
+				return err
+			}
 			isChanged, err := changed.table.UpdateRow(ctx, stored, changed.getValues(assigned), changed.assignedColumns, changed.makeRowCheck(assigned))
 			if counts.Matched++; err != nil {
 				return err
 			} else if isChanged {
 				counts.Updated++
+			} else {
+				changed.watcher.skipLastRow()
 			}
 		}
 		return ctx.Err()
@@ -357,31 +377,29 @@ func (binder *binder) bindDelete(syntax *ast.Delete) (*boundQuery, deletion) {
 	if len(targets) == 0 {
 		targets = deletion{newTarget(names.tables[0], sql.PrivilegeType_Delete)}
 	}
+	binder.replay.setTarget(targets[0].source)
 	matches := binder.bindMatches(names, targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit})
-	targets[0].cascades = binder.bindCascadeGuard(names, targets[0], syntax)
+	targets[0].limit = newDeletionLimit(names.block, targets[0].source)
 	return matches, targets
 }
 
+func (targets deletion) getFirstTarget() *target { return targets[0] }
+
 func (targets deletion) changeRows(ctx *sql.Context, input operator, row sql.Row) (result types.OkResult, err error) {
-	cascades := targets[0].cascades
-	defer cascades.resetRun()
-	err = cascades.produceRows(ctx, input, row, &result.RowsAffected, func() error {
+	err = targets[0].limit.produceRows(ctx, input, row, &result.RowsAffected, func() error {
 		for _, changed := range targets {
 			if stored, exists := row[changed.storedRow].(*sqltable.StoredRow); exists {
-				if err := cascades.checkMatchedRow(ctx, row, stored); err != nil {
-					return err
-				}
-				if isDeleted, err := changed.table.DeleteRow(ctx, stored); err != nil {
-					return err
-				} else if isDeleted {
+				isDeleted, err := changed.table.DeleteRow(ctx, stored)
+				if isDeleted {
 					result.RowsAffected++
+					err = changed.watcher.recordRow(ctx, row, nil)
+				}
+				if err != nil {
+					return err
 				}
 			}
 		}
 		return ctx.Err()
 	})
-	if err == nil {
-		err = cascades.checkRemainingRows(ctx, row, result.RowsAffected)
-	}
 	return result, err
 }

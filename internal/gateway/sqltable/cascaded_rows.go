@@ -1,9 +1,7 @@
 package sqltable
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -12,48 +10,6 @@ import (
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
-
-// CascadedRow is a stored row that the action of a foreign key has updated in this statement. Its values are indexed by column.
-type CascadedRow struct {
-	Before, After  sql.Row
-	ChangedColumns []int
-}
-
-// VisitCascadedRows calls visit for each CascadedRow of the table, or only for stored unless that is nil.
-func (table *Table) VisitCascadedRows(stored *StoredRow, visit func(CascadedRow) error) error {
-	schema := table.schema
-	editor := table.session.GetStatement().findEditor(schema.Descriptor)
-	if editor == nil || !schema.mayBeReferenced {
-		return nil
-	}
-	changes := editor.changes
-	if stored != nil {
-		changes = []*rowChange{editor.byRowKey[string(stored.key)]}
-	}
-	for _, change := range changes {
-		if change == nil || !change.isCascaded || change.before == nil || change.after == nil {
-			continue
-		}
-		before, beforeErr := schema.decodeRow(change.before, schema.columnIndexes)
-		after, afterErr := schema.decodeRow(change.after, schema.columnIndexes)
-		if err := cmp.Or(beforeErr, afterErr); err != nil {
-			return err
-		}
-		if err := visit(CascadedRow{before, after, listChangedColumns(change.before, change.after)}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// DecodeStoredRow returns the values that a row had before the statement, indexed by column.
-func (table *Table) DecodeStoredRow(stored *StoredRow) (sql.Row, error) {
-	fields, err := table.schema.Codec.SplitTuple(nil, stored.key, stored.tuple)
-	if err != nil {
-		return nil, err
-	}
-	return table.schema.decodeRow(fields, table.schema.columnIndexes)
-}
 
 // listChangedColumns returns nil if after is nil.
 func listChangedColumns(before, after [][]byte) (columnIndexes []int) {
@@ -68,17 +24,44 @@ func listChangedColumns(before, after [][]byte) (columnIndexes []int) {
 // Cascade is the action of a foreign key on one row of Table.
 type Cascade struct {
 	Table *pb.Table
-	// KeyPaths has chains of foreign keys that lead from that row to the row that the statement itself has changed.
-	KeyPaths [][]*pb.ForeignKey
 	// ChangedColumns is nil for a deletion.
 	ChangedColumns []int
+	action         *rowOperation
 }
 
-// WatchCascades makes the running statement call watch before each Cascade, and fail with its error. A call may be as late as Apply.
+// DecodeRows returns the row before and after the action, and the former values of the row that the statement itself has changed.
+// Each is indexed by column. after is nil for a deletion.
+func (cascade Cascade) DecodeRows() (before, after, cause sql.Row, err error) {
+	action, root := cascade.action, cascade.action
+	for root.cause != nil {
+		root = root.cause
+	}
+	schema := action.editor.schema
+	if before, err = schema.decodeRow(action.before, schema.columnIndexes); err == nil && action.after != nil {
+		after, err = schema.decodeRow(action.after, schema.columnIndexes)
+	}
+	if err == nil {
+		cause, err = root.editor.schema.decodeRow(root.before, root.editor.schema.columnIndexes)
+	}
+	return before, after, cause, err
+}
+
+// MayCascade reports false only if no write of the table changes a row through a foreign key.
+func (table *Table) MayCascade() bool { return table.schema.mayBeReferenced }
+
+// WatchCascades makes the running statement call watch before each Cascade, and fail with its error. A call may be as late as FinishCascades.
 func (table *Table) WatchCascades(watch func(Cascade) error) {
-	if table.schema.mayBeReferenced && table.session.ChecksForeignKeys() {
+	if table.MayCascade() && table.session.ChecksForeignKeys() {
 		table.session.GetStatement().getEnforcer().watchCascade = watch
 	}
+}
+
+// FinishCascades runs the cascades that the running statement has postponed.
+func (table *Table) FinishCascades(ctx *sql.Context) error {
+	if enforcer := table.session.GetStatement().enforcer; enforcer != nil {
+		return enforcer.runPostponedChecks(ctx)
+	}
+	return nil
 }
 
 func (enforcer *enforcer) checkCascade(ctx *sql.Context, action *rowOperation) error {
@@ -86,7 +69,7 @@ func (enforcer *enforcer) checkCascade(ctx *sql.Context, action *rowOperation) e
 	if err := enforcer.checkGeneratedValues(action); err != nil || !isZoned && enforcer.watchCascade == nil {
 		return err
 	}
-	cascade := Cascade{Table: schema.Descriptor, ChangedColumns: listChangedColumns(action.before, action.after)}
+	cascade := Cascade{Table: schema.Descriptor, ChangedColumns: listChangedColumns(action.before, action.after), action: action}
 	if isZoned {
 		if err := enforcer.checkZonedInputs(schema, cascade.ChangedColumns); err != nil {
 			return err
@@ -95,32 +78,7 @@ func (enforcer *enforcer) checkCascade(ctx *sql.Context, action *rowOperation) e
 	if enforcer.watchCascade == nil {
 		return nil
 	}
-	var err error
-	if cascade.KeyPaths, err = enforcer.listKeyPaths(ctx, action); err != nil {
-		return err
-	}
 	return enforcer.watchCascade(cascade)
-}
-
-// listKeyPaths returns the chain of keys that has caused action, and a further one for each row on it that also references the statement's row directly.
-func (enforcer *enforcer) listKeyPaths(ctx *sql.Context, action *rowOperation) (paths [][]*pb.ForeignKey, err error) {
-	root := action
-	for root.cause != nil {
-		root = root.cause
-	}
-	var causingKeys []*pb.ForeignKey
-	for current := action; current != root && err == nil; current = current.cause {
-		err = enforcer.visitSearches(ctx, []*rowOperation{root}, func(_ *rowOperation, search *childSearch) error {
-			key := search.key
-			if key.child.hasVersionOf(current.editor.schema.Descriptor) && key.Child.EncodeRow(current.before) == search.prefix &&
-				(current.after == nil || key.Child.EncodeRow(current.after) == search.prefix) {
-				paths = append(paths, append(slices.Clip(causingKeys), key.Descriptor))
-			}
-			return nil
-		})
-		causingKeys = append(causingKeys, current.causingKey.Descriptor)
-	}
-	return append(paths, causingKeys), err
 }
 
 // checkZonedInputs rejects a change of columnIndexes for which MySQL would compute a stored value in the zone of the session.

@@ -7,12 +7,19 @@ INSERT INTO posts VALUES (1, 1, 2), (2, 2, 1), (3, 3, 1), (4, 3, 4)
 INSERT INTO comments VALUES (1), (2), (2)
 DELETE FROM users WHERE (SELECT COUNT(*) FROM posts WHERE editor = users.id) >= 1 => error 1235
 DELETE FROM users WHERE NOT EXISTS (SELECT 1 FROM posts WHERE author < users.id) => error 1235
-DELETE FROM users WHERE (SELECT COUNT(*) FROM comments WHERE post = users.id) > 0 => error 1235
+DELETE FROM users WHERE EXISTS (SELECT 1 FROM posts WHERE editor = users.id) => error 1235
+DELETE FROM users WHERE id IN (SELECT editor FROM posts) => error 1235
+DELETE users FROM users JOIN posts ON editor = users.id => error 1235
+DELETE FROM users WHERE RAND() < 2 AND NOT EXISTS (SELECT 1 FROM posts WHERE author < users.id) => error 1235
 UPDATE users SET n = (SELECT COUNT(*) FROM posts WHERE author > users.id), id = id + 10 => error 1235
 REPLACE INTO users VALUES (1, (SELECT COUNT(*) FROM posts)), (2, (SELECT COUNT(*) FROM posts)) => error 1235
 REPLACE INTO users SELECT editor, id FROM posts => error 1235
 SELECT COUNT(*), SUM(editor) FROM posts => 4,8
 -- A cascade of one row changes nothing that these read for another.
+BEGIN
+DELETE FROM users WHERE (SELECT COUNT(*) FROM comments WHERE post = users.id) > 0
+SELECT id FROM users ORDER BY id => 3 | 4
+ROLLBACK
 BEGIN
 DELETE FROM users WHERE (SELECT COUNT(*) FROM posts WHERE author = users.id) = 1
 SELECT id FROM users ORDER BY id => 3 | 4
@@ -25,6 +32,24 @@ BEGIN
 DELETE FROM users WHERE id IN (SELECT author FROM posts WHERE editor = 1)
 DELETE FROM users WHERE id = 1 AND (SELECT COUNT(*) FROM posts WHERE editor <> users.id OR editor IS NULL) > 0
 SELECT id FROM users => 4
+ROLLBACK
+-- MySQL materializes this derived table, and sorts these rows.
+BEGIN
+DELETE FROM users WHERE id IN (SELECT editor FROM (SELECT editor FROM posts) editors)
+SELECT id FROM users => 3
+ROLLBACK
+BEGIN
+DELETE FROM users WHERE EXISTS (SELECT 1 FROM posts WHERE editor = users.id) ORDER BY id
+SELECT id FROM users => 3
+ROLLBACK
+-- The replay adds no warning, and does not draw the random numbers again.
+BEGIN
+DELETE FROM users WHERE IF(id = 1, RAND() < 2, RAND() < 0) AND EXISTS (SELECT 1 FROM posts WHERE author = users.id)
+SELECT id FROM users ORDER BY id => 2 | 3 | 4
+ROLLBACK
+BEGIN
+UPDATE IGNORE users SET id = id + 10 WHERE (SELECT COUNT(*) FROM posts WHERE author = users.id) + CONCAT(id, 'x') > 0
+SELECT @@warning_count => 4
 ROLLBACK
 REPLACE INTO users VALUES (1, (SELECT COUNT(*) FROM posts))
 REPLACE INTO users SELECT id + 10, author FROM posts
@@ -44,15 +69,22 @@ INSERT INTO boxes (id, shelf) VALUES (3, 3)
 SET foreign_key_checks = 1
 UPDATE boxes SET shelf = 3 WHERE id = 3
 UPDATE boxes SET id = 4 WHERE id = 3 => error 1452
--- A reply passes if it belongs to the deleted topic, also through a view. Reply 6 belongs to another topic than its parent.
+-- Reply 6 belongs to another topic than its parent.
 CREATE TABLE topics (id INT PRIMARY KEY)
 CREATE TABLE replies (id INT PRIMARY KEY, topic INT, parent INT, FOREIGN KEY (topic) REFERENCES topics (id) ON DELETE CASCADE, FOREIGN KEY (parent) REFERENCES replies (id) ON DELETE CASCADE)
 CREATE VIEW all_replies AS SELECT * FROM replies
 CREATE VIEW first_replies AS SELECT * FROM replies ORDER BY id LIMIT 3
 INSERT INTO topics VALUES (1), (2), (3)
 INSERT INTO replies VALUES (1, 1, NULL), (2, 1, 1), (3, 1, 2), (4, 2, NULL), (5, 2, 4), (6, 3, 4)
-DELETE FROM topics WHERE (SELECT COUNT(*) FROM replies WHERE topic = topics.id) < 3 => error 1235
-DELETE FROM topics WHERE (SELECT COUNT(*) FROM all_replies WHERE topic = topics.id) < 3 => error 1235
-DELETE FROM topics WHERE (SELECT COUNT(*) FROM first_replies WHERE topic = topics.id) = 3 => error 1235
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM replies WHERE topic = topics.id) BETWEEN 1 AND 2 => error 1235
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM all_replies WHERE topic = topics.id) BETWEEN 1 AND 2 => error 1235
+BEGIN
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM replies WHERE topic = topics.id) < 3
+SELECT id FROM topics => 1
+ROLLBACK
+BEGIN
+DELETE FROM topics WHERE (SELECT COUNT(*) FROM first_replies WHERE topic = topics.id) = 3
+SELECT id FROM topics ORDER BY id => 2 | 3
+ROLLBACK
 DELETE FROM topics WHERE (SELECT COUNT(*) FROM all_replies WHERE topic = topics.id) = 3
 SELECT id FROM replies ORDER BY id => 4 | 5 | 6

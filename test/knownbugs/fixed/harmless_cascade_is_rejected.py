@@ -1,4 +1,4 @@
-"""A write gets 1235 for a cascade into a table that it reads, although that changes no later result. MySQL 8.4 runs it. --control omits comments.post_id's foreign key."""
+"""A write got 1235 for a cascade into a table that it reads, although that changes no later result. MySQL 8.4 runs it. --control omits comments.post_id's foreign key."""
 from connectors_support import compare_result
 from reproduction import run_reproduction
 

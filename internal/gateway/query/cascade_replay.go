@@ -1,0 +1,213 @@
+package query
+
+// A replay binds an UPDATE or a DELETE again. A table that its cascades have changed then has all versions of its rows,
+// and a conjunct that selects those which the target's row sees. That conjunct reads only slots, so any plan may evaluate it.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// replay is one such binding.
+type replay struct {
+	watcher *cascadeWatcher
+	// histories is that of watcher, or nil to see no cascade.
+	histories map[uint64]*tableHistory
+	// target is nil until FROM is bound. targetSlots are its slots that positionKeys read, which are the same in each binding.
+	target      *source
+	targetSlots sql.ColSet
+	// isInRepeatedQuery is set within a subquery that MySQL can evaluate again for each row of the target.
+	isInRepeatedQuery bool
+	// omitsConjunct is set if WHERE has a volatile conjunct, whose results cannot be repeated.
+	omitsConjunct bool
+}
+
+// produceMatches calls visit with the position of each matched row, and the results of its assignments with a subquery.
+func (replay *replay) produceMatches(ctx *sql.Context, visit func(position, sql.Row) error) error {
+	plan := bindPlan(ctx, replay.watcher.environment, replay.watcher.syntax, replay)
+	changed, assigned := plan.write.getFirstTarget(), make(sql.Row, len(plan.row))
+	return plan.getRoot().produceRows(ctx, plan.row, func() error {
+		encoded, err := replay.watcher.keys.encodePosition(ctx, plan.row)
+		if err == nil && slices.ContainsFunc(changed.assignments, func(current assignment) bool { return current.hasSubquery }) {
+			copy(assigned, plan.row)
+			err = applyAssignments(ctx, changed.assignments, assigned)
+		}
+		if err != nil {
+			return err
+		}
+		return visit(encoded, changed.selectSubqueryValues(assigned))
+	})
+}
+
+// setTarget precedes the binding of SET and WHERE. replay may be nil.
+func (replay *replay) setTarget(table *source) {
+	if replay != nil {
+		replay.target, replay.targetSlots = table, replay.watcher.keys.getSlots()
+	}
+}
+
+// completeReplay follows the binding of matches, the query for the rows of the target.
+func (binder *binder) completeReplay(matches *block) {
+	replay := binder.replay
+	volatile, repeatable := partitionSlice(matches.from.conjuncts, func(conjunct *predicate) bool { return conjunct.isVolatile })
+	for _, conjunct := range volatile {
+		if replay.readsCascadedValue(conjunct) {
+			checkError(errCascadeChangesResult)
+		}
+		replay.omitsConjunct, matches.limit, matches.hasLimit = true, noLimit, false
+	}
+	matches.from.conjuncts = repeatable
+	hoisted := binder.addVisibility(&matches.from, true)
+	matches.from.conjuncts = slices.Concat(matches.from.conjuncts, hoisted, []*predicate{newReplayPredicate(replay.targetSlots, func(ctx *sql.Context, row sql.Row) (bool, error) {
+		encoded, err := replay.watcher.keys.encodePosition(ctx, row)
+		_, isRecorded := replay.watcher.findRow(encoded)
+		return isRecorded || replay.watcher.mayAddRow(encoded), err
+	})})
+}
+
+// readsCascadedValue reports false only if no cascade has changed what conjunct, one of the statement's WHERE, reads.
+func (replay *replay) readsCascadedValue(conjunct *predicate) bool {
+	return conjunct.hasSubquery && !conjunct.slots.Empty() || !conjunct.slots.SubsetOf(replay.target.slots) || conjunct.slots.Intersects(replay.watcher.changedTargetSlots)
+}
+
+// isReplaying reports whether the subquery at depth, or the statement itself at 0, may be evaluated for each row of the target.
+func (binder *binder) isReplaying(depth int) bool {
+	return binder.replay != nil && binder.replay.target != nil && (depth == 0 && binder.derivedTableDepth == 0 || binder.replay.isInRepeatedQuery)
+}
+
+// bindRepeatedQuery returns the result of bind, a subquery. In a replay, a correlated one sees the cascades.
+func (binder *binder) bindRepeatedQuery(bind func() *boundQuery) *boundQuery {
+	bound, replay := bind(), binder.replay
+	if !binder.isReplaying(binder.subqueryDepth-1) || bound.outerSlots.Empty() {
+		return bound
+	}
+	if !replay.isInRepeatedQuery {
+		// Only now is it known that the nested subqueries are repeated.
+		replay.isInRepeatedQuery = true
+		bound = bind()
+		replay.isInRepeatedQuery = false
+	}
+	if binder.addQueryVisibility(bound) {
+		binder.references.UnionWith(replay.targetSlots)
+	}
+	return bound
+}
+
+// addQueryVisibility adds the conjuncts for the tables of query, and reports whether that now reads the target's slots.
+func (binder *binder) addQueryVisibility(query *boundQuery) (readsTarget bool) {
+	switch body := query.body.(type) {
+	case *block:
+		hoisted := binder.addVisibility(&body.from, true)
+		body.from.conjuncts = append(body.from.conjuncts, hoisted...)
+		readsTarget = body.from.getReferences().Intersects(binder.replay.targetSlots)
+	case *setOperation:
+		for _, operand := range body.operands {
+			readsTarget = binder.addQueryVisibility(operand.boundQuery) || readsTarget
+		}
+	}
+	if readsTarget {
+		query.outerSlots = query.outerSlots.Union(binder.replay.targetSlots)
+	}
+	return readsTarget
+}
+
+// addListVisibility lets an uncorrelated IN see the cascades, since MySQL can turn it into a join or into EXISTS. The subquery still runs once.
+func (binder *binder) addListVisibility(list *membership) {
+	body, isBlock := list.body.(*block)
+	if !binder.isReplaying(binder.subqueryDepth) || !isBlock || !body.isSelectProjectJoin() || !list.outerSlots.Empty() {
+		return
+	}
+	list.visibility = binder.addVisibility(&body.from, false)
+	list.equalities = append(list.equalities, list.visibility...)
+	for _, conjunct := range list.visibility {
+		list.resultSlots = append(list.resultSlots, makeSlotList(conjunct.slots.Difference(binder.replay.targetSlots))...)
+		binder.references.UnionWith(binder.replay.targetSlots)
+	}
+}
+
+// addVisibility returns the conjuncts for the inner-joined tables of group and of its merged views.
+// With mayReadTarget, it also adds those of outer joins and of correlated derived tables to these.
+func (binder *binder) addVisibility(group *joinGroup, mayReadTarget bool) (hoisted []*predicate) {
+	targetSlots := binder.replay.targetSlots
+	for _, member := range group.sources {
+		var nested *joinGroup
+		switch {
+		case member.table != nil:
+			hoisted = binder.appendTableVisibility(hoisted, member)
+		case member.group != nil && mayReadTarget:
+			nested = member.group
+			conjuncts := binder.addVisibility(nested, true)
+			nested.conjuncts = append(nested.conjuncts, conjuncts...)
+		case member.derived == nil:
+		case member.isMerged:
+			nested = &member.derived.body.(*block).from
+			for _, conjunct := range binder.addVisibility(nested, mayReadTarget) {
+				hoisted, member.slots = append(hoisted, conjunct), member.slots.Union(conjunct.slots.Difference(targetSlots))
+			}
+		case mayReadTarget && !member.dependencies.Empty() && binder.addQueryVisibility(member.derived):
+			member.dependencies = member.dependencies.Union(targetSlots)
+		}
+		if nested != nil && nested.getReferences().Intersects(targetSlots) {
+			member.dependencies, member.requiresReevaluation = member.dependencies.Union(targetSlots), member.derived != nil
+		}
+	}
+	return hoisted
+}
+
+func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *source) []*predicate {
+	replay := binder.replay
+	history := replay.histories[table.table.GetSchema().Descriptor.TableId]
+	if history == nil || table.table.IsPast() {
+		return conjuncts
+	}
+	primaryKeys, versionSlot := makePrimaryKeys(binder.ctx, table), slot(0)
+	slots := findKeySlots(primaryKeys).Union(replay.targetSlots)
+	if len(history.addedVersions) > 0 {
+		versionSlot = binder.addColumn(sql.Column{}).slot
+		table.addedVersions, table.slots = &versionScan{table, history.addedVersions, versionSlot}, table.slots.Union(sql.NewColSet(versionSlot))
+		slots.Add(versionSlot)
+	}
+	return append(conjuncts, newReplayPredicate(slots, func(ctx *sql.Context, row sql.Row) (bool, error) {
+		version, isAdded := row[versionSlot].(*rowVersion)
+		if !isAdded {
+			key, _, err := appendKeys(ctx, nil, primaryKeys, row)
+			if version = history.storedVersions[string(key)]; version == nil || err != nil {
+				return true, err
+			}
+		}
+		encoded, err := replay.watcher.keys.encodePosition(ctx, row)
+		index, _ := replay.watcher.findRow(encoded)
+		return version.firstIndex <= index && index <= version.lastIndex, err
+	}))
+}
+
+// replayCondition is opaque to the choice of a path and to the validation of reads, as a subquery is.
+type replayCondition struct {
+	slots   sql.ColSet
+	testRow func(*sql.Context, sql.Row) (bool, error)
+}
+
+func newReplayPredicate(slots sql.ColSet, testRow func(*sql.Context, sql.Row) (bool, error)) *predicate {
+	return &predicate{Expression: &replayCondition{slots, testRow}, slots: slots, hasSubquery: true}
+}
+
+func (*replayCondition) Resolved() bool               { return true }
+func (*replayCondition) String() string               { return "visibility of cascades" }
+func (*replayCondition) IsNullable(*sql.Context) bool { return false }
+func (*replayCondition) Type(*sql.Context) sql.Type   { return types.Boolean }
+func (*replayCondition) Children() []sql.Expression   { return nil }
+
+func (condition *replayCondition) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return nil, fmt.Errorf("the %s has no children", condition)
+}
+
+// GetColumnIDs implements accesspath.Subquery.
+func (condition *replayCondition) GetColumnIDs() sql.ColSet { return condition.slots }
+
+func (condition *replayCondition) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	isTrue, err := condition.testRow(ctx, row)
+	return isTrue && err == nil, err
+}
