@@ -254,7 +254,7 @@ func testManyLargeValues(fixture *fixture) {
 func testOversizedRowIsNotEncoded(fixture *fixture) {
 	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, a LONGBLOB, b LONGBLOB, c LONGBLOB)", "INSERT INTO t (id) VALUES (1)")
 	for _, template := range []string{"INSERT INTO t VALUES (2, #, #, #)", "UPDATE t SET a = #, b = #, c = #"} {
-		_, err := fixture.getSession("a").ExecContext(fixture.Context(), strings.ReplaceAll(template, "#", "REPEAT('a', 10000000)"))
-		assert.Regexp(fixture, `^Error 1118 .* 200000\d\d bytes`, err, template)
+		_, err := fixture.getSession("a").ExecContext(fixture.Context(), strings.ReplaceAll(template, "#", "REPEAT('a', 35000000)"))
+		assert.Regexp(fixture, `^Error 1118 .* 700000\d\d bytes`, err, template)
 	}
 }

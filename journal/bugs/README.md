@@ -437,6 +437,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A write through a join starved after a plain read](join-write-starves-after-plain-read.md) (partly open)
 - [The space check refused a rewrite of large rows that fitted](rewrite-of-large-rows-is-refused.md)
 - [A busy index was listed as unused after a rewrite](rewritten-index-is-listed-as-unused.md)
+- [A large row blocked changes of its table](large-row-blocks-changes.md)
 - [Regressions of the fixes for `RAND(seed)`, regular expressions, `ROUND` and large rows](regressions-of-accepted-forms.md)
 - [A failed AWS profile made writes anonymous](s3-write-without-credentials.md)
 - [The statistics claimed a period that a restart had lost](statistics-claim-period-of-restarted-gateway.md)

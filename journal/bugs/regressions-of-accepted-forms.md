@@ -16,4 +16,3 @@
 ## Open
 
 - `rounded_quotient_column_is_refused`. Accepting the text stores other digits than MySQL, and a lowered scale would be wrong after a `MODIFY` of an operand. A fix needs a versioned rule for stored expressions.
-- `restored_large_row_blocks_changes`. Not attempted. A rewrite applies the limit of 16 MiB to every row, and a new primary key counts as an insertion. Nothing is lost.

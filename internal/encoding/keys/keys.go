@@ -19,7 +19,7 @@ const (
 	MaxKeyBytes = 32 << 10
 	// MaxValueBytes limits an encoded row.
 	MaxValueBytes = 16 << 20
-	// MaxRestoredValueBytes limits a row that a dump has restored. That stores the values of added columns, which took no space before.
+	// MaxRestoredValueBytes limits a row that a dump has restored or a rewrite has copied. Both store the values of added columns, which took no space before.
 	MaxRestoredValueBytes = MaxValueBytes + 1<<20
 )
 

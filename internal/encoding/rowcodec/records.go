@@ -109,7 +109,7 @@ func (table *Table) NewRecordEncoder() *RecordEncoder {
 	return &RecordEncoder{layout: table.MakeRecordLayout(0)}
 }
 
-// AppendRecords takes one vector per column of the table. It fails as AppendRowKey and MakeTuple do.
+// AppendRecords takes one vector per column of the table. It fails as AppendRowKey does, or for a row above keys.MaxRestoredValueBytes.
 func (encoder *RecordEncoder) AppendRecords(records *block.Vector, columns []*block.Vector) error {
 	layout, joined := encoder.layout, &encoder.joined
 	if err := encoder.computeRowKeys(columns); err != nil {
@@ -163,7 +163,7 @@ func (encoder *RecordEncoder) computeTuples() error {
 		for _, columnIndex := range layout.TupleColumns {
 			tuple = keys.AppendField(tuple, table.Columns[columnIndex].getStoredField(encoder.columns[columnIndex].At(row)))
 		}
-		if err := table.checkTupleSize(len(tuple) + (1+FixedFieldBytes)*len(layout.WordColumns)); err != nil {
+		if err := table.checkTupleSize(len(tuple)+(1+FixedFieldBytes)*len(layout.WordColumns), keys.MaxRestoredValueBytes); err != nil {
 			return err
 		}
 		encoder.tuple = tuple

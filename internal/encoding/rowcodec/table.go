@@ -78,6 +78,11 @@ func (table *Table) EncodeFields(ctx context.Context, values []any) ([][]byte, e
 		if values[index] == nil || column.Descriptor.IsGenerated() {
 			continue
 		}
+		// The growth of the buffer must not copy large fields, each of which would keep its own copy.
+		const maxCopiedBytes = 64 << 10
+		if len(buffer) > maxCopiedBytes {
+			buffer = buffer[len(buffer):]
+		}
 		start := len(buffer)
 		var err error
 		if buffer, err = column.AppendField(ctx, buffer, values[index]); err != nil {

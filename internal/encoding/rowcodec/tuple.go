@@ -8,6 +8,9 @@ import (
 	"rangefill/internal/encoding/keys"
 )
 
+// maxEncodedRowBytes admits every row of a client's packet. IGNORE or an upsert may discard a row that no tuple could hold.
+const maxEncodedRowBytes = 4 * keys.MaxValueBytes
+
 // swapMissingValue converts a field to its stored form, and back. The missing value is stored as NULL, which is what
 // a row that is older than the column has there, and NULL is stored as the missing value.
 func (column *Column) swapMissingValue(field []byte) []byte {
@@ -49,22 +52,21 @@ func (table *Table) MakeTuple(fields [][]byte) ([]byte, error) {
 	for _, field := range table.ListStoredFields(fields) {
 		tuple = keys.AppendField(tuple, field)
 	}
-	return tuple, table.checkTupleSize(len(tuple))
+	return tuple, table.checkTupleSize(len(tuple), keys.MaxValueBytes)
 }
 
-// AddStoredBytes adds the stored size of a field to sizeBytes. It returns a *SizeError once no tuple could hold the
-// sum, so that the rest of such a row is never copied. MakeTuple makes the exact check.
+// AddStoredBytes adds the stored size of a field to sizeBytes. It returns a *SizeError once the sum exceeds
+// maxEncodedRowBytes, so that the rest of such a row is never copied. MakeTuple makes the exact check.
 func (table *Table) AddStoredBytes(sizeBytes int, column *Column, field []byte) (int, error) {
-	// A tuple may omit a column of the primary key.
-	if sizeBytes += len(column.getStoredField(field)); sizeBytes > keys.MaxRestoredValueBytes+keys.MaxKeyBytes {
-		return 0, table.checkTupleSize(sizeBytes)
+	if sizeBytes += len(column.getStoredField(field)); sizeBytes > maxEncodedRowBytes {
+		return 0, table.checkTupleSize(sizeBytes, keys.MaxValueBytes)
 	}
 	return sizeBytes, nil
 }
 
-func (table *Table) checkTupleSize(sizeBytes int) error {
-	if sizeBytes > keys.MaxValueBytes {
-		return &SizeError{"row of table " + table.Descriptor.Name, sizeBytes, keys.MaxValueBytes}
+func (table *Table) checkTupleSize(sizeBytes, limitBytes int) error {
+	if sizeBytes > limitBytes {
+		return &SizeError{"row of table " + table.Descriptor.Name, sizeBytes, limitBytes}
 	}
 	return nil
 }

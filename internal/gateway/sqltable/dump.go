@@ -84,19 +84,21 @@ func makeChangedDefinitionError(table *pb.Table, change string) error {
 	return sqlerror.DefinitionChanged.New("Table definition has changed, please retry transaction: table %s %s since the snapshot", table.Name, change)
 }
 
-// acceptsLargeTuple takes a tuple that exceeds keys.MaxValueBytes. A restore may write it, and a restored row stays writable.
+// acceptsLargeTuple takes a tuple that exceeds keys.MaxValueBytes. A restore may write it, and such a row stays writable.
 func (editor *editor) acceptsLargeTuple(ctx *sql.Context, change *rowChange, tuple []byte) bool {
-	if len(tuple) > keys.MaxRestoredValueBytes {
-		return false
-	} else if change.before == nil {
-		return scalar.IsRestoringDump(ctx)
+	wasLarge := func(candidate *rowChange) bool {
+		if getRowSize(candidate.before) < keys.MaxValueBytes/2 {
+			return false
+		}
+		_, err := editor.schema.Codec.MakeTuple(candidate.before)
+		return err != nil
 	}
-	previous, _ := editor.schema.Codec.MakeTuple(change.before)
-	return len(previous) > keys.MaxValueBytes
+	// A row with a new primary key has its old values in another change.
+	return len(tuple) <= keys.MaxRestoredValueBytes && (change.before == nil && scalar.IsRestoringDump(ctx) || slices.ContainsFunc(editor.changes, wasLarge))
 }
 
 // CheckDumpedRow fails for a row of a table that exceeds even the size limit of a restore together with the values of added columns.
-// Those take no space here, but would in the restored table. Only a row that a restore has already enlarged can.
+// Those take no space here, but would in the restored table. Only a row that a restore or a rewrite has already enlarged can.
 func (statement *Statement) CheckDumpedRow(ctx *sql.Context, columns sql.Schema, row sql.Row) error {
 	if !mayExceedSizeLimit(row) {
 		return nil

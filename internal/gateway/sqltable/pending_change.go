@@ -137,6 +137,9 @@ func (target *targetEditor) writeRowCopy(change *rowChange) (err error) {
 		return transaction.WriteRowCopy(change.rowKey, nil)
 	}
 	tuple, err := target.schema.Codec.MakeTuple(change.after)
+	if len(tuple) <= keys.MaxRestoredValueBytes {
+		err = nil // The job has the same limit.
+	}
 	if err == nil && target.needsKeyCheck(change) {
 		// The guard makes two transactions that add one key conflict.
 		err = transaction.LockEntry(keys.MakeSuccessor(change.rowKey))
