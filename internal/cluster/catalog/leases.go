@@ -241,7 +241,7 @@ func (manager *LeaseManager) GetTable(ctx context.Context, database, table strin
 }
 
 // acquireLease adds a reference to a lease that covers access.ReadTimestamp. It waits while a bulk load has the table
-// offline, and fails with ErrTableNotFound.
+// offline, unless that admits plain reads and access is one, and fails with ErrTableNotFound.
 func (manager *LeaseManager) acquireLease(ctx context.Context, access Access) (*Lease, error) {
 	name := makeTableName(access.Database, access.Table)
 	manager.condition.Lock()
@@ -249,6 +249,12 @@ func (manager *LeaseManager) acquireLease(ctx context.Context, access Access) (*
 	for {
 		lease := manager.leases[name]
 		if lease != nil && !lease.isRenewalSkipped && access.ReadTimestamp < lease.expiryTimestamp.Load() {
+			if lease.Table.IsOffline && access.IsPinning {
+				if err := manager.condition.WaitUntil(ctx, func() bool { return lease.isSuperseded }); err != nil {
+					return nil, fmt.Errorf("%s is offline: %w", lease.Table.GetQualifiedName(), err)
+				}
+				continue
+			}
 			lease.referenceCount++
 			lease.idleRenewalCount = 0
 			return lease, nil
@@ -286,8 +292,13 @@ func (manager *LeaseManager) loadLease(ctx context.Context, name tableName, expi
 		return err
 	}
 	if table.IsOffline {
-		_, err = manager.catalog.WaitUntilOnline(ctx, table.TableId)
-		return err
+		isReadable, err := manager.catalog.isReadableOffline(ctx, table)
+		if err == nil && !isReadable {
+			_, err = manager.catalog.WaitUntilOnline(ctx, table.TableId)
+		}
+		if !isReadable {
+			return err
+		}
 	}
 	if table.IsPaused && mayHoldRowLocks {
 		return &pausedError{name}
@@ -486,6 +497,9 @@ func (manager *LeaseManager) supersedeLease(lease *Lease) {
 		manager.startDeletion(lease)
 	} else {
 		manager.startRetention(lease)
+	}
+	if lease.Table.IsOffline {
+		manager.condition.Broadcast() // Writers wait for the next version.
 	}
 }
 

@@ -50,7 +50,10 @@ func (manager *LeaseManager) UpdateReference(ctx context.Context, reference *Ref
 			return err
 		}
 	}
-	if held := reference.Lease; held != nil {
+	if held := reference.Lease; held != nil && held.Table.IsOffline && access.IsPinning {
+		// The replacement waits for this lease. If it succeeds, checkVersionAge fails.
+		reference.Release()
+	} else if held != nil {
 		if reference.access.IsPinning || !access.IsPinning && (access.IsRetryable || access.ReadTimestamp == reference.access.ReadTimestamp) {
 			return nil
 		}

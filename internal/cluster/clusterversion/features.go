@@ -77,6 +77,9 @@ var TableChanges = Feature{Name: "a change of columns, constraints or table opti
 // DroppedDefaults is pb.Column.LacksDefault.
 var DroppedDefaults = Feature{Name: "a nullable column without a default", MinVersion: 7}
 
+// ReadableReplacements is the second offline version of catalog.FinishReplacement, which an earlier node could not bring online.
+var ReadableReplacements = Feature{Name: "a read of a table during its import's foreign key check", MinVersion: 7}
+
 // RowIDOffsets is pb.ColumnOrigin.RowIdOffset.
 var RowIDOffsets = Feature{Name: "AUTO_INCREMENT = n together with a new AUTO_INCREMENT column", MinVersion: 7}
 

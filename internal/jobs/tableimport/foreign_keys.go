@@ -1,6 +1,7 @@
 package tableimport
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -19,28 +20,29 @@ import (
 
 const checkpointInterval = time.Second
 
-// checkpoint says that the imported rows below nextKey have their parents while one offline version of the table is current.
+// checkpoint says that the imported rows below nextKey have their parents while the table stays offline.
 type checkpoint struct {
+	// offlineRevision is a result of catalog.Catalog.GetReplacementRevision.
 	offlineRevision int64
 	nextKey         []byte
-}
-
-func (checkpoint checkpoint) isValidFor(table catalog.Table) bool {
-	return table.IsOffline && table.Revision == checkpoint.offlineRevision
 }
 
 func makeCheckpointKey(jobID uint64) string {
 	return queue.MakeInputPrefix(jobID) + "foreign-key-checkpoint"
 }
 
-// readCheckpoint returns the zero value if there is none.
-func readCheckpoint(ctx context.Context, driver *owner.Driver) (checkpoint, error) {
+// readCheckpoint returns the zero value unless table has been offline since the stored one.
+func readCheckpoint(ctx context.Context, driver *owner.Driver, table catalog.Table) (checkpoint, error) {
 	const revisionBytes = 8
 	entry, err := driver.Metadata.Get(ctx, makeCheckpointKey(driver.JobID))
 	if err != nil || len(entry.Value) < revisionBytes {
 		return checkpoint{}, err
 	}
-	return checkpoint{int64(binary.BigEndian.Uint64(entry.Value)), entry.Value[revisionBytes:]}, nil
+	offlineRevision, err := driver.Catalog.GetReplacementRevision(ctx, table)
+	if err != nil || offlineRevision != int64(binary.BigEndian.Uint64(entry.Value)) {
+		return checkpoint{}, err
+	}
+	return checkpoint{offlineRevision, entry.Value[revisionBytes:]}, nil
 }
 
 // writeCheckpoint may fail, which costs only work. The job's record cannot hold it, because the publication is conditional on that.
@@ -86,11 +88,11 @@ func checkForeignKeys(ctx context.Context, driver *owner.Driver, offline catalog
 	options := kvclient.ScanOptions{
 		Span: keys.MakeKeyspaceSpan(target.KeyspaceId), FieldIndexes: projection.FieldIndexes, RowLimit: driver.Job.Plan.CheckpointRowLimit, Duration: checkpointInterval,
 	}
-	previous, err := readCheckpoint(ctx, driver)
+	previous, err := readCheckpoint(ctx, driver, offline)
 	if err != nil {
 		return err
 	}
-	if previous.isValidFor(offline) && len(previous.nextKey) > 0 {
+	if len(previous.nextKey) > 0 {
 		options.Span.StartKey = previous.nextKey
 	}
 	for !options.Span.IsEmpty() {
@@ -103,7 +105,7 @@ func checkForeignKeys(ctx context.Context, driver *owner.Driver, offline catalog
 			return err
 		}
 		options.Span = &pb.Span{StartKey: nextKey, EndKey: options.Span.EndKey}
-		writeCheckpoint(ctx, driver, checkpoint{offline.Revision, nextKey})
+		writeCheckpoint(ctx, driver, checkpoint{cmp.Or(previous.offlineRevision, offline.Revision), nextKey})
 	}
 	return nil
 }

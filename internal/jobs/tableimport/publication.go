@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
@@ -54,12 +55,11 @@ func publishTable(ctx context.Context, driver *owner.Driver, input *jobInput) er
 
 // findReplacedTable returns the table that an earlier owner has left offline during its check, or else the online one.
 func findReplacedTable(ctx context.Context, driver *owner.Driver) (catalog.Table, error) {
-	checkpoint, err := readCheckpoint(ctx, driver)
-	if err != nil {
-		return catalog.Table{}, err
-	}
 	current, err := driver.Catalog.GetTableByID(ctx, driver.Job.TableId)
-	if err != nil || checkpoint.isValidFor(current) {
+	if err != nil {
+		return current, err
+	}
+	if previous, err := readCheckpoint(ctx, driver, current); err != nil || previous.offlineRevision != 0 {
 		return current, err
 	}
 	if current, err = driver.Catalog.WaitUntilOnline(ctx, driver.Job.TableId); err != nil {
@@ -76,7 +76,11 @@ func takeOffline(ctx context.Context, driver *owner.Driver, current catalog.Tabl
 	if current.IsOffline {
 		return current, driver.Catalog.AdoptReplacement(ctx, current, lease)
 	}
-	offline, err := driver.Catalog.BeginReplacement(ctx, current, lease)
+	mayAllowReads, err := driver.Catalog.IsFeatureEnabled(ctx, clusterversion.ReadableReplacements)
+	if err != nil {
+		return catalog.Table{}, err
+	}
+	offline, err := driver.Catalog.BeginReplacement(ctx, current, lease, mayAllowReads && len(current.ForeignKeys) > 0)
 	if err == nil && len(offline.ForeignKeys) > 0 {
 		writeCheckpoint(ctx, driver, checkpoint{offlineRevision: offline.Revision})
 	}

@@ -24,7 +24,7 @@ def reproduce_bug(cluster, is_control):
     # The check makes at least one read per row.
     require_condition(lambda: count_reads() - initial_count >= ROW_COUNT // 10, "the first checkpoints of the check")
     cluster.kill_nodes("worker-1")
-    require_condition(lambda: cluster.try_sql("SELECT COUNT(*) FROM d.child").error_code is None, "an online table")
+    require_condition(lambda: cluster.try_sql("SELECT COUNT(*) FROM d.child FOR UPDATE").error_code is None, "an online table")
     if not is_control:
         root.run_sql("DELETE FROM parent WHERE id = 0")
     cluster.run_command("cluster", "restart-node", "worker-1")
