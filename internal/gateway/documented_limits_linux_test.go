@@ -83,6 +83,10 @@ func listSchemaLimits() []limitCase {
 		}, 1070, false},
 		{"identifier", 64, func(size int) []string { return []string{"CREATE TABLE " + strings.Repeat("t", size) + " (a INT)"} }, 1059, false},
 		{"column name", 64, func(size int) []string { return []string{"CREATE TABLE t (" + strings.Repeat("c", size) + " INT)"} }, 1059, false},
+		{"accounts of a statement", 30_000, func(size int) []string {
+			accounts := makeList("u#", size)
+			return []string{"CREATE USER " + accounts, "DROP USER " + accounts}
+		}, 1235, false},
 		{"view name", 64, func(size int) []string { return []string{"CREATE VIEW " + strings.Repeat("v", size) + " AS SELECT 1"} }, 1059, false},
 	}
 }

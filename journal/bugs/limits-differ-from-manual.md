@@ -10,4 +10,4 @@ Found by `TestDocumentedLimits`, which is also the test.
 
 The manual also lacked the 61 tables of a join, and gave 65,535 columns for a select list, where a whole statement has 65,534.
 
-The test lacks the limits of a transaction, of cursor files, of account statements and of index builds. Its packet exceeds the limit by 1 MiB; one of 640 MiB gave 1153 in a single run.
+`TestTransactionSizeLimit` has the limit of a transaction, `TestCursorsShareTheFileLimit` that of cursor files at 4 MiB instead of 16 GiB, and `internal/jobs/limits_test.go` those of index builds. The first test's packet exceeds the limit by 1 MiB; one of 640 MiB gave 1153 in a single run.

@@ -10,6 +10,6 @@ Found by running the documented limits at multiples of their values. The times a
 
 **Cost.** The limit is new. MySQL allows 127 windows, but any number of calls on a named one.
 
-**Not changed.** Tens of thousands of keys that refer to as many items still take quadratic time, until `KILL` or a timeout. `DROP TABLE IF EXISTS` with 100,000 names took over 25 s, and was not examined.
+**Not changed.** Tens of thousands of keys that refer to as many items still take quadratic time, until `KILL` or a timeout. `DROP TABLE IF EXISTS` is slow with as many names, but linear: it reads meta three times per absent name, and 10,000, 20,000 and 40,000 took 17, 33 and 72 s on a busy host.
 
 **Tests.** `many_windows`, `many_aliases` and `aggregates` in `TestDocumentedLimits`. The last asserts no speed, so only its timeout would notice a regression.
