@@ -434,7 +434,8 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A retried transaction starved beside small writers](retried-transaction-starves.md)
 - [One burst of conflicts locked a whole table](one-burst-locks-table.md)
 - [An update was lost if its moved row was found before the plain read](moved-row-found-before-plain-read.md)
-- [A write through a join starved after a plain read](join-write-starves-after-plain-read.md) (partly open)
+- [A write through a join starved after a plain read](join-write-starves-after-plain-read.md)
+- [The check for moved rows lost updates and starved writers](moved-row-check-infers-moves.md)
 - [The space check refused a rewrite of large rows that fitted](rewrite-of-large-rows-is-refused.md)
 - [A busy index was listed as unused after a rewrite](rewritten-index-is-listed-as-unused.md)
 - [A large row blocked changes of its table](large-row-blocks-changes.md)

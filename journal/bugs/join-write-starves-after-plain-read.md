@@ -9,10 +9,4 @@
 - **Test.** The script, and `TestGateway/serial_order` for moves that must still conflict. The simulation does not run this code.
 - **Cost.** Up to 16 KiB of keys for each of a table's 64 conditions.
 
-## Still open
-
-`unindexed_write_starves_after_plain_read`: a comparison of an unindexed column with a value that is not constant restricts no span, and the 64th condition matches every row.
-Ignoring those conditions would lose the update again. The table lock for starved reads cannot help, because it follows the snapshot.
-A fix has to evaluate the condition on the snapshot's versions while the statement still has its values. That was not attempted.
-
-`exists_write_starves_after_plain_read`, found by an independent model tester, has the same cause: its spans cover the table. Both are regressions against 23a1ea9f, which lost the update instead.
+That left two more starvations, and [the searches were removed](moved-row-check-infers-moves.md).

@@ -1,5 +1,7 @@
 # An update was lost after a change of the primary key
 
+[Row origins](../row-origins.md) have replaced the first two fixes below.
+
 - **Found by** the history recorder of an independent model tester: `update_is_lost_after_primary_key_change`. A regression of [latest reads](../latest-reads.md).
 - **Symptom.** A transaction read a row, another one updated it and its primary key, and the first then overwrote that update.
 - **Cause.** The snapshot's rows were identified by key, and the new key was never read.

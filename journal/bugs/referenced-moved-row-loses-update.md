@@ -7,7 +7,4 @@
 - **Cost.** A read without a column of the primary key counts towards a table's 64 conditions again.
 - **Test.** The script. The simulation does not run the spans, and no independent reader has checked this change.
 
-## Still open
-
-- `row_moved_to_used_key_loses_update`: the row moves to a key that the snapshot has too. To the check, that looks like two hot rows. A fix has to ignore the spans if a row that supplied their values has changed.
-- `plain_read_after_lock_loses_update`, by the same tester: `FOR UPDATE` exempts the row's new key, and a later plain read of the same columns shows it under the old one without ending that exemption. `ExpireLockedRows` would have to run for every plain read. That was not attempted.
+That left two more lost updates, and [the searches were removed](moved-row-check-infers-moves.md).

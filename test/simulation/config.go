@@ -65,6 +65,10 @@ type Workload struct {
 	MovesRows bool
 	// WritesBeforePlainRead makes those transactions also write a moved row before they record their plain read.
 	WritesBeforePlainRead bool
+	// LocksBeforePlainRead makes them lock and reread it instead.
+	LocksBeforePlainRead bool
+	// SwapsRows moves the rows by updates of their primary keys, and hides their columns from the comparison of rows.
+	SwapsRows bool
 	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
 	SwitchStallProbability float64
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.

@@ -13,6 +13,7 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 const (
@@ -51,7 +52,9 @@ func (gateway *gateway) runMovedRows(ctx context.Context) {
 
 func (table *movedTable) runSession(ctx context.Context) {
 	for world := table.world; table.sleep(ctx, world.drawDuration(0, maxMovingStatementGap)) == nil && world.areFaultsActive; {
-		if world.drawChance(moveChance) {
+		if isMove := world.drawChance(moveChance); isMove && world.config.SwapsRows {
+			_ = table.swapRows(ctx)
+		} else if isMove {
 			table.moveRow(ctx)
 		} else if err := table.incrementRow(ctx); err == nil {
 			world.statistics.IncrementCount++
@@ -91,6 +94,7 @@ func (table *movedTable) replaceRow(ctx context.Context, stored item) (replaced 
 		return nil, err
 	}
 	requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, stored)))
+	transaction.SetRowOrigin(rowKey, transaction.GetRowOrigin(nil))
 	if err = transaction.Commit(ctx, nil); err == nil {
 		table.recordCommit(stored)
 	}
@@ -106,15 +110,61 @@ func (table *movedTable) moveRow(ctx context.Context) {
 	}
 }
 
+// swapRows exchanges the keys of two rows and increments both. It inserts a row if one of its keys is absent.
+func (table *movedTable) swapRows(ctx context.Context) error {
+	transaction, err := table.transactions.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer transaction.Rollback()
+	rowKeys := [][]byte{table.drawRowKey(), table.drawRowKey()}
+	tuples, err := transaction.BatchGet(ctx, rowKeys)
+	if err != nil || slices.Equal(rowKeys[0], rowKeys[1]) {
+		return err
+	}
+	if index := slices.IndexFunc(tuples, func(tuple []byte) bool { return tuple == nil }); index >= 0 {
+		table.lastName++
+		requireNoError(transaction.PutNewRow(rowKeys[index], table.encodeItem(rowKeys[index], item{name: table.lastName})))
+		return transaction.Commit(ctx, nil)
+	}
+	var moved [2]item
+	origins := []*pb.RowOrigin{transaction.GetRowOrigin(rowKeys[1]), transaction.GetRowOrigin(rowKeys[0])}
+	for index, rowKey := range rowKeys {
+		moved[index] = table.decodeItem(tuples[1-index])
+		moved[index].value++
+		requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, moved[index])))
+		transaction.SetRowOrigin(rowKey, origins[index])
+	}
+	if err = transaction.Commit(ctx, nil); err == nil {
+		table.recordCommit(moved[0])
+		table.recordCommit(moved[1])
+	}
+	return err
+}
+
+func (table *movedTable) hashColumns(_, tuple []byte) ([]uint64, error) {
+	if table.world.config.SwapsRows {
+		return []uint64{}, nil
+	}
+	stored := table.decodeItem(tuple)
+	return []uint64{uint64(stored.name), uint64(stored.value)}, nil
+}
+
 var errRowAbsent = errors.New("the row does not exist")
 
-// rewriteMovedRow writes the unchanged latest version of the row with name, unless that has the key readKey.
+// rewriteMovedRow writes the unchanged latest version of the row with name, unless that has the key readKey. With LocksBeforePlainRead, it rereads that.
 func (table *movedTable) rewriteMovedRow(ctx context.Context, transaction *txn.Transaction, readKey []byte, name int) error {
 	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
 	transaction.BeginStatement()
 	return visitPairs(ctx, transaction.Scan(keys.MakeKeyspaceSpan(table.codec.Descriptor.KeyspaceId), txn.ScanOptions{}), func(rowKey, tuple []byte) error {
 		if table.decodeItem(tuple).name != name || slices.Equal(rowKey, readKey) {
 			return nil
+		}
+		if table.world.config.LocksBeforePlainRead {
+			// A reread counts only after a plain read. This one is of an absent key.
+			transaction.RecordSnapshotRow(keys.MakeSuccessor(readKey))
+			transaction.RecordLockedRow(rowKey, true)
+			return transaction.LockReadRow(rowKey)
 		}
 		return transaction.Put(rowKey, tuple)
 	})
@@ -133,18 +183,18 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 	}
 	next := table.decodeItem(shown)
 	next.value++
-	if table.world.config.WritesBeforePlainRead {
+	if config := table.world.config; config.WritesBeforePlainRead || config.LocksBeforePlainRead {
 		if err := table.rewriteMovedRow(ctx, transaction, readKey, next.name); err != nil {
 			return err
 		}
+		transaction.BeginStatement()
 	}
-	transaction.SetUniqueFields(keyspaceID, nil)
+	transaction.SetRowHasher(keyspaceID, txn.RowHasher{HashColumns: table.hashColumns})
 	transaction.RecordSnapshotRow(readKey)
 	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
 
 	transaction.BeginStatement()
 	hasName := func(tuple []byte) bool { return table.decodeItem(tuple).name == next.name }
-	transaction.RecordSearch(keyspaceID, hasName, nil)
 	err = visitPairs(ctx, transaction.Scan(keys.MakeKeyspaceSpan(keyspaceID), txn.ScanOptions{}), func(rowKey, tuple []byte) error {
 		if !hasName(tuple) {
 			return nil

@@ -256,6 +256,21 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
 	},
+	"swapped_rows": {
+		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.MovesRows, config.SwapsRows, config.SessionCount, config.RowCount = true, true, 0, 4
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
+	},
+	"locked_moved_rows": {
+		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
+		adjust: func(config *Config) {
+			config.MovesRows, config.SwapsRows, config.LocksBeforePlainRead, config.SessionCount, config.RowCount = true, true, true, 0, 4
+		},
+		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
+	},
 	"rewritten_moved_rows": {
 		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
 		adjust: func(config *Config) {

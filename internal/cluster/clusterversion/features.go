@@ -113,5 +113,8 @@ var NumberModifiers = Feature{Name: "UNSIGNED on a fractional type, or (M,D) on 
 // PrefixMarkers covers pb.PrefixMarking and pb.PendingWrites.
 var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}
 
+// RowOrigins covers pb.Mutation.Origin and pb.GetRequest.HistoryTimestamp.
+var RowOrigins = Feature{Name: "the origin of a row", MinVersion: 7}
+
 // BlankImportRows is csvinput.BlankRowsKeep. An earlier worker would skip those rows.
 var BlankImportRows = Feature{Name: "--blank-rows keep", MinVersion: 7}

@@ -72,7 +72,7 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if err != nil {
 		return err
 	}
-	if err := transaction.checkMovedRows(ctx, writes); err != nil {
+	if err := transaction.checkMovedRows(ctx); err != nil {
 		return err
 	}
 	commit, err := newCommitter(transaction, writes)
@@ -185,6 +185,9 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 // makeMutation adds the timestamps from which buffered conflicts.
 func (commit *committer) makeMutation(buffered write, hasShareMarkers bool) *pb.Mutation {
 	mutation, startTimestamp := buffered.makeMutation(), commit.transaction.identity.timestamp
+	if commit.transaction.client.hasRowOrigins() {
+		mutation.Origin = buffered.getStoredOrigin()
+	}
 	if hasShareMarkers && buffered.isRow && !buffered.isShared && buffered.exclusiveTimestamp != buffered.readTimestamp {
 		mutation.ExclusiveTimestamp = buffered.exclusiveTimestamp
 	}
@@ -318,7 +321,7 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 	}
 	return commit.kv.SendForKeys(ctx, kvclient.KeyOperation{
 		Keys:          commit.keys[pageFirst:pageEnd],
-		GetValueBytes: func(index int) int { return len(mutations[index].Value) },
+		GetValueBytes: func(index int) int { return getValueBytes(mutations[index]) },
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			addSendCount(first, end, 1)
 			request := &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
@@ -346,6 +349,10 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 			return false, err
 		},
 	})
+}
+
+func getValueBytes(mutation *pb.Mutation) int {
+	return len(mutation.Value) + len(mutation.Origin.GetFormerKey())
 }
 
 // addRowLockCheck keeps the prewrite of keys[first:end] from failing a transaction that holds one of their row locks.

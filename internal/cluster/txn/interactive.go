@@ -58,6 +58,7 @@ func (transaction *Transaction) BeginStatement() {
 	if state := transaction.interactive; state != nil {
 		transaction.latestReads.finishStatement(transaction.identity.timestamp, transaction.writes)
 		state.reusedTimestamp, state.passedRows = 0, passedRows{}
+		state.snapshotRows.finishedStatementCount++
 		state.isTimestampExpired, state.hasStatementRead = state.isTimestampExpired || !faults.IsDisabled(faults.StatementTimestamp), false
 	}
 }

@@ -40,7 +40,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		return 0, transaction.confirmSnapshot(ctx)
 	}
 	keyCount, err := commit.kv.CountFirstKeys(ctx, kvclient.KeyOperation{
-		Keys: commit.keys, GetValueBytes: func(index int) int { return len(commit.mutations[index].Value) },
+		Keys: commit.keys, GetValueBytes: func(index int) int { return getValueBytes(commit.mutations[index]) },
 	})
 	if err != nil {
 		return 0, convertError(err)

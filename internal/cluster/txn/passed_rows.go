@@ -67,7 +67,7 @@ func (transaction *Transaction) CheckPassedRows(ctx context.Context) error {
 	transaction.mutex.Unlock()
 	if passed.hasSnapshotRead {
 		// The snapshot would show a moved row under both keys.
-		if err := transaction.checkMovedRows(ctx, transaction.writes); err != nil {
+		if err := transaction.checkMovedRows(ctx); err != nil {
 			return err
 		}
 	}

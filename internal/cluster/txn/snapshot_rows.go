@@ -5,7 +5,6 @@ package txn
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"rangefill/internal/encoding/keys"
@@ -16,28 +15,57 @@ import (
 const (
 	// MaxSnapshotRowCount rows are recorded singly. A further one stands for all rows of its table.
 	MaxSnapshotRowCount = 1 << 16
-	snapshotRowBytes    = 48
+	snapshotRowBytes    = 64
 )
 
-// snapshotRows has the timestamps at which the client has last seen rows. It is not safe for concurrent use.
-type snapshotRows struct {
-	// byKey has 0 for a row that a locking read has returned since. It takes precedence over byKeyspaceID.
-	byKey        map[string]uint64
-	byKeyspaceID map[uint32]uint64
-	// uniqueFields has the argument of SetUniqueFields by keyspace id.
-	uniqueFields map[uint32][]int
-	// unreadKeys has the arguments of recordUnreadWrite by keyspace id.
-	unreadKeys map[uint32][][]byte
-	// searches has the arguments of RecordSearch by keyspace id.
-	searches  map[uint32][]rowSearch
-	sizeBytes int
+// snapshotRead describes the reads of a row or of a whole table. Statements have numbers from 1, and 0 stands for none.
+type snapshotRead struct {
+	// timestamp is that of the snapshot, or 0 if only a locking read has returned the row.
+	timestamp                     uint64
+	firstStatement, lastStatement uint32
+	// rereadStatement is the last locking read that has returned the row.
+	rereadStatement uint32
 }
 
-func (rows *snapshotRows) setTimestamp(rowKey []byte, timestamp uint64) {
-	if _, isPresent := rows.byKey[string(rowKey)]; !isPresent {
+// snapshotRows has the statements in which the client has seen rows. It is not safe for concurrent use.
+type snapshotRows struct {
+	byKey        map[string]snapshotRead
+	byKeyspaceID map[uint32]snapshotRead
+	// timestamps are those of the snapshots that have shown a row. They ascend.
+	timestamps             []uint64
+	finishedStatementCount uint32
+	// hashers has the argument of SetRowHasher by keyspace id.
+	hashers map[uint32]RowHasher
+	// writes has the written rows that may have changed since a snapshot, by their stored keys.
+	writes map[string]rowWrite
+	// uncheckedKeys has, by keyspace id, the keys of writes without isChecked.
+	uncheckedKeys map[uint32][][]byte
+	movedRows     map[movedRow]struct{}
+	sizeBytes     int
+}
+
+func (rows *snapshotRows) getStatementNumber() uint32 { return rows.finishedStatementCount + 1 }
+
+// listTimestamps returns timestamps and snapshotTimestamp, unless that is 0.
+func (rows *snapshotRows) listTimestamps(snapshotTimestamp uint64) []uint64 {
+	if count := len(rows.timestamps); snapshotTimestamp == 0 || count > 0 && rows.timestamps[count-1] == snapshotTimestamp {
+		return rows.timestamps
+	}
+	return append(slices.Clip(rows.timestamps), snapshotTimestamp)
+}
+
+func (rows *snapshotRows) setRead(rowKey []byte, read snapshotRead) {
+	previousCount := len(rows.byKey)
+	if rows.byKey[string(rowKey)] = read; len(rows.byKey) > previousCount {
 		rows.sizeBytes += len(rowKey) + snapshotRowBytes
 	}
-	rows.byKey[string(rowKey)] = timestamp
+}
+
+// extendRead returns read with the current statement and with timestamp.
+func (rows *snapshotRows) extendRead(read snapshotRead, timestamp uint64) snapshotRead {
+	read.timestamp, read.lastStatement = timestamp, rows.getStatementNumber()
+	read.firstStatement = cmp.Or(read.firstStatement, read.lastStatement)
+	return read
 }
 
 // RecordSnapshotRow follows the read of a row, or of its absence, from the snapshot of an interactive transaction. It
@@ -49,33 +77,32 @@ func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRo
 	}
 	rows := &state.snapshotRows
 	if rows.byKey == nil {
-		rows.byKey, rows.byKeyspaceID = map[string]uint64{}, map[uint32]uint64{}
+		rows.byKey, rows.byKeyspaceID = map[string]snapshotRead{}, map[uint32]snapshotRead{}
 	}
-	if len(rows.byKey) < MaxSnapshotRowCount {
-		rows.setTimestamp(rowKey, state.snapshotTimestamp)
-		return true
+	switch rows.timestamps = rows.listTimestamps(state.snapshotTimestamp); {
+	case transaction.HasWritten(rowKey):
+		// The client has seen its own version.
+	case len(rows.byKey) < MaxSnapshotRowCount:
+		rows.setRead(rowKey, rows.extendRead(rows.byKey[string(rowKey)], state.snapshotTimestamp))
+	default:
+		transaction.RecordSnapshotScan(keys.GetKeyspaceID(rowKey))
+		return false
 	}
-	transaction.RecordSnapshotScan(keys.GetKeyspaceID(rowKey))
-	return false
+	return true
 }
 
 // RecordSnapshotScan counts all rows of a keyspace as read from the snapshot. It follows a RecordSnapshotRow that has returned true.
 func (transaction *Transaction) RecordSnapshotScan(keyspaceID uint32) {
-	if state := transaction.interactive; state.snapshotRows.byKeyspaceID[keyspaceID] == 0 {
-		state.snapshotRows.byKeyspaceID[keyspaceID] = state.snapshotTimestamp
-	}
+	state := transaction.interactive
+	read := state.snapshotRows.byKeyspaceID[keyspaceID]
+	state.snapshotRows.byKeyspaceID[keyspaceID] = state.snapshotRows.extendRead(read, cmp.Or(read.timestamp, state.snapshotTimestamp))
 }
 
-// RecordSnapshotKeyspace counts all rows of a keyspace as read, because a rewrite has given the recorded rows other keys.
+// RecordSnapshotKeyspace counts all rows of a keyspace as read by earlier statements, because a rewrite has given the recorded rows other keys.
 func (transaction *Transaction) RecordSnapshotKeyspace(keyspaceID uint32) {
-	if transaction.interactive == nil {
-		return
-	}
-	rows := &transaction.interactive.snapshotRows
-	for _, timestamp := range slices.AppendSeq(slices.Collect(maps.Values(rows.byKey)), maps.Values(rows.byKeyspaceID)) {
-		if timestamp != 0 {
-			rows.byKeyspaceID[keyspaceID] = min(timestamp, cmp.Or(rows.byKeyspaceID[keyspaceID], timestamp))
-		}
+	if state := transaction.interactive; state != nil && len(state.snapshotRows.timestamps) > 0 {
+		rows := &state.snapshotRows
+		rows.byKeyspaceID[keyspaceID] = snapshotRead{timestamp: rows.timestamps[0], firstStatement: 1, lastStatement: rows.getStatementNumber()}
 	}
 }
 
@@ -83,17 +110,9 @@ func (transaction *Transaction) RecordSnapshotKeyspace(keyspaceID uint32) {
 // that counts only for a row that the snapshot has not shown under this key.
 func (transaction *Transaction) RecordLockedRow(rowKey []byte, isUniqueLookup bool) {
 	if state := transaction.interactive; state != nil && state.snapshotRows.byKey != nil && (isUniqueLookup || state.findSnapshotRead(rowKey) == 0) {
-		state.snapshotRows.setTimestamp(rowKey, 0)
-	}
-}
-
-// ExpireLockedRows undoes the RecordLockedRow calls of a keyspace. It precedes a plain read of columns that those reads have not
-// returned, which may show such a row under its earlier key.
-func (transaction *Transaction) ExpireLockedRows(keyspaceID uint32) {
-	if state := transaction.interactive; state != nil {
-		maps.DeleteFunc(state.snapshotRows.byKey, func(rowKey string, timestamp uint64) bool {
-			return timestamp == 0 && keys.GetKeyspaceID([]byte(rowKey)) == keyspaceID
-		})
+		read := state.snapshotRows.byKey[string(rowKey)]
+		read.rereadStatement = state.snapshotRows.getStatementNumber()
+		state.snapshotRows.setRead(rowKey, read)
 	}
 }
 
@@ -115,29 +134,25 @@ func (state *interactiveState) findSnapshotRead(rowKey []byte) (timestamp uint64
 	if state == nil || state.snapshotRows.byKey == nil {
 		return 0
 	}
-	if timestamp, isPresent := state.snapshotRows.byKey[string(rowKey)]; isPresent {
-		return timestamp
+	read := state.snapshotRows.byKey[string(rowKey)]
+	if read.lastStatement > read.rereadStatement {
+		return read.timestamp
 	}
-	return state.snapshotRows.byKeyspaceID[keys.GetKeyspaceID(rowKey)]
+	if scan := state.snapshotRows.byKeyspaceID[keys.GetKeyspaceID(rowKey)]; scan.lastStatement > read.rereadStatement {
+		return scan.timestamp
+	}
+	return 0
 }
 
 // getReadTimestamp returns the readTimestamp of added, which replaces previous. previous is the zero value for a new key.
 func (transaction *Transaction) getReadTimestamp(added, previous write) uint64 {
 	timestamp, state := transaction.identity.timestamp, transaction.interactive
 	if previous.key != nil && (previous.operation != pb.Operation_OPERATION_LOCK || state == nil) {
-		// The previous write may have preceded the plain read from which this one derives.
-		if state != nil && added.isRow && added.readTimestamp == 0 && !previous.isNewRow && previous.readTimestamp > state.snapshotTimestamp &&
-			!faults.IsDisabled(faults.MovedRowRepeatedWrite) {
-			state.snapshotRows.recordUnreadWrite(added.key, true)
-		}
 		return cmp.Or(previous.readTimestamp, timestamp)
 	}
 	bounds := [4]uint64{previous.readTimestamp, added.readTimestamp}
 	if state != nil && added.isRow && added.readTimestamp == 0 {
 		bounds[2], bounds[3] = state.reusedTimestamp, state.findSnapshotRead(added.key)
-		if !added.isNewRow {
-			state.snapshotRows.recordUnreadWrite(added.key, false)
-		}
 	}
 	for _, bound := range bounds {
 		timestamp = min(timestamp, cmp.Or(bound, timestamp))

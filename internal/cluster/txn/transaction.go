@@ -40,6 +40,8 @@ type write struct {
 	isRowCopy bool
 	// isShared marks a lock of ShareRows.
 	isShared bool
+	// origin is nil for a deletion, a lock, and a row that was stored under key.
+	origin *pb.RowOrigin
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
 	changedIndexes []int
 	// readTimestamp is that of the oldest read from which the write may derive, or 0 in a speculative transaction.
@@ -54,7 +56,7 @@ func (buffered write) isConflictChecked() bool {
 }
 
 func (buffered write) getSizeBytes() int {
-	return len(buffered.key) + len(buffered.value) + writeOverheadBytes
+	return len(buffered.key) + len(buffered.value) + len(buffered.origin.GetFormerKey()) + writeOverheadBytes
 }
 
 // Transaction buffers its writes until Commit. It is safe for concurrent
@@ -191,9 +193,12 @@ func (transaction *Transaction) addWrite(added write) error {
 	if transaction.writes == nil {
 		transaction.writes = newWriteBuffer()
 	}
-	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
 	previous, isPresent := transaction.writes.Get(added)
-	added.readTimestamp = transaction.getReadTimestamp(added, previous)
+	added.origin = added.inheritOrigin(previous)
+	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
+	readTimestamp := transaction.getReadTimestamp(added, previous)
+	transaction.interactive.recordRowWrite(added, previous, readTimestamp)
+	added.readTimestamp = readTimestamp
 	added.exclusiveTimestamp = cmp.Or(added.exclusiveTimestamp, transaction.identity.timestamp)
 	isFirstInMode := !isPresent || previous.isShared && !added.isShared
 	if !isFirstInMode {

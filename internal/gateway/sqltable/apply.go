@@ -54,10 +54,14 @@ func (editor *editor) applyChanges(ctx *sql.Context) error {
 
 func (editor *editor) writeChanges(ctx *sql.Context) error {
 	var checks []uniqueCheck
+	started, origins := editor.statement.transaction.started, editor.findOrigins()
 	for _, change := range editor.changes {
-		previousBytes := editor.statement.transaction.started.GetMemoryBytes()
+		previousBytes := started.GetMemoryBytes()
 		if err := editor.writeRow(ctx, change); err != nil {
 			return err
+		}
+		if origin := origins[change]; origin != nil {
+			started.SetRowOrigin(change.rowKey, origin)
 		}
 		for _, key := range editor.schema.maintainedIndexes {
 			var err error

@@ -25,6 +25,8 @@ const maxStatementBytes = 2 * txn.MaxTransactionBytes
 type rowChange struct {
 	rowKey        []byte
 	before, after [][]byte
+	// sourceKey is the key that the row of after had before the statement, or nil if the statement has inserted it.
+	sourceKey []byte
 	// isChecked is set if after is known to violate neither a declared primary key nor a public index.
 	isChecked bool
 	// isGenerated is set if the statement generated the AUTO_INCREMENT value of after.
@@ -71,7 +73,7 @@ func (editor *editor) recordChange(ctx *sql.Context, oldKey []byte, before, afte
 	if err := editor.chargeRow(ctx, before, after); err != nil {
 		return nil, err
 	}
-	var newKey []byte
+	var newKey, sourceKey []byte
 	if after != nil {
 		if newKey, err = editor.schema.Codec.AppendRowKey(make([]byte, 0, 16), after); err == nil && statement.HandlesDuplicates {
 			err = editor.findDuplicate(ctx, oldKey, newKey, after)
@@ -88,18 +90,19 @@ func (editor *editor) recordChange(ctx *sql.Context, oldKey []byte, before, afte
 			if err := editor.setUniquePrefixes(ctx, change, nil); err != nil {
 				return nil, err
 			}
+			sourceKey = change.sourceKey
 			change.after, change.isChecked, change.isGenerated, change.isCascaded = nil, false, false, false
 		case change.before != nil && after != nil:
 			return nil, sqlerror.NewNotSupported("updating one row through two references to table %s, or through one and a foreign key", editor.schema.Descriptor.Name)
 		default:
-			change.before = before
+			change.before, sourceKey = before, change.rowKey
 		}
 	}
 	if after != nil {
 		if change = editor.getChange(newKey); change.after != nil {
 			return nil, cmp.Or(editor.rejectFalseDuplicate(editor.schema.publicKeys[0], after, change.after), editor.makePrimaryKeyError(&rowChange{after: after}))
 		}
-		if change.after, change.isChecked = after, statement.HandlesDuplicates; change.isChecked {
+		if change.after, change.sourceKey, change.isChecked = after, sourceKey, statement.HandlesDuplicates; change.isChecked {
 			if err := editor.setUniquePrefixes(ctx, change, change); err != nil {
 				return nil, err
 			}

@@ -149,6 +149,7 @@ func (enforcer *enforcer) applyAction(ctx *sql.Context, cause *rowOperation, key
 		return err
 	}
 	change := editor.getChange(row.rowKey)
+	sourceKey := selectValue(row.isWritten, change.sourceKey, change.rowKey)
 	if !row.isWritten {
 		if change.before = row.fields; change.after != nil {
 			return key.makeDuplicateError(change)
@@ -165,7 +166,7 @@ func (enforcer *enforcer) applyAction(ctx *sql.Context, cause *rowOperation, key
 		if change = editor.getChange(newKey); change.after != nil {
 			return key.makeDuplicateError(change)
 		}
-		change.after, change.isChecked, change.isCascaded = action.after, false, true
+		change.after, change.sourceKey, change.isChecked, change.isCascaded = action.after, sourceKey, false, true
 		if err := editor.setUniquePrefixes(ctx, change, change); err != nil {
 			return err
 		}

@@ -134,10 +134,8 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 			return nil, err
 		}
 	}
-	if transaction := statement.transaction; !transaction.isAutocommit && transaction.Isolation == RepeatableRead {
-		if reader.view != transaction.started.GetSnapshot() {
-			reader.recordSearch()
-		} else if err := reader.startSnapshotRead(ctx); err != nil {
+	if transaction := statement.transaction; !transaction.isAutocommit && transaction.Isolation == RepeatableRead && reader.view == transaction.started.GetSnapshot() {
+		if err := reader.startSnapshotRead(ctx); err != nil {
 			return nil, statement.recordError(err)
 		}
 	}

@@ -21,9 +21,6 @@ type snapshotReads struct {
 	// schema is that of the last read.
 	schema        *Schema
 	columnIndexes []int
-	// rereadIndexes has the columns that all reads accepted by RecordReturnedColumns have returned, if hasReread.
-	rereadIndexes []int
-	hasReread     bool
 	// hasScan is set by any read other than by primary key. It may have shown the absence of any row.
 	hasScan bool
 }
@@ -37,15 +34,11 @@ func (reader *Reader) startSnapshotRead(ctx context.Context) error {
 	reads := transaction.snapshotReads[tableID]
 	if schema := reader.table.schema; reads.schema != schema {
 		reads.schema = schema
-		transaction.started.SetUniqueFields(schema.Descriptor.KeyspaceId, schema.listUniqueFields())
+		transaction.started.SetRowHasher(schema.Descriptor.KeyspaceId, txn.RowHasher{HashColumns: schema.hashColumns, UniqueColumns: schema.listUniqueColumns()})
 	}
 	for _, index := range reader.options.ColumnIndexes {
 		if !slices.Contains(reads.columnIndexes, index) {
 			reads.columnIndexes = append(reads.columnIndexes, index)
-		}
-		if reads.hasReread && !slices.Contains(reads.rereadIndexes, index) {
-			reads.hasReread = false
-			transaction.started.ExpireLockedRows(reads.schema.Descriptor.KeyspaceId)
 		}
 	}
 	reads.hasScan = reads.hasScan || !reader.path.IsRowKeyList
@@ -150,11 +143,6 @@ func (table *Table) RecordReturnedColumns(columnIndexes []int) {
 		return
 	}
 	statement.rereadRows = append(statement.rereadRows, statement.lookedUpRows[table])
-	if !reads.hasReread {
-		reads.hasReread, reads.rereadIndexes = true, slices.Clone(columnIndexes)
-	}
-	reads.rereadIndexes = slices.DeleteFunc(reads.rereadIndexes, isOmitted)
-	statement.transaction.snapshotReads[table.schema.Descriptor.TableId] = reads
 }
 
 // recordOverwrittenRow precedes the change of an existing row by REPLACE or an upsert, whose client may believe that it is absent.

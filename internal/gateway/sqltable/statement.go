@@ -67,7 +67,6 @@ type Statement struct {
 	firstRow        StoredRow
 	readRecords     []readRecord
 	lookedUpRows    map[*Table]lookedUpRows
-	searches        []*search
 	// rereadRows are the rows that RecordReturnedColumns has accepted.
 	rereadRows   []lookedUpRows
 	completeRead completeRead

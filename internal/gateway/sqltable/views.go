@@ -227,7 +227,10 @@ func (editor *editor) checkDuplicate(ctx context.Context, existing [][]byte) err
 
 // listUniqueFields returns the fields of the unique secondary indexes, and never nil.
 func (schema *Schema) listUniqueFields() []int {
-	var columnIndexes []int
+	return rowcodec.ListFieldIndexes(schema.Codec, schema.listUniqueColumns())
+}
+
+func (schema *Schema) listUniqueColumns() (columnIndexes []int) {
 	for _, key := range schema.maintainedIndexes {
 		for _, index := range key.Encoder.GetColumnIndexes() {
 			if key.Descriptor.IsUnique {
@@ -235,5 +238,5 @@ func (schema *Schema) listUniqueFields() []int {
 			}
 		}
 	}
-	return rowcodec.ListFieldIndexes(schema.Codec, columnIndexes)
+	return columnIndexes
 }

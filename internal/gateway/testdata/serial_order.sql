@@ -180,7 +180,7 @@ SELECT id FROM (SELECT id, v FROM counters WHERE id = 5 FOR UPDATE) AS locked =>
 UPDATE counters SET v = 0 WHERE id = 5
 COMMIT => error 1213
 
--- Without a unique value, a row counts as moved if one commit has taken a value from a read row to a written one.
+-- A row needs no unique value to be traced. A value that an update removes and an insert adds is no move.
 CREATE TABLE items (id INT PRIMARY KEY, name CHAR(1), v INT)
 INSERT INTO items VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0)
 BEGIN
@@ -196,7 +196,7 @@ b> INSERT INTO items VALUES (3, 'c', 0)
 UPDATE items SET v = 1 WHERE id = 3
 COMMIT
 
--- It also does if one condition matches both: after two commits, after a swap that changes all values, and through a locking read.
+-- A client can move a row itself: by DELETE and INSERT, by one REPLACE that changes all values, and by two.
 BEGIN
 SELECT v FROM items WHERE id = 3 => 1
 b> DELETE FROM items WHERE id = 3
@@ -217,7 +217,7 @@ SELECT id FROM items WHERE name = 'c' FOR UPDATE => 4
 UPDATE items SET v = 102 WHERE id = 4
 COMMIT => error 1213
 
--- Conditions that match only one of the two changed rows cause no conflict.
+-- Two rows that are updated in place cause no conflict.
 BEGIN
 SELECT v FROM items WHERE id = 3 => 0
 b> UPDATE items SET v = v + 1
@@ -278,15 +278,13 @@ SELECT v FROM parts WHERE id = 3 => 150
 UPDATE parts SET v = 1 WHERE id = 4
 COMMIT
 
--- A second write of a moved row conflicts also if the plain read has shown both of its keys.
+-- A plain read fails instead of showing a written row under both of its keys, also without a unique value.
 START TRANSACTION WITH CONSISTENT SNAPSHOT
 b> UPDATE parts SET id = 5, v = 200 WHERE id = 3
 UPDATE parts SET w = 1 WHERE name = 'b'
-SELECT MIN(v) FROM parts WHERE name = 'b' => 150
-UPDATE parts SET v = 151 WHERE id = 5
-COMMIT => error 1213
+SELECT MIN(v) FROM parts WHERE name = 'b' => error 1213
 
--- A condition with a variable matches the rows in the part of the index that it has read, whatever their case.
+-- Replaced rows are compared by their collation.
 SET @name = 'b'
 BEGIN
 SELECT v FROM parts WHERE id = 5 => 200
@@ -295,11 +293,46 @@ b> REPLACE INTO parts VALUES (4, 'B', 250, 0)
 UPDATE parts FORCE INDEX (name) SET v = 201 WHERE name = @name
 COMMIT => error 1213
 
--- A read that passes no primary key on finds no row for a later write.
+-- A read of the whole table by a write causes no conflict.
 CREATE TABLE part_sums (v INT)
 BEGIN
 SELECT v FROM parts WHERE id = 5 => 0
 b> UPDATE parts SET v = v + 1
 INSERT INTO part_sums SELECT SUM(v) FROM parts
 UPDATE parts SET v = v + 1 WHERE id = 4
+COMMIT
+
+-- Neither do two rows that are replaced and pass no value on, or that are deleted and inserted again.
+BEGIN
+SELECT v FROM parts WHERE id = 5 => 1
+b> REPLACE INTO parts VALUES (5, 'd', 2, 0), (4, 'B', 300, 0)
+b> DELETE FROM parts WHERE id IN (4, 5)
+b> INSERT INTO parts VALUES (5, 'd', 3, 0), (4, 'B', 301, 0)
+UPDATE parts SET v = v + 1 WHERE name = @name
+COMMIT
+
+-- A second write of a row that was inserted again conflicts with a plain read after the first.
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> DELETE FROM parts WHERE id = 4
+b> INSERT INTO parts VALUES (6, 'B', 400, 0)
+UPDATE parts SET w = 1 WHERE name = 'b'
+SELECT MIN(v) FROM parts WHERE name = 'b' => 302
+UPDATE parts SET id = 7 WHERE id = 6
+COMMIT => error 1213
+
+-- A cascade moves the rows of a child table, here to keys that the snapshot has too.
+CREATE TABLE shelves (id INT PRIMARY KEY)
+CREATE TABLE stock (shelf_id INT PRIMARY KEY, v INT, FOREIGN KEY (shelf_id) REFERENCES shelves (id) ON UPDATE CASCADE)
+INSERT INTO shelves VALUES (1), (2), (3)
+INSERT INTO stock VALUES (1, 10), (2, 20), (3, 30)
+BEGIN
+SELECT v FROM stock WHERE shelf_id = 2 => 20
+b> UPDATE shelves SET id = id + 1 ORDER BY id DESC
+b> UPDATE stock SET v = v + 1
+UPDATE stock SET v = 25 WHERE shelf_id = 3
+COMMIT => error 1213
+BEGIN
+SELECT v FROM stock WHERE shelf_id = 2 => 11
+b> UPDATE shelves SET id = id + 1 ORDER BY id DESC
+UPDATE stock SET v = v + 1 WHERE shelf_id = 5
 COMMIT

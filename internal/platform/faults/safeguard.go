@@ -144,9 +144,13 @@ const (
 const (
 	// Without MovedRowCheck, a write ignores that the snapshot has shown its row under another primary key.
 	MovedRowCheck Safeguard = "moved_row_check"
-	// Without MovedRowSearch, that check needs evidence of the move in the versions of the two rows.
-	MovedRowSearch Safeguard = "moved_row_search"
-	// Without MovedRowRepeatedWrite, that check covers only the first write of each row.
+	// Without FormerKey, the version of a moved row does not name the key that the row has left.
+	FormerKey Safeguard = "former_key"
+	// Without ReplacementMark, a version that replaces a row by an inserted one looks like an update.
+	ReplacementMark Safeguard = "replacement_mark"
+	// Without MovedRowLaterRead, a locking read exempts a moved row also from later plain reads.
+	MovedRowLaterRead Safeguard = "moved_row_later_read"
+	// Without MovedRowRepeatedWrite, the check for moved rows covers only the first write of each row.
 	MovedRowRepeatedWrite Safeguard = "moved_row_repeated_write"
 	// Without CommitValidation, recorded reads count as unchanged at the commit timestamp.
 	CommitValidation Safeguard = "commit_validation"

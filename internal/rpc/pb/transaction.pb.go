@@ -621,8 +621,10 @@ type KVResponse struct {
 	Leadership *Leadership `protobuf:"bytes,16,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// get or scan with pending_writes: the read has passed a lock whose outcome is unknown.
 	HasPendingWrite bool `protobuf:"varint,32,opt,name=has_pending_write,json=hasPendingWrite,proto3" json:"has_pending_write,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// get with history_timestamp: in request order.
+	Replacements  []*Replacement `protobuf:"bytes,33,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KVResponse) Reset() {
@@ -774,6 +776,75 @@ func (x *KVResponse) GetHasPendingWrite() bool {
 	return false
 }
 
+func (x *KVResponse) GetReplacements() []*Replacement {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+// Replacement is a version that has deleted the row of a key, or that has Mutation.origin.
+type Replacement struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	CommitTimestamp uint64                 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// As in RowOrigin.
+	FormerKey     []byte `protobuf:"bytes,3,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_transaction_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacement) ProtoMessage() {}
+
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Replacement) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Replacement) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *Replacement) GetFormerKey() []byte {
+	if x != nil {
+		return x.FormerKey
+	}
+	return nil
+}
+
 // Leadership is what a leader and a follower must agree on to confirm a read.
 type Leadership struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -786,7 +857,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +869,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[2]
+	mi := &file_transaction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +882,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{2}
+	return file_transaction_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Leadership) GetTerm() uint64 {
@@ -849,7 +920,7 @@ type RowLockOptions struct {
 
 func (x *RowLockOptions) Reset() {
 	*x = RowLockOptions{}
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +932,7 @@ func (x *RowLockOptions) String() string {
 func (*RowLockOptions) ProtoMessage() {}
 
 func (x *RowLockOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[3]
+	mi := &file_transaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +945,7 @@ func (x *RowLockOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowLockOptions.ProtoReflect.Descriptor instead.
 func (*RowLockOptions) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{3}
+	return file_transaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RowLockOptions) GetMode() LockMode {
@@ -919,7 +990,7 @@ type LockWaiter struct {
 
 func (x *LockWaiter) Reset() {
 	*x = LockWaiter{}
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1002,7 @@ func (x *LockWaiter) String() string {
 func (*LockWaiter) ProtoMessage() {}
 
 func (x *LockWaiter) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[4]
+	mi := &file_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1015,7 @@ func (x *LockWaiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWaiter.ProtoReflect.Descriptor instead.
 func (*LockWaiter) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{4}
+	return file_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LockWaiter) GetStoreIds() []uint64 {
@@ -980,7 +1051,7 @@ type WaitEdge struct {
 
 func (x *WaitEdge) Reset() {
 	*x = WaitEdge{}
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1063,7 @@ func (x *WaitEdge) String() string {
 func (*WaitEdge) ProtoMessage() {}
 
 func (x *WaitEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[5]
+	mi := &file_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1076,7 @@ func (x *WaitEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitEdge.ProtoReflect.Descriptor instead.
 func (*WaitEdge) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{5}
+	return file_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WaitEdge) GetOwnerId() uint64 {
@@ -1038,7 +1109,7 @@ type LockOwnerList struct {
 
 func (x *LockOwnerList) Reset() {
 	*x = LockOwnerList{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1121,7 @@ func (x *LockOwnerList) String() string {
 func (*LockOwnerList) ProtoMessage() {}
 
 func (x *LockOwnerList) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1134,7 @@ func (x *LockOwnerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockOwnerList.ProtoReflect.Descriptor instead.
 func (*LockOwnerList) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockOwnerList) GetOwnerIds() []uint64 {
@@ -1085,7 +1156,7 @@ type ReleaseRowsRequest struct {
 
 func (x *ReleaseRowsRequest) Reset() {
 	*x = ReleaseRowsRequest{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1168,7 @@ func (x *ReleaseRowsRequest) String() string {
 func (*ReleaseRowsRequest) ProtoMessage() {}
 
 func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1181,7 @@ func (x *ReleaseRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRowsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRowsRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReleaseRowsRequest) GetKeys() [][]byte {
@@ -1137,7 +1208,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1220,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1233,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1196,13 +1267,15 @@ type GetRequest struct {
 	PendingWrites  PendingWrites `protobuf:"varint,8,opt,name=pending_writes,json=pendingWrites,proto3,enum=rangefill.PendingWrites" json:"pending_writes,omitempty"`
 	// The reader knows the commits that were forced up to this timestamp, so RangeState.min_read_timestamp applies only above it.
 	ForcedListTimestamp uint64 `protobuf:"varint,12,opt,name=forced_list_timestamp,json=forcedListTimestamp,proto3" json:"forced_list_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With is_versions_only, and if not 0: the response has the newest replacement of each key that has one above this timestamp.
+	HistoryTimestamp uint64 `protobuf:"varint,13,opt,name=history_timestamp,json=historyTimestamp,proto3" json:"history_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1287,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1300,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetTimestamp() uint64 {
@@ -1293,6 +1366,13 @@ func (x *GetRequest) GetForcedListTimestamp() uint64 {
 	return 0
 }
 
+func (x *GetRequest) GetHistoryTimestamp() uint64 {
+	if x != nil {
+		return x.HistoryTimestamp
+	}
+	return 0
+}
+
 type ScanRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1312,7 +1392,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1404,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1417,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanRequest) GetTimestamp() uint64 {
@@ -1414,13 +1494,15 @@ type Mutation struct {
 	// With prefix_marking: the transaction has read, or as a backdated one writes, keys with this prefix.
 	IsPrefixRead    bool `protobuf:"varint,9,opt,name=is_prefix_read,json=isPrefixRead,proto3" json:"is_prefix_read,omitempty"`
 	IsPrefixWritten bool `protobuf:"varint,10,opt,name=is_prefix_written,json=isPrefixWritten,proto3" json:"is_prefix_written,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for a row that the transaction has moved to this key, or has inserted instead of another one.
+	Origin        *RowOrigin `protobuf:"bytes,11,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1514,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1527,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mutation) GetOperation() Operation {
@@ -1518,6 +1600,58 @@ func (x *Mutation) GetIsPrefixWritten() bool {
 	return false
 }
 
+func (x *Mutation) GetOrigin() *RowOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+type RowOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of the row before the transaction. It is empty if the transaction has inserted the row.
+	FormerKey     []byte `protobuf:"bytes,1,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowOrigin) Reset() {
+	*x = RowOrigin{}
+	mi := &file_transaction_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowOrigin) ProtoMessage() {}
+
+func (x *RowOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowOrigin.ProtoReflect.Descriptor instead.
+func (*RowOrigin) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RowOrigin) GetFormerKey() []byte {
+	if x != nil {
+		return x.FormerKey
+	}
+	return nil
+}
+
 type Lock struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1533,7 +1667,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1679,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1692,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lock) GetKey() []byte {
@@ -1625,7 +1759,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1771,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1784,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -1742,7 +1876,7 @@ type PrefixMarking struct {
 
 func (x *PrefixMarking) Reset() {
 	*x = PrefixMarking{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1888,7 @@ func (x *PrefixMarking) String() string {
 func (*PrefixMarking) ProtoMessage() {}
 
 func (x *PrefixMarking) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1901,7 @@ func (x *PrefixMarking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixMarking.ProtoReflect.Descriptor instead.
 func (*PrefixMarking) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PrefixMarking) GetSerialTimestamp() uint64 {
@@ -1800,7 +1934,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1946,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1959,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{15}
+	return file_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1880,7 +2014,7 @@ type CheckTransactionRequest struct {
 
 func (x *CheckTransactionRequest) Reset() {
 	*x = CheckTransactionRequest{}
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2026,7 @@ func (x *CheckTransactionRequest) String() string {
 func (*CheckTransactionRequest) ProtoMessage() {}
 
 func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2039,7 @@ func (x *CheckTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{16}
+	return file_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckTransactionRequest) GetPrimaryKey() []byte {
@@ -1955,7 +2089,7 @@ type ExtendLockRequest struct {
 
 func (x *ExtendLockRequest) Reset() {
 	*x = ExtendLockRequest{}
-	mi := &file_transaction_proto_msgTypes[17]
+	mi := &file_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2101,7 @@ func (x *ExtendLockRequest) String() string {
 func (*ExtendLockRequest) ProtoMessage() {}
 
 func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[17]
+	mi := &file_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2114,7 @@ func (x *ExtendLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLockRequest.ProtoReflect.Descriptor instead.
 func (*ExtendLockRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{17}
+	return file_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExtendLockRequest) GetPrimaryKey() []byte {
@@ -2015,7 +2149,7 @@ type ScanLocksRequest struct {
 
 func (x *ScanLocksRequest) Reset() {
 	*x = ScanLocksRequest{}
-	mi := &file_transaction_proto_msgTypes[18]
+	mi := &file_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2161,7 @@ func (x *ScanLocksRequest) String() string {
 func (*ScanLocksRequest) ProtoMessage() {}
 
 func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[18]
+	mi := &file_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2174,7 @@ func (x *ScanLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanLocksRequest.ProtoReflect.Descriptor instead.
 func (*ScanLocksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{18}
+	return file_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanLocksRequest) GetSpan() *Span {
@@ -2080,7 +2214,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[19]
+	mi := &file_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2226,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[19]
+	mi := &file_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2239,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{19}
+	return file_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -2178,7 +2312,7 @@ type ForcedCommit struct {
 
 func (x *ForcedCommit) Reset() {
 	*x = ForcedCommit{}
-	mi := &file_transaction_proto_msgTypes[20]
+	mi := &file_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2324,7 @@ func (x *ForcedCommit) String() string {
 func (*ForcedCommit) ProtoMessage() {}
 
 func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[20]
+	mi := &file_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2337,7 @@ func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedCommit.ProtoReflect.Descriptor instead.
 func (*ForcedCommit) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{20}
+	return file_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForcedCommit) GetStartTimestamp() uint64 {
@@ -2270,7 +2404,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazy\x12\x1f\n" +
 	"\vis_deferred\x18\x14 \x01(\bR\n" +
 	"isDeferredB\t\n" +
-	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xf9\x05\n" +
+	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xb5\x06\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -2293,7 +2427,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"leadership\x18\x10 \x01(\v2\x15.rangefill.LeadershipR\n" +
 	"leadership\x12*\n" +
-	"\x11has_pending_write\x18  \x01(\bR\x0fhasPendingWriteJ\x04\b\x11\x10\x12\"\x8c\x01\n" +
+	"\x11has_pending_write\x18  \x01(\bR\x0fhasPendingWrite\x12:\n" +
+	"\freplacements\x18! \x03(\v2\x16.rangefill.ReplacementR\freplacementsJ\x04\b\x11\x10\x12\"i\n" +
+	"\vReplacement\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1d\n" +
+	"\n" +
+	"former_key\x18\x03 \x01(\fR\tformerKey\"\x8c\x01\n" +
 	"\n" +
 	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
@@ -2322,7 +2462,7 @@ const file_transaction_proto_rawDesc = "" +
 	"isComplete\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xf9\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa6\x03\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
@@ -2333,7 +2473,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12'\n" +
 	"\x0fincludes_shares\x18\a \x01(\bR\x0eincludesShares\x12?\n" +
 	"\x0epending_writes\x18\b \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\x122\n" +
-	"\x15forced_list_timestamp\x18\f \x01(\x04R\x13forcedListTimestamp\"\xd2\x02\n" +
+	"\x15forced_list_timestamp\x18\f \x01(\x04R\x13forcedListTimestamp\x12+\n" +
+	"\x11history_timestamp\x18\r \x01(\x04R\x10historyTimestamp\"\xd2\x02\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +
@@ -2345,7 +2486,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x12later_transactions\x18\t \x03(\x04R\x11laterTransactions\x12?\n" +
 	"\x0epending_writes\x18\n" +
 	" \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\x122\n" +
-	"\x15forced_list_timestamp\x18\f \x01(\x04R\x13forcedListTimestamp\"\x8d\x03\n" +
+	"\x15forced_list_timestamp\x18\f \x01(\x04R\x13forcedListTimestamp\"\xbb\x03\n" +
 	"\bMutation\x122\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x14.rangefill.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2358,7 +2499,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\x13exclusive_timestamp\x18\b \x01(\x04R\x12exclusiveTimestamp\x12$\n" +
 	"\x0eis_prefix_read\x18\t \x01(\bR\fisPrefixRead\x12*\n" +
 	"\x11is_prefix_written\x18\n" +
-	" \x01(\bR\x0fisPrefixWritten\"\xbb\x01\n" +
+	" \x01(\bR\x0fisPrefixWritten\x12,\n" +
+	"\x06origin\x18\v \x01(\v2\x14.rangefill.RowOriginR\x06origin\"*\n" +
+	"\tRowOrigin\x12\x1d\n" +
+	"\n" +
+	"former_key\x18\x01 \x01(\fR\tformerKey\"\xbb\x01\n" +
 	"\x04Lock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -2451,7 +2596,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_transaction_proto_goTypes = []any{
 	(LockMode)(0),                   // 0: rangefill.LockMode
 	(PendingWrites)(0),              // 1: rangefill.PendingWrites
@@ -2459,71 +2604,75 @@ var file_transaction_proto_goTypes = []any{
 	(TransactionState)(0),           // 3: rangefill.TransactionState
 	(*KVRequest)(nil),               // 4: rangefill.KVRequest
 	(*KVResponse)(nil),              // 5: rangefill.KVResponse
-	(*Leadership)(nil),              // 6: rangefill.Leadership
-	(*RowLockOptions)(nil),          // 7: rangefill.RowLockOptions
-	(*LockWaiter)(nil),              // 8: rangefill.LockWaiter
-	(*WaitEdge)(nil),                // 9: rangefill.WaitEdge
-	(*LockOwnerList)(nil),           // 10: rangefill.LockOwnerList
-	(*ReleaseRowsRequest)(nil),      // 11: rangefill.ReleaseRowsRequest
-	(*KeyValue)(nil),                // 12: rangefill.KeyValue
-	(*GetRequest)(nil),              // 13: rangefill.GetRequest
-	(*ScanRequest)(nil),             // 14: rangefill.ScanRequest
-	(*Mutation)(nil),                // 15: rangefill.Mutation
-	(*Lock)(nil),                    // 16: rangefill.Lock
-	(*PrewriteRequest)(nil),         // 17: rangefill.PrewriteRequest
-	(*PrefixMarking)(nil),           // 18: rangefill.PrefixMarking
-	(*ResolveRequest)(nil),          // 19: rangefill.ResolveRequest
-	(*CheckTransactionRequest)(nil), // 20: rangefill.CheckTransactionRequest
-	(*ExtendLockRequest)(nil),       // 21: rangefill.ExtendLockRequest
-	(*ScanLocksRequest)(nil),        // 22: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 23: rangefill.TransactionStatus
-	(*ForcedCommit)(nil),            // 24: rangefill.ForcedCommit
-	(*RangeHeader)(nil),             // 25: rangefill.RangeHeader
-	(*Empty)(nil),                   // 26: rangefill.Empty
-	(*Error)(nil),                   // 27: rangefill.Error
-	(*Span)(nil),                    // 28: rangefill.Span
+	(*Replacement)(nil),             // 6: rangefill.Replacement
+	(*Leadership)(nil),              // 7: rangefill.Leadership
+	(*RowLockOptions)(nil),          // 8: rangefill.RowLockOptions
+	(*LockWaiter)(nil),              // 9: rangefill.LockWaiter
+	(*WaitEdge)(nil),                // 10: rangefill.WaitEdge
+	(*LockOwnerList)(nil),           // 11: rangefill.LockOwnerList
+	(*ReleaseRowsRequest)(nil),      // 12: rangefill.ReleaseRowsRequest
+	(*KeyValue)(nil),                // 13: rangefill.KeyValue
+	(*GetRequest)(nil),              // 14: rangefill.GetRequest
+	(*ScanRequest)(nil),             // 15: rangefill.ScanRequest
+	(*Mutation)(nil),                // 16: rangefill.Mutation
+	(*RowOrigin)(nil),               // 17: rangefill.RowOrigin
+	(*Lock)(nil),                    // 18: rangefill.Lock
+	(*PrewriteRequest)(nil),         // 19: rangefill.PrewriteRequest
+	(*PrefixMarking)(nil),           // 20: rangefill.PrefixMarking
+	(*ResolveRequest)(nil),          // 21: rangefill.ResolveRequest
+	(*CheckTransactionRequest)(nil), // 22: rangefill.CheckTransactionRequest
+	(*ExtendLockRequest)(nil),       // 23: rangefill.ExtendLockRequest
+	(*ScanLocksRequest)(nil),        // 24: rangefill.ScanLocksRequest
+	(*TransactionStatus)(nil),       // 25: rangefill.TransactionStatus
+	(*ForcedCommit)(nil),            // 26: rangefill.ForcedCommit
+	(*RangeHeader)(nil),             // 27: rangefill.RangeHeader
+	(*Empty)(nil),                   // 28: rangefill.Empty
+	(*Error)(nil),                   // 29: rangefill.Error
+	(*Span)(nil),                    // 30: rangefill.Span
 }
 var file_transaction_proto_depIdxs = []int32{
-	25, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
-	13, // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
-	14, // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
-	17, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
-	19, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
-	20, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
-	22, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
-	21, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
-	11, // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
-	26, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
-	26, // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.Empty
-	10, // 11: rangefill.KVRequest.renew_row_locks:type_name -> rangefill.LockOwnerList
-	10, // 12: rangefill.KVRequest.list_waiters:type_name -> rangefill.LockOwnerList
-	7,  // 13: rangefill.KVRequest.row_lock:type_name -> rangefill.RowLockOptions
-	27, // 14: rangefill.KVResponse.error:type_name -> rangefill.Error
-	16, // 15: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	12, // 16: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	28, // 17: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	23, // 18: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	9,  // 19: rangefill.KVResponse.wait_edges:type_name -> rangefill.WaitEdge
-	6,  // 20: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
-	0,  // 21: rangefill.RowLockOptions.mode:type_name -> rangefill.LockMode
-	28, // 22: rangefill.RowLockOptions.span:type_name -> rangefill.Span
-	8,  // 23: rangefill.RowLockOptions.waiter:type_name -> rangefill.LockWaiter
-	8,  // 24: rangefill.WaitEdge.waiter:type_name -> rangefill.LockWaiter
-	1,  // 25: rangefill.GetRequest.pending_writes:type_name -> rangefill.PendingWrites
-	28, // 26: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	1,  // 27: rangefill.ScanRequest.pending_writes:type_name -> rangefill.PendingWrites
-	2,  // 28: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	15, // 29: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	23, // 30: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
-	18, // 31: rangefill.PrewriteRequest.prefix_marking:type_name -> rangefill.PrefixMarking
-	28, // 32: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	3,  // 33: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	15, // 34: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	14, // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
+	15, // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
+	19, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
+	21, // 4: rangefill.KVRequest.resolve:type_name -> rangefill.ResolveRequest
+	22, // 5: rangefill.KVRequest.check_transaction:type_name -> rangefill.CheckTransactionRequest
+	24, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
+	23, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
+	12, // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
+	28, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
+	28, // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.Empty
+	11, // 11: rangefill.KVRequest.renew_row_locks:type_name -> rangefill.LockOwnerList
+	11, // 12: rangefill.KVRequest.list_waiters:type_name -> rangefill.LockOwnerList
+	8,  // 13: rangefill.KVRequest.row_lock:type_name -> rangefill.RowLockOptions
+	29, // 14: rangefill.KVResponse.error:type_name -> rangefill.Error
+	18, // 15: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	13, // 16: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	30, // 17: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	25, // 18: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	10, // 19: rangefill.KVResponse.wait_edges:type_name -> rangefill.WaitEdge
+	7,  // 20: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
+	6,  // 21: rangefill.KVResponse.replacements:type_name -> rangefill.Replacement
+	0,  // 22: rangefill.RowLockOptions.mode:type_name -> rangefill.LockMode
+	30, // 23: rangefill.RowLockOptions.span:type_name -> rangefill.Span
+	9,  // 24: rangefill.RowLockOptions.waiter:type_name -> rangefill.LockWaiter
+	9,  // 25: rangefill.WaitEdge.waiter:type_name -> rangefill.LockWaiter
+	1,  // 26: rangefill.GetRequest.pending_writes:type_name -> rangefill.PendingWrites
+	30, // 27: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	1,  // 28: rangefill.ScanRequest.pending_writes:type_name -> rangefill.PendingWrites
+	2,  // 29: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	17, // 30: rangefill.Mutation.origin:type_name -> rangefill.RowOrigin
+	16, // 31: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	25, // 32: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
+	20, // 33: rangefill.PrewriteRequest.prefix_marking:type_name -> rangefill.PrefixMarking
+	30, // 34: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	3,  // 35: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	16, // 36: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -2554,7 +2703,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,7 +54,7 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 				body.Get.IsUnconfirmed && request.RowLock.GetMode() == pb.LockMode_LOCK_MODE_EXCLUSIVE && !faults.IsDisabled(faults.ShareReport)
 			return service.engine.Get(view, body.Get)
 		}
-		operation.waitTimestamp, operation.isInline = body.Get.Timestamp, len(body.Get.Keys) <= maxInlineKeyCount
+		operation.waitTimestamp, operation.isInline = body.Get.Timestamp, len(body.Get.Keys) <= maxInlineKeyCount && body.Get.HistoryTimestamp == 0
 		if body.Get.IsUnconfirmed {
 			operation.mode = replica.ReadFromPresumedLeader
 		} else {

@@ -59,6 +59,11 @@ func validatePrewrite(request *pb.PrewriteRequest) error {
 		if len(mutation.Value) > keys.MaxRestoredValueBytes {
 			return makeInvalidRequestError("key=%x: value length=%d (expected <= %d)", mutation.Key, len(mutation.Value), keys.MaxRestoredValueBytes)
 		}
+		if formerKey := mutation.Origin.GetFormerKey(); len(formerKey) > 0 {
+			if err := validateKeys(formerKey); err != nil {
+				return err
+			}
+		}
 		var err error
 		if mutation.Operation == pb.Operation_OPERATION_PATCH {
 			err = packedrow.ValidatePatch(mutation.Value)

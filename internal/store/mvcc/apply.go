@@ -173,6 +173,8 @@ func (writer *commandWriter) applyPrewrite(request *pb.PrewriteRequest) error {
 			expiryTimestamp: request.ExpiryTimestamp,
 			primaryKey:      request.PrimaryKey,
 			stagedTimestamp: response.TransactionStatus.GetStagedTimestamp(),
+			hasOrigin:       mutation.Origin != nil,
+			formerKey:       mutation.Origin.GetFormerKey(),
 			value:           mutation.Value,
 		}
 		if bytes.Equal(mutation.Key, request.PrimaryKey) {

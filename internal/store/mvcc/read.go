@@ -26,6 +26,9 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 	if rejection := rangestate.CheckReadTimestamp(view.State, request.Timestamp); rejection != nil {
 		return nil, rejection
 	}
+	if rejection := rangestate.CheckTimestamp(view.State, cmp.Or(request.HistoryTimestamp, request.Timestamp)); rejection != nil {
+		return nil, rejection
+	}
 	cursor, err := openKeyCursor(view.Reader)
 	if err != nil {
 		return nil, err
@@ -79,6 +82,10 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 			}
 		}
 		if request.IsVersionsOnly {
+			if request.HistoryTimestamp != 0 && cursor.findReplacement(request.HistoryTimestamp) {
+				replacement := &pb.Replacement{Key: key, CommitTimestamp: cursor.timestamp, FormerKey: bytes.Clone(cursor.record.formerKey)}
+				response.Replacements = append(response.Replacements, replacement)
+			}
 			continue
 		}
 		buffers.row.Reset()
@@ -101,6 +108,16 @@ func (engine *Engine) Get(view View, request *pb.GetRequest) (_ *pb.KVResponse, 
 		response.Pairs = append(response.Pairs, &pb.KeyValue{Key: key, Value: value})
 	}
 	return response, nil
+}
+
+// findReplacement advances from the current version to the newest pb.Replacement above minTimestamp.
+func (cursor *keyCursor) findReplacement(minTimestamp uint64) (isFound bool) {
+	for ; cursor.err == nil && cursor.isValid && cursor.timestamp > minTimestamp; cursor.next() {
+		if cursor.record.hasOrigin || cursor.record.operation == pb.Operation_OPERATION_DELETE {
+			return true
+		}
+	}
+	return false
 }
 
 // AdmitForcedCommits returns the view for a read with pb.GetRequest.ForcedListTimestamp.

@@ -18,6 +18,7 @@ import (
 //	operation and flags (1), start timestamp (8)
 //	with flagLock:   expiry timestamp (8), primary key length (4), primary key
 //	with flagStaged: commit timestamp (8), length (4) and tuple of the secondary keys. With flagOperations, its last field has their operations.
+//	with flagOrigin: length (4) and pb.RowOrigin.FormerKey
 //	with flagPacked: uvarint(size) of each group
 //	value: a tuple or, with flagPacked, the head of a packed row
 const (
@@ -27,6 +28,7 @@ const (
 	flagPacked     = 0x10
 	flagStaged     = 0x20
 	flagOperations = 0x40
+	flagOrigin     = 0x80
 )
 
 // record is a value under versionPrefix: a committed version or a lock. Its slices alias their source.
@@ -44,6 +46,9 @@ type record struct {
 	stagedTimestamp uint64
 	secondaryKeys   []byte
 	hasOperations   bool
+	// hasOrigin and formerKey are pb.Mutation.Origin.
+	hasOrigin bool
+	formerKey []byte
 	// groupSizes is 0 for a group that has no Pebble key.
 	groupSizes [packedrow.GroupCount]uint32
 	value      []byte
@@ -52,8 +57,8 @@ type record struct {
 }
 
 func appendRecord(destination []byte, entry *record) []byte {
-	const maxHeaderBytes = 48
-	destination = slices.Grow(destination, maxHeaderBytes+len(entry.primaryKey)+len(entry.secondaryKeys)+len(entry.value))
+	const maxHeaderBytes = 52
+	destination = slices.Grow(destination, maxHeaderBytes+len(entry.primaryKey)+len(entry.secondaryKeys)+len(entry.formerKey)+len(entry.value))
 	header := byte(entry.operation)
 	if entry.isLock {
 		header |= flagLock
@@ -70,12 +75,18 @@ func appendRecord(destination []byte, entry *record) []byte {
 	if entry.isLock && entry.hasOperations {
 		header |= flagOperations
 	}
+	if entry.hasOrigin {
+		header |= flagOrigin
+	}
 	destination = binary.BigEndian.AppendUint64(append(destination, header), entry.startTimestamp)
 	if entry.isLock {
 		destination = appendLockPart(destination, entry.expiryTimestamp, entry.primaryKey)
 	}
 	if header&flagStaged != 0 {
 		destination = appendLockPart(destination, entry.stagedTimestamp, entry.secondaryKeys)
+	}
+	if entry.hasOrigin {
+		destination = append(binary.BigEndian.AppendUint32(destination, uint32(len(entry.formerKey))), entry.formerKey...)
 	}
 	if entry.isPacked {
 		for _, sizeBytes := range entry.groupSizes {
@@ -103,6 +114,20 @@ func (entry *record) takeLockPart(timestamp *uint64, content *[]byte) (isValid b
 	return end <= len(data)
 }
 
+// takeFormerKey removes the part of flagOrigin from the start of value.
+func (entry *record) takeFormerKey() (isValid bool) {
+	const headerLength = 4
+	data := entry.value
+	if len(data) < headerLength {
+		return false
+	}
+	end := headerLength + int(binary.BigEndian.Uint32(data))
+	if end <= len(data) {
+		entry.formerKey, entry.value = data[headerLength:end], data[end:]
+	}
+	return end <= len(data)
+}
+
 // readValue decodes the record at the iterator's position. It is valid until the iterator moves.
 func (entry *record) readValue(iterator *pebble.Iterator) error {
 	data, err := iterator.ValueAndErr()
@@ -124,12 +149,14 @@ func (entry *record) decodeValue(data []byte) (isValid bool) {
 		isInsert:       data[0]&flagInsert != 0,
 		isPacked:       data[0]&flagPacked != 0,
 		hasOperations:  data[0]&flagOperations != 0,
+		hasOrigin:      data[0]&flagOrigin != 0,
 		startTimestamp: binary.BigEndian.Uint64(data[1:]),
 		value:          data[versionHeaderLength:],
 		encodedBytes:   uint32(len(data)),
 	}
 	if entry.isLock && !entry.takeLockPart(&entry.expiryTimestamp, &entry.primaryKey) ||
-		data[0]&flagStaged != 0 && !entry.takeLockPart(&entry.stagedTimestamp, &entry.secondaryKeys) {
+		data[0]&flagStaged != 0 && !entry.takeLockPart(&entry.stagedTimestamp, &entry.secondaryKeys) ||
+		entry.hasOrigin && !entry.takeFormerKey() {
 		return false
 	}
 	for group := 0; entry.isPacked && group < packedrow.GroupCount; group++ {
@@ -156,7 +183,7 @@ func (entry *record) getGroupBytes() (totalBytes uint64) {
 
 // estimateSize returns the bytes of the record and its groups.
 func (entry *record) estimateSize(key []byte) uint64 {
-	return uint64(len(key)+len(entry.value)+2*timestampLength) + entry.getGroupBytes()
+	return uint64(len(key)+len(entry.formerKey)+len(entry.value)+2*timestampLength) + entry.getGroupBytes()
 }
 
 func (entry *record) makeLock(key []byte) *pb.Lock {

@@ -64,7 +64,7 @@ func (writer *commandWriter) limitPatchChain(mutation *pb.Mutation) (*pb.Mutatio
 		return mutation, err
 	}
 	writer.materializedBytes += row.GetSizeBytes()
-	return &pb.Mutation{Key: mutation.Key, Value: row.AppendTuple(nil)}, nil
+	return &pb.Mutation{Key: mutation.Key, Value: row.AppendTuple(nil), Origin: mutation.Origin}, nil
 }
 
 // isProbablyNumeric excludes ASCII text of 8 bytes, so that a scan of a text column needs only one group.

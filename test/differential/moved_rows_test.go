@@ -1,0 +1,299 @@
+package differential
+
+// MySQL loses the update of a write that derives from a plain read, so a model that knows the identity of each row is the reference here.
+
+import (
+	"database/sql"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/localcluster"
+	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/sqlclient"
+)
+
+const movedRowCount, movedKeyCount, movedWorkerCount = 4, 6, 8
+
+var movedHistoryCount = flag.Uint64("moved-row-histories", 1600, "number of histories in TestMovedRows")
+
+// movedLayouts have the columns of items after position and quantity, and the column that names a row. Only links identifies a row of the last two.
+var movedLayouts = []struct{ columns, nameColumn string }{
+	{", name VARCHAR(9)", "name"},
+	{", name VARCHAR(9), KEY (name)", "name"},
+	{", name VARCHAR(9) UNIQUE", "name"},
+	{", name VARCHAR(9), padding VARCHAR(999) DEFAULT '" + strings.Repeat("x", 600) + "'", "name"},
+	{"", ""},
+	{", KEY (quantity)", ""},
+}
+
+// In a condition, $i is the identity of a row and $p its latest position.
+var (
+	linkConditions = []string{
+		"position = $p",
+		"position = (SELECT position FROM links WHERE id = $i)",
+		"position IN (SELECT position FROM links WHERE id = $i)",
+		"EXISTS (SELECT 1 FROM links WHERE id = $i AND links.position = items.position)",
+		"position + 0 = $p",
+	}
+	nameConditions = []string{"name = 'N$i'", "name = @name$i"}
+)
+
+type modelRow struct {
+	position, quantity int
+	// isChanged and isReinserted concern the commits since the snapshot.
+	isChanged, isReinserted bool
+}
+
+type movedCounts struct{ requiredConflicts, requiredCommits, lostUpdates, needlessConflicts atomic.Int64 }
+
+// movedWorker runs histories one after another. In each, other changes and moves rows after the snapshot of subject, which then reads, locks and writes them.
+type movedWorker struct {
+	interleaving
+	subject, other *sql.Conn
+	totals         *movedCounts
+	nameColumn     string
+	// rows and snapshot are indexed by identity.
+	rows, snapshot []modelRow
+	// isRead marks the rows of plain reads, and isStale those that no locking read has returned since.
+	isRead, isStale, isWritten map[int]bool
+	// isShownTwice is set once a plain read has shown a written row under its earlier key.
+	isShownTwice             bool
+	hasFailed, needsConflict bool
+}
+
+// TestMovedRows requires error 1213 if a transaction writes a row that has changed since a plain read of it, whatever its primary
+// key has become. It requires a commit if the transaction has read only other rows, however those have changed.
+func TestMovedRows(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1, BinaryPath: *serialBinary})
+	gateway, err := sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = gateway.Close() })
+	var totals movedCounts
+	var group sync.WaitGroup
+	for workerIndex := range uint64(movedWorkerCount) {
+		group.Go(func() {
+			t.Run(fmt.Sprint("worker_", workerIndex), func(t *testing.T) {
+				worker := &movedWorker{interleaving: interleaving{T: t, random: rand.New(rand.NewPCG(*firstSeed, workerIndex))}, totals: &totals}
+				worker.subject, worker.other = worker.openConnection(gateway), worker.openConnection(gateway)
+				worker.createTables(int(workerIndex))
+				for index := workerIndex; index < *movedHistoryCount; index += movedWorkerCount {
+					worker.checkHistory()
+				}
+			})
+		})
+	}
+	group.Wait()
+	t.Logf("required_conflict_count=%d required_commit_count=%d lost_update_count=%d needless_conflict_count=%d",
+		totals.requiredConflicts.Load(), totals.requiredCommits.Load(), totals.lostUpdates.Load(), totals.needlessConflicts.Load())
+	require.Greater(t, 10*min(totals.requiredConflicts.Load(), totals.requiredCommits.Load()), int64(*movedHistoryCount), "too few histories require an outcome")
+}
+
+func (worker *movedWorker) createTables(workerIndex int) {
+	layout, database := movedLayouts[workerIndex%len(movedLayouts)], fmt.Sprint("moved_", workerIndex)
+	worker.nameColumn = layout.nameColumn
+	worker.runOther("CREATE DATABASE "+database, "USE "+database, "CREATE TABLE items (position INT PRIMARY KEY, quantity INT"+layout.columns+")",
+		"CREATE TABLE links (id INT PRIMARY KEY, position INT)")
+	worker.runSubject("USE " + database)
+	for identity := range movedRowCount {
+		worker.runSubject(fmt.Sprintf("SET @name%d = 'n%d'", identity, identity))
+	}
+}
+
+func (worker *movedWorker) runOther(texts ...string) {
+	for _, text := range texts {
+		worker.trace = append(worker.trace, "other> "+text)
+		require.NotContains(worker, worker.getAnswer(worker.other, text), "error", strings.Join(worker.trace, "\n"))
+	}
+}
+
+// runSubject does nothing after a conflict.
+func (worker *movedWorker) runSubject(text string) (answer string) {
+	if !worker.hasFailed {
+		answer = worker.getAnswer(worker.subject, text)
+		worker.trace = append(worker.trace, text+" => "+answer)
+		if worker.hasFailed = answer == conflictAnswer; !worker.hasFailed {
+			require.NotContains(worker, answer, "error", strings.Join(worker.trace, "\n"))
+		}
+	}
+	return answer
+}
+
+// formatInsert returns the rest of an INSERT or a REPLACE of the latest versions of identities.
+func (worker *movedWorker) formatInsert(identities ...int) string {
+	columns, tuples := "position, quantity", make([]string, len(identities))
+	for index, identity := range identities {
+		if tuples[index] = fmt.Sprintf("(%d, %d", worker.rows[identity].position, worker.rows[identity].quantity); worker.nameColumn != "" {
+			columns, tuples[index] = "position, quantity, name", fmt.Sprintf("%s, 'n%d'", tuples[index], identity)
+		}
+	}
+	return fmt.Sprintf("INTO items (%s) VALUES %s)", columns, strings.Join(tuples, "), "))
+}
+
+func (worker *movedWorker) storeLinks() {
+	var tuples []string
+	for identity, row := range worker.rows {
+		tuples = append(tuples, fmt.Sprintf("(%d, %d)", identity, row.position))
+	}
+	worker.runOther("REPLACE INTO links VALUES " + strings.Join(tuples, ", "))
+}
+
+func (worker *movedWorker) drawFreePosition() int {
+	for {
+		if position := worker.rows[0].position + worker.random.IntN(2*movedKeyCount) - movedKeyCount; worker.findRow(worker.rows, position) < 0 {
+			return position
+		}
+	}
+}
+
+// findRow returns -1 for an absent position.
+func (*movedWorker) findRow(rows []modelRow, position int) (identity int) {
+	return slices.IndexFunc(rows, func(row modelRow) bool { return row.position == position })
+}
+
+// changeRow increments a row in the model, and returns the UPDATE that does the same.
+func (worker *movedWorker) changeRow(identity, position int) string {
+	row := &worker.rows[identity]
+	text := fmt.Sprintf("UPDATE items SET position = %d, quantity = quantity + 1 WHERE position = %d", position, row.position)
+	row.position, row.quantity, row.isChanged = position, row.quantity+1, true
+	return text
+}
+
+func (worker *movedWorker) changeRows(allowsReinsertion bool) {
+	identities := worker.random.Perm(movedRowCount)
+	first, second := identities[0], identities[1]
+	firstPosition, secondPosition := worker.rows[first].position, worker.rows[second].position
+	switch kind := worker.random.IntN(9); {
+	case kind == 0:
+		worker.runOther(worker.changeRow(first, worker.drawFreePosition()))
+	case kind == 1:
+		worker.runOther(worker.changeRow(first, worker.drawFreePosition()), worker.changeRow(second, firstPosition))
+	case kind == 2:
+		worker.runOther("BEGIN", worker.changeRow(first, worker.drawFreePosition()), worker.changeRow(second, firstPosition),
+			"SAVEPOINT s", fmt.Sprint("UPDATE items SET position = 1000 WHERE position = ", firstPosition), "ROLLBACK TO s",
+			worker.changeRow(first, secondPosition), "COMMIT")
+	case kind == 3:
+		for identity, row := range worker.rows {
+			worker.changeRow(identity, row.position+1)
+		}
+		worker.runOther("UPDATE items SET position = position + 1, quantity = quantity + 1 ORDER BY position DESC")
+	case kind == 4:
+		upsert := "INSERT " + worker.formatInsert(first) + " ON DUPLICATE KEY UPDATE quantity = quantity + 1, position = "
+		worker.changeRow(first, worker.drawFreePosition())
+		worker.runOther(fmt.Sprint(upsert, worker.rows[first].position))
+	case kind == 5 && allowsReinsertion:
+		worker.changeRow(first, worker.drawFreePosition())
+		worker.rows[first].isReinserted = true
+		worker.runOther(fmt.Sprint("DELETE FROM items WHERE position = ", firstPosition), "INSERT "+worker.formatInsert(first))
+	case kind == 6 && allowsReinsertion:
+		worker.changeRow(first, secondPosition)
+		worker.changeRow(second, firstPosition)
+		worker.rows[first].isReinserted, worker.rows[second].isReinserted = true, true
+		worker.runOther("REPLACE " + worker.formatInsert(first, second))
+	default:
+		worker.runOther(worker.changeRow(first, firstPosition), worker.changeRow(second, secondPosition))
+	}
+}
+
+func (worker *movedWorker) drawCondition(identity int) string {
+	conditions := linkConditions
+	if worker.nameColumn != "" {
+		conditions = slices.Concat(conditions, nameConditions)
+	}
+	return strings.NewReplacer("$i", fmt.Sprint(identity), "$p", fmt.Sprint(worker.rows[identity].position)).Replace(conditions[worker.random.IntN(len(conditions))])
+}
+
+// readRow does nothing if the transaction has written the row's key in the snapshot, and would thus read its own version.
+func (worker *movedWorker) readRow(identity int) {
+	position := worker.snapshot[identity].position
+	if !worker.isWritten[worker.findRow(worker.rows, position)] {
+		worker.runSubject(fmt.Sprint("SELECT quantity FROM items WHERE position = ", position))
+		worker.isRead[identity], worker.isStale[identity] = true, true
+		worker.isShownTwice = worker.isShownTwice || worker.isWritten[identity]
+	}
+}
+
+func (worker *movedWorker) writeRow(identity int) {
+	answer := worker.runSubject("UPDATE items SET quantity = quantity + 1 WHERE " + worker.drawCondition(identity))
+	require.True(worker, worker.hasFailed || answer == "1", strings.Join(worker.trace, "\n"))
+	worker.isWritten[identity] = true
+	worker.needsConflict = worker.needsConflict || worker.isStale[identity] && worker.rows[identity].isChanged
+}
+
+// allowsConflict reports whether docs/sql.md permits error 1213.
+func (worker *movedWorker) allowsConflict() bool {
+	hasReadChangedRow := slices.ContainsFunc(slices.Collect(maps.Keys(worker.isRead)), func(identity int) bool { return worker.rows[identity].isChanged })
+	for identity := range worker.isWritten {
+		row := worker.rows[identity]
+		isKeyRead := worker.isRead[worker.findRow(worker.snapshot, row.position)]
+		if row.isChanged && isKeyRead || row.isReinserted && hasReadChangedRow {
+			return true
+		}
+	}
+	return worker.isShownTwice
+}
+
+func (worker *movedWorker) resetRows() {
+	worker.rows, worker.trace, worker.hasFailed, worker.needsConflict, worker.isShownTwice = nil, nil, false, false, false
+	worker.isRead, worker.isStale, worker.isWritten = map[int]bool{}, map[int]bool{}, map[int]bool{}
+	identities := worker.random.Perm(movedRowCount)
+	for _, position := range worker.random.Perm(movedKeyCount)[:movedRowCount] {
+		worker.rows = append(worker.rows, modelRow{position: position, quantity: worker.random.IntN(3)})
+	}
+	worker.snapshot = slices.Clone(worker.rows)
+	worker.runOther("DELETE FROM items", "INSERT "+worker.formatInsert(identities...))
+	worker.storeLinks()
+}
+
+func (worker *movedWorker) checkHistory() {
+	worker.resetRows()
+	worker.runSubject("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+	if worker.random.IntN(2) == 0 {
+		worker.readRow(worker.random.IntN(movedRowCount))
+	}
+	// A row without a name that is inserted again has nothing in common with the deleted one.
+	allowsReinsertion := worker.nameColumn != "" && worker.random.IntN(3) == 0
+	for range 1 + worker.random.IntN(3) {
+		worker.changeRows(allowsReinsertion)
+	}
+	worker.storeLinks()
+	focus := worker.random.IntN(movedRowCount)
+	for remainingCount := worker.random.IntN(5); remainingCount >= 0 && !worker.hasFailed; remainingCount-- {
+		identity := []int{focus, worker.random.IntN(movedRowCount)}[worker.random.IntN(2)]
+		switch kind := worker.random.IntN(4); {
+		case kind == 0 || remainingCount == 0:
+			worker.writeRow(identity)
+		case kind == 1:
+			worker.runSubject(fmt.Sprintf("SELECT * FROM items WHERE position = %d FOR UPDATE", worker.rows[identity].position))
+			worker.isStale[identity] = false
+		default:
+			worker.readRow(identity)
+		}
+	}
+	worker.runSubject("COMMIT")
+	worker.checkOutcome()
+}
+
+func (worker *movedWorker) checkOutcome() {
+	switch {
+	case worker.needsConflict:
+		if worker.totals.requiredConflicts.Add(1); !worker.hasFailed {
+			worker.totals.lostUpdates.Add(1)
+			worker.Errorf("a write of a row that has changed since its plain read has committed:\n%s", strings.Join(worker.trace, "\n"))
+		}
+	case !worker.allowsConflict():
+		if worker.totals.requiredCommits.Add(1); worker.hasFailed {
+			worker.totals.needlessConflicts.Add(1)
+			worker.Errorf("error 1213, although no plain read has shown a written row:\n%s", strings.Join(worker.trace, "\n"))
+		}
+	}
+}
