@@ -33,7 +33,8 @@ Order the transactions by serial timestamp; one without records has c. No clock 
 
 - **The reads hold at the serial timestamp p**, in terms of commit timestamps. For p = s that is the common timestamp. For p = c it is the comparison (`commit_validation`), which is a confirmed read at c: a commit below c has its lock or version
   in place, or is refused by the timestamp cache. Buffered keys have no other commit from p to c.
-- **The comparison waits for no lock**, since two transactions that scan each other's rows would wait in a cycle. It reads once without the pending writes and, if there are any, once with them. Keys are independent, so equal results cover every outcome (`pending_write_check`).
+- **The comparison waits for no lock**, since two transactions that scan each other's rows would wait in a cycle. It reads once with the pending writes and, if there are any, once without them (`pending_write_check`).
+  A lock that the first read has not met commits above c. For one that it has met, the first read covers a commit, and the second either outcome that has been applied, or else a rollback. Keys are independent. [The other order](bugs/second-pending-write-hides-commit.md) is wrong.
 - **A writer that is not backdated** is therefore seen exactly by the readers after it.
 - **A backdated writer** with s and c is misplaced only for a reader with s < p < c. The reader's prefix is a prefix of the written key, so both send a command for the same marker to one range, and one applies first.
   If the reader's does, the writer finds R ≥ p > s (`read_marker_check`). Otherwise the reader finds W ≥ c > p (`backdated_marker_check`). One command tests both timestamps before it advances either, so that also holds for a transaction in both roles.

@@ -436,6 +436,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An update was lost if its moved row was found before the plain read](moved-row-found-before-plain-read.md)
 - [A write through a join starved after a plain read](join-write-starves-after-plain-read.md)
 - [The check for moved rows lost updates and starved writers](moved-row-check-infers-moves.md)
+- [A second pending write hid a commit from the validation](second-pending-write-hides-commit.md)
 - [The space check refused a rewrite of large rows that fitted](rewrite-of-large-rows-is-refused.md)
 - [A busy index was listed as unused after a rewrite](rewritten-index-is-listed-as-unused.md)
 - [A large row blocked changes of its table](large-row-blocks-changes.md)

@@ -204,8 +204,7 @@ func (commit *committer) validateGaps(ctx context.Context, commitTimestamp uint6
 		group.Go(func() error { return comparison.compareSpan(ctx, selected.read) })
 		// An update can make a row match without a new entry in the index that has led to it.
 		if isFirstOfRecord := index == 0 || commit.gaps[index-1].record != selected.record; isFirstOfRecord && transaction.client.HasPrefixMarkers() {
-			rowComparison := comparison
-			rowComparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_IGNORE
+			rowComparison := comparison.passLocks()
 			for sortedKeys := range slices.Chunk(selected.record.rowKeys, comparedKeyCount) {
 				group.Go(func() error { return rowComparison.compareRows(ctx, sortedKeys) })
 			}

@@ -19,7 +19,7 @@ type readComparison struct {
 	transaction *Transaction
 	record      *ReadRecord
 	timestamp   uint64
-	// pendingWrites is PENDING_WRITES_IGNORE for a comparison that waits for no lock, and requires equal results for both of its outcomes.
+	// pendingWrites is set by passLocks.
 	pendingWrites pb.PendingWrites
 	// scanPage is used otherwise.
 	scanPage func(context.Context, *pb.ScanRequest) (pairs []*pb.KeyValue, remainingSpan *pb.Span, err error)
@@ -46,9 +46,9 @@ func (record *ReadRecord) hasEqualFields(leftTuple, rightTuple []byte) bool {
 func (comparison readComparison) compareSpan(ctx context.Context, read *SpanRead) error {
 	for span := read.span; !span.IsEmpty(); {
 		remainingSpan, hasPendingWrite, err := comparison.comparePage(ctx, span, read.isKeysOnly)
-		if err == nil && comparison.needsPendingWrites(hasPendingWrite) {
+		if err == nil && comparison.hasIncludedLock(hasPendingWrite) {
 			page := &SpanRead{span: getReadSpan(span, remainingSpan), isKeysOnly: read.isKeysOnly}
-			err = comparison.includePendingWrites().compareSpan(ctx, page)
+			err = comparison.ignoreLocks().compareSpan(ctx, page)
 		}
 		if span = remainingSpan; err != nil {
 			return err
@@ -64,13 +64,23 @@ func getReadSpan(span, remainingSpan *pb.Span) *pb.Span {
 	return &pb.Span{StartKey: span.StartKey, EndKey: remainingSpan.StartKey}
 }
 
-// needsPendingWrites reports whether a comparison has ignored a lock, and so must be repeated for its other outcome.
-func (comparison readComparison) needsPendingWrites(hasPendingWrite bool) bool {
-	return hasPendingWrite && comparison.pendingWrites == pb.PendingWrites_PENDING_WRITES_IGNORE && !faults.IsDisabled(faults.PendingWriteCheck)
+// passLocks returns a comparison that waits for no lock, and requires equal results for both of its outcomes. The first read includes
+// the pending writes, and the second ignores them: a lock that only the second one meets commits later, and must not hide a version.
+func (comparison readComparison) passLocks() readComparison {
+	comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_INCLUDE
+	if faults.IsDisabled(faults.PendingWriteCheck) {
+		comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_IGNORE
+	}
+	return comparison
 }
 
-func (comparison readComparison) includePendingWrites() readComparison {
-	comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_INCLUDE
+// hasIncludedLock reports whether a comparison has counted a lock as committed, and so must be repeated without it.
+func (comparison readComparison) hasIncludedLock(hasPendingWrite bool) bool {
+	return hasPendingWrite && comparison.pendingWrites == pb.PendingWrites_PENDING_WRITES_INCLUDE
+}
+
+func (comparison readComparison) ignoreLocks() readComparison {
+	comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_IGNORE
 	return comparison
 }
 
@@ -151,10 +161,10 @@ func (comparison readComparison) compareRows(ctx context.Context, sortedKeys [][
 	if !comparison.removePairs(unpaired, recordedPairs) {
 		return errReadChanged
 	}
-	if err := comparison.checkUnpaired(unpaired); err != nil || !comparison.needsPendingWrites(hasPendingWrite) {
+	if err := comparison.checkUnpaired(unpaired); err != nil || !comparison.hasIncludedLock(hasPendingWrite) {
 		return err
 	}
-	return comparison.includePendingWrites().compareRows(ctx, sortedKeys)
+	return comparison.ignoreLocks().compareRows(ctx, sortedKeys)
 }
 
 func (comparison readComparison) collectMatches(pairs []*pb.KeyValue) (valueByKey map[string][]byte) {

@@ -157,7 +157,7 @@ func (commit *committer) compareAtCommit(ctx context.Context, commitTimestamp ui
 	if faults.IsDisabled(faults.CommitValidation) {
 		return nil
 	}
-	comparison := readComparison{transaction: commit.transaction, timestamp: commitTimestamp, pendingWrites: pb.PendingWrites_PENDING_WRITES_IGNORE}
+	comparison := readComparison{transaction: commit.transaction, timestamp: commitTimestamp}.passLocks()
 	err := comparison.compareRecords(ctx, commit.order.records)
 	if errors.Is(err, errReadChanged) {
 		return errNoSerialOrder
