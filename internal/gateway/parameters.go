@@ -17,10 +17,14 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
-// convertParameters returns the parameters of COM_STMT_EXECUTE as literals.
-func convertParameters(parameters []wire.Parameter, collation sql.CollationID) (sqlexec.Bindings, error) {
+// convertParameters returns the parameters of COM_STMT_EXECUTE as literals. The collations are those of the connection at the prepare and now.
+func convertParameters(parameters []wire.Parameter, preparedCollation, currentCollation sql.CollationID) (sqlexec.Bindings, error) {
 	bindings := make(sqlexec.Bindings, len(parameters))
 	for index, parameter := range parameters {
+		collation := preparedCollation
+		if text, isText := parameter.Value.(string); isText && preparedCollation != currentCollation {
+			collation = scalar.SelectParameterCollation(preparedCollation, currentCollation, text)
+		}
 		literal, err := convertParameter(parameter, collation)
 		if err != nil {
 			return nil, sqlerror.WrongArguments.New("Incorrect value for parameter %d: %v", index+1, err)

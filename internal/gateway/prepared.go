@@ -154,7 +154,7 @@ func (connection *connection) executePrepared(handle *statementHandle, arguments
 	if err != nil {
 		return err
 	}
-	bindings, err := convertParameters(parameters, handle.key.collation)
+	bindings, err := convertParameters(parameters, handle.key.collation, connection.session.GetCollation())
 	if err != nil {
 		return err
 	}

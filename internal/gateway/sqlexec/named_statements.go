@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlmemory"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -114,8 +115,8 @@ func (session *Session) executeNamed(ctx *sql.Context, execute *ast.Execute, wri
 		if valueType == nil {
 			valueType = types.Null
 		} else if types.IsTextOnly(valueType) {
-			// A parameter does not take the collation of its variable.
-			valueType = types.CreateLongText(statement.collation)
+			text, _ := value.(string)
+			valueType = types.CreateLongText(scalar.SelectParameterCollation(statement.collation, scalar.GetTextCollation(valueType), text))
 		}
 		bindings[fmt.Sprint("v", position+1)] = expression.NewLiteral(value, valueType)
 	}

@@ -3,6 +3,7 @@ package scalar
 import (
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -31,6 +32,12 @@ func ParseParameter(text string, declaredType query.Type, collation sql.Collatio
 		}
 	}
 	return expression.NewLiteral(text, types.CreateLongText(collation))
+}
+
+// SelectParameterCollation returns the collation of a parameter: prepared, which is that of its statement, unless that would change the bytes of text under own.
+func SelectParameterCollation(prepared, own sql.CollationID, text string) sql.CollationID {
+	isASCII := !strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII })
+	return selectValue(isASCII || prepared.CharacterSet() == own.CharacterSet() || prepared.CharacterSet() == sql.CharacterSet_utf8mb4, prepared, own)
 }
 
 // NewDecimalParameter returns a finite number in a type with its own scale.
