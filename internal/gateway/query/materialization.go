@@ -25,9 +25,6 @@ func (binder *binder) markMaterialized(table *source) {
 		return
 	}
 	table.hasMergedCalls = allowsMerge && isBlock && isMerged(binder.ctx, body) && !slices.ContainsFunc(body.items, func(selected *item) bool { return hasVolatileSubquery(binder.ctx, selected) })
-	if table.hasMergedCalls {
-		checkMergedSeededRandom(binder.ctx, body)
-	}
 	if !table.hasMergedCalls && table.dependencies.Empty() {
 		binder.materializedCallCount += table.derived.repeatedCallCount
 		table.requiresCache = binder.subqueryDepth > 0

@@ -20,6 +20,9 @@ func checkSeededRandom(ctx *sql.Context, block *block) {
 	if len(block.names.tables) > 1 && hasSeededCondition(ctx, &block.from) {
 		checkError(sqlerror.NewNotSupported("RAND with a seed in a condition of a join; use CRC32 of a seed and a key"))
 	}
+	for _, table := range block.names.tables {
+		checkDerivedSeededRandom(ctx, block, table)
+	}
 	seeded, _ := partitionSlice(block.items, func(selected *item) bool { return selected.value != nil && scalar.HasSeededRandom(ctx, selected.value) })
 	if len(seeded) == 0 {
 		return
@@ -37,11 +40,62 @@ func checkSeededRandom(ctx *sql.Context, block *block) {
 	}
 }
 
-// checkMergedSeededRandom takes a derived table that MySQL merges into its query, which then draws a number for each reference to a column.
-func checkMergedSeededRandom(ctx *sql.Context, body *block) {
-	if hasSeededCondition(ctx, &body.from) || slices.ContainsFunc(body.items, func(selected *item) bool { return selected.value != nil && scalar.HasSeededRandom(ctx, selected.value) }) {
-		checkError(sqlerror.NewNotSupported("RAND with a seed in a derived table or a view that MySQL merges into its query; add a LIMIT to it"))
+// checkDerivedSeededRandom takes one of the tables of outer. MySQL evaluates the conditions of outer before those of a derived table or a view,
+// if it merges that or pushes them into it, and draws a number for each reference to a merged column.
+func checkDerivedSeededRandom(ctx *sql.Context, outer *block, table *source) {
+	hasCondition := func(body *block) bool { return hasSeededCondition(ctx, &body.from) }
+	hasItem := func(body *block) bool {
+		return slices.ContainsFunc(body.items, func(selected *item) bool { return selected.value != nil && scalar.HasSeededRandom(ctx, selected.value) })
 	}
+	isFiltered := outer.from.getReferences().Intersects(table.slots) || len(outer.having) > 0
+	if table.isMerged {
+		isFiltered = outer.hasJoinOrCondition() || len(outer.having) > 0
+	}
+	if isFiltered && containsOpenBlock(table, hasCondition) || table.hasMergedCalls && !outer.copiesColumns() && containsMergedBlock(table, hasItem) {
+		checkError(sqlerror.NewNotSupported("RAND with a seed in %s, a derived table or a view that MySQL combines with this query; add a LIMIT to it", table.name))
+	} else if hasCondition(outer) && containsMergedBlock(table, (*block).hasJoinOrCondition) {
+		checkError(sqlerror.NewNotSupported("RAND with a seed in a condition on %s, which has a join or a condition of its own; add a LIMIT to it", table.name))
+	}
+}
+
+func (block *block) hasJoinOrCondition() bool {
+	return len(block.names.tables) > 1 || len(block.from.conjuncts) > 0
+}
+
+// copiesColumns reports whether the block reads each column of its rows at most once, and only to return it.
+func (block *block) copiesColumns() bool {
+	var slots sql.ColSet
+	for _, selected := range block.items {
+		if selected.value != nil || slots.Contains(selected.output.slot) {
+			return false
+		}
+		slots.Add(selected.output.slot)
+	}
+	return !block.hasJoinOrCondition() && !block.isGrouped() && !block.isDistinct && len(block.order)+len(block.having)+len(block.windows) == 0
+}
+
+// containsMergedBlock reports whether matches holds for the query of table, or of a table in that, which MySQL merges.
+func containsMergedBlock(table *source, matches func(*block) bool) bool {
+	if !table.isMerged {
+		return false
+	}
+	body := table.derived.body.(*block)
+	return matches(body) || slices.ContainsFunc(body.names.tables, func(inner *source) bool { return containsMergedBlock(inner, matches) })
+}
+
+// containsOpenBlock reports whether matches holds for a SELECT in table that no LIMIT separates from the conditions on table.
+func containsOpenBlock(table *source, matches func(*block) bool) bool {
+	if table.derived == nil {
+		return false
+	}
+	switch body := table.derived.body.(type) {
+	case *block:
+		return (!body.hasLimit || body.hasImpliedLimit) &&
+			(matches(body) || slices.ContainsFunc(body.names.tables, func(inner *source) bool { return containsOpenBlock(inner, matches) }))
+	case *setOperation:
+		return slices.ContainsFunc(body.operands, func(operand setOperand) bool { return containsOpenBlock(&source{derived: operand.boundQuery}, matches) })
+	}
+	return false
 }
 
 func hasSeededCondition(ctx *sql.Context, group *joinGroup) bool {
