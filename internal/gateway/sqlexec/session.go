@@ -44,6 +44,8 @@ type Session struct {
 	services sql.Services
 	process  *process
 	settings settings
+	// readerCollation is the result of GetReaderCollation.
+	readerCollation sql.CollationID
 	// account is the session's account as of the start of the running statement.
 	account *accounts.Account
 

@@ -1,6 +1,7 @@
 package sqlexec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,7 +41,13 @@ func (names environment) BindInView(view *pb.View, bind func() ([]query.Access, 
 	if err != nil {
 		return err
 	}
+	// The description of a view does not depend on its reader.
+	readerCollation := cmp.Or(session.readerCollation, session.settings.collation)
+	if names.ignoresDefiners {
+		readerCollation = cmp.Or(session.readerCollation, collation)
+	}
 	swapSettings := func() {
+		session.readerCollation, readerCollation = readerCollation, session.readerCollation
 		session.account, account = account, session.account
 		session.settings.collation, collation = collation, session.settings.collation
 	}
@@ -55,6 +62,9 @@ func (names environment) BindInView(view *pb.View, bind func() ([]query.Access, 
 	}
 	return err
 }
+
+// GetReaderCollation implements scalar.ViewSession.
+func (session *Session) GetReaderCollation() sql.CollationID { return session.readerCollation }
 
 // GetAccountName implements query.Environment.
 func (names environment) GetAccountName() string {

@@ -77,8 +77,11 @@ func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expressio
 
 // findDefaultCollation returns the collation of the connection for an empty characterSetName.
 func findDefaultCollation(ctx *sql.Context, characterSetName string) (sql.CollationID, error) {
-	if characterSetName == "" {
+	if characterSetName == "" && getReaderCollation(ctx) == sql.Collation_Unspecified {
 		return ctx.GetCollation(), nil
+	} else if characterSetName == "" {
+		// MySQL stores a view with the name of its creator's character set in each cast.
+		characterSetName = ctx.GetCollation().CharacterSet().Name()
 	}
 	characterSet, err := sql.ParseCharacterSet(strings.ToLower(characterSetName))
 	if err == nil && characterSet.Encoder() == nil {

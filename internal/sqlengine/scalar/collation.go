@@ -82,6 +82,19 @@ func rankCharacterSet(collation sql.CollationID) int {
 	return 1
 }
 
+// ViewSession binds the query of a view. GetCollation then returns the collation of the view's creator, which its literals have.
+type ViewSession interface {
+	// GetReaderCollation returns the collation of the connection within a view, and otherwise sql.Collation_Unspecified.
+	GetReaderCollation() sql.CollationID
+}
+
+func getReaderCollation(ctx *sql.Context) sql.CollationID {
+	if session, isViewSession := ctx.Session.(ViewSession); isViewSession {
+		return session.GetReaderCollation()
+	}
+	return sql.Collation_Unspecified
+}
+
 // mergeDerivations returns the collation of an operation on operands, or error 1267.
 func mergeDerivations(ctx *sql.Context, operands ...operand) (derivation, error) {
 	merged, conflicting := derivation{defaultCollation, ignorableCoercibility}, sql.Collation_Unspecified
@@ -97,6 +110,10 @@ func mergeDerivations(ctx *sql.Context, operands ...operand) (derivation, error)
 		if order == 0 && next.coercibility == literalCoercibility {
 			order = selectValue(next.collation == sql.Collation_utf8mb4_0900_bin, 1, selectValue(merged.collation == sql.Collation_utf8mb4_0900_bin, -1, 0))
 		}
+		if order == 0 && next.coercibility != explicitCoercibility && getReaderCollation(ctx) != sql.Collation_Unspecified {
+			// MySQL may fail to read a view that it has created. Here the creator's collation decides.
+			order = selectValue(next.collation == ctx.GetCollation(), 1, selectValue(merged.collation == ctx.GetCollation(), -1, 0))
+		}
 		if order > 0 {
 			merged, conflicting = next.derivation, sql.Collation_Unspecified
 		} else if order == 0 {
@@ -107,7 +124,7 @@ func mergeDerivations(ctx *sql.Context, operands ...operand) (derivation, error)
 		return merged, codeCollationMix.New("Illegal mix of collations %s and %s; add a COLLATE clause", merged.collation.Name(), conflicting.Name())
 	}
 	if merged.coercibility >= numericCoercibility {
-		merged = derivation{ctx.GetCollation(), literalCoercibility}
+		merged = derivation{cmp.Or(getReaderCollation(ctx), ctx.GetCollation()), literalCoercibility}
 	}
 	if merged.collation.Sorter() == nil {
 		return merged, sqlerror.NewNotSupported("the collation %s; use %s", merged.collation.Name(), defaultCollation.Name())

@@ -1,4 +1,4 @@
-"""A string that a view computes from a number has the collation of the view's creator. In MySQL 8.4 it has the reader's. --control uses one collation."""
+"""A string that a view computes from a number had the collation of the view's creator. In MySQL 8.4 it has the reader's. --control uses one collation."""
 from reproduction import run_reproduction
 
 

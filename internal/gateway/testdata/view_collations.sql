@@ -1,0 +1,15 @@
+-- The results are those of MySQL 8.4, except where noted.
+CREATE TABLE t (id INT PRIMARY KEY, day DATE)
+INSERT INTO t VALUES (10, '2024-01-01')
+SET NAMES utf8mb4 COLLATE utf8mb4_bin
+CREATE VIEW texts AS SELECT HEX(id) a, CONCAT(id) b, 'x' c, CONCAT('x', HEX(id)) d, CAST(id AS CHAR) e, DATE_FORMAT(day, '%M') f, MONTHNAME(day) g, MD5(id) h, COALESCE(id, day) i, HEX(id) = 'a' j FROM t
+SET NAMES utf8mb4 COLLATE utf8mb4_general_ci
+CREATE VIEW nested AS SELECT a FROM texts
+CREATE VIEW compared AS SELECT id FROM t WHERE HEX(id) = 'a'
+SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci
+SELECT COLLATION(a), COLLATION(b), COLLATION(c), COLLATION(d), COLLATION(e) FROM texts => utf8mb4_unicode_ci,utf8mb4_unicode_ci,utf8mb4_bin,utf8mb4_bin,utf8mb4_0900_ai_ci
+SELECT COLLATION(f), COLLATION(g), COLLATION(h), COLLATION(i), j FROM texts => utf8mb4_unicode_ci,utf8mb4_unicode_ci,utf8mb4_unicode_ci,utf8mb4_unicode_ci,0
+SELECT COLLATION(a) FROM nested WHERE a = 'a' => utf8mb4_unicode_ci
+SELECT collation_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'texts' AND column_name = 'a' => utf8mb4_bin
+-- MySQL fails with error 1267.
+SELECT id FROM compared => 10
