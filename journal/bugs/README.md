@@ -454,7 +454,12 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A rewrite during an upgrade published an index with deleted rows](upgrade-mixes-column-conversions.md)
 - [The scans of ALTER TABLE ignored the row limit](validation-ignores-row-limit.md)
 - [A locked view could be dropped or replaced](view-changes-under-table-lock.md)
-- [A string that a view computes from a number has its creator's collation (open)](view-keeps-creator-collation.md)
+- [A string that a view computed from a number had its creator's collation](view-keeps-creator-collation.md)
+- [A table definition rounded a quotient to other digits than MySQL](definition-keeps-quotient-digits.md)
+- [`ADD COLUMN` gave existing rows another default than new ones](added-default-differs-for-existing-rows.md)
+- [A typed `JSON_VALUE` failed the restore of MySQL's dump](typed-json-value-fails-restore.md)
+- [`RAND(seed)` selected other rows across a derived table, and made a view unreadable](seeded-random-crosses-derived-table.md)
+- [A parameter lost characters after `SET NAMES`](prepared-parameter-loses-characters.md)
 - [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)
 - [A foreign key on a column named `position` is a syntax error (open)](foreign-key-on-keyword-column.md)
 - [A write through a join lost the update of a moved row](referenced-moved-row-loses-update.md)

@@ -11,8 +11,9 @@
 | `ROUND(CAST(n / d AS DECIMAL(10,2)), 4)` was rejected in a definition. | The check found a division at any depth. | It stops at a cast or another rounding. |
 | `ADD COLUMN ... DEFAULT (ROUND(n / d, 6))` gave existing rows more digits than new ones. | The job evaluates it as a table definition. | Error 1235. |
 
+Later entries replace the fixes of [`RAND(seed)`](seeded-random-crosses-derived-table.md) and of [the default](added-default-differs-for-existing-rows.md).
+
 **Tests.** `application_forms` and `view_quotients` of `TestGateway`.
 
 ## Open
 
-- `rounded_quotient_column_is_refused`. Accepting the text stores other digits than MySQL, and a lowered scale would be wrong after a `MODIFY` of an operand. A fix needs a versioned rule for stored expressions.

@@ -95,6 +95,7 @@ func (cluster versionedCluster) createGatedObjects(t *testing.T) (results []erro
 		"ALTER TABLE imports.earlier ADD COLUMN note INT",
 		"ALTER TABLE app.items DROP INDEX by_amount, ADD INDEX by_amount (amount, id)",
 		"CREATE TABLE app.graded (document JSON, CHECK (document->'$.grade' BETWEEN 'a' AND 'c'))",
+		"CREATE TABLE app.typed (document JSON, CHECK (JSON_VALUE(document, '$.n' RETURNING SIGNED) > 0))",
 		`CREATE TABLE app.spaced (name VARCHAR(9) DEFAULT (REGEXP_REPLACE('é 1', '\\s', '')))`,
 		"SELECT * FROM app.items WHERE id = 1 FOR UPDATE NOWAIT",
 	} {

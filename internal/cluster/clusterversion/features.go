@@ -101,6 +101,9 @@ var QueryScans = Feature{Name: "a query on column blocks", MinVersion: 6}
 // ForeignKeys covers pb.Table.ForeignKeys, pb.Table.ChildTables and pb.Index.IsImplicit.
 var ForeignKeys = Feature{Name: "a foreign key", MinVersion: 6}
 
+// TypedJSONValues is a stored expression with which a table would be unusable under version 6.
+var TypedJSONValues = Feature{Name: "JSON_VALUE with RETURNING in a table definition", MinVersion: 7}
+
 // JSONRanges and UnicodeClassDefaults are stored expressions with which a table would be unwritable under version 5.
 var (
 	JSONRanges           = Feature{Name: "BETWEEN on JSON in an index, a CHECK or a default", MinVersion: 6}

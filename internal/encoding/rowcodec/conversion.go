@@ -90,9 +90,8 @@ func (conversion *Conversion) addColumn(columnIndex int, origin *pb.ColumnOrigin
 	column := &conversion.columns[columnIndex]
 	if origin.IsComputedDefault {
 		computed, err := conversion.Target.compileColumn(columnIndex, column.target.Descriptor.DefaultExpression)
-		if err == nil && conversion.hasCurrentRules {
-			computed, err = computed.addTruncation()
-		}
+		// compileColumn has pooled no evaluator.
+		computed.isDefault = conversion.hasCurrentRules
 		conversion.computedColumns = append(conversion.computedColumns, computed)
 		return err
 	}
@@ -213,8 +212,8 @@ func DependsOnRules(descriptor *pb.Table) (bool, error) {
 	return !slices.EqualFunc(conversions[0].columns, conversions[1].columns, func(current, earlier columnConversion) bool {
 		return current.keepsFields == earlier.keepsFields && current.rejectsChanges == earlier.rejectsChanges &&
 			(current.assignment == nil) == (earlier.assignment == nil) && (current.assignment == nil || current.assignment.text == earlier.assignment.text)
-	}) || !slices.EqualFunc(conversions[0].computedColumns, conversions[1].computedColumns, func(current, earlier computedColumn) bool {
-		return current.text == earlier.text
+	}) || slices.ContainsFunc(conversions[0].computedColumns, func(computed computedColumn) bool {
+		return computed.isDefault && computed.dependsOnRules()
 	}), nil
 }
 

@@ -36,6 +36,8 @@ type compiledExpression struct {
 	hasFunction bool
 	// isStrict makes a warning an error, as in an INSERT.
 	isStrict bool
+	// isDefault selects the values that the default of assignedColumn has in an INSERT.
+	isDefault bool
 	// assignedColumn, unless nil, converts the values.
 	assignedColumn *Column
 	columnIndexes  []uint32
@@ -117,10 +119,7 @@ func newEvaluator(table *Table, text string, encoding pb.KeyEncoding) (created *
 	if created.ctx, err = scalar.NewDefaultContext(); err != nil {
 		return nil, err
 	}
-	schema := make(sql.Schema, len(table.Columns))
-	for index, column := range table.Columns {
-		schema[index] = &sql.Column{Name: column.Descriptor.Name, Type: column.Type, Nullable: column.Descriptor.IsNullable}
-	}
+	schema := table.describeColumns()
 	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
 		created.root, err = scalarv1.Bind(created.ctx, table.Descriptor.Name, schema, text)
 	} else if created.root, err = scalar.BindText(created.ctx, text, schema); err == nil && !scalar.IsDeterministic(created.ctx, created.root) {
@@ -129,6 +128,14 @@ func newEvaluator(table *Table, text string, encoding pb.KeyEncoding) (created *
 		created.kernel = compileKernel(created.ctx, created.root)
 	}
 	return created, err
+}
+
+func (table *Table) describeColumns() sql.Schema {
+	schema := make(sql.Schema, len(table.Columns))
+	for index, column := range table.Columns {
+		schema[index] = &sql.Column{Name: column.Descriptor.Name, Type: column.Type, Nullable: column.Descriptor.IsNullable}
+	}
+	return schema
 }
 
 // acquireEvaluator returns a value that the caller puts into compiled.evaluators.
@@ -140,7 +147,9 @@ func (compiled *compiledExpression) acquireEvaluator() (*evaluator, error) {
 	if err == nil && compiled.isStrict {
 		current.ctx = scalar.WithDefaultSettings(current.ctx)
 	}
-	if column := compiled.assignedColumn; err == nil && column != nil {
+	if err == nil && compiled.isDefault {
+		err = compiled.bindDefault(current)
+	} else if column := compiled.assignedColumn; err == nil && column != nil {
 		current.root, err = scalar.NewAssignment(current.ctx, current.root, column.Descriptor.Name, column.Type)
 	}
 	return current, err

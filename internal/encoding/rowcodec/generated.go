@@ -28,13 +28,28 @@ func (table *Table) compileColumn(columnIndex int, text string) (computedColumn,
 	return computedColumn{compiled, columnIndex, column}, err
 }
 
-// addTruncation returns the column with the text of scalar.AddTruncation.
-func (computed computedColumn) addTruncation() (computedColumn, error) {
-	unassigned, err := newEvaluator(computed.table, computed.text, computed.encoding)
-	if err != nil {
-		return computed, err
+// bindDefault replaces the expression of current.
+func (compiled *compiledExpression) bindDefault(current *evaluator) (err error) {
+	bindText := func(ctx *sql.Context) (sql.Expression, error) {
+		return scalar.BindText(ctx, compiled.text, compiled.table.describeColumns())
 	}
-	return computed.table.compileColumn(computed.columnIndex, scalar.AddTruncation(unassigned.ctx, computed.text, unassigned.root, computed.column.Type))
+	column := &sql.Column{Name: compiled.assignedColumn.Descriptor.Name, Type: compiled.assignedColumn.Type}
+	current.ctx, current.kernel = scalar.WithColumnDefaultSettings(current.ctx), nil
+	if current.root, err = bindText(current.ctx); err == nil {
+		current.root, err = scalar.NewDefaultAssignment(current.ctx, current.root, column, bindText)
+	}
+	return err
+}
+
+// dependsOnRules reports false only if a default has the same values with isDefault and without.
+func (computed computedColumn) dependsOnRules() bool {
+	ctx, err := scalar.NewDefaultContext()
+	if err != nil {
+		return true
+	}
+	ctx = scalar.WithColumnDefaultSettings(ctx)
+	bound, err := scalar.BindText(ctx, computed.text, computed.table.describeColumns())
+	return err != nil || scalar.MayDifferInDefinition(ctx, bound) || scalar.AddTruncation(ctx, computed.text, bound, computed.column.Type) != computed.text
 }
 
 func (table *Table) compileGeneratedColumns() error {

@@ -136,7 +136,7 @@ func (change *Change) resolveChange(ctx *sql.Context, table catalog.Table, state
 		err = change.RequireFeature(ctx, clusterversion.RowIDOffsets)
 	}
 	if err == nil {
-		err = change.chooseRules(ctx, table.Table, tableChange)
+		err = cmp.Or(change.checkExpressionsEnabled(ctx, editor.target), change.chooseRules(ctx, table.Table, tableChange))
 	}
 	if err == nil {
 		err = cmp.Or(scalar.CheckZonedAdditions(ctx, table.Table, editor.target, tableChange.Origins), change.resolveParents(ctx, editor.target, checksForeignKeys(ctx)))

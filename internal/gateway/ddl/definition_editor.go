@@ -38,7 +38,7 @@ func (editor *definitionEditor) listTreeClauses() []*ast.DDL {
 func (editor *definitionEditor) applyClauses() (*pb.TableChange, error) {
 	for _, applyStep := range []func() error{
 		editor.changeConstraints, editor.changeExistingIndexes, editor.changeColumns, editor.changeDefaults, editor.changeOptions, editor.checkDependencies,
-		editor.moveKeyParts, editor.moveForeignKeys, editor.addExpressions, editor.addNewKeys, editor.addNewForeignKeys, editor.changePartitioning,
+		editor.moveKeyParts, editor.moveForeignKeys, editor.updateDigitLimits, editor.addExpressions, editor.addNewKeys, editor.addNewForeignKeys, editor.changePartitioning,
 	} {
 		if err := applyStep(); err != nil {
 			return nil, err
@@ -151,6 +151,32 @@ func (editor *definitionEditor) checkDependencies() (err error) {
 		checkExpression(check.Expression, sqlerror.CheckDependency, "the check constraint "+check.Name)
 	}
 	return err
+}
+
+// updateDigitLimits applies scalar.UpdateDigitLimits to the expressions that the statement keeps.
+func (editor *definitionEditor) updateDigitLimits() error {
+	sourceColumns, sourceErr := describeColumns(editor.source)
+	targetColumns, targetErr := describeColumns(editor.target)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return err
+	}
+	updateText := func(text *string, keepsSpelling bool) {
+		if strings.Contains(*text, "/") {
+			*text = scalar.UpdateDigitLimits(editor.ctx, sqlparse.Printer{KeepsSpelling: keepsSpelling}, *text, sourceColumns, targetColumns)
+		}
+	}
+	for _, column := range editor.target.Columns {
+		updateText(&column.GenerationExpression, true)
+	}
+	for _, check := range editor.target.Checks {
+		updateText(&check.Expression, false)
+	}
+	for _, index := range editor.target.Indexes {
+		for _, part := range index.Parts {
+			updateText(&part.Expression, true)
+		}
+	}
+	return nil
 }
 
 func (editor *definitionEditor) addExpressions() error {

@@ -244,9 +244,6 @@ func (editor *definitionEditor) evaluateDefault(column *rowcodec.Column) (value 
 	if dependsOnRow = len(listReadColumns(editor.target, text)) > 0; scalar.IsVolatile(ctx, bound) || dependsOnRow && !scalar.IsDeterministic(ctx, bound) {
 		return nil, false, sqlerror.NewNotSupported("ADD COLUMN %s with the nondeterministic default %.80s; add the column, then SET DEFAULT and UPDATE the rows", name, text)
 	}
-	if dependsOnRow && scalar.DropsQuotientDigits(ctx, bound) {
-		return nil, false, sqlerror.NewNotSupported("ADD COLUMN %s with the default %.80s, because MySQL rounds a quotient to at most its own scale; write that scale, or CAST the quotient", name, text)
-	}
 	if bound, err = scalar.NewAssignment(ctx, bound, name, column.Type); err != nil || dependsOnRow {
 		return nil, true, err
 	}

@@ -12,15 +12,11 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// checkExpressionsEnabled refuses the stored expressions of definition that a release of cluster version 5 may be unable to evaluate.
+// checkExpressionsEnabled refuses the stored expressions of definition that a release of an earlier cluster version may be unable to evaluate.
 func (change *Change) checkExpressionsEnabled(ctx *sql.Context, definition *pb.Table) error {
 	var texts []string
 	for _, column := range definition.Columns {
-		text := strings.ToLower(column.DefaultExpression)
-		if hasDefaultExpression(column) && strings.Contains(text, `\`) && (strings.Contains(text, "regexp") || strings.Contains(text, "rlike")) {
-			return change.RequireFeature(ctx, clusterversion.UnicodeClassDefaults)
-		}
-		texts = append(texts, column.DefaultExpression)
+		texts = append(texts, column.DefaultExpression, column.GenerationExpression)
 	}
 	for _, check := range definition.Checks {
 		texts = append(texts, check.Expression)
@@ -30,10 +26,31 @@ func (change *Change) checkExpressionsEnabled(ctx *sql.Context, definition *pb.T
 			texts = append(texts, part.Expression)
 		}
 	}
-	if slices.ContainsFunc(texts, func(text string) bool { return mayHaveJSONRange(definition, text) }) {
+	switch {
+	case slices.ContainsFunc(texts, hasReturningCall):
+		return change.RequireFeature(ctx, clusterversion.TypedJSONValues)
+	case slices.ContainsFunc(definition.Columns, mayHaveUnicodeClassDefault):
+		return change.RequireFeature(ctx, clusterversion.UnicodeClassDefaults)
+	case slices.ContainsFunc(texts, func(text string) bool { return mayHaveJSONRange(definition, text) }):
 		return change.RequireFeature(ctx, clusterversion.JSONRanges)
 	}
 	return nil
+}
+
+func hasReturningCall(text string) bool {
+	if !strings.Contains(text, " returning ") {
+		return false
+	}
+	tree, err := sqlparse.ParseStoredExpression(text)
+	return err == nil && sqlparse.ContainsNode(tree, func(node ast.SQLNode) bool {
+		call, isCall := node.(*ast.FuncExpr)
+		return isCall && sqlparse.FindReturningCast(call) != nil
+	})
+}
+
+func mayHaveUnicodeClassDefault(column *pb.Column) bool {
+	text := strings.ToLower(column.DefaultExpression)
+	return hasDefaultExpression(column) && strings.Contains(text, `\`) && (strings.Contains(text, "regexp") || strings.Contains(text, "rlike"))
 }
 
 // mayHaveJSONRange is false only if no BETWEEN of the stored expression text, which may be empty, has a JSON value.

@@ -58,7 +58,10 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 			column.DefaultExpression, err = scalar.FormatDefault(ctx, declared.Default, columns[slices.Index(definition.Columns, column)], columns)
 			err = cmp.Or(err, checkQualifiers(definition, declared.Default))
 		} else if declared.GeneratedExpr != nil {
-			column.IsVirtual = !bool(declared.Stored)
+			if column.IsVirtual = !bool(declared.Stored); !scalar.IsExistingDefinition(ctx) {
+				// Unlike a CHECK or an index, a generated column of a dump gets MySQL's digits.
+				scalar.AddDigitLimits(ctx, declared.GeneratedExpr, columns)
+			}
 			column.GenerationExpression, err = scalar.FormatKeyExpression(ctx, declared.GeneratedExpr, columns)
 			if err = cmp.Or(err, checkQualifiers(definition, declared.GeneratedExpr)); err != nil && sql.CastSQLError(err).Num == int(sqlerror.InvalidKey) {
 				err = sqlerror.GeneratedFunction.New("Expression of generated column '%s' contains a disallowed function: %s", column.Name, sql.CastSQLError(err).Message)

@@ -10,7 +10,7 @@ SELECT name REGEXP '\\bé' FROM t => error 1235
 (SELECT id FROM t ORDER BY id LIMIT 2) ORDER BY id DESC ~> ^error
 ((SELECT id FROM t ORDER BY id LIMIT 2)) LIMIT 5 ~> ^error
 EXPLAIN FORMAT=json SELECT name FROM t WHERE id > (SELECT MIN(id) FROM t) ORDER BY name ~> ^\{\n  "operation": "Sort.*"inputs": \[.*"operation": "Table t, index: PRIMARY.*Subquery 1
-SELECT JSON_VALUE(j, '$.n' RETURNING DATE) FROM t ~> ^error 1235 .*RETURNING
+SELECT JSON_VALUE(j, '$.n' RETURNING TIME) FROM t ~> ^error 1235 .*RETURNING
 -- As on a server that has only InnoDB.
 CREATE TABLE other (n INT) ENGINE = MyISAM => error 1286
 SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'

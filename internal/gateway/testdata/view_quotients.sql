@@ -10,12 +10,9 @@ CREATE ALGORITHM = TEMPTABLE VIEW limited AS SELECT n / d x FROM r LIMIT 5
 SELECT COUNT(*) FROM limited WHERE x > 0.3333 => 0
 UPDATE r SET label = ROUND(price, 7)
 SELECT label, ROUND(n / d, 7) * 1e4, TRUNCATE(n / d, 7) * 1e4 FROM r => 1.50,3333,3333
--- A table definition would keep more digits. One from a dump does, so no query uses its index.
-CREATE INDEX by_ratio ON r ((TRUNCATE(2 * n / d, 7))) ~> error .*its own scale
-ALTER TABLE r ADD filled DECIMAL(10,6) DEFAULT (ROUND(n / d, 6)) ~> error .*its own scale
+-- An index from a dump keeps more digits, so no query uses it.
 ALTER TABLE r ADD a DECIMAL(10,6) AS (ROUND(CAST(n / d AS DECIMAL(10,2)), 4)) STORED, ADD b DECIMAL(10,6) AS (ROUND(ROUND(n / d, 2) * 3, 4)), ADD c DECIMAL(10,6) DEFAULT (ROUND(n / d, 4))
 SELECT a, b, c FROM r => 0.330000,0.990000,0.333300
-CREATE INDEX by_nested ON r ((ROUND(ROUND(n / d, 6) * 3, 2))) ~> error .*its own scale
 CREATE INDEX by_share ON r ((ROUND(n / d, 2)))
 EXPLAIN SELECT id FROM r WHERE ROUND(n / d, 2) = 0.33 ~> by_share
 SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'

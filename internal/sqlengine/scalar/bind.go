@@ -146,7 +146,9 @@ func (binder binder) bindTree(tree ast.Expr, resolve Resolver) (sql.Expression, 
 	case ast.ValTuple:
 		node = describeCall("row", tree...)
 	case *ast.FuncExpr:
-		node = describeFunction(tree)
+		if node = describeFunction(tree); node.bind != nil && sqlparse.FindReturningCast(tree) != nil {
+			node.bind = makeReturningBinder(sqlparse.FindReturningCast(tree).Type)
+		}
 	default:
 		node = describeOperation(tree)
 	}
@@ -178,8 +180,6 @@ func (binder binder) bindNamed(name string, arguments []sql.Expression) (sql.Exp
 		return nil, sqlerror.NewNotSupported("FORMAT with a locale; omit the last argument")
 	case name == "rand" && len(arguments) == 1:
 		return binder.bindSeededRandom(arguments[0])
-	case name == sqlparse.ReturningFunction:
-		return binder.bindReturning(arguments)
 	}
 	if function := functions[name]; function != nil {
 		return binder.bindCall(name, function, arguments)

@@ -31,9 +31,6 @@ func isNewDefinition(ctx *sql.Context) bool {
 // roundComparedConstants changes a new CHECK. A statement compares an exact number with a constant such as PI() only to the
 // digits of their scales, and a stored expression to all. With a cast to that scale, both agree.
 func roundComparedConstants(ctx *sql.Context, tree ast.Expr, columns sql.Schema) {
-	if !isNewDefinition(ctx) {
-		return
-	}
 	ctx = WithColumnDefaultSettings(ctx)
 	_ = sqlparse.Walk(func(node ast.SQLNode) (bool, error) {
 		syntax, isComparison := node.(*ast.ComparisonExpr)
@@ -77,9 +74,6 @@ func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) 
 		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where it would have another value than in a statement; "+
 			`list the characters of [:punct:], \v or \0, and count the occurrences of a pattern that matches no empty string`, ast.String(tree))
 	}
-	if err == nil && DropsQuotientDigits(ctx, bound) {
-		return sqlerror.NewNotSupported("%.80s in a table definition, because MySQL rounds a quotient to at most its own scale; write that scale, or CAST the quotient", ast.String(tree))
-	}
 	if err != nil || !transform.InspectExpr(ctx, bound, isJSONValueCall) {
 		return err
 	}
@@ -117,25 +111,11 @@ func isSum(_ *sql.Context, node sql.Expression) bool {
 	return operand{source: node}.isCallOf("+", "-")
 }
 
-// dropsQuotientDigits reports whether a statement's ROUND or TRUNCATE may keep fewer digits of a quotient than a table definition does.
-func (bound *call) dropsQuotientDigits(ctx *sql.Context) bool {
-	if bound.name != "round" && bound.name != "truncate" || len(bound.operands) < 2 || bound.result.kind != kindDecimal || bound.operands[0].isInDefinition {
-		return false
-	}
-	requested, isConstant := evaluateConstant(ctx, &bound.operands[1], classInteger).(int64)
-	return (!isConstant || requested > int64(bound.result.scale) || bound.operands[1].variesByExecution(ctx)) && hasUnroundedQuotient(bound.operands[0].source)
-}
-
-// hasUnroundedQuotient reports whether root has a division outside the operands of ROUND, TRUNCATE and a cast to DECIMAL.
-func hasUnroundedQuotient(root sql.Expression) bool {
-	described := operand{source: root}
-	return described.isCallOf("/") || !described.isCallOf("round", "truncate", "cast to decimal") && slices.ContainsFunc(root.Children(), hasUnroundedQuotient)
-}
-
-// DropsQuotientDigits reports whether root, which is bound for a statement or a default, may keep fewer digits of a quotient than in a table definition.
-func DropsQuotientDigits(ctx *sql.Context, root sql.Expression) bool {
+// MayDifferInDefinition reports false only if root, which is bound for a default, has the same values in a CHECK or an index.
+func MayDifferInDefinition(ctx *sql.Context, root sql.Expression) bool {
 	return transform.InspectExpr(ctx, root, func(ctx *sql.Context, node sql.Expression) bool {
-		rounding, isCall := node.(*call)
-		return isCall && rounding.dropsQuotientDigits(ctx)
+		bound, isCall := node.(*call)
+		return hasOtherValueInDefinition(ctx, node) || isJSONValueCall(ctx, node) ||
+			isCall && (bound.hasDialectPattern(ctx) || (bound.name == "round" || bound.name == "truncate") && bound.result.kind == kindDecimal)
 	})
 }

@@ -189,7 +189,10 @@ func (in *invocation) extractElement() any {
 	return nil
 }
 
-func extractScalarText(in *invocation) any {
+func extractScalarText(in *invocation) any { return in.extractText(maxJSONValueLength) }
+
+// extractText returns NULL for an element of more than maxLength characters.
+func (in *invocation) extractText(maxLength int) any {
 	target := in.extractElement()
 	text, isText := target.(string)
 	if temporal, isTemporal := target.(jsonTemporal); isTemporal {
@@ -197,7 +200,7 @@ func extractScalarText(in *invocation) any {
 	} else if !isText {
 		text = string(appendJSON(nil, target, false))
 	}
-	return selectValue[any](target == nil || utf8.RuneCountInString(text) > maxJSONValueLength, nil, text)
+	return selectValue[any](target == nil || utf8.RuneCountInString(text) > maxLength, nil, text)
 }
 
 func countElements(_ *invocation, target any) any {

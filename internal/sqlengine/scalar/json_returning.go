@@ -5,33 +5,70 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-// bindReturning takes the arguments of sqlparse.ReturningFunction.
-func (binder binder) bindReturning(arguments []sql.Expression) (sql.Expression, error) {
-	if len(arguments) != 3 {
-		return nil, codeArgumentCount.New("Incorrect parameter count in the call to native function 'json_value'")
+// makeReturningBinder returns the function that binds the arguments of sqlparse.ReturningFunction, whose cast has the type declared.
+func makeReturningBinder(declared *ast.ConvertType) func(binder, []sql.Expression) (sql.Expression, error) {
+	return func(binder binder, arguments []sql.Expression) (sql.Expression, error) {
+		bound, err := binder.bindNamed("json_value", arguments[:2])
+		if err != nil {
+			return nil, err
+		}
+		typed, target, extract := *bound.(*call), describeOperand(binder.ctx, arguments[2]), extractNumber
+		switch resultType := target.valueType; {
+		case target.kind == kindSigned, target.kind == kindUnsigned, target.kind == kindDecimal, target.kind == kindDouble:
+			typed.result = describeType(resultType)
+		case target.kind == kindDate, target.kind == kindDatetime:
+			typed.result, extract = describeType(resultType), extractTime
+		case strings.EqualFold(declared.Type, "char") && (declared.Charset == "" || strings.EqualFold(declared.Charset, "utf8mb4")):
+			maxLength := math.MaxInt
+			if declared.Length != nil {
+				maxLength, _ = strconv.Atoi(string(declared.Length.Val))
+			}
+			typed.shared = derivation{selectValue(declared.Charset == "", sql.Collation_utf8mb4_0900_bin, defaultCollation), literalCoercibility}
+			typed.result, extract = describeType(typed.shared.makeType()), func(in *invocation) any { return in.extractText(maxLength) }
+		default:
+			return nil, sqlerror.NewNotSupported("JSON_VALUE with RETURNING %s; use CAST", ast.String(declared))
+		}
+		typed.name, typed.result.isConstant = sqlparse.ReturningFunction+" "+typed.result.valueType.String(), bound.(*call).result.isConstant
+		if declared.Length != nil {
+			typed.name += " " + string(declared.Length.Val)
+		}
+		typed.function = defineFunction(typed.function.parameters, nil, extract)
+		return &typed, nil
 	}
-	target := describeOperand(binder.ctx, arguments[2])
-	if _, isDefault := binder.ctx.Session.(definitionSession); isDefault || isDefinition(binder.ctx) ||
-		target.kind != kindSigned && target.kind != kindUnsigned && target.kind != kindDecimal && target.kind != kindDouble {
-		return nil, sqlerror.NewNotSupported("JSON_VALUE with RETURNING in a table definition, or with another type than SIGNED, UNSIGNED, DECIMAL, DOUBLE or CHAR(512); use CAST")
+}
+
+// plainTimePattern matches a date, and perhaps a separator, a time of day, its fraction and a Z.
+var plainTimePattern = regexp.MustCompile(`^[1-9]\d{3}-\d\d-\d\d(?:([ T])\d\d:\d\d:\d\d(?:\.(\d{1,6}))?(Z)?)?$`)
+
+// extractTime returns NULL for an element that is no value of the result's type, a DATE or a DATETIME.
+func extractTime(in *invocation) any {
+	element := in.extractElement()
+	text, _ := element.(string)
+	if temporal, isTemporal := element.(jsonTemporal); isTemporal {
+		return in.rejectValue("JSON_VALUE with RETURNING of the date or time %s; use CAST", temporal)
+	} else if !strings.ContainsAny(text, "0123456789") {
+		return nil
 	}
-	bound, err := binder.bindNamed("json_value", arguments[:2])
-	if err != nil {
-		return nil, err
+	groups, isDate := plainTimePattern.FindStringSubmatch(text), in.result.kind == kindDate
+	if groups != nil && (groups[3] != "" || !isDate && groups[1] != " ") {
+		return nil
 	}
-	typed := *bound.(*call)
-	isConstant := typed.result.isConstant
-	typed.name, typed.result = sqlparse.ReturningFunction+" "+target.valueType.String(), describeType(target.valueType)
-	typed.function, typed.result.isConstant = defineFunction(typed.function.parameters, nil, extractNumber), isConstant
-	return &typed, nil
+	// MySQL reads other spellings too. It compares the digits that it does not print or store.
+	if groups == nil || isDate && groups[1] != "" && !in.operands[0].isInTable || !isDate && len(strings.TrimRight(groups[2], "0")) > in.result.scale {
+		return in.rejectValue("JSON_VALUE with RETURNING %s of the string %.64q; use CAST", in.result.valueType, text)
+	}
+	instant, err := time.Parse(selectValue(groups[1] == "", time.DateOnly, time.DateTime), strings.Replace(text, "T", " ", 1))
+	return selectValue[any](err == nil, selectValue(isDate, instant.Truncate(24*time.Hour), instant), nil)
 }
 
 var (

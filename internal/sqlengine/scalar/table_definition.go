@@ -108,7 +108,10 @@ func parenthesizeOperation(tree ast.Expr, text string) string {
 
 // FormatCheck validates a CHECK constraint over columns and returns its text for a table descriptor.
 func FormatCheck(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (string, error) {
-	roundComparedConstants(ctx, tree, columns)
+	if isNewDefinition(ctx) {
+		roundComparedConstants(ctx, tree, columns)
+		AddDigitLimits(ctx, tree, columns)
+	}
 	text, bound, err := formatDefinition(ctx, sqlparse.Printer{}, tree, columns)
 	if err != nil {
 		return "", err
@@ -131,6 +134,9 @@ func readsClockOrSession(_ *sql.Context, node sql.Expression) bool {
 
 // FormatKeyExpression validates the expression of a key part over columns and returns its text for a table descriptor.
 func FormatKeyExpression(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (string, error) {
+	if isNewDefinition(ctx) {
+		AddDigitLimits(ctx, tree, columns)
+	}
 	text, bound, err := formatDefinition(ctx, sqlparse.Printer{KeepsSpelling: true}, tree, columns)
 	if err == nil && (!IsDeterministic(ctx, bound) || DependsOnCurrentDate(ctx, bound)) {
 		err = sqlerror.InvalidKey.New("invalid expression %.200s: it is not deterministic", text)

@@ -27,9 +27,15 @@ func QuoteIdentifier(name string) string {
 }
 
 // ParseStoredExpression parses a default, a CHECK constraint or a key expression of a table descriptor.
-// It applies none of the rewrites of Parse, so a new rewrite cannot change the meaning of a stored text.
+// It rewrites only a text with RETURNING that the parser rejects, so a new rewrite of Parse cannot change the meaning of another.
 func ParseStoredExpression(text string) (ast.Expr, error) {
-	statement, err := ast.Parse("SELECT 1 FROM dual WHERE " + text)
+	query := "SELECT 1 FROM dual WHERE " + text
+	statement, err := ast.Parse(query)
+	if err != nil && strings.Contains(text, " returning ") {
+		source, _ := scanFirstStatement(query, ast.ParserOptions{})
+		rewriteFunctionSpellings(source)
+		statement, err = ast.Parse(source.applyEdits())
+	}
 	selection, isSelect := statement.(*ast.Select)
 	if !isSelect {
 		return nil, errors.Join(fmt.Errorf("invalid expression %.200s", text), err)
@@ -91,6 +97,10 @@ func (printer Printer) writeNode(buffer *ast.TrackedBuffer, node ast.SQLNode) {
 	case *ast.AliasedExpr:
 		node = &ast.AliasedExpr{Expr: typed.Expr}
 	case *ast.FuncExpr:
+		if cast := FindReturningCast(typed); cast != nil {
+			writeReturningCall(buffer, typed, cast)
+			return
+		}
 		call, name := *typed, typed.Name.Lowered()
 		if printer.KeepsSpelling {
 			name = typed.Name.String()

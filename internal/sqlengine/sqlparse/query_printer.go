@@ -97,8 +97,8 @@ func writeCall(buffer *ast.TrackedBuffer, call *ast.FuncExpr) {
 	name := call.Name.Lowered()
 	if typeName, isLiteral := strings.CutSuffix(name, " literal"); isLiteral {
 		buffer.Myprintf("%s %v", typeName, call.Exprs)
-	} else if cast := findReturningCast(call); cast != nil {
-		buffer.Myprintf("json_value(%v returning %v)", call.Exprs[:2], cast.Type)
+	} else if cast := FindReturningCast(call); cast != nil {
+		writeReturningCall(buffer, call, cast)
 	} else if name == AnyFunction || name == AllFunction {
 		buffer.Myprintf("%s %v", strings.TrimSuffix(name, " subquery"), call.Exprs)
 	} else {
@@ -106,8 +106,12 @@ func writeCall(buffer *ast.TrackedBuffer, call *ast.FuncExpr) {
 	}
 }
 
-// findReturningCast returns nil unless call is one of ReturningFunction.
-func findReturningCast(call *ast.FuncExpr) (cast *ast.ConvertExpr) {
+func writeReturningCall(buffer *ast.TrackedBuffer, call *ast.FuncExpr, cast *ast.ConvertExpr) {
+	buffer.Myprintf("json_value(%v returning %v)", call.Exprs[:2], cast.Type)
+}
+
+// FindReturningCast returns nil unless call is one of ReturningFunction.
+func FindReturningCast(call *ast.FuncExpr) (cast *ast.ConvertExpr) {
 	if call.Name.EqualString(ReturningFunction) && len(call.Exprs) == 3 {
 		if aliased, isExpression := call.Exprs[2].(*ast.AliasedExpr); isExpression {
 			cast, _ = aliased.Expr.(*ast.ConvertExpr)

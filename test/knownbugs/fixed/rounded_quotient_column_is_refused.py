@@ -1,4 +1,4 @@
-"""CREATE TABLE with a generated ROUND(a / b, 6) gets 1235. --control rounds to 4 digits."""
+"""CREATE TABLE with a generated ROUND(a / b, 6) got 1235. --control rounds to 4 digits."""
 from connectors_support import compare_result
 from reproduction import run_reproduction
 

@@ -1,0 +1,29 @@
+-- The results are those of MySQL 8.4, except for the texts of definitions.
+CREATE TABLE t (id INT PRIMARY KEY, n INT, d INT, stored_ratio DECIMAL(20,10) AS (ROUND(n / d, 6)) STORED, virtual_ratio DECIMAL(20,10) AS (TRUNCATE(n / d, d + 2)), CHECK (ROUND(n / d, 5) <> 0.1429), UNIQUE ((ROUND(ROUND(n / d, 7) * 3, 8))))
+INSERT INTO t (id, n, d) VALUES (1, 2, 3)
+SELECT stored_ratio, virtual_ratio FROM t => 0.6667000000,0.6666000000
+INSERT INTO t (id, n, d) VALUES (2, 1, 7) => error 3819
+INSERT INTO t (id, n, d) VALUES (2, 66668, 100000) => error 1062
+SHOW CREATE TABLE t ~> ROUND\(n / d, least\(6, 4\)\)
+CREATE TABLE copied LIKE t
+-- The digits follow the scale of an operand.
+ALTER TABLE t MODIFY n BIGINT
+ALTER TABLE t MODIFY n DECIMAL(10,1)
+SELECT stored_ratio, virtual_ratio FROM t => 0.6666700000,0.6666600000
+INSERT INTO t (id, n, d) VALUES (2, 1, 7)
+ALTER TABLE t MODIFY n INT => error 3819
+DELETE FROM t WHERE id = 2
+ALTER TABLE t MODIFY n DOUBLE
+SELECT stored_ratio FROM t => 0.6666670000
+SHOW CREATE TABLE t ~> ROUND\(n / d, 6\)
+ALTER TABLE t MODIFY n INT
+SELECT stored_ratio, virtual_ratio FROM t => 0.6667000000,0.6666000000
+INSERT INTO t (id, n, d) VALUES (2, 1, 7) => error 3819
+ALTER TABLE t ADD filled DECIMAL(10,6) DEFAULT (ROUND(n / d, 6)), ADD label VARCHAR(20) DEFAULT (ROUND(n / d * 1.0, 9))
+INSERT INTO t (id, n, d) VALUES (2, 1, 3)
+SELECT filled, label FROM t ORDER BY id => 0.666700,0.66667 | 0.333300,0.33333
+-- This is the text of MySQL's dump.
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'
+CREATE TABLE restored (`n` int, `d` int, `ratio` decimal(12,6) GENERATED ALWAYS AS (round((`n` / `d`),6)) STORED)
+INSERT INTO restored (n, d) VALUES (2, 3)
+SELECT ratio FROM restored => 0.666700

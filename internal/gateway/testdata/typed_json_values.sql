@@ -1,0 +1,19 @@
+-- The results are those of MySQL 8.4, except for error 1235 and the plan. The table has the text of its dump.
+CREATE TABLE t (id INT PRIMARY KEY, `doc` json DEFAULT NULL, `a` int GENERATED ALWAYS AS (json_value(`doc`, _utf8mb4'$.a' returning signed)) VIRTUAL, `b` varchar(9) GENERATED ALWAYS AS (json_value(`doc`, _utf8mb4'$.b' returning char(3))) STORED, `c` date GENERATED ALWAYS AS (json_value(`doc`, _utf8mb4'$.c' returning date)) VIRTUAL, `k` int DEFAULT (json_value(`doc`, _utf8mb4'$.a' returning signed)), UNIQUE KEY `by_price` ((json_value(`doc`, _utf8mb4'$.a' returning decimal(10, 2)))), KEY `by_name` ((json_value(`doc`, _utf8mb4'$.b' returning char(5) character set utf8mb4))), KEY `by_time` ((json_value(`doc`, _utf8mb4'$.t' returning datetime(3)))), CONSTRAINT `t_chk_1` CHECK ((json_value(`doc`, _utf8mb4'$.z' returning unsigned) > 0)))
+INSERT INTO t (id, doc) VALUES (1, '{"a": 7, "b": "abc", "c": "2024-01-31", "t": "2024-01-31 10:11:12.5"}'), (2, '{"a": "x", "b": "abcd", "c": "2024-02-31", "t": "2024-01-31T10:11:12Z"}'), (3, '{"a": 2.5, "b": 1, "c": 20240131, "t": "2024-01-31T10:11:12"}'), (4, '{"c": "none", "t": "2024-01-31"}'), (6, '{"c": "2024-01-31T10:11:12"}')
+SELECT a, b, c, k, JSON_VALUE(doc, '$.t' RETURNING DATETIME(3)) FROM t ORDER BY id => 7,abc,2024-01-31,7,2024-01-31 10:11:12.500 | NULL,NULL,NULL,NULL,NULL | 2,1,NULL,2,NULL | NULL,NULL,NULL,NULL,NULL | NULL,NULL,2024-01-31,NULL,NULL
+INSERT INTO t (id, doc) VALUES (5, '{"a": 7.001}') => error 1062
+INSERT INTO t (id, doc) VALUES (5, '{"z": 0}') => error 3819
+INSERT INTO t (id, doc) VALUES (5, '{"c": "24-1-31"}') => error 1235
+SELECT id FROM t WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(10,2)) = 2.5 => 3
+SELECT id FROM t FORCE INDEX (by_name) WHERE JSON_VALUE(doc, '$.b' RETURNING CHAR(5) CHARACTER SET utf8mb4) = 'ABCD' => 2
+SELECT COUNT(*) FROM t FORCE INDEX (by_name) WHERE JSON_VALUE(doc, '$.b' RETURNING CHAR(3) CHARACTER SET utf8mb4) = 'ABCD' => 0
+SELECT COUNT(*) FROM t FORCE INDEX (by_name) WHERE JSON_VALUE(doc, '$.b' RETURNING CHAR(5)) = 'ABCD' => 0
+SELECT id FROM t FORCE INDEX (by_time) WHERE JSON_VALUE(doc, '$.t' RETURNING DATETIME(3)) > '2024-01-31 10:11:12' => 1
+CREATE INDEX by_number ON t ((JSON_VALUE(doc, '$.a' RETURNING DOUBLE)))
+EXPLAIN SELECT id FROM t FORCE INDEX (by_number) WHERE JSON_VALUE(doc, '$.a' RETURNING DOUBLE) = 2.5 ~> by_number, 1 key spans
+ALTER TABLE t ADD u BIGINT UNSIGNED AS (JSON_VALUE(doc, '$.a' RETURNING UNSIGNED)) STORED
+SELECT id, u FROM t FORCE INDEX (by_number) WHERE JSON_VALUE(doc, '$.a' RETURNING DOUBLE) > 3 => 1,7
+SHOW CREATE TABLE t ~> json_value\(doc, _utf8mb4 ?'\$.a' returning signed\)
+CREATE TABLE copied LIKE t
+SELECT COUNT(*) FROM information_schema.check_constraints WHERE constraint_schema = DATABASE() AND check_clause LIKE '%returning unsigned%' => 2
