@@ -13,8 +13,8 @@ A model read the journal, the manual and the tests of 23a1ea9f, and listed each 
 | A store that is restored with meta votes | Fixed: 0366637b, `store_restored_with_meta_forgets_write`. Impossible for restored memory, for `confirm-disk` on a copy, and if meta has moved too. |
 | Removed stores confirm an old meta | Impossible: `removed_stores_confirm_old_meta`. |
 | An accepted loss leaves part of a transaction | Impossible: `accepted_loss_leaves_partial_transaction`. |
-| An unproved meta node votes [just after a promotion](bugs/meta-restart-checks-stop-healthy-cluster.md); a removal under an unconfirmed history [does not wait for the stores](bugs/accepted-old-meta-undoes-last-removal.md) | Open, untested |
-| `recover-meta` reverts a record with several damaged bits; etcd's own tables have no checksums | Open. A table's definition now comes from the stores (d9b65e38), and the applied index is checked (3d1a0f98, `damaged_applied_index_stops_cluster`). Accounts, leases and members are untested. |
+| An unproved meta node votes [just after a promotion](bugs/promoted-member-passes-for-learner.md); a removal under an unconfirmed history [does not wait for the stores](bugs/accepted-old-meta-undoes-last-removal.md) | Fixed; the entries name the tests. |
+| `recover-meta` reverts a record with several damaged bits; etcd's own tables have no checksums | Open. A table's definition now comes from the stores (d9b65e38), and the applied index is checked (3d1a0f98, `damaged_applied_index_stops_cluster`). A start checks [the leases and members](bugs/damaged-etcd-tables-pass-for-intact.md). |
 | Writes after DDL that got 1064 join the open transaction | Fixed: d0c7dc5a, `rejected_ddl_rolls_back_later_writes`. |
 | After a forced rollback, later writes autocommit | Fixed: d0c7dc5a, `expired_rejection_commits_partial_transaction`. |
 | `accept-old-meta` drops a rewritten table, or restores narrower types | Fixed: d9b65e38, `TestAcceptedOldMetaKeepsRewriteThatHasSwitchedSince`. Open if the stores last ran 23a1ea9f: `old_meta_undoes_released_column_change`. |
@@ -106,7 +106,7 @@ A model read the journal, the manual and the tests of 23a1ea9f, and listed each 
 |---|---|
 | Default accounts have unsalted hashes, which backups include; all roles are active | Open by design |
 | S3 requests continue anonymously after a provider's error | Fixed for writes: 7e05839f, in [this entry](bugs/s3-write-without-credentials.md). Reads stay anonymous, and a profile may still run its `credential_process`. |
-| `recover-meta` can revert an account; an old binary's `accept-old-meta` locks no user | Open, untested |
+| `recover-meta` can revert an account; an old binary's `accept-old-meta` locks no user | Tried: a damaged record reverts a `REVOKE`, but no gateway serves before `accept-old-meta` has locked the user (`recovered_meta_restores_revoked_privilege`). Only `root` keeps a previous password, as documented. Fixed for [a wrong applied index](bugs/damaged-applied-index-stops-cluster.md#a-sole-survivor), which the stores did not notice. Meta refuses another binary's command. |
 | A session of a dropped account gets the grants of its successor | Open by design, [as in MySQL](bugs/session-diagnostics-differ.md) |
 
 ## Tests that failed

@@ -33,7 +33,7 @@ type Member interface {
 	GetRecoveryCount() uint64
 	// HasStartedAsSurvivor reports whether this process has performed a recovery.
 	HasStartedAsSurvivor() bool
-	// HasResumedWithoutProof reports whether this process has started without a leader on a disk that may be a copy.
+	// HasResumedWithoutProof reports whether a member has started as a sole survivor, or without a leader on a disk that may be a copy.
 	HasResumedWithoutProof() bool
 }
 

@@ -181,12 +181,12 @@ func (service service) RemoveStore(ctx context.Context, request *pb.RemoveStoreR
 		return nil, err
 	}
 	response, err := leader.scheduler.RemoveStore(ctx, request)
-	// An unconfirmed history gives the stores no position, and may need further removals first.
+	// An unconfirmed history gives the stores no position, and may need further removals first. Its confirmation persists this one.
 	if err != nil || !response.IsLost || request.IsCheckOnly || leader.registry.CheckHistory() != "" {
 		return response, err
 	}
-	// AcceptOldMeta repeats only the removals that the stores have persisted. A position lists those of earlier writes.
-	if _, err := leader.registry.PersistPosition(ctx, leader.registry.GetRevision()+1); err != nil {
+	// AcceptOldMeta repeats only the removals that the stores have persisted.
+	if _, err := leader.registry.PersistPosition(ctx, leader.registry.GetRevision()); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return response, nil

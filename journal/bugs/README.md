@@ -397,6 +397,9 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Renaming a referenced column failed if a child table had a child](column-rename-fails-with-grandchild.md)
 - [A commit could copy a torn regular expression](copied-call-races-with-pattern.md)
 - [A crash made an import decode a compressed file from its start](crash-restarts-compressed-input.md)
+- [A promoted meta node passed for a learner](promoted-member-passes-for-learner.md)
+- [A meta leader omitted the marks of an unproved start](meta-leader-omits-unproved-marks.md)
+- [Damage to etcd's tables of members and leases went unnoticed](damaged-etcd-tables-pass-for-intact.md)
 - [One bit of etcd's applied index stopped the cluster](damaged-applied-index-stops-cluster.md)
 - [The dashboard showed a mismatched index as healthy](dashboard-shows-mismatched-index-as-healthy.md)
 - [A `DELETE` counted one reference to a common table twice](delete-counts-common-table-twice.md)

@@ -6,12 +6,14 @@ stopped was listed as dead again after `accept-old-meta`.
 **Cause.** The command repeats the removals in the stores' positions, but a removal entered the position only with the registry's next write,
 and nothing waited for the stores.
 
-**Failed fix.** Waiting for the position of the removal's own write left the test failing.
+**First fix.** Like a schema change, a removal is acknowledged once the stores have synced a position. That had to be the position of a further write.
 
-**Fix.** Like a schema change, a removal is acknowledged once the stores have synced the position of a further write.
+**Under an unconfirmed history** the removal cannot wait, and the position that the confirmation persists could be the removal's own, which did not list it. A model found that by reading, and reproduced it in the registry.
+A position now lists the removals of its own write.
 
-**What remains.** A removal that leaves the history unconfirmed does not wait, since the stores get no position then.
+**Argument.** The stores get no position before the confirmation, since it would replace their evidence against an old copy. No gateway or worker is served until they have persisted one, which now lists every earlier removal.
+If meta is restored before that, a majority of the copy's stores has been down since the removal. That is [the case without a fix](removed-stores-confirm-old-meta.md).
 
 **Cost.** One sync on every store per removal.
 
-**Test.** `TestStoresAreAskedToPersistRemovalBeforeItIsAcknowledged`.
+**Tests.** `TestStoresAreAskedToPersistRemovalBeforeItIsAcknowledged` and `TestFirstConfirmedPositionListsRemovalUnderUnconfirmedHistory`. The simulation never restores etcd.

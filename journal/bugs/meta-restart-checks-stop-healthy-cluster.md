@@ -13,5 +13,4 @@ Found by the independent model tester of the fixes to meta. The fixes for [two h
 A peer's confirmation alone would be unsound: a restored majority would inherit it from the current member that rejects it. The first
 write has a random key, so only a member of the same history has it. `TestDivergedPeerDoesNotReachEtcd` covers that rejection.
 
-**What remains.** A promoted member counts as a learner until it has recorded the promotion, normally within 500 ms. An unproved member
-that starts then, while there is no leader, can take part in the first election.
+The first fix let [a voter pass for a learner](promoted-member-passes-for-learner.md).

@@ -22,7 +22,7 @@ the directory was copied to the other machine.
 If one starts without that proof and without a leader, it marks, as leader, every store that has not reported since. Such a store distrusts its shared memory once, and `confirm-disk` overrides that.
 
 *Argument.* The proof needs that no later process has served elsewhere. Such a process is recorded in etcd before it serves. A member with a proof has forgotten nothing, and one that joins a leader receives all that it has,
-so etcd can lose that record only if members resume without both. The marks are in etcd, so a later restart with a proof keeps them. No clock is involved.
+so etcd can lose that record only if members resume without both. The marks are in etcd, so a later restart with a proof keeps them. No clock is involved. [Three paths](meta-leader-omits-unproved-marks.md) still omitted them.
 
 *Cost.* A store waits for a dead peer if it was down during a reboot or a restore of the meta nodes, although its own machine kept running. Restarts of processes, as in seed 135, keep their proofs.
 

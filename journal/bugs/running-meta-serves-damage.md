@@ -37,9 +37,9 @@ It keeps voting, and exits once a majority of intact peers has answered. Each co
 A hook in etcd's logger would have needed no reflection, but runs only after the watchers have seen the write.
 
 **Cost.** Five bytes per version, one rewrite of all records at the upgrade, a second build of etcd's index at each start, and one pass over the file per
-comparison. None was timed. A new version of etcd must keep four field names, or every test of the package panics. Damage to a replaced version now also
+comparison. None was timed. A new version of etcd must keep five field names, or every test of the package panics. Damage to a replaced version now also
 makes a node rejoin, and until then it confirms no restarted peer. A sole meta node that restarts with a damaged record waits for `recover-meta`.
 
-**Limit.** etcd's tables of leases and members have no checksums. It reads them only at a start or from a snapshot.
+**Limit.** etcd's tables of leases and members have no checksums. A start [checks them otherwise](damaged-etcd-tables-pass-for-intact.md).
 
 **Tests.** `TestMemberThatOmitsTransactionServesNoRead`, `TestWatchDoesNotOmitEventWithDamagedKey`, `TestRecordChecksumsFromUpgradeToRecovery`.

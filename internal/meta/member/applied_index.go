@@ -2,6 +2,7 @@ package member
 
 // No checksum covers the index up to which etcd's database has applied its log. With a higher one, etcd would vote and
 // lead, but apply nothing. etcd syncs an entry or a snapshot before it applies it, so an intact index never exceeds the log.
+// A sole survivor instead resumes after the last write to a key, whose index has a checksum.
 
 import (
 	"encoding/binary"
@@ -12,37 +13,26 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"rangefill/internal/meta/recordstore"
 )
 
-// reopenEtcd is openEtcd for existing files, and marks the disk as damaged if their applied index exceeds lastLogIndex.
-func (member *Member) reopenEtcd(lastLogIndex uint64) (*etcdserver.EtcdServer, error) {
-	server, err := member.openEtcd(nil, false, 0)
-	if err != nil {
-		return nil, err
-	}
+func checkAppliedIndex(server *etcdserver.EtcdServer, lastLogIndex uint64) error {
 	if appliedIndex, _ := schema.ReadConsistentIndex(server.Backend().ReadTx()); appliedIndex > lastLogIndex {
-		server.Cleanup()
-		return nil, errors.Join(fmt.Errorf("applied_index=%d exceeds last_log_index=%d: %w", appliedIndex, lastLogIndex, errDamaged),
-			member.identity.updateIdentity(func(next *identity) { next.IsDamaged = true }))
+		return fmt.Errorf("applied_index=%d exceeds last_log_index=%d", appliedIndex, lastLogIndex)
 	}
-	return server, nil
+	return nil
 }
 
-// correctAppliedIndex clears one flipped bit of an index above lastLogIndex. Of several results it accepts only the end of
-// the log, which at worst omits the last entries.
-func correctAppliedIndex(appliedIndex, lastLogIndex uint64) (uint64, error) {
-	var candidates []uint64
-	for bitIndex := range 64 {
-		if candidate := appliedIndex &^ (1 << bitIndex); candidate == lastLogIndex {
-			return candidate, nil
-		} else if candidate < lastLogIndex {
-			candidates = append(candidates, candidate)
-		}
+// selectAppliedIndex returns an index after which the log holds no write that the database has. If lastWriteIndex is known, the database
+// has every earlier write. Otherwise it may lack a suffix of them, which the stores check.
+func selectAppliedIndex(appliedIndex, lastWriteIndex, snapshotIndex, lastLogIndex uint64) uint64 {
+	// Below snapshotIndex, etcd is about to replace the database by one that it has received.
+	if lastWriteIndex != 0 && max(lastWriteIndex, appliedIndex) >= snapshotIndex {
+		appliedIndex = max(lastWriteIndex, snapshotIndex)
 	}
-	if len(candidates) != 1 {
-		return 0, fmt.Errorf("applied_index=%d exceeds last_log_index=%d; recover from another meta node or from a copy", appliedIndex, lastLogIndex)
-	}
-	return candidates[0], nil
+	return min(appliedIndex, lastLogIndex)
 }
 
 // repairAppliedIndex precedes the start of a sole survivor, which has no peer to copy.
@@ -51,6 +41,11 @@ func (member *Member) repairAppliedIndex() error {
 	if err != nil {
 		return err
 	}
+	log, snapshot, err := member.openLog(wal.OpenForRead)
+	if err != nil {
+		return err
+	}
+	_ = log.Close() // It is read-only.
 	database, err := bbolt.Open(member.getDatabasePath(), 0o600, &bbolt.Options{Timeout: time.Second, NoFreelistSync: true})
 	if err != nil {
 		return err
@@ -66,13 +61,15 @@ func (member *Member) repairAppliedIndex() error {
 		return nil
 	}
 	appliedIndex := binary.BigEndian.Uint64(bucket.Get(schema.MetaConsistentIndexKeyName))
-	if appliedIndex <= logEnd.Index {
+	lastWriteIndex := recordstore.DecodeLastWriteIndex(bucket.Get(recordstore.DigestKey))
+	corrected := selectAppliedIndex(appliedIndex, lastWriteIndex, snapshot.GetIndex(), logEnd.Index)
+	switch attributes := []any{"applied_index", appliedIndex, "last_write_index", lastWriteIndex, "last_log_index", logEnd.Index}; {
+	case corrected == appliedIndex:
 		return nil
+	case appliedIndex > logEnd.Index && corrected == logEnd.Index:
+		member.config.Logger.Error("the database is ahead of the log; the recovery applies no entry", attributes...)
+	case appliedIndex > logEnd.Index || appliedIndex < lastWriteIndex:
+		member.config.Logger.Error("the recovery corrects a damaged applied index", attributes...)
 	}
-	corrected, err := correctAppliedIndex(appliedIndex, logEnd.Index)
-	if err != nil {
-		return err
-	}
-	member.config.Logger.Error("the recovery corrects a damaged applied index", "applied_index", appliedIndex, "corrected_index", corrected)
 	return errors.Join(bucket.Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, corrected)), transaction.Commit())
 }

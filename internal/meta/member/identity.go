@@ -64,7 +64,7 @@ type identity struct {
 	IsDamaged bool `json:"is_damaged,omitempty"`
 	// IsRejoining is true from the request that replaces this member by a learner until the disk is retired.
 	IsRejoining bool `json:"is_rejoining,omitempty"`
-	// IsLearner is true from a rejoin until the member has seen its promotion.
+	// IsLearner is true from a rejoin until the member requests its promotion.
 	IsLearner bool `json:"is_learner,omitempty"`
 	// IsRemoved is true once the member has learned that an operator has removed it.
 	IsRemoved bool `json:"is_removed,omitempty"`

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/apply"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"rangefill/internal/meta/recordstore"
@@ -199,6 +200,11 @@ func (member *Member) describeDispute() string {
 // addRecordChecksums replaces the store of server, which has not started. etcd uses no damaged record before onDamagedRead has returned.
 func addRecordChecksums(server *etcdserver.EtcdServer, onDamagedRead func()) error {
 	store := recordstore.New(server.KV(), onDamagedRead)
+	applied := *getEtcdField[cindex.ConsistentIndexer](server, "consistIndex")
+	store.GetApplyingIndex = func() uint64 {
+		logIndex, _ := applied.ConsistentApplyingIndex()
+		return logIndex
+	}
 	*getEtcdField[mvcc.WatchableKV](server, "kv") = store
 	*getEtcdField[apply.UberApplier](server, "uberApply") = server.NewUberApplier()
 	return store.Restore(server.Backend())

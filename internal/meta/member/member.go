@@ -96,7 +96,7 @@ type Member struct {
 
 	start      atomic.Pointer[startState]
 	isAdmitted atomic.Bool
-	// These are set before etcd starts.
+	// These never become false again.
 	hasResumedWithoutProof, hasStartedAsSurvivor atomic.Bool
 	peerClient                                   *http.Client
 	running                                      atomic.Pointer[runningEtcd]
@@ -157,6 +157,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	// Any copy of the disk from before this start is old from now on, however short the run is.
 	peers, _ := member.probePeers(ctx, member.identity.getIdentity().VoterAddresses, recordParameter)
 	member.recordPeers(peers)
+	progress.recordUnprovedStart(member.hasUnmarkedResumption())
 	progress.trackLog(server, member.start.Load().IsProvedCurrent)
 	server.Start()
 	defer server.HardStop()
@@ -195,14 +196,10 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 		startRecording()
 	}
 	tasks.Go(func() {
-		if becomeVoter(taskContext, server) != nil {
+		if member.becomeVoter(taskContext, server) != nil {
 			return
 		}
 		startRecording()
-		if member.identity.getIdentity().IsLearner {
-			// After a failure, maintainSequences repeats and reports the write.
-			_ = member.identity.updateIdentity(func(next *identity) { next.IsLearner = false })
-		}
 		reportExclusion(member.verifyDatabase(taskContext, server, sync.OnceFunc(func() {
 			member.isVerified.Store(true)
 			onReady()
@@ -235,27 +232,6 @@ func (member *Member) explainStop(ctx context.Context) error {
 	return nil
 }
 
-// becomeVoter returns once this member is a ready voter. Promotion does not wait for readiness, which
-// takes etcd's 7 s request timeout if a snapshot overtakes the member's first proposal.
-func becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
-	for {
-		// Readiness is read first: while etcd replays its log, the membership may lack this member.
-		wasReady := isReady(server)
-		self := server.Cluster().Member(server.MemberID())
-		isLearner := self != nil && self.IsLearner
-		if wasReady && !isLearner {
-			return nil
-		}
-		if err := concurrency.Sleep(ctx, concurrency.System, promotionInterval); err != nil {
-			return err
-		}
-		if isLearner {
-			// The leader refuses until this member has caught up.
-			_, _ = server.PromoteMember(ctx, uint64(server.MemberID()))
-		}
-	}
-}
-
 // maintainSequences returns an error if the cluster has continued without this member.
 func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.EtcdServer) error {
 	for concurrency.SleepUntilTick(ctx, concurrency.System, sequenceInterval) == nil {
@@ -281,6 +257,7 @@ func (member *Member) maintainSequences(ctx context.Context, server *etcdserver.
 			if len(voterAddresses) > 0 && isReady(server) {
 				next.VoterAddresses = voterAddresses
 			}
+			// An earlier version recorded a promotion only afterwards.
 			if self := server.Cluster().Member(server.MemberID()); self != nil && !self.IsLearner {
 				next.IsLearner = false
 			}

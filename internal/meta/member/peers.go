@@ -45,6 +45,8 @@ type peerStatus struct {
 	IsConfirmedLeader bool `json:"is_confirmed_leader"`
 	// IsHistoryUnconfirmed is true on a leader whose history the stores have not confirmed.
 	IsHistoryUnconfirmed bool `json:"is_history_unconfirmed"`
+	// HasUnmarkedResumption is the result of hasUnmarkedResumption.
+	HasUnmarkedResumption bool `json:"has_unmarked_resumption,omitempty"`
 	// RepeatedDelay is failuredetector.DelaySummary.Repeated. The previous release ignores it and reports 0.
 	RepeatedDelay time.Duration `json:"repeated_delay"`
 	// MatchIndexes holds, on the leader, the last log index that each address has acknowledged.
@@ -116,6 +118,7 @@ func (member *Member) probePeers(ctx context.Context, addresses []string, query 
 			var peer peerStatus
 			err := member.callPeer(ctx, url.URL{Host: address, Path: statusPath, RawQuery: query}, statusTimeout, member.makeStatus(ctx, false), &peer)
 			member.orderAdmissionAfterRecovery(peer.Identity)
+			member.adoptResumption(peer)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
@@ -187,6 +190,7 @@ func (member *Member) recordRequester(request *http.Request) {
 		return
 	}
 	member.orderAdmissionAfterRecovery(peer.Identity)
+	member.adoptResumption(peer)
 	if request.URL.Query().Has(recordParameter) {
 		member.recordPeers([]peerStatus{peer})
 	}
@@ -201,7 +205,7 @@ func (member *Member) recordPeers(peers []peerStatus) {
 func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerStatus {
 	status := peerStatus{
 		Name: member.config.Name, Address: member.config.AdvertiseAddress,
-		Identity: member.identity.getIdentity(), Start: member.start.Load(),
+		Identity: member.identity.getIdentity(), Start: member.start.Load(), HasUnmarkedResumption: member.hasUnmarkedResumption(),
 		IsAdmitted: member.isAdmitted.Load(), RepeatedDelay: time.Duration(member.repeatedDelay.Load()),
 	}
 	// After an abandoned recovery, Identity is that of another cluster than the one that this member leads.
@@ -210,7 +214,7 @@ func (member *Member) makeStatus(ctx context.Context, shouldConfirm bool) peerSt
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout/2)
 		defer cancel()
 		status.IsConfirmedLeader = server.LinearizableReadNotify(ctx) == nil
-		status.IsHistoryUnconfirmed = !member.config.IsHistoryConfirmed()
+		status.IsHistoryUnconfirmed = !member.isHistoryConfirmed()
 		status.MatchIndexes, status.MemberIDs = map[string]uint64{}, map[string]uint64{}
 		raftStatus, isAvailable := getRaftStatus(server)
 		for _, peer := range server.Cluster().Members() {

@@ -27,6 +27,7 @@ const (
 const (
 	logTermCounter = iota
 	voteCounter
+	unprovedStartCounter
 )
 
 // progressRecord shows how far the member's latest process on this boot of the machine has come. A restore
@@ -137,6 +138,7 @@ func (record progressRecord) announceRun(current identity, nextRunID uint64) {
 func (member *Member) recordProgress(ctx context.Context, record progressRecord) {
 	for err := error(nil); err == nil; err = concurrency.Sleep(ctx, concurrency.System, progressInterval) {
 		current := member.identity.getIdentity()
+		record.recordUnprovedStart(member.hasUnmarkedResumption())
 		record.setCounter(record.counters, sequenceCounter, current.Sequence)
 		record.announceRun(current, 0)
 	}

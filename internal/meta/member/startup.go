@@ -62,9 +62,6 @@ func (member *Member) loadLocalState(progress progressRecord) (local localState,
 	return local, nil
 }
 
-// HasResumedWithoutProof reports whether this process has started without a leader on a disk that may be a copy.
-func (member *Member) HasResumedWithoutProof() bool { return member.hasResumedWithoutProof.Load() }
-
 // retireDisk sets etcd's files aside, in case they are the last copy of something. Only an operator deletes them.
 func (member *Member) retireDisk() error {
 	if err := member.identity.updateIdentity(func(next *identity) {
@@ -94,6 +91,9 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 	if err != nil {
 		return nil, err
 	}
+	if progress.hasUnprovedStart() {
+		member.hasResumedWithoutProof.Store(true)
+	}
 	member.start.Store(new(local.startState))
 	if local.IsProvedCurrent {
 		progress.announceRun(member.identity.getIdentity(), member.runID)
@@ -120,10 +120,12 @@ func (member *Member) createServer(ctx context.Context, progress progressRecord)
 		member.start.Store(new(local.startState))
 		next, reason := decideAdmission(local, peers, len(peers)+len(failures))
 		hasLeader := slices.ContainsFunc(selectCurrentPeers(local, peers), func(peer peerStatus) bool { return peer.IsConfirmedLeader })
-		member.hasResumedWithoutProof.Store(!local.IsProvedCurrent && (next == actionRecover || next == actionRestart && !hasLeader))
+		if next == actionRecover || next == actionRestart && !local.IsProvedCurrent && !hasLeader {
+			member.hasResumedWithoutProof.Store(true)
+		}
 		switch next {
 		case actionRestart:
-			return member.reopenEtcd(local.lastLogIndex)
+			return member.reopenEtcd(ctx, local.lastLogIndex)
 		case actionExit:
 			return nil, node.ErrRemoved
 		case actionRecover:

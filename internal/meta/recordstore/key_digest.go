@@ -5,6 +5,7 @@ package recordstore
 // records would have to follow compactions, which etcd resumes before its store can be replaced.
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"hash/crc32"
@@ -17,6 +18,7 @@ import (
 )
 
 // DigestKey holds, in etcd's meta bucket, the sum of the revision and of ComputeKeyChecksum of each existing key.
+// After a write, the result of encodeWriteIndex follows. Earlier versions ignore that, and omit it at their next write.
 var DigestKey = []byte("rangefill_key_digest")
 
 // keyDigest is guarded by the lock of its database's BatchTx.
@@ -25,6 +27,8 @@ type keyDigest struct {
 	sum       uint64
 	revision  int64
 	checksums map[string]uint32
+	// getApplyingIndex is Store.GetApplyingIndex.
+	getApplyingIndex func() uint64
 }
 
 // ComputeKeyChecksum returns the term of key in the digest.
@@ -41,13 +45,13 @@ func (digest *keyDigest) loadKeys(store mvcc.KV, database backend.Backend) (isIn
 	transaction := database.BatchTx()
 	transaction.LockOutsideApply()
 	defer transaction.Unlock()
-	*digest = keyDigest{sum: uint64(index.Rev), revision: index.Rev, checksums: make(map[string]uint32, len(index.KVs))}
+	digest.sum, digest.revision, digest.checksums = uint64(index.Rev), index.Rev, make(map[string]uint32, len(index.KVs))
 	for _, pair := range index.KVs {
 		digest.addKey(pair.Key, pair.ModRevision)
 	}
 	_, values := transaction.UnsafeRange(schema.Meta, DigestKey, nil, 0)
 	if len(values) == 0 {
-		digest.writeSum(transaction)
+		digest.writeSum(transaction, nil)
 		return true, nil
 	}
 	actualSum := digest.sum
@@ -61,8 +65,27 @@ func (digest *keyDigest) addKey(key []byte, modRevision int64) {
 	digest.sum += uint64(checksum)
 }
 
-func (digest *keyDigest) writeSum(transaction backend.UnsafeWriter) {
-	transaction.UnsafePut(schema.Meta, DigestKey, binary.AppendUvarint(nil, digest.sum))
+func (digest *keyDigest) writeSum(transaction backend.UnsafeWriter, suffix []byte) {
+	transaction.UnsafePut(schema.Meta, DigestKey, append(binary.AppendUvarint(nil, digest.sum), suffix...))
+}
+
+// encodeWriteIndex returns the log index of a write, followed by its checksum.
+func encodeWriteIndex(logIndex uint64) []byte {
+	encoded := binary.BigEndian.AppendUint64(nil, logIndex)
+	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
+}
+
+// DecodeLastWriteIndex returns the log index of the last write to a key, from the value of DigestKey. It is 0 if absent or damaged.
+func DecodeLastWriteIndex(value []byte) uint64 {
+	const suffixBytes = 8 + crc32.Size
+	if len(value) <= suffixBytes {
+		return 0
+	}
+	suffix := value[len(value)-suffixBytes:]
+	if logIndex := binary.BigEndian.Uint64(suffix); bytes.Equal(encodeWriteIndex(logIndex), suffix) {
+		return logIndex
+	}
+	return 0
 }
 
 // applyRecord takes a put or a deletion that etcd is writing in transaction.
@@ -79,7 +102,11 @@ func (digest *keyDigest) applyRecord(transaction backend.UnsafeWriter, revisionK
 	} else {
 		digest.addKey(pair.Key, revision)
 	}
-	digest.writeSum(transaction)
+	var suffix []byte
+	if digest.getApplyingIndex != nil {
+		suffix = encodeWriteIndex(digest.getApplyingIndex())
+	}
+	digest.writeSum(transaction, suffix)
 }
 
 // deleteKeyDigest makes the next loadKeys accept the keys that it finds.

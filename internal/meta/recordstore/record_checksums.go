@@ -63,7 +63,9 @@ func IsRecordIntact(revisionKey, record []byte) bool {
 // Store is etcd's store on a checksummedBackend.
 type Store struct {
 	mvcc.WatchableKV
-	onDamagedRead func()
+	// GetApplyingIndex, if set before Restore, returns the index of the log entry that etcd is applying.
+	GetApplyingIndex func() uint64
+	onDamagedRead    func()
 
 	// mutex keeps etcd from closing database, which is nil after Close.
 	mutex    sync.Mutex
@@ -83,7 +85,7 @@ func (store *Store) Restore(database backend.Backend) (err error) {
 	defer store.mutex.Unlock()
 	store.database = database
 	WriteChecksums(database, false)
-	digest := &keyDigest{}
+	digest := &keyDigest{getApplyingIndex: store.GetApplyingIndex}
 	if err := store.WatchableKV.Restore(checksummedBackend{database, store.onDamagedRead, digest}); err != nil {
 		return err
 	}

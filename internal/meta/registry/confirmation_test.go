@@ -254,3 +254,21 @@ func TestStalledDisksAreNotReportedAsStoppedStores(t *testing.T) {
 	require.Contains(t, registry.CheckMajority(), "stalled or full")
 	require.NotContains(t, registry.CheckMajority(), "remove-node")
 }
+
+// The removal cannot wait for the stores, so the position that they persist at the confirmation must list it.
+func TestFirstConfirmedPositionListsRemovalUnderUnconfirmedHistory(t *testing.T) {
+	registry, requests := restartWithThreeStores(t)
+	require.NoError(t, registry.AcceptLoss(3))
+	require.NotEmpty(t, registry.CheckHistory())
+	var response *pb.HeartbeatResponse
+	for index, request := range requests[:2] {
+		var err error
+		response, err = registry.RecordHeartbeat(&pb.HeartbeatRequest{
+			ClusterId: request.ClusterId, StoreId: request.StoreId, ProcessId: uint64(index + 1), MetaPosition: request.MetaPosition,
+		})
+		require.NoError(t, err)
+	}
+	require.Empty(t, registry.CheckHistory())
+	require.Equal(t, registry.history.position.Load().LeadershipId, response.MetaPosition.LeadershipId)
+	require.Equal(t, []uint64{3}, response.MetaPosition.RemovedStoreIds)
+}

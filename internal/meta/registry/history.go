@@ -160,6 +160,11 @@ func (registry *Registry) WaitForRefusedStores(ctx context.Context) {
 
 // commitOperations writes operations together with the next position. The caller holds writeMutex.
 func (registry *Registry) commitOperations(operations ...metakv.Operation) error {
+	return registry.commitRecords(nil, operations...)
+}
+
+// commitRecords is commitOperations for operations that write records, whose removals the position lists too.
+func (registry *Registry) commitRecords(records []record, operations ...metakv.Operation) error {
 	next := registry.history.position.Load().CloneVT()
 	next.WriteCount++
 	next.StoreCount, next.Timestamp = max(uint64(len(registry.stores)), registry.lastWrittenID), registry.config.GetHighWaterMark()
@@ -172,7 +177,13 @@ func (registry *Registry) commitOperations(operations ...metakv.Operation) error
 			next.RemovedStoreIds = append(next.RemovedStoreIds, storeID)
 		}
 	}
+	for _, written := range records {
+		if written.IsLossAccepted {
+			next.RemovedStoreIds = append(next.RemovedStoreIds, written.ID)
+		}
+	}
 	slices.Sort(next.RemovedStoreIds)
+	next.RemovedStoreIds = slices.Compact(next.RemovedStoreIds)
 	operations = append(operations, metakv.Put(makeHistoryKey(next), metakv.EncodeNumber(next.WriteCount)))
 	if err := registry.writer.Commit(registry.ctx, operations...); err != nil {
 		return status.Errorf(codes.Unavailable, "write the store registry: %v", err)

@@ -332,7 +332,7 @@ func (registry *Registry) persistRecords(records ...record) error {
 	if len(operations) == 0 {
 		return nil
 	}
-	if err := registry.commitOperations(operations...); err != nil || len(records) == 0 {
+	if err := registry.commitRecords(records, operations...); err != nil || len(records) == 0 {
 		return err
 	}
 	registry.condition.Lock()
