@@ -134,7 +134,8 @@ func (view View) describeProblem(descriptor *pb.RangeDescriptor, failedStoreIDs 
 		} else if store.Refusal != registry.OldMetaRefusal {
 			result.addFinding("", "if the restarted store's disk is no copy, `rangefill cluster confirm-disk` on it avoids any loss")
 		}
-	case !slices.ContainsFunc(downStores, func(store *storeView) bool { return store.IsStopped || store.Refusal == registry.OldMetaRefusal }):
+	case slices.ContainsFunc(downStores, func(store *storeView) bool { return store.Refusal == registry.OldMetaRefusal }):
+	case slices.ContainsFunc(downStores, func(store *storeView) bool { return !store.IsStopped }):
 		result.addFinding("", "if the quorum is gone for good, `rangefill range recover` continues from a surviving replica")
 	}
 	return result.makeProblem(isUnavailable)

@@ -39,6 +39,9 @@ func TestProblemsNameCauseAndRemedy(t *testing.T) {
 		"one lost store":    {func(stores []registry.Store) { stores[0].IsAlive, stores[0].IsLost = false, true }, false, "s1 is dead", "wait for the repair"},
 		"two dead stores":   {func(stores []registry.Store) { stores[0].IsAlive, stores[1].IsAlive = false, false }, true, "s1 is dead; s2 is dead", "range recover"},
 		"one stopped store": {func(stores []registry.Store) { stores[0].IsAlive, stores[0].IsStopped = false, true }, false, "s1 was stopped", "start s1"},
+		"a stopped and a dead store": {func(stores []registry.Store) {
+			stores[0].IsAlive, stores[0].IsStopped, stores[1].IsAlive = false, true, false
+		}, true, "s1 was stopped; s2 is dead", "start s1; start s2; if the quorum is gone for good, `rangefill range recover`"},
 		"partition beside a dead store": {func(stores []registry.Store) {
 			stores[0].IsAlive, stores[1].Statistics.UnreachableStoreIds = false, []uint64{1, 3}
 			stores[2].Statistics.UnreachableStoreIds = []uint64{1, 2}

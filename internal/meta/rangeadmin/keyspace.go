@@ -23,6 +23,7 @@ const (
 	splitParallelism    = 32
 	movesPerStore       = 4
 	maxMoveAttemptCount = 3
+	maxScatterPlanCount = 3
 	// directoryTimeout is the wait for the directory to show a complete keyspace.
 	directoryTimeout = 30 * time.Second
 )
@@ -122,7 +123,15 @@ func (admin *Admin) SplitKeyspace(ctx context.Context, keyspaceID uint32, rangeC
 	if err != nil {
 		return 0, err
 	}
-	return len(reports), admin.scatterRanges(ctx, reports)
+	// A store that has just died counts as alive for some seconds, so only a later plan omits it.
+	for planCount := 1; ; planCount++ {
+		if err = admin.scatterRanges(ctx, reports); err == nil || planCount == maxScatterPlanCount || ctx.Err() != nil {
+			return len(reports), err
+		}
+		if reports, err = admin.listKeyspace(ctx, keyspaceID, nil); err != nil {
+			return 0, err
+		}
+	}
 }
 
 // splitRanges makes one round of splits and returns the reports that are now outdated.
