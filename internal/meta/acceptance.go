@@ -33,7 +33,7 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 	}
 	for _, table := range tables {
 		// A keyspace is sealed before it is published, so this disk may lack any row of the table.
-		if slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) {
+		if slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) && !leader.isSealedOnServingVoters(ctx, table.KeyspaceId) {
 			namePrefix := fmt.Sprint("incomplete_", table.TableId)
 			if strings.HasPrefix(table.Name, namePrefix) {
 				continue

@@ -5,36 +5,103 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/meta/rangeadmin"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
-// maxRenameAttemptCount bounds the attempts of one AcceptOldDisk to rename a table.
-const maxRenameAttemptCount = 5
+const (
+	// maxRenameAttemptCount bounds the attempts of one AcceptOldDisk to rename a table.
+	maxRenameAttemptCount = 5
+	// incompleteTableTimeout bounds each wait for a store or a related table, and is below the timeout of the command's request.
+	incompleteTableTimeout = 3 * time.Second
+)
 
 // errRenameRefused means that the rename cannot succeed until the stores serve.
 var errRenameRefused = errors.New("not renamed")
 
-// renameIncompleteTable returns the table's new name, which is namePrefix unless that is in use.
+// isSealedOnServingVoters reports whether each range of the keyspace has a voter that serves and has all its ingested rows.
+// An accepted old disk has no restart proof, so it votes only once it has that voter's log.
+func (leader *leader) isSealedOnServingVoters(ctx context.Context, keyspaceID uint32) bool {
+	ctx, cancel := leader.runtime.WithTimeout(ctx, incompleteTableTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	sealedByRangeID := map[uint64][]sealedReplica{}
+	requests := concurrency.NewWaitGroup(leader.runtime)
+	for _, store := range leader.registry.ListStores() {
+		if !store.IsAlive || store.Refusal.Cause != "" {
+			continue
+		}
+		requests.Go(func() {
+			var inventory *pb.ListReplicasResponse
+			// A store that does not answer shows no seal.
+			if client, err := leader.meta.GetRangeAdminClient(ctx, store.StoreId); err == nil {
+				inventory, _ = client.ListReplicas(ctx, &pb.ListReplicasRequest{StoreId: store.StoreId, Spans: []*pb.Span{keys.MakeKeyspaceSpan(keyspaceID)}})
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, replica := range inventory.GetReplicas() {
+				if !slices.Contains(inventory.UnsealedRangeIds, replica.RangeId) {
+					sealedByRangeID[replica.RangeId] = append(sealedByRangeID[replica.RangeId], sealedReplica{store.StoreId, replica.Epoch})
+				}
+			}
+		})
+	}
+	requests.Wait()
+	snapshot := leader.directory.TakeSnapshot()
+	for entry := range snapshot.IterateKeyspace(keyspaceID) {
+		descriptor := entry.Report.Route.Range
+		if rangeadmin.IsMoving(descriptor) || !slices.ContainsFunc(sealedByRangeID[descriptor.RangeId], func(sealed sealedReplica) bool {
+			return sealed.epoch == descriptor.Epoch && descriptor.FindReplica(sealed.storeID) != nil
+		}) {
+			return false
+		}
+	}
+	return len(sealedByRangeID) > 0 && len(snapshot.ListHoles(keyspaceID)) == 0
+}
+
+type sealedReplica struct{ storeID, epoch uint64 }
+
+// renameIncompleteTable returns the table's new name, which is namePrefix unless that, or a constraint name derived from it, is in use.
 func (leader *leader) renameIncompleteTable(ctx context.Context, tableID uint64, namePrefix string) (newName string, err error) {
 	var pause catalog.Pause
 	newName = namePrefix
 	for attemptIndex := range maxRenameAttemptCount {
-		switch err = leader.renameWithRelatedTables(ctx, tableID, newName, &pause); {
-		case errors.Is(err, catalog.ErrTableExists):
+		err = leader.renameWithRelatedTables(ctx, tableID, newName, &pause)
+		_, isFailure := errors.AsType[*pb.JobFailure](err)
+		switch {
+		case isFailure && attemptIndex == maxRenameAttemptCount-1:
+			return newName, fmt.Errorf("%w: %w", errRenameRefused, err)
+		case isFailure || errors.Is(err, catalog.ErrTableExists):
 			newName = fmt.Sprint(namePrefix, "_", attemptIndex+2)
 		case !errors.Is(err, catalog.ErrConflict):
-			if _, isFailure := errors.AsType[*pb.JobFailure](err); isFailure {
-				err = fmt.Errorf("%w: %w", errRenameRefused, err)
-			}
 			return newName, err
 		}
 	}
 	return newName, err
 }
 
+// waitUntilOnline needs neither the stores nor a worker. The command has cancelled the jobs, so the lease of a replacement ends.
+func (leader *leader) waitUntilOnline(ctx context.Context, table catalog.Table) error {
+	ctx, cancel := leader.runtime.WithTimeout(ctx, incompleteTableTimeout)
+	defer cancel()
+	err := leader.catalog.ReleaseTable(ctx, table.TableId)
+	if err == nil {
+		_, err = leader.catalog.WaitUntilOnline(ctx, table.TableId)
+	}
+	if err != nil && !errors.Is(err, catalog.ErrTableNotFound) {
+		return fmt.Errorf("%w; repeat the command in 30 s", err)
+	}
+	return fmt.Errorf("%w: %s was offline", catalog.ErrConflict, table.GetQualifiedName())
+}
+
 // renameWithRelatedTables makes one attempt. As in RENAME TABLE, a foreign key requires a switch of both its sides.
+// The job of a pending change has its own copy of the names, but is cancelled.
 func (leader *leader) renameWithRelatedTables(ctx context.Context, tableID uint64, newName string, pause *catalog.Pause) error {
 	table, err := leader.catalog.GetTableByID(ctx, tableID)
 	if err != nil || table.Name == newName {
@@ -50,9 +117,8 @@ func (leader *leader) renameWithRelatedTables(ctx context.Context, tableID uint6
 	}
 	var tables []catalog.Table
 	for _, member := range append([]catalog.Table{table}, related...) {
-		// A job has its own copy of the names, and needs the stores to end.
-		if member.IsOffline || member.Change != nil && len(member.ListAllForeignKeys()) > 0 {
-			return fmt.Errorf("%w: a job is changing %s", errRenameRefused, member.GetQualifiedName())
+		if member.IsOffline {
+			return leader.waitUntilOnline(ctx, member)
 		}
 		if !slices.ContainsFunc(tables, func(other catalog.Table) bool { return other.TableId == member.TableId }) {
 			tables = append(tables, member)

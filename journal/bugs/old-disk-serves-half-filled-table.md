@@ -15,6 +15,6 @@ A keyspace is sealed on every live voter before it is published, so a table that
 | Deleting the replicas, or giving the table an empty keyspace | Current stores may still have the whole table. |
 | Stores refuse reads of unsealed ranges | Builds and rewrites write such ranges, and a store does not know which are published. |
 
-**Limit.** [The rename has two open bugs](old-disk-with-foreign-key-is-never-accepted.md). The simulation accepts no loss.
+**Limit.** [The rename had three more bugs](old-disk-with-foreign-key-is-never-accepted.md). The simulation accepts no loss.
 
 **Test.** The script.

@@ -8,11 +8,30 @@ Found by an independent model tester: `old_disk_with_foreign_key_is_never_accept
 
 **Fix.** Meta switches the table together with its parents and children, as `RENAME TABLE` does, and appends a number to a name that is in use.
 
-**Open.**
-
-| Bug | Why it is not fixed |
-|---|---|
-| The table keeps its name and serves part of its rows while a job is changing a related table with a foreign key, or a generated constraint name is in use. The command and meta's log name it (`old_disk_serves_incomplete_parent_during_job`). | A job has its own copy of the names, and its rollback needs the stores. Refusing the disks would make all tables unreadable for good. |
-| The table is renamed although current stores have all its rows (`old_disk_renames_complete_table`). The command says when to rename it back. | A live store is no proof: it may have missed the end of the job, and form a quorum with the old disk. Registrations list unsealed keyspaces, but do not show that a store has each range sealed. Not attempted. |
-
 **Tests.** The tester's script, and `old_disk_with_incomplete_parent_is_never_accepted`. The simulation accepts no loss.
+
+## The table kept its name beside a job
+
+Another tester's `old_disk_serves_incomplete_parent_during_job`: while a job was changing the child, the parent served part of its rows.
+
+**Cause.** Meta refused the rename, since a job has its own copy of the names and needs the stores to end, and admitted the disk anyway.
+
+**Fix.** The rename also updates the foreign keys of a pending change. Meta waits for an offline table, or fails before it admits the disk. A used constraint name gets the next table name.
+
+**Argument.** The command cancels table changes, imports and restores before its request, so no job publishes its copy, and a rollback reads the catalog's. An offline table returns when its replacer's lease ends, which needs no store or worker.
+One that a restore holds is complete, and is released as by `accept-old-meta`. If the catalog rejects five names, the table is still only named; no such case is known.
+
+**Tests.** The script, and `TestIncompleteTableIsRenamedBesideOfflineChildAndUsedConstraintName`.
+
+## A complete table was renamed
+
+`old_disk_renames_complete_table`: a current store had all rows. A live store is no proof, since it may have missed the end of the job too.
+
+**Fix.** Meta asks the serving stores. The table keeps its name only if each range has, at the directory's epoch and outside a move, a member whose replica is sealed. No answer within 3 s means a rename.
+
+**Argument.** A sealed replica has every ingest. The accepted disk votes only once it has the log of each peer that an operator has not given up, so every later leader has the seal.
+That needs a disk without any restart proof. A copy of the last process's disk could still use its fences, so the acceptance now voids them. Giving up the sealed store afterwards is a second accepted loss.
+
+**Cost.** An accepted copy also waits for a peer that its process had fenced, and ignores `confirm-disk`.
+
+**Tests.** The script, `old_disk_trusts_store_that_missed_rewrite` and `TestAcceptedOldDiskOfLastProcessHasNoProof`.

@@ -300,7 +300,7 @@ func FollowParentChange(child, parent *pb.Table, tableChange *pb.TableChange) (*
 
 // followRenames makes the foreign keys of next follow their parents.
 func followRenames(next *pb.Table, formerVersions []Table, nextVersions []*pb.Table) {
-	for _, key := range next.ForeignKeys {
+	for _, key := range next.ListAllForeignKeys() {
 		if position := slices.IndexFunc(formerVersions, func(former Table) bool { return IsSameTable(former.GetTableName(), key.Parent) }); position >= 0 {
 			key.Parent = nextVersions[position].GetTableName()
 		}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -106,4 +107,22 @@ func TestUnprovedStartMarksStoreUntilItsNextTakeover(t *testing.T) {
 	require.True(t, registerDisk(3, 1, 5), "process 2 has crashed during its start")
 	registerDisk(3, 3, 6)
 	require.False(t, registerDisk(4, 3, 7))
+}
+
+func TestAcceptedOldDiskOfLastProcessHasNoProof(t *testing.T) {
+	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
+	registry.config.CheckRedundancy = func(uint64) error { return errors.New("no quorum") }
+	registerDisk := func(processID, diskProcessID, diskSequence uint64) *pb.RegisterStoreResponse {
+		request := makeEmptyRequest(processID)
+		request.StoreId, request.ClusterId, request.DiskProcessId, request.DiskSequence = 1, registry.clusterID, diskProcessID, diskSequence
+		return registerStore(t, registry, request)
+	}
+	registerStore(t, registry, makeEmptyRequest(1))
+	registerDisk(1, 1, 1)
+	sendHeartbeat(t, registry, 10)
+	require.NotEmpty(t, registerDisk(2, 1, 5).Refusal)
+	require.NoError(t, registry.AcceptOldDisk("store"))
+	response := registerDisk(2, 1, 5)
+	require.Empty(t, response.Refusal)
+	require.Equal(t, pb.DiskRecency_DISK_RECENCY_UNKNOWN, response.DiskRecency)
 }

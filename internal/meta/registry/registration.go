@@ -305,7 +305,8 @@ func (registry *Registry) AcceptOldDisk(name string) error {
 		// At two steps a second, a store that is cut off from meta takes 68 years to cover the margin.
 		const sequenceMargin = 1 << 32
 		next = registry.stores[refused.storeID].record
-		next.StartProcessID = 0
+		// A copy of the last process's disk must not rely on that process's fences.
+		next.StartProcessID, next.DiskRecency = 0, pb.DiskRecency_DISK_RECENCY_UNKNOWN
 		next.MinDiskSequence = max(next.MinDiskSequence, registry.sequences[refused.storeID]) + sequenceMargin
 		registry.sequences[refused.storeID], registry.hasUnflushedSequences = refused.diskSequence, true
 	}

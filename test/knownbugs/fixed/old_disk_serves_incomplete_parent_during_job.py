@@ -36,6 +36,11 @@ def reproduce_bug(cluster, is_control):
     accept_old_disks(cluster)
     result = cluster.try_sql("SELECT COUNT(*) FROM d.parent", timeout_seconds=8)
     yield f"row_count={ROW_COUNT}, or no answer", result, result.error_code is None and str(result) != str(ROW_COUNT)
+    require_condition(lambda: str(cluster.try_sql("SELECT COUNT(*) FROM rangefill.jobs WHERE state NOT IN ('succeeded', 'rolled_back')")) == "0", "only finished jobs")
+    parent_name = str(cluster.try_sql("SELECT referenced_table_name FROM information_schema.referential_constraints"))
+    yield "a foreign key to the renamed table", parent_name, not parent_name.startswith("incomplete_")
+    results = [str(cluster.try_sql(statement)) for statement in (f"RENAME TABLE d.{parent_name} TO d.parent", "INSERT INTO d.child VALUES (-1)")]
+    yield "OK, and then error 1452", results, results[0] != "OK" or "1452" not in results[1]
 
 
 run_reproduction(reproduce_bug)
