@@ -15,6 +15,6 @@ An independent model tester read [the fix for a store that is restored with meta
 **Argument.** An unproved member starts without a leader only after all others have answered, and its request before etcd starts carries the flag. So every candidate has it before that member votes, and one that restarts asks its peers again.
 A member that loses its shared memory loses its proof too. A confirmation follows the leader's first write, which has the marks. No clock is involved.
 
-**Cost.** A store that is down during `recover-meta` needs all its peers at its next start, or `confirm-disk`.
+**Cost.** A store that is down during `recover-meta`, or restarts because it refuses the survivor, needs all its peers at its next start, or `confirm-disk`.
 
 **Tests.** `TestEveryMemberKnowsOfUnprovedStartUntilHistoryIsConfirmed` and `TestSurvivorWithProofCountsAsUnproved`. The simulation has no etcd.
