@@ -38,7 +38,7 @@ func TestLargeZstdWindowReservesMemoryOrIsRejected(t *testing.T) {
 	encoder, err := zstd.NewWriter(nil, zstd.WithWindowSize(1<<20))
 	require.NoError(t, err)
 	for prefix, prefixRowCount := range map[string]int{encodeRawFrame("id,note\n", 20): 0, string(encoder.EncodeAll([]byte(rows), nil)): 100_000} {
-		for windowLog, expectedCallCount := range map[byte]int{23: 0, 24: 1, 27: 1, 28: 1} {
+		for windowLog, expectedCallCount := range map[byte]int{23: 0, 24: 1, 27: 1, 28: 0} {
 			data := prefix + encodeRawFrame("2,b\n", windowLog) + encodeRawFrame("3,c\n", 20)
 			input, schema, err := makeInput(makeTable(t, "id int", "note text"), Format{}, data, data)
 			require.NoError(t, err)

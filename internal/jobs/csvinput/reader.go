@@ -37,7 +37,7 @@ type Reader struct {
 	// OnLargeRecord, if set, precedes each growth of the buffer beyond LargeRecordBytes, and the allocation of a large zstd window.
 	OnLargeRecord func(ctx context.Context) error
 	// ListResumePoints, if set, returns results of GetResumePoint for the same Input.
-	ListResumePoints func() []*pb.GzipResumePoint
+	ListResumePoints func() []*pb.ResumePoint
 
 	input      *Input
 	chunkBytes int
@@ -144,7 +144,7 @@ func (reader *Reader) openFile(ctx context.Context, start Position) (err error) 
 		return nil
 	}
 	if point := reader.selectResumePoint(start); point != nil {
-		return reader.resumeGzip(ctx, point)
+		return reader.resumeFile(ctx, point)
 	}
 	if reader.text, err = reader.openText(ctx, start.FileIndex, reader.reserveMemory); err != nil {
 		return err
@@ -200,7 +200,7 @@ func (reader *Reader) fillBuffer(ctx context.Context, endOffset int64) (err erro
 			return err
 		}
 	}
-	reader.findGzipPoint() // This frees the earlier points.
+	reader.findResumeState() // This frees the earlier points.
 	// A record that exceeds a chunk doubles the read, which keeps the rescanning linear.
 	byteCount := int(min(int64(max(reader.chunkBytes, min(length, maxRecordBytes-length))), endOffset-reader.position.Offset-int64(length)))
 	reader.buffer = append(slices.Grow(reader.buffer[:0], length+byteCount), reader.unread...)

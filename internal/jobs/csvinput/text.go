@@ -12,9 +12,9 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"rangefill/internal/encoding/rowcodec"
 )
@@ -118,16 +118,28 @@ func DecompressStream(source *bufio.Reader) (io.Reader, error) {
 type textReader struct {
 	source  *rangeReader
 	decoded io.Reader
-	// gzip is nil unless decoded reads from it.
-	gzip *gzipReader
+	points  decoderPoints
+	// transcoder is nil unless decoded reads from it.
+	transcoder *transcoder
 	textFormat
 }
+
+type compression int
+
+const (
+	compressionNone compression = iota
+	compressionGzip
+	compressionZstd
+)
 
 // textFormat describes how a file stores its text.
 type textFormat struct {
 	// isSeekable means that the text is the file's bytes after markBytes.
-	isSeekable bool
-	markBytes  int64
+	isSeekable  bool
+	markBytes   int64
+	compression compression
+	// encoding is nil for UTF-8.
+	encoding encoding.Encoding
 	// isTranscoded means that a decoder writes U+FFFD for invalid input.
 	isTranscoded           bool
 	hasCarriageReturnLines bool
@@ -142,10 +154,10 @@ func (reader *Reader) openText(ctx context.Context, fileIndex int64, reserveMemo
 	// The next read repeats an error.
 	switch magic, _ := stored.Peek(magicBytes); {
 	case isGzip(magic):
-		text.gzip = &gzipReader{source: text.source, stored: stored}
-		decompressed = text.gzip
+		text.compression, decompressed = compressionGzip, &gzipReader{source: text.source, stored: stored, points: &text.points}
 	case isZstd(magic):
-		decompressed = &zstdReader{reader: reader, source: text.source, stored: stored, reserveMemory: reserveMemory}
+		text.compression = compressionZstd
+		decompressed = &zstdReader{reader: reader, source: text.source, stored: stored, points: &text.points, reserveMemory: reserveMemory}
 	}
 	encoded := bufio.NewReaderSize(decompressed, readBufferBytes)
 	start, err := encoded.Peek(len(byteOrderMark))
@@ -153,18 +165,21 @@ func (reader *Reader) openText(ctx context.Context, fileIndex int64, reserveMemo
 		text.source.closeBody()
 		return nil, text.convertError(err)
 	}
-	var decoder transform.Transformer = transform.Nop
-	if encoding, err := htmlindex.Get(input.format.Encoding); err == nil && encoding != unicode.UTF8 {
-		decoder = encoding.NewDecoder()
+	if declared, err := htmlindex.Get(input.format.Encoding); err == nil && declared != unicode.UTF8 {
+		text.encoding = declared
 	}
-	text.isTranscoded = decoder != transform.Nop || strings.HasPrefix(string(start), "\xff\xfe") || strings.HasPrefix(string(start), "\xfe\xff")
-	text.isSeekable, text.decoded = decompressed == stored && !text.isTranscoded, encoded
-	if text.isTranscoded {
-		text.decoded = transform.NewReader(encoded, unicode.BOMOverride(decoder))
-	} else if string(start) == byteOrderMark {
-		markBytes, _ := encoded.Discard(len(byteOrderMark)) // Peek has buffered them.
-		text.markBytes = int64(markBytes)
+	text.isTranscoded = text.encoding != nil
+	switch {
+	case string(start) == byteOrderMark:
+		text.markBytes, text.encoding = int64(len(byteOrderMark)), nil
+	case strings.HasPrefix(string(start), "\xff\xfe"):
+		text.markBytes, text.encoding, text.isTranscoded = 2, unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), true
+	case strings.HasPrefix(string(start), "\xfe\xff"):
+		text.markBytes, text.encoding, text.isTranscoded = 2, unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM), true
 	}
+	text.isSeekable = text.compression == compressionNone && !text.isTranscoded
+	_, _ = encoded.Discard(int(text.markBytes)) // Peek has buffered them.
+	text.startTranscoder(encoded, characterStart{decodedOffset: text.markBytes})
 	return text, nil
 }
 

@@ -121,13 +121,13 @@ func (source *fileSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit 
 }
 
 // listResumePoints includes those of the other scans, one of which ends where this one starts. The mirror may lack the last checkpoint of this one.
-func (source *fileSource) listResumePoints() []*pb.GzipResumePoint {
-	points := []*pb.GzipResumePoint{source.task.Subtask.ImportResult.GetResumePoint()}
+func (source *fileSource) listResumePoints() []*pb.ResumePoint {
+	points := []*pb.ResumePoint{source.task.Subtask.ImportResult.GetResumePoint()}
 	scans, _ := copySubtasks(source.task.Mirror, source.task.Job.Id, pb.SubtaskKind_SUBTASK_KIND_SCAN)
 	for _, scan := range scans {
 		points = append(points, scan.Record.ImportResult.GetResumePoint())
 	}
-	return slices.DeleteFunc(points, func(point *pb.GzipResumePoint) bool { return point == nil })
+	return slices.DeleteFunc(points, func(point *pb.ResumePoint) bool { return point == nil })
 }
 
 // GetRecords implements csvinput.Output.

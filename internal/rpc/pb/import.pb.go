@@ -398,7 +398,7 @@ type ImportResult struct {
 	// For a survey: the CRC-32C of each checksummed range of its span.
 	Checksums []uint32 `protobuf:"fixed32,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	// For a scan that has stopped within a gzip file.
-	ResumePoint   *GzipResumePoint `protobuf:"bytes,5,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	ResumePoint   *ResumePoint `protobuf:"bytes,5,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,24 +461,27 @@ func (x *ImportResult) GetChecksums() []uint32 {
 	return nil
 }
 
-func (x *ImportResult) GetResumePoint() *GzipResumePoint {
+func (x *ImportResult) GetResumePoint() *ResumePoint {
 	if x != nil {
 		return x.ResumePoint
 	}
 	return nil
 }
 
-// GzipResumePoint lets a reader reach a record without decoding the file from its start.
-type GzipResumePoint struct {
+// ResumePoint lets a reader reach a record without decoding the file from its start.
+type ResumePoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start of the record, as in csvinput.Position.
 	FileIndex int64 `protobuf:"varint,1,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
 	Offset    int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	LineCount int64 `protobuf:"varint,3,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
-	// An earlier end of a DEFLATE block: its position in the file, and in the decompressed bytes.
+	// A start of a character at or before it: its position in the text, and in the decompressed bytes.
+	CharacterOffset        int64 `protobuf:"varint,9,opt,name=character_offset,json=characterOffset,proto3" json:"character_offset,omitempty"`
+	CharacterDecodedOffset int64 `protobuf:"varint,10,opt,name=character_decoded_offset,json=characterDecodedOffset,proto3" json:"character_decoded_offset,omitempty"`
+	// An earlier end of a DEFLATE block or of a Zstandard frame: its position in the file, and in the decompressed bytes.
 	StoredBitOffset int64 `protobuf:"varint,4,opt,name=stored_bit_offset,json=storedBitOffset,proto3" json:"stored_bit_offset,omitempty"`
 	DecodedOffset   int64 `protobuf:"varint,5,opt,name=decoded_offset,json=decodedOffset,proto3" json:"decoded_offset,omitempty"`
-	// The 32 KiB before decoded_offset, as a Zstandard frame.
+	// The rest is for gzip. The 32 KiB before decoded_offset, as a Zstandard frame.
 	Window []byte `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
 	// The CRC-32 and the size of the member up to decoded_offset, as in its trailer.
 	MemberChecksum uint32 `protobuf:"fixed32,7,opt,name=member_checksum,json=memberChecksum,proto3" json:"member_checksum,omitempty"`
@@ -487,20 +490,20 @@ type GzipResumePoint struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *GzipResumePoint) Reset() {
-	*x = GzipResumePoint{}
+func (x *ResumePoint) Reset() {
+	*x = ResumePoint{}
 	mi := &file_import_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GzipResumePoint) String() string {
+func (x *ResumePoint) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GzipResumePoint) ProtoMessage() {}
+func (*ResumePoint) ProtoMessage() {}
 
-func (x *GzipResumePoint) ProtoReflect() protoreflect.Message {
+func (x *ResumePoint) ProtoReflect() protoreflect.Message {
 	mi := &file_import_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -512,61 +515,75 @@ func (x *GzipResumePoint) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GzipResumePoint.ProtoReflect.Descriptor instead.
-func (*GzipResumePoint) Descriptor() ([]byte, []int) {
+// Deprecated: Use ResumePoint.ProtoReflect.Descriptor instead.
+func (*ResumePoint) Descriptor() ([]byte, []int) {
 	return file_import_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *GzipResumePoint) GetFileIndex() int64 {
+func (x *ResumePoint) GetFileIndex() int64 {
 	if x != nil {
 		return x.FileIndex
 	}
 	return 0
 }
 
-func (x *GzipResumePoint) GetOffset() int64 {
+func (x *ResumePoint) GetOffset() int64 {
 	if x != nil {
 		return x.Offset
 	}
 	return 0
 }
 
-func (x *GzipResumePoint) GetLineCount() int64 {
+func (x *ResumePoint) GetLineCount() int64 {
 	if x != nil {
 		return x.LineCount
 	}
 	return 0
 }
 
-func (x *GzipResumePoint) GetStoredBitOffset() int64 {
+func (x *ResumePoint) GetCharacterOffset() int64 {
+	if x != nil {
+		return x.CharacterOffset
+	}
+	return 0
+}
+
+func (x *ResumePoint) GetCharacterDecodedOffset() int64 {
+	if x != nil {
+		return x.CharacterDecodedOffset
+	}
+	return 0
+}
+
+func (x *ResumePoint) GetStoredBitOffset() int64 {
 	if x != nil {
 		return x.StoredBitOffset
 	}
 	return 0
 }
 
-func (x *GzipResumePoint) GetDecodedOffset() int64 {
+func (x *ResumePoint) GetDecodedOffset() int64 {
 	if x != nil {
 		return x.DecodedOffset
 	}
 	return 0
 }
 
-func (x *GzipResumePoint) GetWindow() []byte {
+func (x *ResumePoint) GetWindow() []byte {
 	if x != nil {
 		return x.Window
 	}
 	return nil
 }
 
-func (x *GzipResumePoint) GetMemberChecksum() uint32 {
+func (x *ResumePoint) GetMemberChecksum() uint32 {
 	if x != nil {
 		return x.MemberChecksum
 	}
 	return 0
 }
 
-func (x *GzipResumePoint) GetMemberBytes() uint32 {
+func (x *ResumePoint) GetMemberBytes() uint32 {
 	if x != nil {
 		return x.MemberBytes
 	}
@@ -905,19 +922,22 @@ const file_import_proto_rawDesc = "" +
 	"changeTime\"Z\n" +
 	"\rUploadedBlock\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12\x1b\n" +
-	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\"\x84\x02\n" +
+	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\"\x80\x02\n" +
 	"\fImportResult\x12.\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x16.rangefill.PieceSurveyR\x06pieces\x120\n" +
 	"\x14generated_row_counts\x18\x02 \x03(\x04R\x12generatedRowCounts\x125\n" +
 	"\bfindings\x18\x03 \x01(\v2\x19.rangefill.ImportFindingsR\bfindings\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12=\n" +
-	"\fresume_point\x18\x05 \x01(\v2\x1a.rangefill.GzipResumePointR\vresumePoint\"\x9e\x02\n" +
-	"\x0fGzipResumePoint\x12\x1d\n" +
+	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x129\n" +
+	"\fresume_point\x18\x05 \x01(\v2\x16.rangefill.ResumePointR\vresumePoint\"\xff\x02\n" +
+	"\vResumePoint\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x01 \x01(\x03R\tfileIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"line_count\x18\x03 \x01(\x03R\tlineCount\x12*\n" +
+	"line_count\x18\x03 \x01(\x03R\tlineCount\x12)\n" +
+	"\x10character_offset\x18\t \x01(\x03R\x0fcharacterOffset\x128\n" +
+	"\x18character_decoded_offset\x18\n" +
+	" \x01(\x03R\x16characterDecodedOffset\x12*\n" +
 	"\x11stored_bit_offset\x18\x04 \x01(\x03R\x0fstoredBitOffset\x12%\n" +
 	"\x0edecoded_offset\x18\x05 \x01(\x03R\rdecodedOffset\x12\x16\n" +
 	"\x06window\x18\x06 \x01(\fR\x06window\x12'\n" +
@@ -964,20 +984,20 @@ func file_import_proto_rawDescGZIP() []byte {
 
 var file_import_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_import_proto_goTypes = []any{
-	(*ImportDetails)(nil),   // 0: rangefill.ImportDetails
-	(*ImportDefault)(nil),   // 1: rangefill.ImportDefault
-	(*ImportFileList)(nil),  // 2: rangefill.ImportFileList
-	(*ImportFile)(nil),      // 3: rangefill.ImportFile
-	(*UploadedBlock)(nil),   // 4: rangefill.UploadedBlock
-	(*ImportResult)(nil),    // 5: rangefill.ImportResult
-	(*GzipResumePoint)(nil), // 6: rangefill.GzipResumePoint
-	(*PieceSurvey)(nil),     // 7: rangefill.PieceSurvey
-	(*LineStart)(nil),       // 8: rangefill.LineStart
-	(*ImportFindings)(nil),  // 9: rangefill.ImportFindings
-	(*ImportValue)(nil),     // 10: rangefill.ImportValue
-	(*Table)(nil),           // 11: rangefill.Table
-	(*Claim)(nil),           // 12: rangefill.Claim
-	(*FileReference)(nil),   // 13: rangefill.FileReference
+	(*ImportDetails)(nil),  // 0: rangefill.ImportDetails
+	(*ImportDefault)(nil),  // 1: rangefill.ImportDefault
+	(*ImportFileList)(nil), // 2: rangefill.ImportFileList
+	(*ImportFile)(nil),     // 3: rangefill.ImportFile
+	(*UploadedBlock)(nil),  // 4: rangefill.UploadedBlock
+	(*ImportResult)(nil),   // 5: rangefill.ImportResult
+	(*ResumePoint)(nil),    // 6: rangefill.ResumePoint
+	(*PieceSurvey)(nil),    // 7: rangefill.PieceSurvey
+	(*LineStart)(nil),      // 8: rangefill.LineStart
+	(*ImportFindings)(nil), // 9: rangefill.ImportFindings
+	(*ImportValue)(nil),    // 10: rangefill.ImportValue
+	(*Table)(nil),          // 11: rangefill.Table
+	(*Claim)(nil),          // 12: rangefill.Claim
+	(*FileReference)(nil),  // 13: rangefill.FileReference
 }
 var file_import_proto_depIdxs = []int32{
 	11, // 0: rangefill.ImportDetails.table:type_name -> rangefill.Table
@@ -988,7 +1008,7 @@ var file_import_proto_depIdxs = []int32{
 	13, // 5: rangefill.UploadedBlock.file:type_name -> rangefill.FileReference
 	7,  // 6: rangefill.ImportResult.pieces:type_name -> rangefill.PieceSurvey
 	9,  // 7: rangefill.ImportResult.findings:type_name -> rangefill.ImportFindings
-	6,  // 8: rangefill.ImportResult.resume_point:type_name -> rangefill.GzipResumePoint
+	6,  // 8: rangefill.ImportResult.resume_point:type_name -> rangefill.ResumePoint
 	8,  // 9: rangefill.PieceSurvey.even_start:type_name -> rangefill.LineStart
 	8,  // 10: rangefill.PieceSurvey.odd_start:type_name -> rangefill.LineStart
 	10, // 11: rangefill.ImportFindings.evidence:type_name -> rangefill.ImportValue

@@ -190,14 +190,16 @@ func (m *ImportResult) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *GzipResumePoint) CloneVT() *GzipResumePoint {
+func (m *ResumePoint) CloneVT() *ResumePoint {
 	if m == nil {
-		return (*GzipResumePoint)(nil)
+		return (*ResumePoint)(nil)
 	}
-	r := new(GzipResumePoint)
+	r := new(ResumePoint)
 	r.FileIndex = m.FileIndex
 	r.Offset = m.Offset
 	r.LineCount = m.LineCount
+	r.CharacterOffset = m.CharacterOffset
+	r.CharacterDecodedOffset = m.CharacterDecodedOffset
 	r.StoredBitOffset = m.StoredBitOffset
 	r.DecodedOffset = m.DecodedOffset
 	r.MemberChecksum = m.MemberChecksum
@@ -214,7 +216,7 @@ func (m *GzipResumePoint) CloneVT() *GzipResumePoint {
 	return r
 }
 
-func (m *GzipResumePoint) CloneMessageVT() proto.Message {
+func (m *ResumePoint) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -564,7 +566,7 @@ func (this *ImportResult) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *GzipResumePoint) EqualVT(that *GzipResumePoint) bool {
+func (this *ResumePoint) EqualVT(that *ResumePoint) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -594,11 +596,17 @@ func (this *GzipResumePoint) EqualVT(that *GzipResumePoint) bool {
 	if this.MemberBytes != that.MemberBytes {
 		return false
 	}
+	if this.CharacterOffset != that.CharacterOffset {
+		return false
+	}
+	if this.CharacterDecodedOffset != that.CharacterDecodedOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *GzipResumePoint) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*GzipResumePoint)
+func (this *ResumePoint) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ResumePoint)
 	if !ok {
 		return false
 	}
@@ -1188,7 +1196,7 @@ func (m *ImportResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *GzipResumePoint) MarshalVT() (dAtA []byte, err error) {
+func (m *ResumePoint) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1201,12 +1209,12 @@ func (m *GzipResumePoint) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *GzipResumePoint) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ResumePoint) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *GzipResumePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ResumePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1217,6 +1225,16 @@ func (m *GzipResumePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CharacterDecodedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CharacterDecodedOffset))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.CharacterOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CharacterOffset))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MemberBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberBytes))
@@ -1687,7 +1705,7 @@ func (m *ImportResult) SizeVT() (n int) {
 	return n
 }
 
-func (m *GzipResumePoint) SizeVT() (n int) {
+func (m *ResumePoint) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1717,6 +1735,12 @@ func (m *GzipResumePoint) SizeVT() (n int) {
 	}
 	if m.MemberBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberBytes))
+	}
+	if m.CharacterOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CharacterOffset))
+	}
+	if m.CharacterDecodedOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CharacterDecodedOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3029,7 +3053,7 @@ func (m *ImportResult) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.ResumePoint == nil {
-				m.ResumePoint = &GzipResumePoint{}
+				m.ResumePoint = &ResumePoint{}
 			}
 			if err := m.ResumePoint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3057,7 +3081,7 @@ func (m *ImportResult) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *GzipResumePoint) UnmarshalVT(dAtA []byte) error {
+func (m *ResumePoint) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3080,10 +3104,10 @@ func (m *GzipResumePoint) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: GzipResumePoint: wiretype end group for non-group")
+			return fmt.Errorf("proto: ResumePoint: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: GzipResumePoint: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ResumePoint: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3240,6 +3264,44 @@ func (m *GzipResumePoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CharacterOffset", wireType)
+			}
+			m.CharacterOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CharacterOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CharacterDecodedOffset", wireType)
+			}
+			m.CharacterDecodedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CharacterDecodedOffset |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,4 +1,4 @@
-"""After a worker's crash, an import reads a zstd file again from byte 0. Repeated crashes therefore stop all progress.
+"""After a worker's crash, an import reads a zstd file of one frame again from byte 0. Repeated crashes therefore stop all progress.
 
 An S3 server sends 5 MB/s per request. Once 80% of the rows are scanned, the only worker is killed four times, 3.5 s after each restart.
 A checkpoint of 5,000 rows takes under 0.1 s to fetch. The control has the same crashes, and an uncompressed file.
