@@ -65,6 +65,11 @@ It is a job; see 'rangefill job'. An interrupt cancels it.`,
 			return err
 		}
 		details = final.GetRestore()
+		suspectTables, err := client.ListRestoredSuspects(command.Context(), details)
+		if err != nil {
+			return fmt.Errorf("list the tables, whose restore has succeeded: %w", err)
+		}
+		defer printSuspectTables(command.ErrOrStderr(), suspectTables, true)
 		report := restoreReport{
 			Name: details.Name, TableCount: details.PublishedTableCount, RowCount: final.Counters.IngestedEntryCount, HasOtherAccounts: details.HasOtherAccounts, Seconds: seconds,
 		}

@@ -122,7 +122,7 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 	}
 	printUnverifiedIndexes(output, status.UnverifiedIndexes)
 	printUnverifiedTables(output, status.UnverifiedTables)
-	printSuspectTables(output, status.SuspectTables)
+	printSuspectTables(output, status.SuspectTables, false)
 	for _, snapshot := range status.ProtectedSnapshots {
 		fmt.Fprintf(output, "\nProtected snapshot: job %d keeps all row versions since %s until it ends\n", snapshot.JobID, snapshot.SnapshotTime.Format(time.RFC3339))
 	}

@@ -60,17 +60,27 @@ func printUnverifiedTables(output io.Writer, tables []admin.UnverifiedTable) {
 	}
 }
 
-func printSuspectTables(output io.Writer, tables []admin.SuspectTable) {
-	if len(tables) == 0 {
-		return
-	}
-	fmt.Fprintln(output, "\nAltered tables that release 23a1ea9f may have damaged:")
+// printSuspectTables omits the tables that are not altered unless includesCopies.
+func printSuspectTables(output io.Writer, tables []admin.SuspectTable, includesCopies bool) {
+	var altered, others []string
 	for _, table := range tables {
 		description := "keys: " + cmp.Or(strings.Join(table.Keys, ", "), "none")
 		if len(table.SetColumns) > 0 {
 			description += "; SET columns: " + strings.Join(table.SetColumns, ", ")
 		}
-		fmt.Fprintf(output, "  %s has %s\n", escapeText(table.Table), escapeText(description))
+		if line := fmt.Sprintf("  %s has %s\n", escapeText(table.Table), escapeText(description)); table.IsAltered {
+			altered = append(altered, line)
+		} else if includesCopies {
+			others = append(others, line)
+		}
 	}
-	fmt.Fprintln(output, "  Next step: compare the keys with those that you declared, and a SET that was a number with a backup")
+	if len(others) > 0 {
+		fmt.Fprint(output, "\nTables that may be damaged if they are restored or copied (CREATE TABLE ... LIKE) from one that release 23a1ea9f altered:\n", strings.Join(others, ""))
+	}
+	if len(altered) > 0 {
+		fmt.Fprint(output, "\nAltered tables that release 23a1ea9f may have damaged:\n", strings.Join(altered, ""))
+	}
+	if len(altered)+len(others) > 0 {
+		fmt.Fprintln(output, "  Next step: compare the keys with those that you declared, and a SET that was a number with a backup")
+	}
 }

@@ -24,13 +24,17 @@ This cannot be undone: binaries of the previous release can then neither open a 
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		suspectTables, err := client.ListSuspectTables(ctx)
-		if err == nil {
-			err = client.FinalizeUpgrade(ctx)
+		if err != nil {
+			return err
+		}
+		err = client.FinalizeUpgrade(ctx)
+		// An attempt that has timed out may have raised the version, after which no call has the list.
+		if err == nil || ctx.Err() != nil {
+			printSuspectTables(command.ErrOrStderr(), suspectTables, true)
 		}
 		if err != nil {
 			return err
 		}
-		printSuspectTables(command.ErrOrStderr(), suspectTables)
 		fmt.Fprintf(command.OutOrStdout(), "The cluster version is %d.\n", client.Meta.Gate.GetVersion())
 		return nil
 	})

@@ -7,10 +7,12 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/backupformat"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/jobs/rowverify"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -23,6 +25,8 @@ const (
 	largeDefinitionBytes = 1 << 20
 	// publicationOverheadBytes covers the keys beside one definition, and the growth of the job's record.
 	publicationOverheadBytes = 32 << 10
+	// lastUnverifiedVersion is that of 23a1ea9f, whose bugs could write rows that violate their definition.
+	lastUnverifiedVersion clusterversion.Version = 6
 )
 
 // publishSelection is JOB_STEP_PUBLISH_TABLES.
@@ -52,11 +56,21 @@ func publishSelection(ctx context.Context, driver *owner.Driver, selection *pb.B
 	if err != nil {
 		return err
 	}
+	if clusterversion.Version(selection.ClusterVersion) <= lastUnverifiedVersion {
+		var tableIDs []uint64
+		for _, keyspaceID := range driver.Job.GetRestore().KeyspaceIds {
+			tableIDs = append(tableIDs, uint64(keyspaceID))
+		}
+		if err := rowverify.RequestTables(ctx, driver.Metadata, tableIDs); err != nil {
+			return err
+		}
+	}
 	final, err := driver.MakeFinalRecord(ctx, pb.JobState_JOB_STATE_SUCCEEDED)
 	if err != nil {
 		return err
 	}
 	final.GetRestore().KeyspaceIds, final.GetRestore().HasOtherAccounts = nil, hasOtherAccounts
+	final.GetRestore().BackupClusterVersion = selection.ClusterVersion
 	queue.AddJobEvent(final, driver.Runtime.Now(), "phase", "published %d tables", len(selection.Tables))
 	return driver.WriteJob(ctx, final, nil)
 }

@@ -73,17 +73,26 @@ func ListRecords(ctx context.Context, store metakv.Store) (map[uint64]Record, er
 // RequestAllTables makes the workers verify every table from its first row.
 func RequestAllTables(ctx context.Context, meta *metaclient.Client) error {
 	tables, err := catalog.New(concurrency.System, meta.KV, meta).ListTables(ctx, "")
-	var operations []metakv.Operation
+	if err != nil {
+		return fmt.Errorf("list the tables whose rows to verify: %w", err)
+	}
+	var tableIDs []uint64
 	for _, table := range tables {
-		operations = append(operations, Record{IsPending: true}.makeOperation(table.TableId))
+		tableIDs = append(tableIDs, table.TableId)
+	}
+	return RequestTables(ctx, meta.KV, tableIDs)
+}
+
+// RequestTables makes the workers verify some tables from their first rows.
+func RequestTables(ctx context.Context, store metakv.Store, tableIDs []uint64) error {
+	var operations []metakv.Operation
+	for _, tableID := range tableIDs {
+		operations = append(operations, Record{IsPending: true}.makeOperation(tableID))
 	}
 	for batch := range slices.Chunk(operations, metakv.MaxOperationCount) {
-		if err == nil {
-			_, err = meta.KV.Commit(ctx, nil, batch...)
+		if _, err := store.Commit(ctx, nil, batch...); err != nil {
+			return fmt.Errorf("request the verification of the rows: %w", err)
 		}
-	}
-	if err != nil {
-		return fmt.Errorf("request the verification of the rows: %w", err)
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"rangefill/internal/cluster/catalog"
@@ -23,9 +25,11 @@ type UnverifiedTable struct {
 	Violations []string `json:"violations"`
 }
 
-// SuspectTable is a table that was altered under faultyAlterVersion. Only its owner knows whether it is as declared.
+// SuspectTable is a table from faultyAlterVersion. Only its owner knows whether it is as declared.
 type SuspectTable struct {
 	Table string `json:"table"`
+	// IsAltered is false for a table that is damaged only if it is a copy of another, by CREATE TABLE ... LIKE, a backup or a dump. A copy leaves no trace.
+	IsAltered bool `json:"is_altered"`
 	// Keys holds each key's name and parts.
 	Keys       []string `json:"keys"`
 	SetColumns []string `json:"set_columns"`
@@ -53,13 +57,27 @@ func (client *Client) ListSuspectTables(ctx context.Context) ([]SuspectTable, er
 	return listSuspectTables(tables, version), err
 }
 
+// ListRestoredSuspects returns the tables that a restore with the final details has created from a backup of faultyAlterVersion.
+func (client *Client) ListRestoredSuspects(ctx context.Context, details *pb.RestoreDetails) ([]SuspectTable, error) {
+	if clusterversion.Version(details.BackupClusterVersion) != faultyAlterVersion {
+		return []SuspectTable{}, nil
+	}
+	tables, err := client.Catalog.ListTables(ctx, "")
+	if target := cmp.Or(details.TargetTable, details.SourceTable); target != nil {
+		tables = slices.DeleteFunc(tables, func(table catalog.Table) bool {
+			return !catalog.IsSameName(table.Database, target.Database) || !catalog.IsSameName(table.Name, target.Name)
+		})
+	}
+	return listSuspectTables(tables, faultyAlterVersion), err
+}
+
 func listSuspectTables(tables []catalog.Table, version clusterversion.Version) []SuspectTable {
 	suspects := []SuspectTable{}
+	if version != faultyAlterVersion {
+		return suspects
+	}
 	for _, table := range tables {
-		if version != faultyAlterVersion || table.SwitchTimestamp == 0 {
-			continue
-		}
-		suspect := SuspectTable{Table: table.GetQualifiedName(), Keys: []string{}, SetColumns: []string{}}
+		suspect := SuspectTable{Table: table.GetQualifiedName(), IsAltered: table.SwitchTimestamp != 0, Keys: []string{}, SetColumns: []string{}}
 		if !table.Columns[table.PrimaryKey[0].ColumnIndex].IsHidden {
 			suspect.Keys = append(suspect.Keys, formatKey(table.Table, "PRIMARY", table.PrimaryKey))
 		}

@@ -39,7 +39,9 @@ func listDataProblems(status admin.Status) (problems []notice) {
 		}
 	}
 	for _, table := range status.SuspectTables {
-		suspectTables = append(suspectTables, table.Table)
+		if table.IsAltered {
+			suspectTables = append(suspectTables, table.Table)
+		}
 	}
 	addProblem := func(class, description string, names []string, remedy string) {
 		if len(names) == 0 {

@@ -769,8 +769,10 @@ type RestoreDetails struct {
 	PublishedTableCount uint32 `protobuf:"varint,7,opt,name=published_table_count,json=publishedTableCount,proto3" json:"published_table_count,omitempty"`
 	// Set in the final record if the cluster has kept its own accounts.
 	HasOtherAccounts bool `protobuf:"varint,8,opt,name=has_other_accounts,json=hasOtherAccounts,proto3" json:"has_other_accounts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in the final record: BackupManifest.cluster_version.
+	BackupClusterVersion uint32 `protobuf:"varint,9,opt,name=backup_cluster_version,json=backupClusterVersion,proto3" json:"backup_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RestoreDetails) Reset() {
@@ -857,6 +859,13 @@ func (x *RestoreDetails) GetHasOtherAccounts() bool {
 		return x.HasOtherAccounts
 	}
 	return false
+}
+
+func (x *RestoreDetails) GetBackupClusterVersion() uint32 {
+	if x != nil {
+		return x.BackupClusterVersion
+	}
+	return 0
 }
 
 type RestoreIndexesDetails struct {
@@ -979,7 +988,7 @@ const file_backup_proto_rawDesc = "" +
 	"\vtable_count\x18\x05 \x01(\rR\n" +
 	"tableCount\x12#\n" +
 	"\rwritten_bytes\x18\x06 \x01(\x04R\fwrittenBytes\x12<\n" +
-	"\x1asnapshot_unix_microseconds\x18\a \x01(\x03R\x18snapshotUnixMicroseconds\"\xe1\x02\n" +
+	"\x1asnapshot_unix_microseconds\x18\a \x01(\x03R\x18snapshotUnixMicroseconds\"\x97\x03\n" +
 	"\x0eRestoreDetails\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -988,7 +997,8 @@ const file_backup_proto_rawDesc = "" +
 	"\fkeyspace_ids\x18\x05 \x03(\rR\vkeyspaceIds\x122\n" +
 	"\x15submitted_table_count\x18\x06 \x01(\rR\x13submittedTableCount\x122\n" +
 	"\x15published_table_count\x18\a \x01(\rR\x13publishedTableCount\x12,\n" +
-	"\x12has_other_accounts\x18\b \x01(\bR\x10hasOtherAccounts\"e\n" +
+	"\x12has_other_accounts\x18\b \x01(\bR\x10hasOtherAccounts\x124\n" +
+	"\x16backup_cluster_version\x18\t \x01(\rR\x14backupClusterVersion\"e\n" +
 	"\x15RestoreIndexesDetails\x12$\n" +
 	"\x0erestore_job_id\x18\x01 \x01(\x04R\frestoreJobId\x12&\n" +
 	"\x05table\x18\x02 \x01(\v2\x10.rangefill.TableR\x05tableB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"

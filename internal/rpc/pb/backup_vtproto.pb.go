@@ -307,6 +307,7 @@ func (m *RestoreDetails) CloneVT() *RestoreDetails {
 	r.SubmittedTableCount = m.SubmittedTableCount
 	r.PublishedTableCount = m.PublishedTableCount
 	r.HasOtherAccounts = m.HasOtherAccounts
+	r.BackupClusterVersion = m.BackupClusterVersion
 	if rhs := m.KeyspaceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -782,6 +783,9 @@ func (this *RestoreDetails) EqualVT(that *RestoreDetails) bool {
 		return false
 	}
 	if this.HasOtherAccounts != that.HasOtherAccounts {
+		return false
+	}
+	if this.BackupClusterVersion != that.BackupClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1503,6 +1507,11 @@ func (m *RestoreDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupClusterVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.HasOtherAccounts {
 		i--
 		if m.HasOtherAccounts {
@@ -1934,6 +1943,9 @@ func (m *RestoreDetails) SizeVT() (n int) {
 	}
 	if m.HasOtherAccounts {
 		n += 2
+	}
+	if m.BackupClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3926,6 +3938,25 @@ func (m *RestoreDetails) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOtherAccounts = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupClusterVersion", wireType)
+			}
+			m.BackupClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
