@@ -150,6 +150,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 		{"large transaction", testLargeTransaction},
 		{"reads pass a large transaction's locks", testReadsPassLocks},
 		{"large rows", testLargeRows},
+		{"prewrites of large rows are paged", testPagesOfLargeRows},
 		{"hot rows lose no update", testHotRows},
 		{"commit groups are serial", testCommitGroups},
 		{"failed group reveals nothing", testFailedGroup},

@@ -26,6 +26,8 @@ const (
 	lockTTL = 3 * time.Second
 	// pageKeyCount is the number of keys of a large transaction that one timeout covers.
 	pageKeyCount = 16384
+	// maxPageBytes bounds the prewrites that one timeout covers, and that the stores hold in memory at once.
+	maxPageBytes = 64 << 20
 	// A transaction of up to maxSmallKeyCount keys is cheap to repeat, and its locks are cheap to resolve.
 	maxSmallKeyCount = 16
 )
@@ -253,15 +255,28 @@ func (commit *committer) prepareCommit(ctx context.Context, checkTimestamp func(
 		intervals = [][2]int{{0, primary}, {primary + 1, commit.unlockedKeyCount}, {primary, primary + 1}}
 	}
 	for _, interval := range intervals {
-		for first, end := interval[0], interval[1]; first < end; first += pageKeyCount {
+		for first, end := interval[0], interval[1]; first < end; {
+			pageEnd := commit.findPageEnd(first, end)
 			pageContext, cancel := commit.transaction.makeOperationContext(ctx)
-			err := commit.prewritePage(pageContext, first, min(first+pageKeyCount, end))
+			err := commit.prewritePage(pageContext, first, pageEnd)
 			if cancel(); err != nil {
 				return 0, convertError(err)
 			}
+			first = pageEnd
 		}
 	}
 	return commit.takeSerialTimestamp(ctx, checkTimestamp)
+}
+
+// findPageEnd returns the end of the longest prefix of keys[first:end] that fits in one page. That has at least one key.
+func (commit *committer) findPageEnd(first, end int) int {
+	end, sizeBytes := min(end, first+pageKeyCount), 0
+	for index := first; index < end; index++ {
+		if sizeBytes += len(commit.keys[index]) + len(commit.mutations[index].Value); sizeBytes > maxPageBytes && index > first {
+			return index
+		}
+	}
+	return end
 }
 
 // receiveCommitTimestamp returns a timestamp that the transaction may also use as its identity.

@@ -26,7 +26,8 @@ var stagedCommitCounter, stalledStagingCounter = onePhaseCounter.WithLabelValues
 var onePhaseCommitCounter, onePhaseFallbackCounter = onePhaseCounter.WithLabelValues("committed"), onePhaseCounter.WithLabelValues("two_phases")
 
 func (commit *committer) needsTwoPhases() bool {
-	return commit.primaryIndex != 0 || len(commit.keys) > pageKeyCount || commit.transaction.reads != nil || len(commit.gaps) > 0 || len(commit.order.records) > 0
+	hasSeveralPages := commit.findPageEnd(0, len(commit.keys)) < len(commit.keys)
+	return commit.primaryIndex != 0 || hasSeveralPages || commit.transaction.reads != nil || len(commit.gaps) > 0 || len(commit.order.records) > 0
 }
 
 // tryOnePhase returns the commit timestamp, or 0 and no error if the transaction needs two phases.
