@@ -94,7 +94,7 @@ A model read the journal, the manual and the tests of 23a1ea9f, and listed each 
 | A brief loss of S3 credentials fails a job | Fixed: 9cedc3bf, `credential_outage_rolls_import_back`. |
 | A power loss repeats more than one checkpoint | Fixed: cbd8b6cc, `power_loss_repeats_checkpointed_scan`. |
 | Rare forms of SQL are rejected, which fails `--compact` dumps | Fixed: 270da54e, `rare_forms_are_rejected`. |
-| A dump with an old expression does not restore | Open, tried: `TestKnownBugRejectedValueOfOldExpressionFailsRestore`. |
+| A dump with an old expression does not restore | [Fixed](bugs/old-expression-rejects-restored-row.md): the dump fails, and names the row. |
 | `backup restore --table` omits the table's foreign keys | Open by design, tried. The command does not say so. |
 | Outages with an intact quorum | Open: `double_power_loss_needs_operator`, `unconfirmed_meta_voids_proof`, `backlog_exceeds_full_disk`, `apply_lag_delays_failover` and `TestKnownBugDamagedStoresThatShareRangesCannotRetire`. |
 | A destroyed page prevents `recover-meta` | Fixed for damaged page headers: 4d3d3adf. Open for a lost page: `TestSalvageRejectsLostPageWithoutChange`. |

@@ -156,6 +156,11 @@ func (validator *RowValidator) ValidateRow(fields [][]byte) error {
 			}
 		}
 	}
+	return validator.CheckConstraints(fields)
+}
+
+// CheckConstraints is the part of ValidateRow for the CHECK constraints. fields has the virtual columns too.
+func (validator *RowValidator) CheckConstraints(fields [][]byte) error {
 	for _, check := range validator.checks {
 		if err := check.CheckRow(fields); err != nil {
 			return err

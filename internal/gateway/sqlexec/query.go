@@ -211,7 +211,7 @@ func (session *Session) runQuery(ctx *sql.Context, statement *sqlparse.Statement
 	default:
 		var rowCount int64
 		if statement.IsDumpQuery {
-			writer = dumpWriter{writer, bound.GetColumns()}
+			writer = newDumpWriter(ctx, writer, bound.GetColumns())
 		}
 		writer.StartRows(ctx, bound.GetReportedColumns())
 		err = bound.ProduceRows(ctx, func(row sql.Row) error {
