@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"flag"
 	"fmt"
@@ -30,6 +31,8 @@ var snapshotSeed = flag.Uint64("snapshot-seed", 1, "seed that orders the operati
 // failoverPrefix precedes "meta" for its leader, or the name of another node.
 const failoverPrefix = "failover of "
 
+const createChild = "CREATE TABLE child (id INT PRIMARY KEY, code INT, KEY (code))"
+
 // snapshotOperations are sequences that leave the definitions as they were. The rows violate each constraint until just before it is added.
 var snapshotOperations = [][]string{
 	{
@@ -41,7 +44,9 @@ var snapshotOperations = [][]string{
 	{"UPDATE parent SET amount = amount + 0.25; ALTER TABLE parent MODIFY amount DECIMAL(8,0)"},
 	{"ALTER TABLE parent ADD note INT DEFAULT 7", "ALTER TABLE parent DROP note"},
 	{"TRUNCATE child"},
+	{"DROP TABLE child", createChild},
 	{failoverPrefix + "meta"},
+	{failoverPrefix + "gateway-1"},
 	{failoverPrefix + "store-1", failoverPrefix + "worker-1"},
 	{"CREATE INDEX by_amount ON parent (amount)", "ALTER TABLE parent RENAME INDEX by_amount TO renamed", "DROP INDEX renamed ON parent"},
 	{"ALTER TABLE parent MODIFY code BIGINT NOT NULL", "ALTER TABLE parent MODIFY code VARCHAR(10)", "ALTER TABLE parent MODIFY code INT"},
@@ -130,8 +135,24 @@ func readBackup(t *testing.T, collection backupformat.Collection, name string) t
 	return snapshot
 }
 
+func hasErrorNumber(err error, numbers ...uint16) bool {
+	failure, isFailure := errors.AsType[*mysql.MySQLError](err)
+	return isFailure && slices.Contains(numbers, failure.Number)
+}
+
+// readBothTables omits a table that does not exist.
 func (fixture backupFixture) readBothTables(suffix string) map[string][]string {
-	return map[string][]string{"parent": fixture.queryLines("SELECT * FROM parent" + suffix + " ORDER BY id"), "child": fixture.queryLines("SELECT * FROM child" + suffix + " ORDER BY id")}
+	rowsByTable := map[string][]string{}
+	for _, name := range []string{"parent", "child"} {
+		rows, err := fixture.database.Query("SELECT * FROM " + name + suffix + " ORDER BY id")
+		if hasErrorNumber(err, 1146) {
+			continue
+		}
+		require.NoError(fixture.t, err, name+suffix)
+		rowsByTable[name], err = scanLines(rows)
+		require.NoError(fixture.t, err, name+suffix)
+	}
+	return rowsByTable
 }
 
 func removeNotes(rowsByTable map[string][]string) map[string][]string {
@@ -158,7 +179,9 @@ func (fixture backupFixture) startSnapshots(database *sql.DB, url string) (compa
 		require.NoError(t, backup.checkConstraints(), "backup %s", description)
 		dump, err := readDump(t.Context(), connection)
 		_, _ = connection.ExecContext(t.Context(), "ROLLBACK")
-		if failure, isFailure := errors.AsType[*mysql.MySQLError](err); isFailure && (failure.Number == 1412 || failure.Number == 1213) {
+		hasLostTable := strings.HasSuffix(description, "DROP TABLE child") && hasErrorNumber(err, 1146)
+		hasLostGateway := description == "before "+failoverPrefix+"gateway-1" && (errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn))
+		if hasErrorNumber(err, 1412, 1213) || hasLostTable || hasLostGateway {
 			return false
 		}
 		require.NoError(t, err, "dump %s", description)
@@ -228,11 +251,11 @@ func TestSnapshotsAgreeAcrossOperations(t *testing.T) {
 	require.NoError(t, err)
 	defer database.Close()
 	fixture.database = database
-	fixture.execute("CREATE TABLE parent (id INT PRIMARY KEY, code INT, amount DECIMAL(8,2))", "CREATE TABLE child (id INT PRIMARY KEY, code INT, KEY (code))")
-	fixture.run("backup", "retain", "--table", "shop.child", "--for", "1h")
+	fixture.execute("CREATE TABLE parent (id INT PRIMARY KEY, code INT, amount DECIMAL(8,2))", createChild)
 	_, url := makeCollection(t)
 	dumpCount := 0
 	for _, sequenceIndex := range rand.New(rand.NewPCG(*snapshotSeed, 0)).Perm(len(snapshotOperations)) {
+		fixture.run("backup", "retain", "--table", "shop.child", "--for", "1h")
 		fixture.execute("REPLACE INTO parent VALUES (1, 10, -1.5), (2, 20, 2), (3, 20, 3)", "REPLACE INTO child VALUES (1, 10), (2, 99)")
 		for _, operation := range snapshotOperations[sequenceIndex] {
 			statements := strings.Split(operation, "; ")
