@@ -48,7 +48,7 @@ A model read the journal, the manual and the tests of 23a1ea9f, and listed each 
 | A request that reads a damaged Pebble block ends the store; damage to its identity ends each start | Open, untested |
 | The switch of `ALTER TABLE` closes a wait cycle, and stops readers | Fixed: 7bb834c8, `switch_wait_cycle_starves_alter`. |
 | Overlapping writers starve `ALTER TABLE` and `RENAME` | Fixed: 7bb834c8, `TestPauseAdaptsToOverlappingWriters` and `rename_starves_with_many_children`. |
-| One unavailable range stops all garbage collection | [Open](bugs/unavailable-range-stops-collection.md): `unavailable_range_stops_garbage_collection`. |
+| One unavailable range stops all garbage collection | [Fixed](bugs/unavailable-range-stops-collection.md): `unavailable_range_stops_garbage_collection`. |
 | Damaged stores reclaim no space | Fixed for dropped data: f20782fb, `failed_compaction_retains_all_space`. Open while the damaged table exists. |
 | Old peers exit or panic after `recover-meta` | Fixed: 0366637b, `former_meta_members_exit_after_recovery`. No test shows the panic. |
 | A reverted definition makes a table unreadable | Fixed: d9b65e38, `previous_definition_is_inconsistent`. |

@@ -14,7 +14,7 @@ A live table's lock whose primary key is in such a range must still wait, becaus
 The sweep skips it only once the operator has given up every store that may hold the key, all other stores serve, and that has held for a
 minute. The lock counts as rolled back after the deletion.
 
-**Unchanged.** An unavailable range of a live table holds the safe point, because its locks need commit records elsewhere.
+An unavailable range of a live table holds the safe points of [the tables that its locks may need](unavailable-range-stops-collection.md).
 
 **Tests.** `TestUnavailableDroppedTableDoesNotStopCollection` and `TestKeyIsLostOnlyAfterItsStoresAreGivenUp`. The skipped lock has no test on real processes.
 

@@ -71,6 +71,8 @@ type Workload struct {
 	SwapsRows bool
 	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
 	SwitchStallProbability float64
+	// IsolatesKeyspaces keeps locks in further tables from being resolved during garbage collections. It requires that no meta node has a fault.
+	IsolatesKeyspaces bool
 	// RunsBackups changes, backs up, restores and drops further tables continuously. It requires that no disk fills.
 	RunsBackups bool
 	// StartsBackupsWithinDrops adds a backup that takes its snapshot between the timestamp and the commit of each drop.
@@ -219,7 +221,7 @@ type Statistics struct {
 	ImportCount, ImportRollbackCount                                                  int
 	RewriteCount, RewriteRollbackCount, CopiedWriteCount                              int
 	AbandonedForwardCount, ResolvedForwardCount                                       int
-	BackupCount, DroppedTableBackupCount, RestoreCount                                int
+	BackupCount, DroppedTableBackupCount, RestoreCount, IsolatedLockCount             int
 	IncrementCount, MovedWriteCount, PastComparisonCount, InterruptedScanCount        int
 	StepCount, SimulatedSeconds                                                       int
 }

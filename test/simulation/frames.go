@@ -102,6 +102,9 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 			_ = client.sleep(ctx, 180*time.Millisecond)
 		}
 	}
+	if world.isIsolatedRequest(request) {
+		return &pb.KVResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "injected")}, nil
+	}
 	if transport.isOrphanedRequest(request) {
 		return nil, errors.Join(errStoreUnreachable, client.sleep(ctx, 300*time.Millisecond))
 	}
@@ -198,8 +201,9 @@ func (world *world) checkFirstRedo(ctx context.Context, redo *pb.PrewriteRequest
 		return
 	}
 	points, _, err := txn.ReadSafePoints(ctx, world.metadata)
-	if commitTimestamp := redo.RedoneOutcome.CommitTimestamp; err == nil && points.ClusterSafePoint > commitTimestamp && !world.redoneEntries[makeRedoneEntry(redo)] {
-		world.reportViolation("G1: safe_point=%d has passed commit_timestamp=%d before any redo of entry %x", points.ClusterSafePoint, commitTimestamp, redo.Mutations[0].Key)
+	safePoint := max(points.FindSafePoint(keys.GetKeyspaceID(redo.PrimaryKey)), points.FindSafePoint(keys.GetKeyspaceID(redo.Mutations[0].Key)))
+	if commitTimestamp := redo.RedoneOutcome.CommitTimestamp; err == nil && safePoint > commitTimestamp && !world.redoneEntries[makeRedoneEntry(redo)] {
+		world.reportViolation("G1: safe_point=%d has passed commit_timestamp=%d before any redo of entry %x", safePoint, commitTimestamp, redo.Mutations[0].Key)
 	}
 }
 

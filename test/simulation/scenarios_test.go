@@ -130,6 +130,14 @@ var scenarios = map[string]scenario{
 			return []int{total.BackupCount, total.DroppedTableBackupCount, total.RestoreCount}
 		},
 	},
+	"isolated_keyspaces": {
+		faults: Faults{ChurnInterval: time.Second}, stagesCommits: true,
+		adjust: func(config *Config) {
+			config.IsolatesKeyspaces, config.SessionCount, config.StatementInterval, config.FaultDuration = true, 1, 2*time.Second, 15*time.Second
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount, config.RowCount, config.StallProbability = 100*time.Millisecond, 1, 4, 0
+		},
+		getCounts: func(total Statistics) []int { return []int{total.IsolatedLockCount} },
+	},
 	"worker_faults": {
 		faults:    Faults{WorkerWeight: 1, CommitFaultProbability: 0.08},
 		getCounts: func(total Statistics) []int { return []int{total.OwnerReturnCount, total.RestartCount} },

@@ -67,8 +67,10 @@ type world struct {
 	// orphanGateways and forceTimes are indexed by start timestamp.
 	forceTimes map[uint64]time.Duration
 	// redoneEntries holds those for which a redo has been sent.
-	redoneEntries  map[redoneEntry]bool
-	orphanGateways map[uint64]*kvTransport
+	redoneEntries map[redoneEntry]bool
+	// isolatedKeyspaceID is 0, or the subject of isIsolatedRequest.
+	isolatedKeyspaceID uint32
+	orphanGateways     map[uint64]*kvTransport
 	// beforePrewrite has, by start timestamp, the functions that delay the first prewrite of a transaction.
 	beforePrewrite map[uint64]func()
 
@@ -253,6 +255,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	}
 	if world.config.MovesRows {
 		world.startClient(checker.runMovedRows)
+	}
+	if world.config.IsolatesKeyspaces {
+		world.startClient(checker.runIsolatedKeyspaces)
 	}
 	if world.config.RunsBackups {
 		world.startClient(checker.runBackups)

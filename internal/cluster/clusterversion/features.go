@@ -113,6 +113,9 @@ var (
 // NumberModifiers are the parts of pb.Column.SqlType that scalar.NumberModifiers describes.
 var NumberModifiers = Feature{Name: "UNSIGNED on a fractional type, or (M,D) on a floating-point one", MinVersion: 6}
 
+// KeyspaceLinks lets the garbage collector rely on the links that gateways record between keyspaces.
+var KeyspaceLinks = Feature{Name: "garbage collection beside an unavailable range", MinVersion: 7}
+
 // PrefixMarkers covers pb.PrefixMarking and pb.PendingWrites.
 var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}
 

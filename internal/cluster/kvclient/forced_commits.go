@@ -184,21 +184,24 @@ func (client *Client) redoEntry(ctx context.Context, request *pb.PrewriteRequest
 }
 
 // FinishForcedCommits redoes the entries of the listed commits, and removes those from meta. The garbage collector calls
-// it after its sweep of the locks. It skips retired keyspaces, whose unavailable ranges must not keep them from
-// being dropped, and returns safePoint or a lower one that precedes the commits that stay listed.
-func (client *Client) FinishForcedCommits(ctx context.Context, safePoint uint64, isRetired func(keyspaceID uint32) bool) (uint64, error) {
+// it after its sweep of the locks. It leaves the commits with a skipped keyspace, whose ranges may be unavailable, and
+// returns all keyspaces of those. Their safe points must not advance.
+func (client *Client) FinishForcedCommits(ctx context.Context, isSkipped func(keyspaceID uint32) bool) (heldIDs []uint32, _ error) {
 	if client.metadata == nil || faults.IsDisabled(faults.ForcedCommitSweep) {
-		return safePoint, nil
+		return nil, nil
 	}
-	hasRetiredKey := func(entry *pb.Mutation) bool { return isRetired(keys.GetKeyspaceID(entry.Key)) }
 	commits, err := client.listForcedCommits(ctx, metakv.ForcedCommitPrefix)
 	for index := 0; err == nil && index < len(commits); index++ {
 		commit := commits[index]
-		if isRetired(keys.GetKeyspaceID(commit.PrimaryKey)) || slices.ContainsFunc(commit.Entries, hasRetiredKey) {
-			safePoint = min(safePoint, commit.StartTimestamp-1)
+		keyspaceIDs := []uint32{keys.GetKeyspaceID(commit.PrimaryKey)}
+		for _, entry := range commit.Entries {
+			keyspaceIDs = append(keyspaceIDs, keys.GetKeyspaceID(entry.Key))
+		}
+		if slices.ContainsFunc(keyspaceIDs, isSkipped) {
+			heldIDs = append(heldIDs, keyspaceIDs...)
 		} else if err = client.redoEntries(ctx, commit, func([]byte) bool { return true }); err == nil {
 			_, err = client.metadata.Commit(ctx, nil, metakv.Delete(makeForcedCommitKey(commit.StartTimestamp)))
 		}
 	}
-	return safePoint, err
+	return heldIDs, err
 }

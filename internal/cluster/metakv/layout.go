@@ -27,6 +27,9 @@ const (
 	SafePointKey = "gc/safe-point"
 	// KeyspaceSafePointsKey holds a pb.SafePoints with only the keyspaces. It changes only together with SafePointKey, its prefix.
 	KeyspaceSafePointsKey = SafePointKey + "/keyspaces"
+	// LinkCoverageKey holds 0 if meta lists the keyspaces that each lock links, and before that a timestamp above the locks that
+	// may lack a link. Whatever may have lost keys of meta deletes it.
+	LinkCoverageKey = "gc/link-coverage"
 	// ProtectionPrefix holds one pb.Protection per job.
 	ProtectionPrefix = "gc/protections/"
 	// AccountsKey is the prefix of all users, roles and grants. Every change of them writes this key itself.

@@ -48,6 +48,7 @@ type Client struct {
 	spares   spareTimestamps
 	starved  starvedReads
 	swept    sweptKeyspaces
+	links    *linkCache
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
@@ -67,7 +68,7 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 	runtime := kv.GetRuntime()
 	return &Client{
 		kv: kv, metadata: metadata, runtime: runtime, active: map[*Transaction]uint64{},
-		queues: newKeyQueues(runtime), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
+		queues: newKeyQueues(runtime), links: newLinkCache(runtime), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
 	}
 }
 

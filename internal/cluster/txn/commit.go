@@ -84,6 +84,9 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if commit.planSerialOrder(commonTimestamp); len(commit.keys) == 0 {
 		return commit.commitShares(ctx, checkTimestamp)
 	}
+	if err := commit.recordLinks(ctx); err != nil {
+		return err
+	}
 	return commit.runProtocol(ctx, checkTimestamp)
 }
 

@@ -33,6 +33,8 @@ const (
 	intervalPerRange    = 500 * time.Microsecond
 	probedRangeCount    = 8192
 	lockScanParallelism = 16
+	// A sweep that may skip a keyspace starts with minLockScanTimeout, and doubles it after each failure.
+	minLockScanTimeout  = 10 * time.Second
 	lockScanTimeout     = time.Minute
 	retiredSweepTimeout = 5 * time.Second
 )
@@ -78,7 +80,7 @@ type GarbageCollectorOptions struct {
 func RunGarbageCollector(ctx context.Context, kv *kvclient.Client, metadata metakv.Store, options GarbageCollectorOptions) {
 	collector := &garbageCollector{
 		kv: kv, metadata: metadata, retention: options.Retention, history: options.History,
-		isKeyLost: options.IsKeyLost, lossConfirmationDelay: options.LossConfirmationDelay,
+		isKeyLost: options.IsKeyLost, lossConfirmationDelay: options.LossConfirmationDelay, scanTimeout: minLockScanTimeout,
 	}
 	if collector.retention == 0 {
 		collector.retention = DefaultRetention
@@ -98,6 +100,8 @@ type garbageCollector struct {
 	metadata  metakv.Store
 	retention time.Duration
 	history   History
+	// scanTimeout applies to each range of the next sweep that may skip a keyspace.
+	scanTimeout time.Duration
 	// protectedRetirements holds the retired keyspaces that the last collection has kept for a protection or for readers, by their etcd keys.
 	protectedRetirements map[string]uint32
 	// keptTimestamps are the retirement timestamps that it has kept for readers, ascending.
@@ -169,7 +173,14 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err != nil {
 		return 0, err
 	}
-	sweep := &lockSweep{kv: collector.kv, maxTimestamp: safePoint, safePoint: safePoint, pendingKeyspaces: map[uint32]bool{}}
+	coverage, err := collector.readLinkCoverage(ctx)
+	if err != nil {
+		return 0, err
+	}
+	sweep := &lockSweep{kv: collector.kv, maxTimestamp: max(safePoint, coverage.timestamp), timeout: lockScanTimeout, safePoint: safePoint, pendingKeyspaces: map[uint32]bool{}}
+	if coverage.isComplete || faults.IsDisabled(faults.LinkCoverage) {
+		sweep.timeout, sweep.failures = collector.scanTimeout, map[uint32]error{}
+	}
 	sweep.isKeyLost, collector.protectedRetirements = collector.isKeyLost, map[string]uint32{}
 	for index, entry := range retired {
 		keyspaceID, err := parseKeyspaceID(entry.Key, RetiredKeyspacePrefix)
@@ -186,12 +197,20 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if rangeCount, err = collector.sweepKeyspaces(ctx, sweep, len(sweep.retiredIDs) == 0); err != nil {
 		return rangeCount, err
 	}
+	collector.recordSweepFailures(sweep.failures)
 	sweep.resolveRetiredKeyspaces(ctx)
-	redoContext, cancel := collector.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
-	defer cancel()
-	if sweep.safePoint, err = collector.kv.FinishForcedCommits(redoContext, sweep.safePoint, sweep.isRetired); err != nil {
+	isHeld, err := collector.findHeldKeyspaces(ctx, sweep)
+	if err != nil {
 		return rangeCount, err
 	}
+	redoContext, cancel := collector.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
+	defer cancel()
+	forcedIDs, err := collector.kv.FinishForcedCommits(redoContext, func(keyspaceID uint32) bool { return sweep.isRetired(keyspaceID) || isHeld[keyspaceID] })
+	if err != nil {
+		return rangeCount, err
+	}
+	// A timestamp of 0 keeps the published safe point.
+	protected.addProtection(&pb.Protection{KeyspaceIds: slices.AppendSeq(forcedIDs, maps.Keys(isHeld))})
 	if err := sweep.confirmLostKeys(ctx, collector.lossConfirmationDelay); err != nil {
 		return rangeCount, err
 	}
@@ -204,10 +223,26 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if len(sweep.retiredIDs) > 0 && slices.ContainsFunc(slices.AppendSeq(slices.Clone(sweep.retiredIDs), maps.Values(collector.protectedRetirements)), isPending) {
 		return rangeCount, nil
 	}
-	if err := collector.dropKeyspaces(ctx, sweep.retiredIDs); err != nil {
+	if err := collector.dropKeyspaces(ctx, slices.DeleteFunc(sweep.retiredIDs, func(keyspaceID uint32) bool { return isHeld[keyspaceID] })); err != nil {
 		return rangeCount, err
 	}
+	if coverage.timestamp != 0 && len(sweep.failures) == 0 && len(sweep.pendingKeyspaces) == 0 {
+		if err := collector.completeLinkCoverage(ctx, coverage); err != nil {
+			return rangeCount, err
+		}
+	}
 	return rangeCount, collector.publishSafePoints(ctx, sweep.safePoint, protected)
+}
+
+// recordSweepFailures sets the timeout of the next sweep.
+func (collector *garbageCollector) recordSweepFailures(failures map[uint32]error) {
+	if len(failures) == 0 {
+		collector.scanTimeout = minLockScanTimeout
+		return
+	}
+	collector.scanTimeout = min(2*collector.scanTimeout, lockScanTimeout)
+	firstID := slices.Min(slices.Collect(maps.Keys(failures)))
+	slog.Warn("garbage collection skips keyspaces with unresolved locks, and those linked to them", "keyspace_count", len(failures), "first_keyspace_id", firstID, "error", failures[firstID])
 }
 
 func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retiredIDs []uint32) error {
@@ -223,8 +258,15 @@ func (collector *garbageCollector) dropKeyspaces(ctx context.Context, retiredIDs
 // sweepKeyspaces resolves the locks of every table and index, public or not, except those in sweep.retiredIDs. It is not paced
 // if a dropped table waits for it.
 func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lockSweep, isPaced bool) (rangeCount int, err error) {
+	links, err := listLinks(ctx, collector.metadata)
+	if err != nil {
+		return 0, err
+	}
 	records, _, err := collector.metadata.List(ctx, metakv.KeyspacePrefix)
 	if err != nil {
+		return 0, err
+	}
+	if err := collector.deleteDroppedLinks(ctx, links, records); err != nil {
 		return 0, err
 	}
 	group, ctx := concurrency.NewGroup(ctx, collector.kv.GetRuntime(), lockScanParallelism)
@@ -261,7 +303,7 @@ func ResolveKeyspaceLocks(ctx context.Context, kv *kvclient.Client, keyspaceID u
 // resolveLocksUpTo is ResolveKeyspaceLocks for the locks up to the returned timestamp, which is from minTimestamp to maxTimestamp. The oracle has passed both.
 func resolveLocksUpTo(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, minTimestamp, maxTimestamp uint64) (_ uint64, err error) {
 	for backoff := (concurrency.Backoff{Limit: minCollectionInterval}); err == nil; err = backoff.Wait(ctx, kv.GetRuntime()) {
-		sweep := &lockSweep{kv: kv, maxTimestamp: maxTimestamp, safePoint: maxTimestamp, pendingKeyspaces: map[uint32]bool{}}
+		sweep := &lockSweep{kv: kv, maxTimestamp: maxTimestamp, timeout: lockScanTimeout, safePoint: maxTimestamp, pendingKeyspaces: map[uint32]bool{}}
 		group, groupContext := concurrency.NewGroup(ctx, kv.GetRuntime(), lockScanParallelism)
 		if err := errors.Join(sweep.startKeyspace(groupContext, group, keyspaceID, false), group.Wait()); err != nil || sweep.safePoint >= minTimestamp {
 			return sweep.safePoint, err
@@ -270,18 +312,13 @@ func resolveLocksUpTo(ctx context.Context, kv *kvclient.Client, keyspaceID uint3
 	return 0, err
 }
 
-func ignoreDroppedKeyspace(err error) error {
-	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
-		return nil
-	}
-	return err
-}
-
 // lockSweep resolves the locks up to maxTimestamp and records what running transactions still need.
 type lockSweep struct {
 	kv           *kvclient.Client
 	maxTimestamp uint64
-	rangeCount   int
+	// timeout applies to each lookup and to each range.
+	timeout    time.Duration
+	rangeCount int
 	// retiredIDs are the retired keyspaces without a protection, ascending.
 	retiredIDs []uint32
 	isKeyLost  func(key []byte) bool
@@ -292,17 +329,39 @@ type lockSweep struct {
 	pendingKeyspaces map[uint32]bool
 	// lostKeys are the primary keys of the locks that the sweep has skipped.
 	lostKeys [][]byte
+	// failures holds an error of each keyspace that may keep locks and is not retired. If it is nil, an error ends the sweep.
+	failures map[uint32]error
+}
+
+// recordResult returns the error that ends the sweep, if any.
+func (sweep *lockSweep) recordResult(keyspaceID uint32, err error) error {
+	if err == nil || pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
+		return nil
+	}
+	if sweep.failures == nil || sweep.isRetired(keyspaceID) {
+		return err
+	}
+	sweep.mutex.Lock()
+	defer sweep.mutex.Unlock()
+	sweep.failures[keyspaceID] = err
+	return nil
+}
+
+func (sweep *lockSweep) hasFailed(keyspaceID uint32) bool {
+	sweep.mutex.Lock()
+	defer sweep.mutex.Unlock()
+	return sweep.failures[keyspaceID] != nil
 }
 
 // startKeyspace has group resolve the locks of one keyspace.
 func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Group, keyspaceID uint32, isPaced bool) error {
-	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty(); {
+	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && !sweep.hasFailed(keyspaceID); {
 		// The directory may never list a lost range again. The next sweep skips it if its table has been dropped.
-		lookupContext, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
+		lookupContext, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, sweep.timeout)
 		page, err := sweep.kv.CutSpanPrefix(lookupContext, span, probedRangeCount)
 		cancel()
 		if err != nil {
-			return ignoreDroppedKeyspace(err)
+			return sweep.recordResult(keyspaceID, err)
 		}
 		span = &pb.Span{StartKey: page[len(page)-1].Span.EndKey, EndKey: span.EndKey}
 		if sweep.rangeCount += len(page); isPaced && len(page) == probedRangeCount {
@@ -310,7 +369,9 @@ func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Gr
 			_ = concurrency.Sleep(ctx, sweep.kv.GetRuntime(), computeSweepPause(page))
 		}
 		for _, piece := range sweep.kv.RemoveLockFreePieces(ctx, page, sweep.maxTimestamp) {
-			group.Go(func() error { return ignoreDroppedKeyspace(sweep.resolveSpan(ctx, piece.Span)) })
+			if !sweep.hasFailed(keyspaceID) {
+				group.Go(func() error { return sweep.recordResult(keyspaceID, sweep.resolveSpan(ctx, piece.Span)) })
+			}
 		}
 	}
 	return nil
@@ -334,7 +395,7 @@ func (sweep *lockSweep) resolveSpan(ctx context.Context, span *pb.Span) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	ctx, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, lockScanTimeout)
+	ctx, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, sweep.timeout)
 	defer cancel()
 	return sweep.kv.ScanLocks(ctx, span, sweep.maxTimestamp, func(locks []*pb.Lock) error {
 		pendingLocks, err := sweep.kv.ResolveLocks(ctx, slices.DeleteFunc(locks, sweep.skipLostLock))

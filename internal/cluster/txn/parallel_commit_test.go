@@ -130,10 +130,9 @@ func testForcedCommit(t *testing.T, fixture *onePhaseFixture) {
 		return send()
 	})))
 	fixture.requireForcedCommit(fixture.writer.beginTransaction(), 2)
-	proposedSafePoint := fixture.beginTransaction().GetStartTimestamp()
-	safePoint, err := fixture.kv.FinishForcedCommits(fixture.ctx, proposedSafePoint, func(uint32) bool { return true })
+	heldIDs, err := fixture.kv.FinishForcedCommits(fixture.ctx, func(uint32) bool { return true })
 	require.NoError(t, err)
-	require.Less(t, safePoint, proposedSafePoint, "a commit that stays listed must hold the safe point")
+	require.Contains(t, heldIDs, fixture.keyspaceID, "a commit that stays listed must hold the safe point")
 	fixture.requireScannedKey(entryKey)
 }
 

@@ -84,7 +84,7 @@ func RecordRecovery(ctx context.Context, store metakv.Store, recoveryCount uint6
 	operations := []metakv.Operation{metakv.Put(recoveryCountKey, metakv.EncodeNumber(recoveryCount))}
 	// Otherwise the cluster is new, or the count is that of a recovery under an earlier release.
 	if entry.Exists() || hasStartedAsSurvivor {
-		operations = append(operations, metakv.Put(recoveryFenceKey, nil))
+		operations = append(operations, metakv.Put(recoveryFenceKey, nil), metakv.Delete(metakv.LinkCoverageKey))
 	}
 	result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(recoveryCountKey, entry.ModRevision)}, operations...)
 	if err == nil && !result.IsApplied {
@@ -284,7 +284,7 @@ func (registry *Registry) AcceptPositions(positions []*pb.MetaPosition) error {
 		return err
 	}
 	acceptanceID := registry.config.Runtime.Uint64()
-	if err := registry.commitOperations(metakv.Put(acceptanceIDKey, metakv.EncodeNumber(acceptanceID))); err != nil {
+	if err := registry.commitOperations(metakv.Put(acceptanceIDKey, metakv.EncodeNumber(acceptanceID)), metakv.Delete(metakv.LinkCoverageKey)); err != nil {
 		return err
 	}
 	accepted := registry.history.position.Load().CloneVT()

@@ -220,6 +220,7 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 	operations = append(operations, metakv.Put(votersKey, encodeJSON(registry.voters)))
 	if isNewCluster := registry.clusterID == "" && len(registry.stores) == 0; isNewCluster {
 		operations = append(operations, clusterversion.PutInitialVersion()...)
+		operations = append(operations, metakv.Put(metakv.LinkCoverageKey, metakv.EncodeNumber(0)))
 	}
 	if registry.clusterID == "" {
 		registry.clusterID = fmt.Sprintf("%016X%016X", config.Runtime.Uint64(), config.Runtime.Uint64())

@@ -106,6 +106,10 @@ const (
 	InitialProtection  Safeguard = "initial_protection"
 	CatalogHistory     Safeguard = "catalog_history"
 	HistoricalIndexes  Safeguard = "historical_indexes"
+	// Without KeyspaceLinks, ReverseLinks or LinkCoverage, the outcome of a lock in an unavailable range is collected.
+	KeyspaceLinks Safeguard = "keyspace_links"
+	ReverseLinks  Safeguard = "reverse_links"
+	LinkCoverage  Safeguard = "link_coverage"
 	// Without LateRetirement, a backup loses a keyspace that was retired below its snapshot, but committed after its list of the tables.
 	LateRetirement Safeguard = "late_retirement"
 	// Without KnownCommitTimestamp, a read treats a committed lock as a version at its start timestamp.
