@@ -11,6 +11,9 @@ The lease of a table with foreign keys lasts 30 s instead of 10 s, to outlast a 
 The publication is conditional on the last offline version. Whoever brings the table online, be it a deposed owner or a statement after the lease's end, thus voids both the checkpoint and the publication.
 `import_checkpoint_hides_no_orphan` deletes a parent in that interval. It fails if a new check keeps the key of an old one. The simulation's imports have no foreign keys.
 
+**A stop was worse than a crash.** An owner that got SIGTERM, or resigned, revoked that lease, so the table could come online before its successor started. A lead of an earlier reader; `owner_stop_repeats_foreign_key_check`
+then repeated 84,183 of 120,000 rows. The lease is now left to expire if the term has ended. A pause or a cancel of the job still revokes it.
+
 **Cost.** Without any worker, the table and deletions in its parents wait for 30 s instead of 10 s.
 
 **Open.** The check starts again after an outage of all workers for more than 30 s, and after an error within it.

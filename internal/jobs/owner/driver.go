@@ -38,6 +38,8 @@ type Driver struct {
 	JobID  uint64
 	Logger *slog.Logger
 
+	termContext context.Context
+
 	// The mirror's mutex guards stepState and cancelStep.
 	stepState  pb.JobState
 	cancelStep context.CancelFunc
@@ -54,8 +56,12 @@ type Driver struct {
 	panicCount     int
 }
 
+// HasTermEnded tells a step whose context has ended that the next owner repeats it. Otherwise the job was paused or cancelled.
+func (driver *Driver) HasTermEnded() bool { return driver.termContext.Err() != nil }
+
 func (driver *Driver) runJob(ctx context.Context) {
 	var backoff concurrency.Backoff
+	driver.termContext = ctx
 	stepStart := driver.Runtime.Now()
 	for {
 		stepContext, cancel := context.WithCancel(ctx)

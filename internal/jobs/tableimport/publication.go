@@ -110,7 +110,12 @@ func replaceKeyspaces(ctx context.Context, driver *owner.Driver, current catalog
 	if err != nil {
 		return err
 	}
-	defer closeSession(ctx, driver.Runtime, session)
+	defer func() {
+		// The next owner continues the check only if the table stays offline. The session has ended with ctx.
+		if len(current.ForeignKeys) == 0 || !driver.HasTermEnded() {
+			closeSession(ctx, driver.Runtime, session)
+		}
+	}()
 	return driver.PublishWith(ctx, final, func(conditions []metakv.Condition, operations []metakv.Operation) (catalog.Table, error) {
 		offline, err := takeOffline(ctx, driver, current, session.GetLease())
 		if err != nil {
