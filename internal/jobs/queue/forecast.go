@@ -75,7 +75,7 @@ func (job *Job) measurePhase(kind pb.SubtaskKind, indexCount int, resumeTime, no
 	startTime = max(startTime, resumeTime.UnixMicro(), endTime-max(minRateWindow.Microseconds(), (endTime-startTime)/rateWindowDivisor))
 	for _, record := range records {
 		from, to := record.StartUnixMicroseconds, record.LastCheckpointUnixMicroseconds
-		rowsPerMicrosecond := float64(countEntries(record)) / float64(indexCount) / float64(max(to-from, 1))
+		rowsPerMicrosecond := float64(countEntries(record)) / float64(max(indexCount, 1)) / float64(max(to-from, 1))
 		result.rowCount += rowsPerMicrosecond * float64(max(min(to, endTime)-max(from, startTime), 0))
 		result.laterRowCount += rowsPerMicrosecond * float64(max(to-max(from, endTime), 0))
 	}
