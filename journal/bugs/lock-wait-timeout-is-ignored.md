@@ -8,8 +8,16 @@
 - **Gaps of the first version,** found by another model tester (`lock_wait_timeout_has_gaps`). A new foreign key waited for its parent's writers without a limit, and `LOCK TABLES` and `TRUNCATE` aborted the writer.
   A drop could time out after it had aborted the writer. With a session's own timeout, these now wait for the open writers first, and no wait after `EndRetention` has a timeout.
 - **A wrong answer of the first version,** found by the same tester (`timed_out_change_rejects_writes`). After 1205, the job's constraint rejected valid rows until the blocker ended, because the rollback waits for it too.
-  Every job now waits for the open writers before its submission, and the error follows only once no version enforces the job. With a writer that began later, the reply is thus late (`rollback_outlasts_lock_wait_timeout`, open).
-  Not built: a writer that is about to reject a row could ignore the constraint of a job that is rolling back.
+  Every job now waits for the open writers before its submission, and the error follows only once no version enforces the job. With a writer that began later, the reply was thus late (`rollback_outlasts_lock_wait_timeout`).
+- **The fix of the late reply.** A write that a job's constraint is about to reject lists the jobs that are rolling back, and ignores theirs. A gateway uses one list for 1 s, and the error 1205 waits that long instead of for the writer, from cluster version 7 on.
+  Publishing the rollback's version beside two older ones was the alternative. The old writer itself would still have had its rows rejected.
+- **Safety of that.** Ignoring a constraint matters only if the job still publishes it. No state follows `rolling_back` but `rolled_back`, and each publication is conditional on the job's record.
+  The gateway first has the stores persist meta's position at that record, so that they refuse a recovered meta without it. After `accept-old-meta`, indexes and rows are verified again.
+  A public index is never ignored, nor one that is being dropped. A list that is too old, or a wrong clock, only rejects a row. The simulation's gateways have no such list, so the test is a directed one: `timed_out_job_ignores_open_writer`.
+  **Cost:** while a job rejects rows, each such gateway reads the job queue once per second.
+- **A started drop** of an index that can reject no row now succeeds after the timeout, once no new transaction can read the index (`index_drop_outlasts_lock_wait_timeout`).
 - **Changed.** As in MySQL, a wait for a table lock now ends with 1205 after the default of a year, not with 1213 after 2 minutes.
-- **Remains.** A writer that begins after the start of an index drop delays it without a limit, and one that begins after the first wait of another drop or of a lock is aborted after a TTL. The rollback of a timed-out job waits for the same writer, and later changes of the table wait for it.
+- **Remains.** A writer that begins after the start of the drop of a unique or expression index delays it without a limit (`unique_drop_outlasts_lock_wait_timeout`, open).
+  That writer may still read the index, so others must keep it complete and unique, and success would be false. An error needs a version that makes the index public again beside two older ones, but a gateway retains only one. That was not built.
+  A writer that begins after the first wait of another drop or of a lock is aborted after a TTL. The rollback of a timed-out job waits for the same writer, and later changes of the table wait for it.
 - **Tests.** The script, and `schema_change_waits_are_bounded`, which asserts no speed.

@@ -122,5 +122,8 @@ var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}
 // RowOrigins covers pb.Mutation.Origin and pb.GetRequest.HistoryTimestamp.
 var RowOrigins = Feature{Name: "the origin of a row", MinVersion: 7}
 
+// IgnoredRollbacks means that no gateway rejects a row because of a job that is rolling back.
+var IgnoredRollbacks = Feature{Name: "the early reply of a job that has timed out", MinVersion: 7}
+
 // BlankImportRows is csvinput.BlankRowsKeep. An earlier worker would skip those rows.
 var BlankImportRows = Feature{Name: "--blank-rows keep", MinVersion: 7}

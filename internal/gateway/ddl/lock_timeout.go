@@ -2,10 +2,12 @@ package ddl
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -74,17 +76,26 @@ func (change *Change) isEnforced(ctx context.Context, tableID, jobID uint64) boo
 		slices.ContainsFunc(table.Indexes, isWritten) || change.Catalog.WaitForGateways(ctx, tableID, table.Version) != nil
 }
 
+// waitUntilUnenforced returns once no gateway rejects a row because of a job that is rolling back, or with the error of ctx.
+func (change *Change) waitUntilUnenforced(ctx context.Context, tableID, jobID uint64) error {
+	if isEnabled, _ := change.Catalog.IsFeatureEnabled(ctx, clusterversion.IgnoredRollbacks); isEnabled {
+		// The margin covers the rates of the gateways' clocks.
+		return concurrency.Sleep(ctx, concurrency.System, queue.RollbackNoticeDelay*9/8)
+	}
+	for change.isEnforced(ctx, tableID, jobID) {
+		if err := concurrency.Sleep(ctx, concurrency.System, change.LockTimeout/pollsPerLockTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // waitForUnblockedJob is Jobs.Wait, but waits for a rollback that LockTimeout has caused or exceeded only while the job rejects rows.
 func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID uint64) error {
 	waitContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		if failure := change.failBlockedJob(waitContext, tableID, jobID); failure != nil {
-			for change.isEnforced(waitContext, tableID, jobID) {
-				if concurrency.Sleep(waitContext, concurrency.System, change.LockTimeout/pollsPerLockTimeout) != nil {
-					return
-				}
-			}
+		if failure := change.failBlockedJob(waitContext, tableID, jobID); failure != nil && change.waitUntilUnenforced(waitContext, tableID, jobID) == nil {
 			cancel(failure)
 		}
 	}()
@@ -93,4 +104,38 @@ func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID ui
 		return context.Cause(waitContext)
 	}
 	return err
+}
+
+// awaitDrop runs drop, which submits the removal of public indexes and waits for it. That cannot be undone. If none of the indexes
+// can reject a row, the statement thus succeeds after LockTimeout, as soon as they are not public. The job continues.
+func (change *Change) awaitDrop(ctx context.Context, tableID uint64, indexes []*pb.Index, drop func(context.Context) error) error {
+	errHidden := errors.New("the indexes are no longer public")
+	waitContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	mayRejectRows := func(index *pb.Index) bool {
+		return index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC || index.IsUnique || slices.ContainsFunc(index.Parts, func(part *pb.KeyPart) bool { return part.Expression != "" })
+	}
+	if change.LockTimeout > 0 && !slices.ContainsFunc(indexes, mayRejectRows) {
+		go func() {
+			for delay := change.LockTimeout; concurrency.Sleep(waitContext, concurrency.System, delay) == nil; delay = change.LockTimeout / pollsPerLockTimeout {
+				if change.areHiddenByDrop(waitContext, tableID, indexes) {
+					cancel(errHidden)
+				}
+			}
+		}()
+	}
+	err := change.awaitJob(func() error { return drop(waitContext) })
+	if err != nil && errors.Is(context.Cause(waitContext), errHidden) {
+		return nil
+	}
+	return err
+}
+
+// areHiddenByDrop reports whether only open writers delay the removal of indexes, which no new transaction can read. It is false after an error.
+func (change *Change) areHiddenByDrop(ctx context.Context, tableID uint64, indexes []*pb.Index) bool {
+	table, err := change.Catalog.GetTableByID(ctx, tableID)
+	isPublic := func(index *pb.Index) bool {
+		return table.FindSameIndex(index).GetState() == pb.IndexState_INDEX_STATE_PUBLIC
+	}
+	return err == nil && !slices.ContainsFunc(indexes, isPublic) && change.Catalog.HasOlderWriters(ctx, table) && change.Catalog.WaitForGateways(ctx, tableID, table.Version) == nil
 }

@@ -87,7 +87,7 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 	if err := editor.runUniqueChecks(ctx, checks); err != nil || editor.schema.pending == nil {
 		return err
 	}
-	return editor.writeTarget(ctx)
+	return editor.statement.getRollbacks().filterRejection(ctx, editor.writeTarget(ctx), editor.schema.isChangedBy)
 }
 
 func (editor *editor) lockGuards(ctx context.Context) error {
@@ -102,7 +102,9 @@ func (editor *editor) chargeWrites(ctx *sql.Context, previousBytes int) error {
 }
 
 func (editor *editor) runUniqueChecks(ctx context.Context, checks []uniqueCheck) error {
-	return runConcurrently(ctx, editor.statement, checks, editor.checkUnique)
+	return runConcurrently(ctx, editor.statement, checks, func(ctx context.Context, check uniqueCheck) error {
+		return editor.statement.getRollbacks().filterIndexRejection(ctx, editor.checkUnique(ctx, check), check.key)
+	})
 }
 
 // needsAbsenceCheck is also true for a new row id, because the loss of its counter can repeat one.
@@ -184,7 +186,9 @@ func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, ke
 		return nil, ctx.Err()
 	}
 	if newErr != nil && isWritable {
-		return nil, newErr
+		if err := editor.statement.getRollbacks().filterIndexRejection(ctx, newErr, key); err != nil {
+			return nil, err
+		}
 	}
 	if bytes.Equal(oldEntry, newEntry) {
 		return checks, nil

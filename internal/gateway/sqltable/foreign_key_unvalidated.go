@@ -7,16 +7,31 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 // checkUnvalidatedKeys follows applyChanges of all editors.
-func (enforcer *enforcer) checkUnvalidatedKeys(ctx *sql.Context) (err error) {
+func (enforcer *enforcer) checkUnvalidatedKeys(ctx *sql.Context) error {
+	violation := enforcer.findUnvalidatedViolation(ctx)
+	isOfUsedTable := func(job *pb.Job) bool {
+		return slices.ContainsFunc(enforcer.statement.transaction.tables, func(table leasedTable) bool { return table.schema.isChangedBy(job) })
+	}
+	if err := enforcer.statement.getRollbacks().filterRejection(ctx, violation, isOfUsedTable); violation == nil || err != nil {
+		return err
+	}
+	// The keys of other jobs may be unchecked.
+	return enforcer.findUnvalidatedViolation(ctx)
+}
+
+// findUnvalidatedViolation skips the keys of the jobs that are known to be rolling back.
+func (enforcer *enforcer) findUnvalidatedViolation(ctx *sql.Context) (err error) {
 	statement := enforcer.statement
 	parents := parentChecker{statement: statement}
 	for _, editor := range statement.editors {
@@ -42,7 +57,7 @@ func waitForValidation(ctx *sql.Context, violation error) error {
 }
 
 func (enforcer *enforcer) requireUnvalidatedParents(ctx *sql.Context, parents *parentChecker, schema *Schema, change *rowChange) error {
-	if len(schema.unvalidatedForeignKeys) == 0 || change.after == nil {
+	if len(schema.unvalidatedForeignKeys) == 0 || change.after == nil || enforcer.statement.getRollbacks().containsJob(schema.isChangedBy) {
 		return nil
 	}
 	newKey, after, err := schema.pending.ConvertRow(change.rowKey, change.after)
@@ -83,7 +98,7 @@ func (enforcer *enforcer) checkUnvalidatedChildren(ctx *sql.Context, editor *edi
 	for position := 0; err == nil && position < len(incoming.unvalidated); position++ {
 		key := incoming.unvalidated[position]
 		search := operation.makeSearch(key)
-		if search == nil || len(editor.writtenRows.findChanges(key.Parent, key.Parent.EncodeRow(change.before))) > 0 {
+		if search == nil || len(editor.writtenRows.findChanges(key.Parent, key.Parent.EncodeRow(change.before))) > 0 || enforcer.statement.getRollbacks().containsJob(key.child.isChangedBy) {
 			continue
 		}
 		err = enforcer.statement.scanLookup(ctx, key.Child, search.prefix, func([]byte) (bool, error) {

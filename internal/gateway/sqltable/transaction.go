@@ -35,6 +35,7 @@ type Cluster struct {
 	schemas   schemaCache
 	estimator estimator
 	usage     usageTracker
+	rollbacks *rollbackCache
 	// sequences maps a sequenceID to its *sequence.
 	sequences sync.Map
 }
@@ -46,6 +47,7 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	return &Cluster{
 		Runtime: concurrency.System, Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
 		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, Gate: meta.Gate, RequireFeature: meta.RequireFeature, estimator: estimator{client: client},
+		rollbacks: &rollbackCache{meta: meta},
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
@@ -103,6 +104,23 @@ func (client *Client) ListActiveJobs(ctx context.Context, tableID uint64) (jobs 
 		}
 	}
 	return jobs, nil
+}
+
+// RollbackNoticeDelay is how long a gateway may use a result of ListRollbacks.
+const RollbackNoticeDelay = time.Second
+
+// ListRollbacks returns the jobs that are rolling back, and a revision at which all of them were.
+func (client *Client) ListRollbacks(ctx context.Context) (jobs []*pb.Job, revision int64, err error) {
+	state, err := client.readState(ctx, statusPrefix)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, job := range state.ListJobs() {
+		if job.Record.State == pb.JobState_JOB_STATE_ROLLING_BACK {
+			jobs, revision = append(jobs, job.Record), max(revision, job.ModRevision)
+		}
+	}
+	return jobs, revision, nil
 }
 
 // SubmitJob completes and queues job, whose kind the cluster version must allow. If table is not nil, the job fails once it is dropped.
