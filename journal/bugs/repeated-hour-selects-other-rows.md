@@ -13,7 +13,9 @@
 **Frames** (`range_frame_differs_in_repeated_hour`). MySQL sorts a window by instants, and then finds partitions, peers and the end of a `RANGE` frame by local times, so a running count can include later rows. The first fix followed the instants.
 Now this does as MySQL for the ranking functions, and for counts, sums, bit operations and `FIRST_VALUE` and `LAST_VALUE` over the default frame. In 750 random queries, all that ran agreed.
 With any other `RANGE` frame MySQL contradicts itself: `MAX` is NULL for a frame that has rows, and a sum of positive values is negative. That is error 1235, only for a partition whose local times are out of order.
-An independent model tester asked for a running `MAX` over the default frame (`running_maximum_is_refused`, open). MySQL's is inconsistent there too: for ascending values it returned 4, 7, 3, 4, 8. It stays rejected.
+An independent model tester asked for a running `MAX` over the default frame (`running_maximum_is_refused`). For ascending values MySQL returned 4, 7, 3, 4, 8, which first looked inconsistent.
+It has a rule: MySQL reads that frame from its start for each row, and stops at the first greater local time. `findPeerEnd` does the same. Of 1,120 generated queries, only `MAX` of the sort key itself differed, which stays rejected.
+So does a query with several orders of windows. MySQL loses the instants between its sorts, so there a later window's ranks and counts are in the order of local times, and here in that of instants.
 
 **Test.** The scripts, and `testdata/repeated_hour.sql` of `TestGateway`.
 

@@ -51,6 +51,8 @@ type block struct {
 
 	namedWindows ast.Window
 	windows      []*windowCall
+	// hasSeveralWindowOrders is set if two of windows have different keys.
+	hasSeveralWindowOrders bool
 
 	isDistinct    bool
 	order         []sortKey

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,8 +22,7 @@ type window struct {
 }
 
 func (window *window) describePlan(*sql.Context) (string, []operator) {
-	call := window.call
-	return fmt.Sprintf("Window %s, partition by (%s), order by (%s)", call.name, formatList(call.partition, ", "), formatList(call.order, ", ")), []operator{window.input}
+	return fmt.Sprintf("Window %s, %s", window.call.name, window.call.formatKeys()), []operator{window.input}
 }
 
 func (window *window) produceRows(ctx *sql.Context, row sql.Row, emit func() error) error {
@@ -77,6 +77,8 @@ type partition struct {
 	current, peerStart, peerEnd int
 	// rankStart is the first of the adjacent rows that equal the current one, and rankCount the number of such sequences so far.
 	rankStart, rankCount int
+	// greatestKeys is nil unless MIN or MAX has a RANGE frame over local times. It has, for each row, the greatest key up to that row.
+	greatestKeys [][]byte
 	// accumulator has seen the rows in [accumulatedStart, accumulatedEnd), and returned result for them.
 	accumulator                      accumulator
 	accumulatedStart, accumulatedEnd int
@@ -90,6 +92,13 @@ func (partition *partition) emitRows(emit func() error) error {
 	if call := partition.call; call.instantKeys != nil && call.needsOrderedLocalTimes() &&
 		!slices.IsSortedFunc(partition.entries, func(left, right sortEntry) int { return bytes.Compare(left.key, right.key) }) {
 		return sqlerror.NewNotSupported("%s over this RANGE frame in the hour that the time zone repeats; use ROWS, or order by UNIX_TIMESTAMP of the column", strings.ToUpper(call.name))
+	}
+	if call := partition.call; call.instantKeys != nil && call.isRange && call.isExtreme() {
+		var greatest []byte
+		for _, entry := range partition.entries {
+			greatest = slices.MaxFunc([][]byte{greatest, entry.key}, bytes.Compare)
+			partition.greatestKeys = append(partition.greatestKeys, greatest)
+		}
 	}
 	for index, entry := range partition.entries {
 		if partition.current = index; index == 0 || !bytes.Equal(partition.entries[index-1].key, entry.key) {
@@ -147,7 +156,7 @@ func (partition *partition) computeValue() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	end, err := partition.findBound(call.end, current+1, partition.peerEnd)
+	end, err := partition.findBound(call.end, current+1, partition.findPeerEnd())
 	switch {
 	case err != nil:
 		return nil, err
@@ -157,6 +166,17 @@ func (partition *partition) computeValue() (any, error) {
 		return partition.evaluateAt(end-1, start, end)
 	}
 	return partition.evaluateAt(start+int(call.count)-1, start, end)
+}
+
+// findPeerEnd returns peerEnd, except for MIN and MAX. MySQL reads their frame again for each row, and stops at the first greater local time.
+func (partition *partition) findPeerEnd() int {
+	if partition.greatestKeys == nil {
+		return partition.peerEnd
+	}
+	end, _ := slices.BinarySearchFunc(partition.greatestKeys, partition.entries[partition.current].key, func(greatest, current []byte) int {
+		return cmp.Or(bytes.Compare(greatest, current), -1)
+	})
+	return end
 }
 
 // evaluateAt returns the call's value for a row in [start, end), and otherwise its fallback.

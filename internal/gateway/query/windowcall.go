@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -31,6 +32,7 @@ type windowCall struct {
 	isRange     bool
 	start, end  frameBound
 
+	block  *block
 	reads  sql.ColSet
 	output *column
 }
@@ -52,7 +54,7 @@ var windowArgumentCounts = map[string][2]int{
 }
 
 func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Expression {
-	call, inner := &windowCall{name: syntax.Name.Lowered(), count: 1}, *names
+	call, inner := &windowCall{name: syntax.Name.Lowered(), count: 1, block: names.block}, *names
 	if names.clause != selectClause && names.clause != orderClause || names.isInAggregate || names.isInWindow {
 		checkError(sqlerror.WindowMisused.New("You cannot use the window function '%s' in this context", call.name))
 	}
@@ -93,21 +95,32 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 		}
 	}
 	call.reads = call.reads.Union(findKeySlots(call.partition)).Union(findKeySlots(call.order))
+	if len(names.block.windows) > 0 && names.block.windows[0].formatKeys() != call.formatKeys() {
+		names.block.hasSeveralWindowOrders = true
+	}
 	if names.block.windows = append(names.block.windows, call); len(names.block.windows) > maxWindowCallCount {
 		checkError(sqlerror.TooManyColumns.New("Too many columns: a SELECT may call %d window functions", maxWindowCallCount))
 	}
 	return readFunctionResult(binder.ctx, call.output)
 }
 
+func (call *windowCall) formatKeys() string {
+	return fmt.Sprintf("partition by (%s), order by (%s)", formatList(call.partition, ", "), formatList(call.order, ", "))
+}
+
+func (call *windowCall) isExtreme() bool { return call.name == "min" || call.name == "max" }
+
 // needsOrderedLocalTimes reports whether MySQL's result is inconsistent if the local times of a partition are not in order.
-// It then returns NULL for the MAX of a frame that has rows, or subtracts rows that it has not added.
+// It then subtracts rows that it has not added.
 func (call *windowCall) needsOrderedLocalTimes() bool {
 	switch call.name {
 	case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "lag", "lead":
 		return false
-	case "count", "sum", "avg", "bit_and", "bit_or", "bit_xor", "first_value", "last_value":
+	case "count", "sum", "avg", "bit_and", "bit_or", "bit_xor", "first_value", "last_value", "min", "max":
 		if call.start.kind == ast.UnboundedPreceding && call.end.kind == ast.CurrentRow {
-			return false
+			// MySQL loses the instants between two sorts, and takes the extreme of the first sort key from a bound of the frame.
+			return call.isExtreme() && (call.block.hasSeveralWindowOrders ||
+				len(call.order) > 0 && scalar.IsLocalTime(call.order[0].value) && call.aggregate.findSlots().Equals(findSlots(call.order[0].value)))
 		}
 	}
 	return call.isRange && (call.start.kind != ast.UnboundedPreceding || call.end.kind != ast.UnboundedFollowing)

@@ -1,4 +1,4 @@
-"""A running MAX ordered by (TIMESTAMP, id) gets 1235 once the rows span a repeated hour. --control uses a fixed offset."""
+"""A running MAX ordered by (TIMESTAMP, id) got 1235 once the rows span a repeated hour. --control uses a fixed offset."""
 from connectors_support import compare_result
 from reproduction import run_reproduction
 
