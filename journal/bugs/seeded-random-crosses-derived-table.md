@@ -7,5 +7,6 @@
 **Cause.** The check looked only at the derived table, and rejected each that MySQL merges. What matters is the enclosing query: MySQL evaluates its conditions first, if it merges the table or pushes them into it.
 
 **Fix.** The enclosing query checks its tables. It is error 1235 if a seeded condition meets another condition or a join in that way, or if it does more with a seeded column than return it once. `SELECT *` of such a view works.
+Three forms that the tester saw differ once are rejected too: a seeded condition in `IN (SELECT ...)`, and a seeded `ORDER BY` after `DISTINCT` or over a merged table with an order.
 
 **Tests.** The scripts, and `testdata/application_forms.sql` of `TestGateway`.

@@ -93,6 +93,7 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 	if test.subquery = binder.bindSubquery(names, syntax, 0); len(test.outputs) != len(test.left) {
 		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", len(test.left)))
 	}
+	checkListedSeededRandom(binder.ctx, test.boundQuery)
 	test.readsLeftSlots = isNested || binder.volatileCount > 0
 	var operands, outputs []sql.Expression
 	for index, element := range test.left {

@@ -20,6 +20,11 @@ func checkSeededRandom(ctx *sql.Context, block *block) {
 	if len(block.names.tables) > 1 && hasSeededCondition(ctx, &block.from) {
 		checkError(sqlerror.NewNotSupported("RAND with a seed in a condition of a join; use CRC32 of a seed and a key"))
 	}
+	if hasSeededOrder(ctx, block) && (block.isDistinct || slices.ContainsFunc(block.names.tables, func(table *source) bool {
+		return containsMergedBlock(table, hasOrder)
+	})) {
+		checkError(sqlerror.NewNotSupported("ORDER BY RAND with a seed after DISTINCT or another ORDER BY; use a derived table with a LIMIT"))
+	}
 	for _, table := range block.names.tables {
 		checkDerivedSeededRandom(ctx, block, table)
 	}
@@ -96,6 +101,19 @@ func containsOpenBlock(table *source, matches func(*block) bool) bool {
 		return slices.ContainsFunc(body.operands, func(operand setOperand) bool { return containsOpenBlock(&source{derived: operand.boundQuery}, matches) })
 	}
 	return false
+}
+
+func hasOrder(body *block) bool { return len(body.order) > 0 }
+
+func hasSeededOrder(ctx *sql.Context, body *block) bool {
+	return slices.ContainsFunc(body.order, func(key sortKey) bool { return scalar.HasSeededRandom(ctx, key.value) })
+}
+
+// checkListedSeededRandom takes the subquery of IN, which MySQL may turn into a join or evaluate for each row.
+func checkListedSeededRandom(ctx *sql.Context, list *boundQuery) {
+	if body, isBlock := list.body.(*block); isBlock && list.isVolatile && body.isSelectProjectJoin() && hasSeededCondition(ctx, &body.from) {
+		checkError(sqlerror.NewNotSupported("RAND with a seed in the condition of IN (SELECT ...); use a derived table with a LIMIT"))
+	}
 }
 
 func hasSeededCondition(ctx *sql.Context, group *joinGroup) bool {

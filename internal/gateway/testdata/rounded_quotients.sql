@@ -22,6 +22,9 @@ INSERT INTO t (id, n, d) VALUES (2, 1, 7) => error 3819
 ALTER TABLE t ADD filled DECIMAL(10,6) DEFAULT (ROUND(n / d, 6)), ADD label VARCHAR(20) DEFAULT (ROUND(n / d * 1.0, 9))
 INSERT INTO t (id, n, d) VALUES (2, 1, 3)
 SELECT filled, label FROM t ORDER BY id => 0.666700,0.66667 | 0.333300,0.33333
+CREATE TABLE shares (price DECIMAL(6,2), share DECIMAL(20,12) AS (ROUND(price, 9) / 7))
+INSERT INTO shares (price) VALUES (1.5)
+SELECT share FROM shares => 0.214285714000
 -- This is the text of MySQL's dump.
 SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'
 CREATE TABLE restored (`n` int, `d` int, `ratio` decimal(12,6) GENERATED ALWAYS AS (round((`n` / `d`),6)) STORED)

@@ -15,6 +15,11 @@ import (
 
 // dropsQuotientDigits reports whether a statement's ROUND or TRUNCATE may keep fewer digits of a quotient than a table definition does.
 func (bound *call) dropsQuotientDigits(ctx *sql.Context) bool {
+	return bound.roundsBeyondScale(ctx) && hasUnroundedQuotient(bound.operands[0].source)
+}
+
+// roundsBeyondScale reports whether bound is a statement's ROUND or TRUNCATE that may name more digits than its DECIMAL operand has.
+func (bound *call) roundsBeyondScale(ctx *sql.Context) bool {
 	if bound.name != "round" && bound.name != "truncate" || len(bound.operands) < 2 || bound.result.kind != kindDecimal || bound.operands[0].isInDefinition {
 		return false
 	}
@@ -23,7 +28,7 @@ func (bound *call) dropsQuotientDigits(ctx *sql.Context) bool {
 		return isConstant && requested <= int64(bound.result.scale) && !count.variesByExecution(ctx)
 	}
 	count := bound.operands[1]
-	return !isWithinScale(count) && (!count.isCallOf("least") || !slices.ContainsFunc(count.source.(*call).operands, isWithinScale)) && hasUnroundedQuotient(bound.operands[0].source)
+	return !isWithinScale(count) && (!count.isCallOf("least") || !slices.ContainsFunc(count.source.(*call).operands, isWithinScale))
 }
 
 // hasUnroundedQuotient reports whether root has a division outside the operands of ROUND, TRUNCATE and a cast to DECIMAL.
@@ -32,8 +37,15 @@ func hasUnroundedQuotient(root sql.Expression) bool {
 	return described.isCallOf("/") || !described.isCallOf("round", "truncate", "cast to decimal") && slices.ContainsFunc(root.Children(), hasUnroundedQuotient)
 }
 
-// visitRoundings calls visit for each ROUND and TRUNCATE in tree with the address of its count of digits.
+// visitRoundings calls visit for each ROUND and TRUNCATE in tree with the address of its count of digits, if tree has a division.
+// The trailing zeros of a dividend decide the digits of its quotient too.
 func visitRoundings(tree ast.Expr, visit func(rounding *ast.FuncExpr, count *ast.Expr)) {
+	if !sqlparse.ContainsNode(tree, func(node ast.SQLNode) bool {
+		operation, isOperation := node.(*ast.BinaryExpr)
+		return isOperation && operation.Operator == ast.DivStr
+	}) {
+		return
+	}
 	_ = sqlparse.Walk(func(node ast.SQLNode) (bool, error) {
 		if syntax, isCall := node.(*ast.FuncExpr); isCall && len(syntax.Exprs) == 2 && (syntax.Name.EqualString("round") || syntax.Name.EqualString("truncate")) {
 			if count, isExpression := syntax.Exprs[1].(*ast.AliasedExpr); isExpression {
@@ -44,11 +56,11 @@ func visitRoundings(tree ast.Expr, visit func(rounding *ast.FuncExpr, count *ast
 	}, tree)
 }
 
-// findDigitLimit returns the scale of the quotient whose digits rounding drops, or nil. It ignores an error, which formatDefinition reports.
+// findDigitLimit returns the scale of the operand if rounding may name more digits, or nil. It ignores an error, which formatDefinition reports.
 func findDigitLimit(ctx *sql.Context, rounding *ast.FuncExpr, columns sql.Schema) *ast.SQLVal {
 	ctx = WithColumnDefaultSettings(ctx)
 	bound, _ := bindTreeOverColumns(ctx, rounding, columns)
-	if typed, isCall := bound.(*call); isCall && typed.dropsQuotientDigits(ctx) {
+	if typed, isCall := bound.(*call); isCall && typed.roundsBeyondScale(ctx) {
 		return ast.NewIntVal([]byte(strconv.Itoa(typed.result.scale)))
 	}
 	return nil
