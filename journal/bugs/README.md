@@ -466,5 +466,6 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`RAND(seed)` selected other rows across a derived table, and made a view unreadable](seeded-random-crosses-derived-table.md)
 - [A parameter lost characters after `SET NAMES`](prepared-parameter-loses-characters.md)
 - [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)
-- [A foreign key on a column named `position` is a syntax error (open)](foreign-key-on-keyword-column.md)
+- [Hundreds of unreserved words failed as names](foreign-key-on-keyword-column.md)
+- [Index hints and `JSON_TABLE` of MySQL's dump were syntax errors](view-forms-of-dump-do-not-restore.md)
 - [A write through a join lost the update of a moved row](referenced-moved-row-loses-update.md)

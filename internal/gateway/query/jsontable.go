@@ -47,9 +47,11 @@ func (binder *binder) bindJSONTable(names *scope, syntax *ast.JSONTableExpr) *so
 		columnType := definition.Type
 		if columnType.Collate == "" && columnType.Charset == "" {
 			columnType.Collate = binder.ctx.GetCollation().Name()
+		} else if columnType.Collate == "" && columnType.Charset == "utf8mb4" {
+			columnType.Collate = sql.Collation_utf8mb4_0900_ai_ci.Name()
 		}
 		added := binder.addColumn(sql.Column{Name: definition.Name.String(), Source: table.name, Nullable: true, Type: requireValue(types.ColumnTypeToType(&columnType))})
-		if !columnType.Autoincrement {
+		if checkError(scalar.CheckCollation(scalar.GetTextCollation(added.Type))); !columnType.Autoincrement {
 			value = binder.bindJSONColumn(bindCall(binder.ctx, "json_extract", element.makeField(), makeTextLiteral(options.Path)), added, options.Exists)
 		}
 		created.columns = append(created.columns, added)

@@ -70,6 +70,8 @@ func (statement *Statement) annotateTree(tree ast.Statement) error {
 			return true, checkLeftOperand(node.Left)
 		case *ast.RangeCond:
 			return true, checkLeftOperand(node.Left)
+		case *ast.JSONTableExpr:
+			restoreColumnCollations(node)
 		case *ast.Limit:
 			statement.recordLimitParameters(node)
 		case *ast.Select:

@@ -25,12 +25,29 @@ func checkDDL(ddl *ast.DDL, source *source) error {
 	case ddl.OptSelect != nil:
 		return sqlerror.NewNotSupported("column definitions in CREATE TABLE ... SELECT; use CREATE TABLE and INSERT ... SELECT")
 	case ddl.TableSpec != nil:
-		return checkTableSpec(ddl.TableSpec, source)
+		return checkTableSpec(ddl, source)
 	}
 	return nil
 }
 
-func checkTableSpec(spec *ast.TableSpec, source *source) error {
+// countNames returns the number of words and quoted names that equal name, except the names of constraints, some of which the parser drops.
+func (source *source) countNames(name string) (count int) {
+	for index := range source.tokens {
+		if !source.isString(index) && !source.matchesAt(index-1, "CONSTRAINT") && strings.EqualFold(source.getName(index), name) {
+			count++
+		}
+	}
+	return count
+}
+
+// dropsWord reports whether the text of ddl has fewer occurrences of word than source.
+func dropsWord(ddl *ast.DDL, source *source, word string) bool {
+	printed, _ := scanFirstStatement(ast.String(ddl), ast.ParserOptions{})
+	return printed.countNames(word) < source.countNames(word)
+}
+
+func checkTableSpec(ddl *ast.DDL, source *source) error {
+	spec := ddl.TableSpec
 	for _, option := range spec.TableOpts {
 		values, isKnown := acceptedTableOptions[strings.ToLower(option.Name)]
 		if !isKnown || values != nil && !slices.Contains(values, strings.ToLower(option.Value)) {
@@ -46,7 +63,7 @@ func checkTableSpec(spec *ast.TableSpec, source *source) error {
 			}
 		}
 	}
-	if invisibleCount > 0 {
+	if invisibleCount > 0 && dropsWord(ddl, source, "invisible") {
 		return sqlerror.NewNotSupported("invisible columns (quote an identifier that is named INVISIBLE)")
 	}
 	for _, column := range spec.Columns {

@@ -2,27 +2,27 @@ package sqlparse
 
 import (
 	"context"
+	"errors"
+	"strings"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// parseWithFunctionSpellings parses statement.Text. After a syntax error, it applies
-// rewriteFunctionSpellings to statement.Text and parses the result.
-func parseWithFunctionSpellings(ctx context.Context, statement *Statement) (ast.Statement, error) {
+// parseWithOtherSpellings parses statement.Text. After a syntax error, it applies rewriteFunctionSpellings and
+// parseWithQuotedKeywords, and replaces statement.Text with their result.
+func parseWithOtherSpellings(ctx context.Context, statement *Statement) (ast.Statement, error) {
 	tree, err := ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
-	if err == nil {
-		return tree, nil
+	if err == nil || errors.Is(err, ErrEmpty) {
+		return tree, err
 	}
 	source, _ := scanFirstStatement(statement.Text, statement.ParserOptions)
-	scannerEditCount := len(source.edits)
-	if rewriteFunctionSpellings(source); len(source.edits) == scannerEditCount {
-		return nil, err
-	}
+	rewriteFunctionSpellings(source)
+	tree, err = source.parseWithQuotedKeywords(ctx, statement.ParserOptions)
 	statement.Text, statement.spellingSource = source.applyEdits(), source
-	return ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
+	return tree, err
 }
 
-// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM, CAST, GROUPING, JSON_VALUE, EXISTS and EXPLAIN that the grammar lacks.
+// rewriteFunctionSpellings replaces the forms of SUBSTRING, TRIM, CAST, GROUPING, JSON_VALUE, JSON_TABLE, EXISTS and EXPLAIN that the grammar lacks.
 // It adds a nesting level only where the grammar requires parentheses around a condition: to a generation expression, and to EXISTS as an operand.
 func rewriteFunctionSpellings(source *source) {
 	const operators = "!|=|<|>|+|-|*|/|%|&|^|~"
@@ -47,6 +47,8 @@ func rewriteFunctionSpellings(source *source) {
 			delimiters = delimiters[:last]
 		case last >= 0 && (text == "," || source.matchesAt(index, "FROM|FOR|RETURNING")):
 			delimiters[last] = append(delimiters[last], index)
+		case last >= 0 && source.matchesAt(delimiters[last][0]-1, "COLUMNS") && source.matchesAt(index, "PATH") && source.isString(index+1):
+			rewriteColumnCollation(source, index)
 		case source.matchesAt(index, "TRIM", "(", "LEADING|TRAILING|BOTH", "FROM"):
 			source.replaceTokens(index+3, 1, "' ' FROM")
 		case source.matchesAt(index, "GROUPING", "("), source.matchesAt(index-2, "FORMAT", "=", "JSON"):
@@ -89,5 +91,37 @@ func rewriteReturning(source *source, parenthesisIndex int, separatorIndexes []i
 		source.replaceTokens(parenthesisIndex-1, 1, QuoteIdentifier(ReturningFunction))
 		source.replaceTokens(start, 1, ", CAST(NULL AS")
 		source.replaceTokens(endIndex, 1, "))")
+	}
+}
+
+// rewriteColumnCollation moves the CHARACTER SET and the COLLATE of a column of JSON_TABLE into its path, before a NUL each.
+func rewriteColumnCollation(source *source, pathIndex int) {
+	var characterSet, collation string
+	end := pathIndex
+	if source.matchesAt(end-1, "EXISTS") {
+		end--
+	}
+	start := end
+	if source.matchesAt(start-2, "COLLATE") {
+		collation, start = source.getName(start-1), start-2
+	}
+	if source.matchesAt(start-3, "CHARACTER", "SET") {
+		characterSet, start = source.getName(start-1), start-3
+	} else if source.matchesAt(start-2, "CHARSET") && !source.matchesAt(start-3, "(|,") {
+		characterSet, start = source.getName(start-1), start-2
+	}
+	if names := characterSet + collation; start < end && measureWord(names) == len(names) {
+		pathStart := source.tokens[pathIndex+1].start + 1
+		source.replaceTokens(start, end-start, " ")
+		source.edits = append(source.edits, edit{token{pathStart, pathStart}, characterSet + `\0` + collation + `\0`})
+	}
+}
+
+// restoreColumnCollations is the inverse of rewriteColumnCollation in the tree.
+func restoreColumnCollations(table *ast.JSONTableExpr) {
+	for _, column := range table.Spec.Columns {
+		if parts := strings.SplitN(column.Opts.Path, "\x00", 3); len(parts) == 3 && !strings.Contains(parts[0], "$") {
+			column.Type.Charset, column.Type.Collate, column.Opts.Path = strings.ToLower(parts[0]), strings.ToLower(parts[1]), parts[2]
+		}
 	}
 }

@@ -43,7 +43,7 @@ func restoreTemporalLiterals(text string) string {
 }
 
 // correctItemTexts makes the InputExpression of each select item without an alias, which names its column, the text that
-// the client wrote. It applies trimItemText and undoes rewriteFunctionSpellings.
+// the client wrote. It applies trimItemText and undoes parseWithOtherSpellings.
 func (statement *Statement) correctItemTexts(query *ast.Select) {
 	for _, element := range query.SelectExprs {
 		item, isExpression := element.(*ast.AliasedExpr)

@@ -93,11 +93,11 @@ func parseAliasedDelete(ctx context.Context, statement *Statement) ast.Statement
 		return nil
 	}
 	// This fails for a reserved word, a number or an operator.
-	if _, err := ast.ParseWithOptions(ctx, "SELECT 1 FROM t AS "+source.getToken(aliasIndex), statement.ParserOptions); err != nil {
+	if _, err := ast.ParseWithOptions(ctx, "SELECT 1 FROM t AS "+source.getToken(aliasIndex), statement.ParserOptions); err != nil && !source.isUnreservedKeyword(aliasIndex) {
 		return nil
 	}
 	source.replaceTokens(start, aliasIndex+1-start, " ")
-	tree, _ := ast.ParseWithOptions(ctx, source.applyEdits(), statement.ParserOptions)
+	tree, _ := source.parseWithQuotedKeywords(ctx, statement.ParserOptions)
 	deletion, _ := tree.(*ast.Delete)
 	if explain, isExplain := tree.(*ast.Explain); isExplain {
 		deletion, _ = explain.Statement.(*ast.Delete)

@@ -55,7 +55,7 @@ type Statement struct {
 	isForwardable bool
 	// accessMode is the result of extractAccessMode.
 	accessMode string
-	// spellingSource is nil unless rewriteFunctionSpellings has edited it to produce Text.
+	// spellingSource is nil unless parseWithOtherSpellings has edited it to produce Text.
 	spellingSource *source
 }
 
@@ -94,7 +94,7 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 	if err != nil {
 		return nil, "", err
 	}
-	if statement.Tree, err = parseWithFunctionSpellings(ctx, statement); errors.Is(err, ErrEmpty) {
+	if statement.Tree, err = parseWithOtherSpellings(ctx, statement); errors.Is(err, ErrEmpty) {
 		return nil, remainder, ErrEmpty
 	} else if err != nil {
 		if statement.Tree = parseAliasedDelete(ctx, statement); statement.Tree == nil {

@@ -185,15 +185,8 @@ func rewriteStringPrefix(source *source, index int) {
 
 func rewriteClause(source *source, index int) {
 	switch {
-	case source.matchesAt(index, "USE", "INDEX|KEY", "(", ")"):
-		source.replaceTokens(index+1, 3, "INDEX (`PRIMARY`)")
-	case source.matchesAt(index, "USE|FORCE|IGNORE", "INDEX|KEY", "("):
-		source.replaceTokens(index+1, 1, "INDEX")
-		for index += 2; source.matchesAt(index, "(|,"); index += 2 {
-			if source.matchesAt(index+1, "PRIMARY") {
-				source.replaceTokens(index+1, 1, "`PRIMARY`")
-			}
-		}
+	case source.matchesAt(index, hintKeywords, "INDEX|KEY", "(|FOR") && index >= source.hintsEnd:
+		rewriteIndexHints(source, index)
 	case source.matchesAt(index, "YEAR", "(", "4", ")") && source.matchesAt(0, "CREATE"):
 		source.replaceTokens(index+1, 3, " ")
 	case source.matchesAt(index, "CONSTRAINT") && source.matchesAt(index+2, "UNIQUE") &&

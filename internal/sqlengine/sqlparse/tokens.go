@@ -30,6 +30,8 @@ type source struct {
 	hasANSIQuotes bool
 	// hasContent is set if text has a token or an unclosed comment.
 	hasContent bool
+	// hintsEnd is the index of the token after those that rewriteIndexHints has read.
+	hintsEnd int
 }
 
 // wildcardEscapes keeps the backslash of \_ and \% in a string, as MySQL does. The parser drops it,

@@ -1,4 +1,4 @@
-"""A foreign key on an unquoted column named position is error 1064. MySQL 8.4 accepts it, and so does this server for the column's definition.
+"""A foreign key on an unquoted column named position was error 1064. MySQL 8.4 accepts it, and so does this server for the column's definition.
 
 --control quotes the name.
 """

@@ -1,0 +1,13 @@
+# Index hints and `JSON_TABLE` of MySQL's dump were syntax errors
+
+**Found by** independent model testers: `mysql_view_forms_do_not_restore`, and a lead on `USE INDEX FOR ORDER BY`.
+
+**Symptom.** MySQL prints `IGNORE INDEX (a, b)` as two hints, and a character set for each string column of `JSON_TABLE`. Both were error 1064, and so was any hint with `FOR`.
+
+**Cause.** The grammar has one plain hint for a table, and only a type for such a column.
+
+**Fix.** `rewriteIndexHints` combines a table's hints into one. It omits those for `ORDER BY` and `GROUP BY`: as plain hints they would also take the index from the search. A column's collation passes the parser inside its path.
+
+**Cost.** An unknown index in an omitted hint is no error, and in MySQL 1176.
+
+**Tests.** The script, and `testdata/keyword_names.sql` of `TestGateway`.
