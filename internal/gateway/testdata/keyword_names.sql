@@ -11,6 +11,7 @@ CREATE VIEW process AS SELECT copy, next AS off FROM plan
 SELECT off FROM process WHERE copy = 4 => 5
 DELETE FROM plan AS password WHERE copy = 4
 SELECT copy FROM plan WHERE => error 1064
+SELECT POSITION(copy, 1) FROM plan => error 1064
 CREATE TABLE order (id INT) => error 1064
 CREATE TABLE hidden (invisible INT, n INT INVISIBLE) => error 1235
 -- A hint for an order does not restrict the search.

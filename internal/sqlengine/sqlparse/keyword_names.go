@@ -45,6 +45,8 @@ func (source *source) parseWithQuotedKeywords(ctx context.Context, options ast.P
 	}
 	tree, errorIndex, err := source.parseEdited(ctx, options)
 	attemptCount := minQuotingAttemptCount + maxQuotingBytes/max(len(source.text), 1)
+	// errorsByName has the error for which each word before a parenthesis was quoted.
+	errorsByName := map[string]error{}
 	// The parser may take a word for the start of a clause, and fail only at one of the next tokens.
 	for index := errorIndex; err != nil && index >= errorIndex-2 && attemptCount > 0 && ctx.Err() == nil; index-- {
 		if !source.isUnreservedKeyword(index) {
@@ -54,10 +56,22 @@ func (source *source) parseWithQuotedKeywords(ctx context.Context, options ast.P
 		source.quoteToken(index)
 		attemptCount--
 		if nextTree, nextIndex, nextErr := source.parseEdited(ctx, options); nextErr == nil || nextIndex > errorIndex {
+			if source.getToken(index+1) == "(" {
+				errorsByName[strings.ToLower(source.getToken(index))] = err
+			}
 			tree, errorIndex, err, index = nextTree, nextIndex, nextErr, nextIndex+1
 		} else {
 			source.edits = edits
 		}
+	}
+	// A function with a syntax of its own must not become an ordinary call.
+	if err == nil && len(errorsByName) > 0 && ContainsNode(tree, func(node ast.SQLNode) bool {
+		if call, isCall := node.(*ast.FuncExpr); isCall && err == nil {
+			err = errorsByName[call.Name.Lowered()]
+		}
+		return err != nil
+	}) {
+		return nil, err
 	}
 	return tree, err
 }
