@@ -55,6 +55,7 @@ type Client struct {
 	newestTimestamp atomic.Uint64
 	minRoundTrip    atomic.Int64
 	stagingTimeout  stagingTimeout
+	oracleSilence   oracleSilence
 
 	mutex sync.Mutex
 	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.

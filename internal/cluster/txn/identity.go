@@ -25,7 +25,11 @@ func (client *Client) issueIdentity(ctx context.Context) (identity, error) {
 }
 
 func (client *Client) receiveIdentity(ctx context.Context, waitForTimestamp kvclient.TimestampWaiter) (identity, error) {
+	client.oracleSilence.recordWait(client.runtime)
 	timestamp, err := waitForTimestamp(ctx)
+	if err == nil {
+		client.oracleSilence.recordResponse()
+	}
 	if err == nil && timestamp > client.newestTimestamp.Load() {
 		client.newestTimestamp.Store(timestamp)
 	}

@@ -67,6 +67,9 @@ type lockResult struct {
 // acquireLocks locks range by range in key order, so that two statements on the same rows cannot deadlock. It also waits for the
 // running commits of those rows, which have released their row locks or have needed none.
 func (transaction *Transaction) acquireLocks(ctx context.Context, request kvclient.LockRequest) (result lockResult, err error) {
+	if err := transaction.waitForSilentOracle(ctx); err != nil {
+		return result, err
+	}
 	if !transaction.client.kv.Gate.IsEnabled(clusterversion.LockTable) {
 		return transaction.acquireExpiringLocks(ctx, request)
 	}

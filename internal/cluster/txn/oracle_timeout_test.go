@@ -40,3 +40,22 @@ func TestHotRowCommitFailsWithoutOracle(t *testing.T) {
 		})
 	}
 }
+
+func TestClientWithoutOracleRequestsNoRowLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		kv, key := kvclient.New(concurrency.System, unreachableOracle{}), append(keys.AppendPrefix(nil, 1), 'a')
+		kv.UpdateRoutes([]*pb.RangeRoute{{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1), Replicas: []*pb.Replica{{StoreId: 1}}}}})
+		client := NewClient(kv, nil)
+		client.newestTimestamp.Store(1)
+		ctx, cancel := context.WithTimeout(t.Context(), maxOracleSilence)
+		defer cancel()
+		_, err := client.Begin(ctx)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		transaction, err := client.BeginSpeculative(t.Context(), nil)
+		require.NoError(t, err)
+		transaction.MarkRetryable()
+		require.ErrorIs(t, transaction.LockRows(t.Context(), [][]byte{key}, LockOptions{}, nil), context.DeadlineExceeded)
+		require.Nil(t, transaction.locks)
+	})
+}
