@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -22,6 +23,8 @@ import (
 const (
 	// maxForwardedBytes keeps a request far below the transport's limit.
 	maxForwardedBytes = 32 << 20
+	// minLockTimeout is the minimum of innodb_lock_wait_timeout. It remains after any number of abandoned homes, which may have waited for no lock.
+	minLockTimeout = time.Second
 )
 
 var (
@@ -49,6 +52,13 @@ type forwardingState struct {
 	firstPlan *txn.RetryPlan
 	// proposeResponse is set if that gateway must approve the commit.
 	proposeResponse forwarding.Proposer
+	// waitedDuration is the time that the statement has spent at abandoned homes.
+	waitedDuration time.Duration
+}
+
+// getLockTimeout returns the rest of innodb_lock_wait_timeout.
+func (session *Session) getLockTimeout() time.Duration {
+	return max(session.settings.lockTimeout-session.forwarding.waitedDuration, min(session.settings.lockTimeout, minLockTimeout))
 }
 
 // forwardRetry runs the retry of the current statement on the home gateway of the row that caused
@@ -57,10 +67,11 @@ func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (typ
 	if plan == nil || !plan.IsGroupable || session.executor.router == nil || session.forwarding.firstPlan != nil || session.tableLocks != nil || session.namedLocks.HasLease() {
 		return types.OkResult{}, errNotForwarded
 	}
-	hotRows := session.executor.cluster.Transactions.GetHotRows()
+	hotRows, startTime := session.executor.cluster.Transactions.GetHotRows(), time.Now()
 	response := session.executor.router.Forward(ctx, plan.RowKeys[0], func() *pb.ForwardRequest {
 		request := session.makeForwardRequest(plan)
 		if request != nil {
+			request.WaitedMilliseconds = uint64((session.forwarding.waitedDuration + time.Since(startTime)).Milliseconds())
 			// The home may not commit, and respond, until the other gateways stop making their own attempts.
 			hotRows.SetHot(plan.RowKeys[0], true)
 		}
@@ -68,6 +79,7 @@ func (session *Session) forwardRetry(ctx *sql.Context, plan *txn.RetryPlan) (typ
 	})
 	switch {
 	case response == nil || response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_ABANDONED:
+		session.forwarding.waitedDuration += time.Since(startTime)
 		return types.OkResult{}, errNotForwarded
 	case response.Outcome == pb.ForwardOutcome_FORWARD_OUTCOME_FAILED:
 		return types.OkResult{}, errFailedRemotely

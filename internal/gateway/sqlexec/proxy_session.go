@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -73,7 +74,7 @@ func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardR
 	}
 	session.setLastQueryInfo(request.LastQueryInfo)
 	session.forwarding.firstPlan = &txn.RetryPlan{RowKeys: [][]byte{request.RowKey}, IsGroupable: true}
-	session.forwarding.proposeResponse = proposeResponse
+	session.forwarding.proposeResponse, session.forwarding.waitedDuration = proposeResponse, time.Duration(request.WaitedMilliseconds)*time.Millisecond
 	defer func() { session.forwarding.proposeResponse = nil }()
 	var writer okWriter
 	if err := session.Execute(ctx, statement, bindings, &writer); err != nil {

@@ -213,7 +213,9 @@ func (session *Session) Execute(parent context.Context, statement *sqlparse.Stat
 
 func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
 	session.forwarding.statement, session.forwarding.bindings = statement, bindings
-	defer func() { session.forwarding.statement, session.forwarding.bindings = nil, nil }()
+	defer func() {
+		session.forwarding.statement, session.forwarding.bindings, session.forwarding.waitedDuration = nil, nil, 0
+	}()
 	if statement.TableCopy != nil {
 		return copyTable(ctx, session, statement, bindings, writer)
 	}

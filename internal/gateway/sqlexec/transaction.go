@@ -387,7 +387,7 @@ func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Tr
 func (session *Session) runStatement(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
 	failedAttempt := session.statement
 	transaction.ConnectionID, transaction.TableLockTimeout = session.ID(), session.settings.tableLockTimeout
-	transaction.SetLockTimeout(session.settings.lockTimeout)
+	transaction.SetLockTimeout(session.getLockTimeout())
 	session.statement = transaction.NewStatement(kind)
 	session.statement.ReuseGeneratedValues(failedAttempt)
 	session.statement.Locks = session.tableLocks

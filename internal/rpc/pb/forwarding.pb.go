@@ -538,8 +538,10 @@ type ForwardRequest struct {
 	ApprovedTimestamp uint64 `protobuf:"fixed64,9,opt,name=approved_timestamp,json=approvedTimestamp,proto3" json:"approved_timestamp,omitempty"`
 	// The sender's clusterversion.Current, or 0 before version 7.
 	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The time that the statement has spent at abandoned homes, which counts towards innodb_lock_wait_timeout.
+	WaitedMilliseconds uint64 `protobuf:"varint,11,opt,name=waited_milliseconds,json=waitedMilliseconds,proto3" json:"waited_milliseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ForwardRequest) Reset() {
@@ -638,6 +640,13 @@ func (x *ForwardRequest) GetApprovedTimestamp() uint64 {
 func (x *ForwardRequest) GetMaxClusterVersion() uint32 {
 	if x != nil {
 		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *ForwardRequest) GetWaitedMilliseconds() uint64 {
+	if x != nil {
+		return x.WaitedMilliseconds
 	}
 	return 0
 }
@@ -893,7 +902,7 @@ const file_forwarding_proto_rawDesc = "" +
 	"\x0ffound_row_count\x18\x02 \x01(\x12R\rfoundRowCount\x12\x1b\n" +
 	"\tinsert_id\x18\x03 \x01(\x12R\binsertId\x12\x1f\n" +
 	"\vinsert_uuid\x18\x04 \x01(\tR\n" +
-	"insertUuid\"\xb6\x03\n" +
+	"insertUuid\"\xe7\x03\n" +
 	"\x0eForwardRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1f\n" +
 	"\vis_prepared\x18\x02 \x01(\bR\n" +
@@ -909,7 +918,8 @@ const file_forwarding_proto_rawDesc = "" +
 	"senderHash\x12-\n" +
 	"\x12approved_timestamp\x18\t \x01(\x06R\x11approvedTimestamp\x12.\n" +
 	"\x13max_cluster_version\x18\n" +
-	" \x01(\rR\x11maxClusterVersion\"T\n" +
+	" \x01(\rR\x11maxClusterVersion\x12/\n" +
+	"\x13waited_milliseconds\x18\v \x01(\x04R\x12waitedMilliseconds\"T\n" +
 	"\bCommitID\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12'\n" +

@@ -209,6 +209,7 @@ func (m *ForwardRequest) CloneVT() *ForwardRequest {
 	r.SenderHash = m.SenderHash
 	r.ApprovedTimestamp = m.ApprovedTimestamp
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.WaitedMilliseconds = m.WaitedMilliseconds
 	if rhs := m.Text; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -627,6 +628,9 @@ func (this *ForwardRequest) EqualVT(that *ForwardRequest) bool {
 		return false
 	}
 	if this.MaxClusterVersion != that.MaxClusterVersion {
+		return false
+	}
+	if this.WaitedMilliseconds != that.WaitedMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1161,6 +1165,11 @@ func (m *ForwardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMilliseconds))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
 		i--
@@ -1656,6 +1665,9 @@ func (m *ForwardRequest) SizeVT() (n int) {
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
+	if m.WaitedMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2896,6 +2908,25 @@ func (m *ForwardRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMilliseconds", wireType)
+			}
+			m.WaitedMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMilliseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
