@@ -52,7 +52,7 @@ A model read the journal, the manual and the tests of 23a1ea9f, and listed each 
 | Damaged stores reclaim no space | Fixed for dropped data: f20782fb, `failed_compaction_retains_all_space`. Open while the damaged table exists. |
 | Old peers exit or panic after `recover-meta` | Fixed: 0366637b, `former_meta_members_exit_after_recovery`. No test shows the panic. |
 | A reverted definition makes a table unreadable | Fixed: d9b65e38, `previous_definition_is_inconsistent`. |
-| On full disks, `DROP TABLE` hangs once the spare logs are used up | [Open](bugs/drop-waits-after-last-spare-log.md), tried: `drop_waits_after_last_spare_log`. |
+| On full disks, `DROP TABLE` hangs once the spare logs are used up | [Fixed](bugs/drop-waits-after-last-spare-log.md): `drop_waits_after_last_spare_log`. |
 | A backup's manifest passes through etcd and each worker's memory | Open, untested; the size is a projection. |
 | An S3 response can stall for ever | Fixed: 9cedc3bf, `stalled_s3_response_hangs_verify`. |
 | A large transaction takes gigabytes in a store | Open. Tried 30 rows of 16 MB: the stores peaked at 1.1, 1.1 and 2.2 GiB. No setting bounds that. |

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -18,8 +17,6 @@ import (
 const (
 	defaultCacheBytes = 256 << 20
 	memTableBytes     = 16 << 20
-	// A range deletion frees space only after its flush, and a full or idle store has no writes that would cause one.
-	rangeDeletionFlushDelay = 2 * time.Second
 	// pebbleFormat is pinned, because Pebble converts a database for good when it opens it with a newer
 	// format. Changing it requires a new format version of the data directory.
 	pebbleFormat = pebble.FormatValueSeparation
@@ -39,7 +36,6 @@ func makePebbleOptions(fileSystem vfs.FS, blockCache *pebble.Cache, logger *slog
 		// Pebble compacts at half this many sublevels, and then rewrites most of the next level.
 		L0CompactionThreshold:      8,
 		LBaseMaxBytes:              256 << 20,
-		FlushDelayDeleteRange:      rangeDeletionFlushDelay,
 		MaxOpenFiles:               4096,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 3) },
 	}

@@ -209,9 +209,13 @@ func (sender *heartbeatSender) applyResponse(response *pb.HeartbeatResponse) {
 
 // maintainDisk advances the disk sequence and tracks free space. It blocks while the disk hangs.
 func (sender *heartbeatSender) maintainDisk(ctx context.Context) error {
+	var flusher deletionFlusher
 	for store := sender.store; ctx.Err() == nil; {
 		store.diskSpace.checkFreeSpace()
 		store.diskSpace.flushIfExhausted(store.db)
+		if !store.OmitsDeletionFlushes {
+			flusher.flushIfDue(store.db, store.manager.GetRangeDeletionCount(), store.runtime.GetUptime())
+		}
 		if !sender.waitUntilTick(ctx, store.identity.Fences.Withdrawals.Wait) {
 			break
 		}

@@ -64,6 +64,8 @@ type Config struct {
 	Host   Host
 	// DiskLock is as in dataservice.Config.
 	DiskLock admission.DiskLock
+	// OmitsDeletionFlushes is for the simulation, which cannot order Pebble's background flushes.
+	OmitsDeletionFlushes bool
 }
 
 // Thresholds holds the sizes at which a store changes how it keeps data. Zero fields select the defaults.

@@ -405,7 +405,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [The dashboard showed a mismatched index as healthy](dashboard-shows-mismatched-index-as-healthy.md)
 - [A `DELETE` counted one reference to a common table twice](delete-counts-common-table-twice.md)
 - [`DELETE ... LIMIT` on a table that references itself followed the wrong plan](delete-limit-depends-on-plan.md)
-- [On full disks, the seventh `DROP TABLE` does not return (open)](drop-waits-after-last-spare-log.md)
+- [On full disks, the seventh `DROP TABLE` did not return](drop-waits-after-last-spare-log.md)
 - [A restored view read a later column instead of its alias](dumped-view-reads-later-column.md)
 - [A large generated column exceeded a worker's memory](generated-column-exceeds-worker-memory.md)
 - [After one stall, the writes of hot rows never recovered](hot-row-collapses-after-stall.md)

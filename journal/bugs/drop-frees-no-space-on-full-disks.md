@@ -7,7 +7,7 @@ disks. Dropping one freed nothing, and writes kept failing with `disk_full`.
 
 | Cause | Fix |
 |---|---|
-| The range deletions stayed in the memtable, because refused writes cause no flush. | Pebble flushes 2 s after a range deletion. |
+| The range deletions stayed in the memtable, because refused writes cause no flush. | A flush follows 2 s after a range deletion. |
 | The compaction that applies them also rewrites the live tables beside them, which did not fit. While it was retried it held its inputs, so Pebble did not delete the covered files either. | A store below the reserve for bulk data excises dropped keyspaces, which rewrites nothing. |
 | By reading: a range of up to 256 large rows got point deletions, for which Pebble deletes no file. | More than 1 MiB of values gets a range deletion too. |
 

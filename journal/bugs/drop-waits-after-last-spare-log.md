@@ -1,11 +1,18 @@
-# On full disks, the seventh `DROP TABLE` does not return (open)
+# On full disks, the seventh `DROP TABLE` did not return
 
 **Found by** a model that tried the limit which [an earlier fix](abandoned-drops-hold-connections.md) had projected.
 
 **Symptom.** Another program takes every block that the stores free. Six drops return, and the next does not within 30 s. No data is lost.
 
-**Cause,** by that entry: a drop waits until the stores have synced meta's position to Pebble's log. Each drop starts a new log in one of four spares, and no flush can complete to free one.
+**Cause.** A drop waits until the stores have synced meta's position to Pebble's log. Pebble flushed 2 s after each range deletion, and started a new log for that even while the previous flush waited for space. Each such log took one of four spares.
 
-**No fix was attempted.** That entry weighs a file of its own for the position.
+**Fix.** The store schedules that flush itself, and only while no other memtable waits for one. A second flush could not have started earlier, so no space is freed later than one further flush. Nothing that is durable changes.
 
-**Test.** `drop_waits_after_last_spare_log`, an expected failure.
+| Rejected | Why |
+|---|---|
+| Postponing the drops | They also delete segments and pin no log afterwards, which may be the space that the flush needs. |
+| Moving a closed log's reserve to a spare | Pebble stops all writes at 12 memtables. |
+
+**Limit.** The current log's reserve of 1 MiB still ends, within hours on an idle store (projected). No finite reserve outlasts a program that takes every block.
+
+**Tests.** `drop_waits_after_last_spare_log`, whose 16 drops return, and `TestRangeDeletionsStartNoLogWhileFlushWaits`. The simulation omits these flushes.

@@ -65,7 +65,7 @@ func (world *world) runStore(index int, process *nodeProcess) {
 	}
 	machine.disk.isFull.Store(machine.fullCount > 0)
 	err := store.Serve(process.context, store.Config{
-		Options: store.Options{CacheBytes: 8 << 20}, Thresholds: world.config.Thresholds,
+		Options: store.Options{CacheBytes: 8 << 20}, Thresholds: world.config.Thresholds, OmitsDeletionFlushes: true,
 		Node:   node.Config{Name: process.name, AdvertiseAddress: process.name, DataDirectory: dataDirectory, SyncRecordDirectory: world.config.SyncRecordDirectory},
 		Logger: process.logger, Meta: process.meta, KV: process.kv, FS: machine.disk,
 		Host: &storeProcess{nodeProcess: process, machine: machine, syncRecords: machine.syncRecords, waitForSync: machine.disk.waitForSync, isDiskConfirmed: machine.drawConfirmation()},
@@ -80,7 +80,6 @@ func (world *world) runStore(index int, process *nodeProcess) {
 // of a memtable that is over half full doubles the size of all later ones.
 func (process *storeProcess) OpenDatabase(directory string, options *pebble.Options) (_ *pebble.DB, err error) {
 	options.MemTableSize, options.DisableTableStats = 2<<20, true
-	options.FlushDelayDeleteRange = 0 // Pebble would time this flush by the real clock.
 	options.Experimental.FileCacheShards, options.Logger = 1, quietLogger{options.Logger}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	if process.db, err = pebble.Open(directory, options); err != nil {

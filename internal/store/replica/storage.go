@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +29,8 @@ type storage struct {
 	wal          *raftlog.WAL
 	stateMachine StateMachine
 	// isDatabaseDamaged is as in Config.
-	isDatabaseDamaged func() bool
+	isDatabaseDamaged  func() bool
+	rangeDeletionCount atomic.Uint64
 }
 
 func (storage *storage) CommitBatch() error {
@@ -74,7 +76,7 @@ func (storage *storage) clearSpanInBatch(batch *pebble.Batch, span *pb.Span) err
 	for _, physicalSpan := range storage.stateMachine.GetPhysicalSpans(span) {
 		if storage.isDatabaseDamaged != nil && storage.isDatabaseDamaged() {
 			// A read of the damage would end the process.
-			if err := batch.DeleteRange(physicalSpan.Start, physicalSpan.End, nil); err != nil {
+			if err := storage.deleteRange(batch, physicalSpan); err != nil {
 				return err
 			}
 			continue
@@ -88,13 +90,23 @@ func (storage *storage) clearSpanInBatch(batch *pebble.Batch, span *pb.Span) err
 			return batch.Delete(key, nil)
 		})
 		if errors.Is(err, errTooManyKeys) {
-			err = batch.DeleteRange(physicalSpan.Start, physicalSpan.End, nil)
+			err = storage.deleteRange(batch, physicalSpan)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (storage *storage) deleteRange(batch *pebble.Batch, span pebble.KeyRange) error {
+	storage.rangeDeletionCount.Add(1)
+	return batch.DeleteRange(span.Start, span.End, nil)
+}
+
+// GetRangeDeletionCount returns the number of range deletions that this process has added to batches of Pebble.
+func (manager *Manager) GetRangeDeletionCount() uint64 {
+	return manager.storage.rangeDeletionCount.Load()
 }
 
 // visitPairs calls visit, in key order, until it returns an error.

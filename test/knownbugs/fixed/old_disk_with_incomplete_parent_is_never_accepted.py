@@ -47,8 +47,9 @@ def reproduce_bug(cluster, is_control):
     yield f"child references {parent_name}", definition, f"REFERENCES `{parent_name}`" not in definition
     row_count = str(cluster.try_sql("SELECT COUNT(*) FROM d.child"))
     yield f"child has row_count={ROW_COUNT}", row_count, row_count != str(ROW_COUNT)
-    is_reported = any("d.busy_parent (not renamed" in path.read_text() for path in (cluster.directory / "logs").glob("meta-*.log"))
-    yield f"meta reports busy_parent: {not is_control}", is_reported, is_reported == is_control
+    definition = str(cluster.try_sql("SHOW CREATE TABLE d.busy_child"))
+    name_prefix = "busy_parent" if is_control else "incomplete_"
+    yield f"busy_child references {name_prefix}", definition, f"REFERENCES `{name_prefix}" not in definition
 
 
 run_reproduction(reproduce_bug)
