@@ -3,10 +3,8 @@ package meta
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -25,29 +23,34 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 		return nil, err
 	}
 	keyspaceIDs, unsealedKeyspaceIDs, replacedTables := leader.registry.DescribeOldDisk(request.Name)
-	tables, listError := leader.catalog.ListTables(ctx, "")
-	response, knownByID := &pb.AcceptOldDiskResponse{}, replacedTables.MapByID()
-	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs, knownByID)
-	if err = errors.Join(listError, err); err != nil {
+	tables, err := leader.catalog.ListTables(ctx, "")
+	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	response, knownByID := &pb.AcceptOldDiskResponse{}, replacedTables.MapByID()
+	var otherTables []catalog.Table
 	for _, table := range tables {
 		// A keyspace is sealed before it is published, so this disk may lack any row of the table.
-		if slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) && !leader.isSealedOnServingVoters(ctx, table.KeyspaceId) {
-			namePrefix := fmt.Sprint("incomplete_", table.TableId)
-			if strings.HasPrefix(table.Name, namePrefix) {
-				continue
-			}
-			newName, err := leader.renameIncompleteTable(ctx, table.TableId, namePrefix)
-			outcome := table.GetQualifiedName() + " to " + newName
-			if errors.Is(err, errRenameRefused) {
-				outcome = fmt.Sprintf("%s (%v; do not use it)", table.GetQualifiedName(), err)
-			} else if err != nil {
-				return nil, status.Errorf(codes.FailedPrecondition, "rename the incomplete table %s to %s: %v", table.GetQualifiedName(), newName, err)
-			}
-			service.server.logger.Warn("an old disk has only a part of a table", "table", table.GetQualifiedName(), "rename", outcome)
-			response.IncompleteTables = append(response.IncompleteTables, outcome)
-		} else if isRewrittenByTableID[table.TableId] {
+		if !slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) || leader.isSealedOnServingVoters(ctx, table.KeyspaceId) {
+			otherTables = append(otherTables, table)
+			continue
+		}
+		outcome, err := leader.renameIncompleteTable(ctx, table.TableId, fmt.Sprint("incomplete_", table.TableId))
+		if ctx.Err() != nil {
+			return nil, status.FromContextError(ctx.Err()).Err()
+		} else if err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "rename the incomplete table %s: %v", table.GetQualifiedName(), err)
+		}
+		service.server.logger.Warn("an old disk has only a part of a table", "rename", outcome)
+		response.IncompleteTables = append(response.IncompleteTables, outcome)
+	}
+	// This follows all waits, since a repeated request would not find these keyspaces.
+	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs, knownByID)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	for _, table := range otherTables {
+		if isRewrittenByTableID[table.TableId] {
 			response.RewrittenTables = append(response.RewrittenTables, table.GetQualifiedName())
 		} else if table.SwitchTimestamp > knownByID[table.TableId].GetSwitchTimestamp() && slices.Contains(keyspaceIDs, table.KeyspaceId) {
 			response.AlteredTables = append(response.AlteredTables, table.GetQualifiedName())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,9 +22,6 @@ const (
 	// incompleteTableTimeout bounds each wait for a store or a related table, and is below the timeout of the command's request.
 	incompleteTableTimeout = 3 * time.Second
 )
-
-// errRenameRefused means that the rename cannot succeed until the stores serve.
-var errRenameRefused = errors.New("not renamed")
 
 // isSealedOnServingVoters reports whether each range of the keyspace has a voter that serves and has all its ingested rows.
 // An accepted old disk has no restart proof, so it votes only once it has that voter's log.
@@ -67,23 +65,32 @@ func (leader *leader) isSealedOnServingVoters(ctx context.Context, keyspaceID ui
 
 type sealedReplica struct{ storeID, epoch uint64 }
 
-// renameIncompleteTable returns the table's new name, which is namePrefix unless that, or a constraint name derived from it, is in use.
-func (leader *leader) renameIncompleteTable(ctx context.Context, tableID uint64, namePrefix string) (newName string, err error) {
-	var pause catalog.Pause
-	newName = namePrefix
-	for attemptIndex := range maxRenameAttemptCount {
-		err = leader.renameWithRelatedTables(ctx, tableID, newName, &pause)
-		_, isFailure := errors.AsType[*pb.JobFailure](err)
-		switch {
-		case isFailure && attemptIndex == maxRenameAttemptCount-1:
-			return newName, fmt.Errorf("%w: %w", errRenameRefused, err)
-		case isFailure || errors.Is(err, catalog.ErrTableExists):
+// renameIncompleteTable returns the table's former and new name, once no transaction can use the former. The new one
+// starts with namePrefix. It can be repeated, but only the leader that has renamed the table knows the former name.
+func (leader *leader) renameIncompleteTable(ctx context.Context, tableID uint64, namePrefix string) (outcome string, _ error) {
+	for newName, attemptIndex := namePrefix, 0; ; attemptIndex++ {
+		table, err := leader.catalog.GetTableByID(ctx, tableID)
+		if err != nil {
+			return "", err
+		}
+		if strings.HasPrefix(table.Name, namePrefix) {
+			outcome = table.GetQualifiedName()
+			if formerName, isKnown := leader.incompleteTableNames.Load(tableID); isKnown {
+				outcome = fmt.Sprint(formerName, " to ", table.Name)
+			}
+			return outcome, leader.catalog.WaitForOlderLeases(ctx, tableID, table.Version)
+		}
+		leader.incompleteTableNames.Store(tableID, table.GetQualifiedName())
+		switch err = leader.renameWithRelatedTables(ctx, table, newName); {
+		case err == nil:
+		case attemptIndex >= maxRenameAttemptCount:
+			return "", err
+		case errors.Is(err, catalog.ErrTableExists):
 			newName = fmt.Sprint(namePrefix, "_", attemptIndex+2)
 		case !errors.Is(err, catalog.ErrConflict):
-			return newName, err
+			return "", err
 		}
 	}
-	return newName, err
 }
 
 // waitUntilOnline needs neither the stores nor a worker. The command has cancelled the jobs, so the lease of a replacement ends.
@@ -100,17 +107,8 @@ func (leader *leader) waitUntilOnline(ctx context.Context, table catalog.Table) 
 	return fmt.Errorf("%w: %s was offline", catalog.ErrConflict, table.GetQualifiedName())
 }
 
-// renameWithRelatedTables makes one attempt. As in RENAME TABLE, a foreign key requires a switch of both its sides.
-// The job of a pending change has its own copy of the names, but is cancelled.
-func (leader *leader) renameWithRelatedTables(ctx context.Context, tableID uint64, newName string, pause *catalog.Pause) error {
-	table, err := leader.catalog.GetTableByID(ctx, tableID)
-	if err != nil || table.Name == newName {
-		return err
-	}
-	if len(table.ChildTables)+len(table.ListAllForeignKeys()) == 0 {
-		_, err = leader.catalog.RenameTable(ctx, table, table.Database, newName)
-		return err
-	}
+// renameWithRelatedTables makes one attempt. The job of a pending change has its own copy of the names, but is cancelled.
+func (leader *leader) renameWithRelatedTables(ctx context.Context, table catalog.Table, newName string) error {
 	related, err := leader.catalog.ListRelatedTables(ctx, table.Table)
 	if err != nil {
 		return err
@@ -124,13 +122,5 @@ func (leader *leader) renameWithRelatedTables(ctx context.Context, tableID uint6
 			tables = append(tables, member)
 		}
 	}
-	if tables, err = leader.catalog.PrepareSwitches(ctx, tables); err != nil {
-		return err
-	}
-	renames := make([]catalog.Rename, len(tables))
-	for position, member := range tables {
-		renames[position] = catalog.Rename{Table: member, Database: member.Database, Name: member.Name}
-	}
-	renames[0].Name = newName
-	return leader.catalog.RenameTables(ctx, renames, pause)
+	return leader.catalog.ForceRename(ctx, tables, newName)
 }

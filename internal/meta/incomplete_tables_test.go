@@ -39,7 +39,7 @@ func (cluster *storelessCluster) CreateKeyspace(ctx context.Context, lease metak
 
 func (*storelessCluster) RequireFeature(context.Context, clusterversion.Feature) error { return nil }
 
-func TestIncompleteTableIsRenamedBesideOfflineChildAndUsedConstraintName(t *testing.T) {
+func TestIncompleteTableIsRenamedOnceItsChildIsOnline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		ctx, store := t.Context(), metakvtest.NewMemory(concurrency.System)
@@ -58,7 +58,7 @@ func TestIncompleteTableIsRenamedBesideOfflineChildAndUsedConstraintName(t *test
 		}
 		createTable("parent", "", "")
 		incomplete := createTable("t", "parent", "t_ibfk_1")
-		child := createTable("child", "t", "incomplete_ibfk_1")
+		child := createTable("child", "t", "child_ibfk_1")
 		lease, err := store.GrantLease(ctx, 30*time.Second)
 		require.NoError(t, err)
 		_, err = leader.catalog.BeginReplacement(ctx, child, lease, false)
@@ -66,13 +66,14 @@ func TestIncompleteTableIsRenamedBesideOfflineChildAndUsedConstraintName(t *test
 
 		_, err = leader.renameIncompleteTable(ctx, incomplete.TableId, "incomplete")
 		require.ErrorContains(t, err, "repeat the command")
-		require.NotErrorIs(t, err, errRenameRefused, "the disk would be admitted")
 		time.Sleep(time.Minute)
-		newName, err := leader.renameIncompleteTable(ctx, incomplete.TableId, "incomplete")
-		require.NoError(t, err)
-		require.Regexp(t, `^incomplete_\d$`, newName)
+		for range 2 {
+			outcome, err := leader.renameIncompleteTable(ctx, incomplete.TableId, "incomplete")
+			require.NoError(t, err)
+			require.Equal(t, "d.t to incomplete", outcome)
+		}
 		child, err = leader.catalog.GetTableByID(ctx, child.TableId)
 		require.NoError(t, err)
-		require.Equal(t, newName, child.ForeignKeys[0].Parent.Name)
+		require.Equal(t, "incomplete", child.ForeignKeys[0].Parent.Name)
 	})
 }

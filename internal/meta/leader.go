@@ -66,8 +66,10 @@ type leader struct {
 	dropRevisions sync.Map
 	// rewrittenReportUptimes maps a rewrittenReport to the uptime of its first heartbeat.
 	rewrittenReportUptimes sync.Map
-	initialKeyspaces       initialKeyspaces
-	replacedTables         atomic.Pointer[replacedTables]
+	// incompleteTableNames maps a table id to its qualified name before renameIncompleteTable.
+	incompleteTableNames sync.Map
+	initialKeyspaces     initialKeyspaces
+	replacedTables       atomic.Pointer[replacedTables]
 }
 
 // followLeadership runs the leader's duties whenever this node's etcd member leads.

@@ -6,7 +6,7 @@ Found by an independent model tester: `old_disk_with_foreign_key_is_never_accept
 
 **Cause.** [The rename to `incomplete_ID`](old-disk-serves-half-filled-table.md) used the path for tables without foreign keys, and any error failed the admission. No test had a foreign key, or a table with the new name.
 
-**Fix.** Meta switches the table together with its parents and children, as `RENAME TABLE` does, and appends a number to a name that is in use.
+**Fix.** Meta switches the table together with its parents and children, as `RENAME TABLE` does, and appends a number to a name that is in use. [The switch was replaced](old-disk-acceptance-waits-for-clients.md).
 
 **Tests.** The tester's script, and `old_disk_with_incomplete_parent_is_never_accepted`. The simulation accepts no loss.
 
@@ -16,12 +16,12 @@ Another tester's `old_disk_serves_incomplete_parent_during_job`: while a job was
 
 **Cause.** Meta refused the rename, since a job has its own copy of the names and needs the stores to end, and admitted the disk anyway.
 
-**Fix.** The rename also updates the foreign keys of a pending change. Meta waits for an offline table, or fails before it admits the disk. A used constraint name gets the next table name.
+**Fix.** The rename also updates the foreign keys of a pending change. Meta waits for an offline table, or fails before it admits the disk.
 
 **Argument.** The command cancels table changes, imports and restores before its request, so no job publishes its copy, and a rollback reads the catalog's. An offline table returns when its replacer's lease ends, which needs no store or worker.
-One that a restore holds is complete, and is released as by `accept-old-meta`. If the catalog rejects five names, the table is still only named; no such case is known.
+One that a restore holds is complete, and is released as by `accept-old-meta`.
 
-**Tests.** The script, and `TestIncompleteTableIsRenamedBesideOfflineChildAndUsedConstraintName`.
+**Tests.** The script, and `TestIncompleteTableIsRenamedOnceItsChildIsOnline`.
 
 ## A complete table was renamed
 

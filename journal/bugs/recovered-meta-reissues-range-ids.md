@@ -16,6 +16,12 @@ Found by an independent model tester: `recovered_meta_reissues_range_ids`.
 
 **Open.** The value of a row that was inserted and deleted within the forgotten second is issued again (`recovered_meta_reissues_deleted_id`), as it is after `accept-old-meta`.
 Continuing after the table's greatest value cannot see that row, and a margin on every counter would exhaust small types. Only the rejected wait would prevent it; it was not built.
+With it the stores would refuse that survivor, and `accept-old-meta` would issue the value again all the same. Two other designs were weighed, and not built either:
+
+| Design | Obstacle |
+|---|---|
+| A recovery adds a margin to each counter, and a gateway waits for the stores only when it passes that margin. | The first insert of each table on each gateway would wait for a majority of the stores. |
+| A recovery continues after the greatest key that has any version, including a deletion. | Stores have no such read, and meta would have to decode the keys of tables and indexes before the next garbage collection. |
 
 **Cost.** Each new keyspace, each `range split` command, and each 256 splits of the scheduler wait for one sync on a majority of the stores. It was not timed.
 

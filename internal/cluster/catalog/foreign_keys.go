@@ -38,7 +38,7 @@ func (catalog *Catalog) PrepareForeignKeys(ctx context.Context, current, next *p
 	return catalog.linkVersions(ctx, &change{}, []versionChange{{current, next.CloneVT()}})
 }
 
-// linker prepares the versions of one etcd transaction. If there are several, all are new, paused or dropped.
+// linker prepares the versions of one etcd transaction. If there are several, all are new, paused or dropped, or it is a repair.
 type linker struct {
 	catalog  *Catalog
 	pending  *change
@@ -99,7 +99,7 @@ func (linker linker) checkRename(ctx context.Context, version versionChange) err
 		return nil
 	}
 	related, err := linker.catalog.readRelatedTables(ctx, linker.pending, version.current)
-	if err == nil && (!linker.pending.isSwitch || len(slices.DeleteFunc(related, linker.includesTable)) > 0) {
+	if err == nil && (!linker.pending.isSwitch && !linker.pending.isRepair || len(slices.DeleteFunc(related, linker.includesTable)) > 0) {
 		return pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_OUTDATED_DEFINITION, "the rename of %s omits a table that a foreign key relates to it", version.current.Name)
 	}
 	return err

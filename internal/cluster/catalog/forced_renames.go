@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	"rangefill/internal/cluster/metakv"
+)
+
+// ForceRename gives the first of tables the name, and publishes the others, which are its distinct related tables, with it. Unlike
+// RenameTables, it waits for no open transaction and no table lock. One that commits before the older leases end can therefore
+// miss a foreign key of that table, so only an accepted loss of its rows may use it. It fails with ErrConflict or ErrTableExists.
+func (catalog *Catalog) ForceRename(ctx context.Context, tables []Table, name string) error {
+	renames := make([]Rename, len(tables))
+	for position, table := range tables {
+		renames[position] = Rename{Table: table, Database: table.Database, Name: table.Name}
+	}
+	renames[0].Name = name
+	pending, nextVersions, err := catalog.prepareNames(ctx, renames)
+	if err != nil {
+		return err
+	}
+	renamed := tables[0]
+	pending.isRepair = true
+	pending.operations = append(pending.operations, metakv.Put(makeFormerNameKey(renamed.Database, renamed.Name), fmt.Append(nil, renamed.TableId, renamed.Version+1)))
+	for position, next := range nextVersions {
+		current := tables[position]
+		if err := catalog.EndRetention(ctx, current.TableId); err != nil {
+			return err
+		}
+		followRenames(next, tables, nextVersions)
+		next.Version, next.IsPaused = current.Version+1, false
+		if pending.conditions = append(pending.conditions, current.RequireCurrent()); position > 0 {
+			pending.otherVersions = append(pending.otherVersions, versionChange{current.Table, next})
+		}
+	}
+	if _, err := catalog.waitForWriters(ctx, tables); err != nil {
+		return err
+	}
+	_, err = catalog.commitVersion(ctx, renamed.Table, nextVersions[0], pending)
+	return err
+}
