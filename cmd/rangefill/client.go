@@ -31,6 +31,10 @@ func makeClientCommand(command *cobra.Command, action clientAction) *cobra.Comma
 		ctx, cancel := context.WithCancelCause(command.Context())
 		defer cancel(nil)
 		var problem atomic.Value
+		client.Meta.Pool.NotifyIfObsolete(func(cause error) {
+			problem.Store(cause.Error() + "; any job that this command has started continues")
+			cancel(cause)
+		})
 		if !isRecoveryCommand(command) {
 			client.Meta.RequireConfirmedHistory(func(text string) { problem.Store(text) }, func(cause string) {
 				problem.Store(cause)

@@ -62,6 +62,8 @@ type versionState struct {
 	chain [][]byte
 	// previousConnections have a peer that lacks ProtocolVersion.
 	previousConnections []previousConnection
+	// onObsolete may be nil.
+	onObsolete func(error)
 }
 
 type previousConnection struct {
@@ -89,6 +91,15 @@ func (credentials *Credentials) RefuseProtocolsBelow(minVersion int) error {
 	}
 	state.previousConnections = slices.DeleteFunc(state.previousConnections, func(previous previousConnection) bool { return previous.maxPeerVersion < minVersion })
 	return nil
+}
+
+// NotifyIfObsolete passes a *VersionError to onObsolete whenever a server accepts only later versions than this binary has.
+// That cluster has finalized an upgrade, so no retry can succeed. onObsolete must not block.
+func (pool *Pool) NotifyIfObsolete(onObsolete func(error)) {
+	state := &pool.credentials.versions
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.onObsolete = onObsolete
 }
 
 // MakePeerTLSConfig is MakeTLSConfig for one connection between two rangefill processes.
@@ -139,6 +150,8 @@ func (state *versionState) checkPeer(peer peerHandshake) error {
 	err := &VersionError{ClientVersions: state.accepted, ServerVersions: peer.versions}
 	if peer.isClient {
 		err.ClientVersions, err.ServerVersions = err.ServerVersions, err.ClientVersions
+	} else if peer.versions.Min > ProtocolVersion && state.onObsolete != nil {
+		state.onObsolete(err)
 	}
 	if last := lastMismatchLogTime.Load(); (last == nil || time.Since(*last) > mismatchLogInterval) && lastMismatchLogTime.CompareAndSwap(last, new(time.Now())) {
 		slog.Error("refusing a connection", "peer_address", peer.address, "error", err)

@@ -10,12 +10,12 @@ import (
 
 // ConcludeJob follows a command's wait for its job, and cancels the job if that wait has failed with waitErr. If the job
 // succeeds, it calls persist and returns the final record. It ignores the end of ctx, which would hide the outcome,
-// unless its cause is rpc.ErrHistoryReplaced, after which no call succeeds.
+// unless its cause is rpc.ErrHistoryReplaced or an *rpc.VersionError, after which no call succeeds.
 func (client *Client) ConcludeJob(parent context.Context, jobID uint64, waitErr error, persist func(context.Context) error) (*pb.Job, error) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
 	defer context.AfterFunc(parent, func() {
-		if errors.Is(context.Cause(parent), rpc.ErrHistoryReplaced) {
+		if cause := context.Cause(parent); errors.Is(cause, rpc.ErrHistoryReplaced) || errors.As(cause, new(*rpc.VersionError)) {
 			cancel()
 		}
 	})()
