@@ -23,7 +23,10 @@ The conjunct reads only slots, so lookups, hash tables and semi joins need no ch
 - `EXISTS`, `IN` and joins can now get 1235, where they gave the result of one of MySQL's plans. With 20,000 users, `id IN (SELECT editor FROM posts ...)` deleted 3,921 in MySQL, and 4,999 through a derived table.
 - A correlated `COUNT(*)` whose result a cascade changes is still rejected, although MySQL has one result for each order of the rows.
 
-**Unchanged.** A `REPLACE` or an upsert of several rows is rejected for any cascade into what it reads. A write of several tables, and an outer join or a subquery within an uncorrelated `IN`, read first, as MySQL can.
+**Unchanged.** A `REPLACE` or an upsert of several rows is rejected for any cascade into what it reads. A write of several tables reads first, as MySQL can.
+So does an uncorrelated `IN` with an outer join, a nested subquery, `INTERSECT` or `EXCEPT`, or with groups unless it is a conjunct that selects their key. MySQL may evaluate those again for each row. A replay that did would take quadratic time.
+
+**A wrong guess** was that MySQL materializes every uncorrelated `UNION` and `GROUP BY`. A second generator, with other kinds of keys, showed 27 differences in 1,260 statements, all of these two forms. The replay now expands them.
 
 **Tests.** `TestWritesBesideOwnCascades` generates such writes. Each must give MySQL's rows, and may be rejected only if MySQL, writing one row at a time, writes other rows than match at the start.
 Of 2,000 statements on rows that nearly all reference each other, 1,565 agreed and 435 were rejected so. Also `harmless_cascade_is_rejected`, and `testdata/cascaded_reads.sql` of `TestGateway`.

@@ -125,7 +125,8 @@ func (trial *foreignKeyTrial) makeCascadeCondition() string {
 	case draw < 9:
 		return "users.id " + trial.pickOptional(40, "NOT ") + "IN (SELECT " + trial.pickText(
 			"author FROM comments WHERE id < 6", "author FROM comments WHERE author > 0", "editor FROM posts WHERE author > 3", "author FROM threads WHERE post < 5",
-			"author FROM all_comments WHERE post IS NULL", "author + 1 FROM posts WHERE author > 0") + ")"
+			"author FROM all_comments WHERE post IS NULL", "author + 1 FROM posts WHERE author > 0",
+			"author FROM comments WHERE id < 4 UNION SELECT editor FROM posts WHERE editor > 4") + ")"
 	}
 	return "inviter " + trial.pickText("IS NULL", "IS NOT NULL", "< 5")
 }

@@ -117,6 +117,10 @@ func (binder *binder) resolveNode(names *scope, node ast.Expr) sql.Expression {
 	switch node := node.(type) {
 	case ast.InjectedExpr:
 		if leaf, isBound := node.Expression.(injected); isBound {
+			if binder.replay != nil {
+				// expandReplayedList moves an operand into a subquery.
+				binder.references.UnionWith(findSlots(leaf.Expression))
+			}
 			return leaf.Expression
 		}
 	case *ast.ColName:

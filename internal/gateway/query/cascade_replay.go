@@ -6,9 +6,11 @@ package query
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // replay is one such binding.
@@ -126,6 +128,55 @@ func (binder *binder) addListVisibility(list *membership) {
 		list.resultSlots = append(list.resultSlots, makeSlotList(conjunct.slots.Difference(binder.replay.targetSlots))...)
 		binder.references.UnionWith(binder.replay.targetSlots)
 	}
+}
+
+// expandReplayedList returns nil, or for a replay an equivalent of left IN list whose subqueries see the cascades. It expands a UNION, and a conjunct that selects a key of GROUP BY.
+func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator string, list *ast.Subquery, isConjunct bool) ast.Expr {
+	if operator != ast.EqualStr || !binder.isReplaying(binder.subqueryDepth) {
+		return nil
+	}
+	makeTest := func(query ast.SelectStatement) ast.Expr {
+		return &ast.ComparisonExpr{Left: left, Operator: ast.InStr, Right: &ast.Subquery{Select: query}}
+	}
+	switch query := list.Select.(type) {
+	case *ast.ParenSelect:
+		return binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query.Select}, isConjunct)
+	case *ast.SetOp:
+		if strings.HasPrefix(query.Type, ast.UnionStr) && query.Limit == nil && query.With == nil {
+			return &ast.OrExpr{Left: makeTest(query.Left), Right: makeTest(query.Right)}
+		}
+	case *ast.Select:
+		if key := findSelectedGroupKey(query); key != nil && isConjunct {
+			// The ungrouped list keeps the target from being scanned.
+			ungrouped, matching := *query, *query
+			ungrouped.GroupBy, ungrouped.Having, ungrouped.OrderBy = nil, nil, nil
+			var condition ast.Expr = &ast.ComparisonExpr{Left: key, Operator: ast.EqualStr, Right: InjectExpression(binder.bindExpression(names, left))}
+			if query.Where != nil {
+				condition = &ast.AndExpr{Left: query.Where.Expr, Right: condition}
+			}
+			matching.Where = ast.NewWhere(ast.WhereStr, condition)
+			return &ast.AndExpr{Left: makeTest(&ungrouped), Right: &ast.ExistsExpr{Subquery: &ast.Subquery{Select: &matching}}}
+		}
+	}
+	return nil
+}
+
+// findSelectedGroupKey returns nil unless query has no LIMIT, groups only by columns, and selects only one of them.
+func findSelectedGroupKey(query *ast.Select) (key *ast.ColName) {
+	selected, isExpression := query.SelectExprs[0].(*ast.AliasedExpr)
+	if !isExpression || len(query.SelectExprs) > 1 || query.Limit != nil {
+		return nil
+	}
+	own, _ := selected.Expr.(*ast.ColName)
+	for _, element := range query.GroupBy {
+		name, isName := element.(*ast.ColName)
+		if !isName {
+			return nil
+		} else if own != nil && name.Name.Equal(own.Name) && name.Qualifier == own.Qualifier {
+			key = own
+		}
+	}
+	return key
 }
 
 // addVisibility returns the conjuncts for the inner-joined tables of group and of its merged views.

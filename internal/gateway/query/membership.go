@@ -59,7 +59,12 @@ func (binder *binder) bindSubqueryComparison(names *scope, syntax *ast.Compariso
 		operator = negatedComparisons[operator]
 	}
 	isConjunct := binder.conjunct == ast.Expr(syntax) && syntax.Operator != ast.NotInStr && quantifier != sqlparse.AllFunction
-	test := binder.bindAny(names, syntax.Left, operator, inner, isConjunct)
+	var test sql.Expression
+	if expanded := binder.expandReplayedList(names, syntax.Left, operator, inner, isConjunct); expanded != nil {
+		test = binder.bindExpression(names, expanded)
+	} else {
+		test = binder.bindAny(names, syntax.Left, operator, inner, isConjunct)
+	}
 	if list, isMembership := test.(*membership); isMembership && !isConjunct {
 		list.checkNullAwareLookup(binder)
 	}

@@ -9,6 +9,8 @@ DELETE FROM users WHERE (SELECT COUNT(*) FROM posts WHERE editor = users.id) >= 
 DELETE FROM users WHERE NOT EXISTS (SELECT 1 FROM posts WHERE author < users.id) => error 1235
 DELETE FROM users WHERE EXISTS (SELECT 1 FROM posts WHERE editor = users.id) => error 1235
 DELETE FROM users WHERE id IN (SELECT editor FROM posts) => error 1235
+DELETE FROM users WHERE id IN (SELECT author FROM posts WHERE id = 1 UNION SELECT editor FROM posts WHERE id = 1) => error 1235
+DELETE FROM users WHERE id IN (SELECT editor FROM posts GROUP BY editor HAVING COUNT(*) > 0) => error 1235
 DELETE users FROM users JOIN posts ON editor = users.id => error 1235
 DELETE FROM users WHERE RAND() < 2 AND NOT EXISTS (SELECT 1 FROM posts WHERE author < users.id) => error 1235
 UPDATE users SET n = (SELECT COUNT(*) FROM posts WHERE author > users.id), id = id + 10 => error 1235
@@ -32,6 +34,10 @@ BEGIN
 DELETE FROM users WHERE id IN (SELECT author FROM posts WHERE editor = 1)
 DELETE FROM users WHERE id = 1 AND (SELECT COUNT(*) FROM posts WHERE editor <> users.id OR editor IS NULL) > 0
 SELECT id FROM users => 4
+ROLLBACK
+BEGIN
+DELETE FROM users WHERE id IN (SELECT author FROM posts GROUP BY author HAVING COUNT(*) = 1) AND id NOT IN (SELECT author FROM posts WHERE id > 2 UNION ALL SELECT 4)
+SELECT id FROM users ORDER BY id => 3 | 4
 ROLLBACK
 -- MySQL materializes this derived table, and sorts these rows.
 BEGIN
