@@ -147,7 +147,7 @@ func newExportKeyspaceCommand() *cobra.Command {
 		Long: `Print one snapshot of a keyspace, such as an orphaned one that 'rangefill cluster delete-orphaned-data' lists.
 
 Without a flag, print the key and the stored fields of each row in hexadecimal. With --as, print INSERT statements
-for that table. Create it first with the statements that gave the lost table its columns, since a row stores no types.`,
+for that table. Create it first with the lost table's CREATE TABLE and every later ALTER TABLE, since a row stores no types.`,
 		Example: "  rangefill cluster export-keyspace --dir /tmp/shop 17 --as shop.orders > orders.sql",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -162,7 +162,8 @@ for that table. Create it first with the statements that gave the lost table its
 			}
 		}
 		output := bufio.NewWriter(command.OutOrStdout())
-		return errors.Join(client.ExportKeyspace(command.Context(), uint32(keyspaceID), table.Table, output), output.Flush())
+		printWarning := func(warning string) { command.PrintErrln("Warning:", escapeText(warning)) }
+		return errors.Join(client.ExportKeyspace(command.Context(), uint32(keyspaceID), table.Table, output, printWarning), output.Flush())
 	})
 	command.Flags().StringVar(&tableName, "as", "", "table whose columns decode the rows")
 	return command

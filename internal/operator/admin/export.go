@@ -25,8 +25,8 @@ const (
 )
 
 // ExportKeyspace writes one snapshot of a keyspace, which need not belong to a table. With a definition, it writes INSERT statements
-// for that table. With nil, it writes the key and the stored fields of each row in hexadecimal.
-func (client *Client) ExportKeyspace(ctx context.Context, keyspaceID uint32, definition *pb.Table, output io.Writer) error {
+// for that table. With nil, it writes the key and the stored fields of each row in hexadecimal. onWarning follows the last row.
+func (client *Client) ExportKeyspace(ctx context.Context, keyspaceID uint32, definition *pb.Table, output io.Writer, onWarning func(string)) error {
 	if err := verify.CheckQuorums(ctx, client.Meta, keyspaceID); err != nil {
 		return fmt.Errorf("keyspace_id=%d does not exist or is unavailable: %w", keyspaceID, err)
 	}
@@ -43,7 +43,16 @@ func (client *Client) ExportKeyspace(ctx context.Context, keyspaceID uint32, def
 		if err != nil {
 			return err
 		}
-		formatRow = func(pair *pb.KeyValue) (string, error) { return formatInsert(table, validator, pair) }
+		usage := fieldUsage{valueCounts: make([]uint64, definition.CountFields())}
+		defer func() {
+			for _, warning := range usage.listWarnings(definition) {
+				onWarning(warning)
+			}
+		}()
+		formatRow = func(pair *pb.KeyValue) (string, error) {
+			usage.addRow(pair.Value)
+			return formatInsert(table, validator, pair)
+		}
 		if _, err := fmt.Fprintln(output, "SET time_zone = '+00:00', "+strictModeAssignment+", foreign_key_checks = 0;"); err != nil {
 			return err
 		}
