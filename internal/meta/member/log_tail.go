@@ -64,6 +64,7 @@ func checkLogTail(directory string) error {
 func isAllZeros(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
 
 // isTornRecord reports whether tail, which extends from offset to the end of the file, is one record with an unwritten sector, and zeros.
+// The record may also pass the end of the file, which etcd does not preallocate again after it has removed a torn record.
 func isTornRecord(tail []byte, offset int64) bool {
 	const (
 		sectorBytes = 512
@@ -72,11 +73,11 @@ func isTornRecord(tail []byte, offset int64) bool {
 		// maxHeaderBytes covers that field, and the record's type, checksum and data length.
 		maxHeaderBytes = 24
 	)
-	if offset%lengthBytes != 0 || len(tail) < maxHeaderBytes {
+	if offset%lengthBytes != 0 {
 		return false
 	}
 	boundary := int(sectorBytes - offset%sectorBytes)
-	if boundary < maxHeaderBytes && isAllZeros(tail[boundary:]) {
+	if len(tail) < maxHeaderBytes || boundary < maxHeaderBytes && isAllZeros(tail[boundary:]) {
 		return true // No entry or hard state is that short.
 	}
 	// A damaged length could include later records, so the data length must confirm it.
@@ -90,7 +91,13 @@ func isTornRecord(tail []byte, offset int64) bool {
 		position, dataBytes = position+size, value
 	}
 	end := lengthBytes + recordBytes
-	if uint64(position)+dataBytes != end || end > uint64(len(tail)) || !isAllZeros(tail[end:]) {
+	if uint64(position)+dataBytes != end {
+		return false
+	}
+	if end > uint64(len(tail)) {
+		return true
+	}
+	if !isAllZeros(tail[end:]) {
 		return false
 	}
 	for ; uint64(boundary) < end; boundary += sectorBytes {

@@ -81,6 +81,8 @@ func TestTornLastRecordIsNotDamageAtAnyAlignment(t *testing.T) {
 		}
 		for start := (endOffsets[0]/sectorBytes + 1) * sectorBytes; start < endOffsets[1]; start += sectorBytes {
 			require.NoError(t, checkZeroedLog(start, fileBytes), "first_data_length=%d start=%d", firstDataLength, start)
+			require.NoError(t, os.WriteFile(paths[0], buffer[:start], 0o600))
+			require.NoError(t, checkLogTail(directory), "first_data_length=%d file_bytes=%d", firstDataLength, start)
 		}
 		require.Error(t, checkZeroedLog(endOffsets[1]-100, endOffsets[1]-99), "first_data_length=%d", firstDataLength)
 	}

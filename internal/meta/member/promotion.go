@@ -15,7 +15,7 @@ import (
 func (member *Member) becomeVoter(ctx context.Context, server *etcdserver.EtcdServer) error {
 	for {
 		// Readiness is read first: while etcd replays its log, the membership may lack this member.
-		wasReady := isReady(server)
+		wasReady := isReady(server) || hasCaughtUp(ctx, server)
 		self := server.Cluster().Member(server.MemberID())
 		isLearner := self != nil && self.IsLearner
 		if wasReady && !isLearner {
@@ -29,6 +29,17 @@ func (member *Member) becomeVoter(ctx context.Context, server *etcdserver.EtcdSe
 			_, _ = server.PromoteMember(ctx, uint64(server.MemberID()))
 		}
 	}
+}
+
+// hasCaughtUp replaces readiness for a voter that an earlier process has published. etcd repeats a lost first
+// proposal only after 7 s, in which the member could lead without serving.
+func hasCaughtUp(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	if self := server.Cluster().Member(server.MemberID()); self == nil || self.IsLearner || len(self.ClientURLs) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*promotionInterval)
+	defer cancel()
+	return server.LinearizableReadNotify(ctx) == nil
 }
 
 // announcePromotion reports whether the disk says that this member is a voter, and a peer has recorded that sequence.

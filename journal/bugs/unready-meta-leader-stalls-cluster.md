@@ -1,0 +1,15 @@
+# A meta node led for 7 s without serving
+
+Found by an independent model tester: `unready_meta_leader_stalls_cluster`. 23a1ea9f has it too.
+
+**Symptom.** A follower restarted while the leader paused, and was then elected. All SQL waited for 6 to 7 s.
+
+**Cause.** A member served only after etcd's readiness, which needs its first proposal. Raft drops proposals during a transfer of the leadership, and etcd repeats that one only after 7 s.
+
+**Fix.** A voter that an earlier process has published also counts as ready after a linearizable read.
+
+**Argument.** Readiness stood for having applied a leader's log, which such a read shows too. The proposal would only repeat the member's name and address. The comparison of hashes still precedes any answer.
+
+**Limit.** A member's first start still waits for the proposal.
+
+**Test.** The script, which depends on timing.
