@@ -38,7 +38,7 @@ None of the rejected ones was built.
 ## Safety
 
 G1 needs one property of leases: *once `WaitForOlderLeases(v)` has returned, no commit under a version below v gets a timestamp that is issued later.*
-Before, a lease was renewed only on the condition that its version was current. An extension has no condition. Two orders replace it:
+Cluster version 7 has [another rule](bugs/late-renewal-fails-transaction.md#a-superseded-lease). Before version 6, a lease was renewed only on the condition that its version was current. An extension has no condition. Two orders replace it:
 
 - The gateway writes the new expiry, **then** takes a timestamp, and adopts the expiry only if that timestamp is below the previous one.
 - The waiter takes a timestamp t, **then** lists the leases, and returns only if every expiry is at most t.

@@ -145,8 +145,12 @@ func (client *metadataClient) delayLeaseList(ctx context.Context, prefix string,
 	}
 }
 
-// delayRetention pauses a gateway before it extends a retained lease.
+// delayRetention pauses a gateway before it extends a retained lease, and a waiter before it deletes expired ones.
 func (client *metadataClient) delayRetention(ctx context.Context, operations []metakv.Operation) {
+	isDeletion := len(operations) > 0 && operations[0].IsDelete && !operations[0].IsPrefix && strings.HasPrefix(operations[0].Key, schemaLeasePrefix)
+	if world := client.world; isDeletion && operations[len(operations)-1].IsDelete && world.drawFault(world.config.LateRetentionProbability) {
+		_ = client.process.sleep(ctx, world.drawDuration(0, leaseTTL))
+	}
 	isRetention := func(operation metakv.Operation) bool {
 		return strings.HasPrefix(operation.Key, schemaLeasePrefix) && len(operation.Value) > 0
 	}

@@ -55,7 +55,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.CurrentWriteIndexes:      "index_changes",
 		faults.DuplicateSearchTimestamp: "index_changes",
 		faults.RetentionConfirmation:    "late_lease_extensions",
-		faults.LeaseRelisting:           "late_lease_lists",
+		faults.RetentionCondition:       "late_lease_extensions",
+		faults.LeaseRelisting:           "late_lease_extensions",
 		faults.ReadTracking:             "slow_and_large_transactions",
 		faults.TransactionIdentity:      "slow_and_large_transactions",
 		faults.IngestSync:               "power_loss",
@@ -145,6 +146,10 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 				return
 			}
 			defer faults.DisableSafeguard(safeguard)()
+			if safeguard == faults.RetentionConfirmation {
+				// Only a cluster whose upgrade is not finalized depends on it.
+				clusterversion.ConditionalRetention.MinVersion = clusterversion.Current + 1
+			}
 			// Most fail on an early seed, so more threads would only run seeds that are not needed.
 			setThreadCount(2)
 			_, violations := runSeeds(1, earlySeedCount, scenarios[scenarioName].runSeed)
@@ -169,6 +174,21 @@ func TestSafeguardsPreventOrphansWithoutPrefixMarkers(t *testing.T) {
 	setThreadCount(min(runtime.NumCPU(), 12))
 	_, violations := runSeeds(1, seedCount, scenarios["foreign_keys"].runSeed)
 	require.Empty(t, violations)
+}
+
+// TestSafeguardsRetainLeasesWithoutConditions covers a cluster whose upgrade is not finalized.
+func TestSafeguardsRetainLeasesWithoutConditions(t *testing.T) {
+	const seedCount = 32
+	if os.Getenv(childVariable) == "" {
+		runInChildProcess(t)
+		return
+	}
+	clusterversion.ConditionalRetention.MinVersion = clusterversion.Current + 1
+	setThreadCount(2)
+	for _, name := range []string{"late_lease_extensions", "late_lease_lists"} {
+		_, violations := runSeeds(1, seedCount, scenarios[name].runSeed)
+		require.Empty(t, violations, name)
+	}
 }
 
 const childVariable = "RANGEFILL_SAFEGUARD_CHILD"

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
@@ -31,7 +32,7 @@ const (
 	// successorTimeout limits how long a lease stays in use after its version was replaced.
 	successorTimeout = time.Second
 	// lateRenewalTimeout limits how long a transaction waits for the renewal of its expired lease.
-	lateRenewalTimeout = 30 * time.Second
+	lateRenewalTimeout = time.Minute
 	recoveryInterval   = 5 * time.Second
 )
 
@@ -43,6 +44,8 @@ type Lease struct {
 	manager     *LeaseManager
 	name        tableName
 	grantPrefix string
+	// hasConditionalExtensions lets the lease be retained after its expiry. Every extension then requires a key under grantPrefix.
+	hasConditionalExtensions bool
 	// expiryTimestamp is 0 until the grant is confirmed.
 	expiryTimestamp atomic.Uint64
 	// hasOutdatedIndexes means that an index change has superseded the lease, and stops new pins. isRelinquished
@@ -62,6 +65,8 @@ type Lease struct {
 	isSuperseded bool
 	// hasSuccessor means that the grant for the next version is in progress.
 	hasSuccessor bool
+	// mayBeExtended means that the retention of the superseded lease may still cover a timestamp after its expiry.
+	mayBeExtended bool
 }
 
 // CheckTimestamp fails with ErrSchemaChanged unless a transaction may commit at timestamp. The
@@ -77,13 +82,16 @@ func (lease *Lease) CheckTimestamp(timestamp uint64) error {
 	return nil
 }
 
-// checkAfterRenewal is CheckTimestamp after the renewal of an expired lease whose version may still be current.
+// checkAfterRenewal is CheckTimestamp after the renewal of an expired lease whose version may still be current or retainable.
 func (lease *Lease) checkAfterRenewal(ctx context.Context, timestamp uint64) error {
 	if timestamp >= lease.expiryTimestamp.Load() {
 		renewalContext, cancel := lease.manager.catalog.runtime.WithTimeout(ctx, lateRenewalTimeout)
 		defer cancel()
 		if err := lease.manager.renewUntil(renewalContext, lease, timestamp); err != nil && ctx.Err() != nil {
 			return ctx.Err()
+		} else if err != nil && renewalContext.Err() != nil {
+			// Meta is unavailable, and the version may still be valid.
+			return fmt.Errorf("renew the lease on version %d of %s: %w", lease.Table.Version, lease.Table.GetQualifiedName(), renewalContext.Err())
 		} else if err != nil {
 			slog.Debug("failed to renew an expired schema lease", "table", lease.Table.GetQualifiedName(), "error", err)
 		}
@@ -91,21 +99,23 @@ func (lease *Lease) checkAfterRenewal(ctx context.Context, timestamp uint64) err
 	return lease.CheckTimestamp(timestamp)
 }
 
-// renewUntil returns once lease covers timestamp or is superseded. The transactions of a table share one renewal.
+// renewUntil returns once lease covers timestamp or never will. The transactions of a table share one renewal.
 func (manager *LeaseManager) renewUntil(ctx context.Context, lease *Lease, timestamp uint64) (err error) {
 	manager.condition.Lock()
 	defer manager.condition.Unlock()
 	isDone := func() bool { return lease.isSuperseded || timestamp < lease.expiryTimestamp.Load() }
-	if err := manager.condition.WaitUntil(ctx, func() bool { return isDone() || !manager.loadingNames[lease.name] }); err != nil || isDone() {
+	if err = manager.condition.WaitUntil(ctx, func() bool { return isDone() || !manager.loadingNames[lease.name] }); err == nil && !isDone() {
+		manager.loadingNames[lease.name] = true
+		manager.condition.Unlock()
+		err = manager.extendLease(ctx, lease)
+		manager.condition.Lock()
+		delete(manager.loadingNames, lease.name)
+		manager.condition.Broadcast()
+	}
+	if err != nil {
 		return err
 	}
-	manager.loadingNames[lease.name] = true
-	manager.condition.Unlock()
-	err = manager.extendLease(ctx, lease)
-	manager.condition.Lock()
-	delete(manager.loadingNames, lease.name)
-	manager.condition.Broadcast()
-	return err
+	return manager.condition.WaitUntil(ctx, func() bool { return !lease.mayBeExtended || timestamp < lease.expiryTimestamp.Load() })
 }
 
 // Release returns one reference.
@@ -326,8 +336,13 @@ func (manager *LeaseManager) newLease(ctx context.Context, table Table) (*Lease,
 	if err != nil {
 		return nil, err
 	}
+	// The grant follows this check, so no node of an earlier release ever waits for the lease.
+	hasConditionalExtensions, err := manager.catalog.IsFeatureEnabled(ctx, clusterversion.ConditionalRetention)
+	if err != nil {
+		return nil, err
+	}
 	return &Lease{
-		Table: table, manager: manager, name: makeTableName(table.Database, table.Name),
+		Table: table, manager: manager, name: makeTableName(table.Database, table.Name), hasConditionalExtensions: hasConditionalExtensions,
 		grantPrefix: makeGrantPrefix(table.TableId, table.Version, grantTimestamp), pinCounts: map[uint32]int{},
 	}, nil
 }

@@ -4,11 +4,13 @@ package catalog
 // long as a transaction pins it. journal/index-changes-and-transactions.md has the safety argument.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -64,21 +66,24 @@ func (catalog *Catalog) EndRetention(ctx context.Context, tableID uint64) error 
 func (manager *LeaseManager) startRetention(lease *Lease) {
 	// This reference orders the deletion of the lease after the last renewal.
 	lease.referenceCount++
+	lease.mayBeExtended = lease.hasConditionalExtensions
 	manager.catalog.runtime.Go(func() {
 		defer lease.Release()
+		defer lease.endExtensions()
+		timeout := manager.ttl / 2
 		for delay, isPinned := retentionDelay, false; manager.waitForRetentionStep(lease, delay, isPinned); {
-			ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), manager.ttl/2)
+			ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), timeout)
 			var err error
 			isPinned, err = manager.retainLease(ctx, lease)
 			cancel()
 			switch {
 			case err != nil:
 				slog.Debug("failed to retain a schema lease", "table", lease.Table.GetQualifiedName(), "version", lease.Table.Version, "error", err)
-				delay = retentionRetryDelay
+				delay, timeout = retentionRetryDelay, max(timeout, min(2*timeout, lateRenewalTimeout/2))
 			case !lease.hasOutdatedIndexes.Load():
 				return
 			default:
-				delay = manager.getRenewalInterval()
+				delay, timeout = manager.getRenewalInterval(), manager.ttl/2
 			}
 		}
 	})
@@ -109,6 +114,11 @@ func (manager *LeaseManager) retainLease(ctx context.Context, lease *Lease) (isP
 	}
 	expiry, connectionIDs := keys.AddDuration(currentTimestamp, manager.ttl), manager.freezePins(lease)
 	operations := lease.recordIndexReaders(expiry)
+	if lease.hasConditionalExtensions && isRetainable && len(connectionIDs) > 0 {
+		return true, lease.extendIfListed(ctx, expiry, manager.formatHolders(connectionIDs), operations)
+	}
+	lease.endExtensions()
+	// Delete the unconditional extension with clusterversion.Oldest.
 	isExtended := isRetainable && lease.CheckTimestamp(currentTimestamp) == nil
 	if isExtended {
 		operations = append(operations, lease.replaceExpiry(expiry, manager.formatHolders(connectionIDs))...)
@@ -119,6 +129,45 @@ func (manager *LeaseManager) retainLease(ctx context.Context, lease *Lease) (isP
 		err = lease.confirmExpiry(ctx, expiry)
 	}
 	return len(connectionIDs) > 0, err
+}
+
+// extendIfListed commits operations, and extends the lease unless a waiter has deleted its last key. It may have expired.
+func (lease *Lease) extendIfListed(ctx context.Context, expiry uint64, holders []byte, operations []metakv.Operation) error {
+	manager, key := lease.manager, lease.grantPrefix+strconv.FormatUint(expiry, 10)
+	// An unanswered extension may have replaced the key of the known expiry.
+	entries, _, err := manager.catalog.store.List(ctx, lease.grantPrefix)
+	if err != nil {
+		return err
+	}
+	if len(entries) == 0 {
+		lease.endExtensions()
+		_, _, err := manager.catalog.commitOperations(ctx, nil, operations...)
+		return err
+	}
+	var conditions []metakv.Condition
+	for _, entry := range entries {
+		if !faults.IsDisabled(faults.RetentionCondition) {
+			conditions = append(conditions, metakv.RequireCreatedAt(entry.Key, entry.CreateRevision))
+		}
+		operations = append(operations, metakv.Delete(entry.Key))
+	}
+	result, _, err := manager.catalog.commitOperations(ctx, conditions, append(operations, metakv.Put(key, holders))...)
+	if err != nil || !result.IsApplied {
+		return cmp.Or(err, ErrConflict)
+	}
+	manager.condition.Lock()
+	defer manager.condition.Unlock()
+	lease.expiryTimestamp.Store(max(expiry, lease.expiryTimestamp.Load()))
+	manager.condition.Broadcast()
+	return nil
+}
+
+// endExtensions fails the transactions that wait for an extension.
+func (lease *Lease) endExtensions() {
+	lease.manager.condition.Lock()
+	defer lease.manager.condition.Unlock()
+	lease.mayBeExtended = false
+	lease.manager.condition.Broadcast()
 }
 
 // freezePins refuses further pins, and returns the connections that hold one. If there are none, the lease is invalid from now on.

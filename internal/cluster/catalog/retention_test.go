@@ -136,3 +136,19 @@ func TestDroppedIndexStaysForItsReader(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiredLeaseIsRetainedUnlessDeleted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		manager, store := fixture.startGateway(false)
+		writer := fixture.useOrders(manager, new(Reference), fixture.getTimestamp(), true)
+		defer writer.Release()
+		next := fixture.setIndexState(pb.IndexState_INDEX_STATE_WRITE_ONLY)
+		store.commitDelay.Store(int64(2 * DefaultLeaseTTL))
+		time.Sleep(2 * DefaultLeaseTTL)
+		store.commitDelay.Store(0)
+		require.NoError(t, writer.CheckTimestamp(fixture.getTimestamp()))
+		ctx, cancel := context.WithTimeout(fixture.ctx, time.Minute)
+		defer cancel()
+		require.ErrorIs(t, fixture.WaitForOlderLeases(ctx, next.TableId, next.Version), context.DeadlineExceeded)
+	})
+}

@@ -181,29 +181,42 @@ func (catalog *Catalog) waitForLeases(ctx context.Context, tableID, version uint
 	if faults.IsDisabled(faults.SchemaLeaseWait) {
 		return nil
 	}
-	// Only a timestamp from before the list proves an expiry, because a retained lease may be extended after the list.
-	for earlierTimestamp := uint64(0); ; {
+	grace := expiryGrace{runtime: catalog.runtime, endUptime: catalog.runtime.GetUptime()}
+	// Only a list without a record proves that no lease remains, because an expired one may be extended until its deletion.
+	for dueUptime := catalog.runtime.GetUptime(); ; {
 		records, revision, err := catalog.listOlderLeases(ctx, tableID, version)
 		if records = selectRecords(records); err != nil || len(records) == 0 {
 			return err
 		}
 		lastExpiry := slices.MaxFunc(records, func(left, right leaseRecord) int { return cmp.Compare(left.expiryTimestamp, right.expiryTimestamp) }).expiryTimestamp
-		if earlierTimestamp >= lastExpiry {
-			return catalog.deleteLeases(ctx, records)
-		}
-		if earlierTimestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
+		timestamp, err := catalog.cluster.GetTimestamp(ctx)
+		if err != nil {
 			return err
 		}
-		if earlierTimestamp < lastExpiry {
-			remaining := keys.GetWallTime(lastExpiry).Sub(keys.GetWallTime(earlierTimestamp)) + time.Millisecond
-			catalog.waitForChange(ctx, makeTableLeasePrefix(tableID), revision, min(remaining, maxWaitInterval))
-		} else if faults.IsDisabled(faults.LeaseRelisting) {
-			return catalog.deleteLeases(ctx, records)
+		grace.recordDelay(dueUptime, timestamp >= lastExpiry)
+		timeout := min(keys.GetWallTime(lastExpiry).Sub(keys.GetWallTime(timestamp))+time.Millisecond, maxWaitInterval)
+		if timestamp >= lastExpiry {
+			if timeout = min(grace.getRemaining(), maxWaitInterval); timeout <= 0 || !catalog.mayRetainLeases(ctx, tableID) {
+				if err := catalog.deleteLeases(ctx, records); err != nil || faults.IsDisabled(faults.LeaseRelisting) {
+					return err
+				}
+				dueUptime = catalog.runtime.GetUptime()
+				continue
+			}
 		}
+		dueUptime = catalog.runtime.GetUptime() + timeout
+		catalog.waitForChange(ctx, makeTableLeasePrefix(tableID), revision, timeout)
+		dueUptime = min(dueUptime, catalog.runtime.GetUptime())
 	}
 }
 
-// deleteLeases leaves the records that exceed one transaction to the next wait.
+// mayRetainLeases is false after an error.
+func (catalog *Catalog) mayRetainLeases(ctx context.Context, tableID uint64) bool {
+	retainable, _ := catalog.store.Get(ctx, makeIDKey(retainablePrefix, tableID))
+	return retainable.Exists()
+}
+
+// deleteLeases leaves the records that exceed one transaction to the next call.
 func (catalog *Catalog) deleteLeases(ctx context.Context, expired []leaseRecord) error {
 	var deletions []metakv.Operation
 	for _, record := range expired[:min(len(expired), metakv.MaxOperationCount)] {

@@ -16,6 +16,9 @@ var VerificationJobs = Feature{Name: "index verification as a job", MinVersion: 
 // earlier node would not wait for such an extension.
 var LeaseRetention = Feature{Name: "the retention of schema leases", MinVersion: 6}
 
+// ConditionalRetention extends a retained lease also after its expiry. An earlier node would not wait for such an extension.
+var ConditionalRetention = Feature{Name: "the retention of an expired schema lease", MinVersion: 7}
+
 // CombinedIndexChanges are the jobs that drop several indexes or replace some. An earlier owner would run only a part of one.
 var CombinedIndexChanges = Feature{Name: "DROP INDEX together with another clause", MinVersion: 6}
 

@@ -96,6 +96,7 @@ const (
 	DroppedIndexRetention    Safeguard = "dropped_index_retention"
 	CurrentReadIndexes       Safeguard = "current_read_indexes"
 	RetentionConfirmation    Safeguard = "retention_confirmation"
+	RetentionCondition       Safeguard = "retention_condition"
 	LeaseRelisting           Safeguard = "lease_relisting"
 	CurrentWriteIndexes      Safeguard = "current_write_indexes"
 	DuplicateSearchTimestamp Safeguard = "duplicate_search_timestamp"
