@@ -12,8 +12,17 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// responseTimeout is the delay of a renewal or a release after which a gateway counts as unresponsive.
-const responseTimeout = time.Second
+const (
+	minResponseTimeout = time.Second
+	// responseRoundTripCount covers a grant, for which the stores persist a position of meta.
+	responseRoundTripCount = 40
+)
+
+// getResponseTimeout returns how long a lease stays in use after its version was replaced. A gateway whose renewal or release
+// is later than that counts as unresponsive.
+func (manager *LeaseManager) getResponseTimeout(roundTrip time.Duration) time.Duration {
+	return max(min(responseRoundTripCount*roundTrip, 2*manager.getRenewalInterval()), minResponseTimeout)
+}
 
 // WaitForResponsiveGateways lets this gateway, and each other one that responds, plan with the current version of a table.
 // Unlike WaitForGateways, it proves nothing about the others.
@@ -21,10 +30,12 @@ func (manager *LeaseManager) WaitForResponsiveGateways(ctx context.Context, tabl
 	catalog := manager.catalog
 	// The watch gets the first attempt, because it replaces a lease without stalling transactions.
 	defer manager.supersedeOlderLeases(tableID, version)
+	startUptime := catalog.runtime.GetUptime()
 	timestamp, err := catalog.cluster.GetTimestamp(ctx)
 	if err != nil {
 		return err
 	}
+	responseTimeout := manager.getResponseTimeout(catalog.runtime.GetUptime() - startUptime)
 	minExpiry := keys.AddDuration(timestamp, manager.ttl-manager.getRenewalInterval()-responseTimeout)
 	waitContext, cancel := catalog.runtime.WithTimeout(ctx, responseTimeout)
 	defer cancel()

@@ -15,7 +15,7 @@ func TestPublicIndexWaitsOnlyForResponsiveGateways(t *testing.T) {
 		stallDuration, expectedWait time.Duration
 	}{
 		"responsive gateway": {false, 0, 0},
-		"recent failure":     {true, 0, responseTimeout},
+		"recent failure":     {true, 0, minResponseTimeout},
 		"missed renewal":     {true, DefaultLeaseTTL / 2, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -29,8 +29,6 @@ const (
 	renewalBatchLength  = 128
 	// maxRenewedIdleLeaseCount limits the leases that are renewed although no transaction has used them since the last renewal.
 	maxRenewedIdleLeaseCount = 512
-	// successorTimeout limits how long a lease stays in use after its version was replaced.
-	successorTimeout = time.Second
 	// lateRenewalTimeout limits how long a transaction waits for the renewal of its expired lease.
 	lateRenewalTimeout = time.Minute
 	recoveryInterval   = 5 * time.Second
@@ -164,6 +162,8 @@ type LeaseManager struct {
 	mirror  *metakv.Mirror
 	// hasWriteDelays is set while writeDelays is not empty.
 	hasWriteDelays atomic.Bool
+	// roundTrip is the time.Duration that the timestamp of the last renewal took.
+	roundTrip atomic.Int64
 
 	// condition guards the fields below.
 	condition *concurrency.Condition
@@ -374,6 +374,7 @@ func (manager *LeaseManager) extendLease(ctx context.Context, leases ...*Lease) 
 	if err != nil {
 		return err
 	}
+	manager.roundTrip.Store(int64(manager.catalog.runtime.GetUptime() - renewalUptime))
 	return manager.writeExpiry(ctx, leases, keys.AddDuration(currentTimestamp, manager.ttl), renewalUptime)
 }
 
@@ -415,7 +416,7 @@ func (manager *LeaseManager) selectRenewedLeases() []*Lease {
 	var referenced, recent, idle []*Lease
 	for _, lease := range manager.listLeases() {
 		switch lease.idleRenewalCount++; {
-		case manager.loadingNames[lease.name]:
+		case manager.loadingNames[lease.name], lease.hasSuccessor:
 		case lease.referenceCount > 0:
 			referenced = append(referenced, lease)
 		case lease.idleRenewalCount == 1:
@@ -478,9 +479,9 @@ func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
 }
 
 // replaceLease obtains the lease on the next version while transactions still use the previous one,
-// so that a schema change stalls none of them.
+// so that a schema change stalls none of them. The previous lease is not renewed meanwhile.
 func (manager *LeaseManager) replaceLease(previous *Lease, next Table) {
-	ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), successorTimeout)
+	ctx, cancel := manager.catalog.runtime.WithTimeout(context.Background(), manager.getResponseTimeout(time.Duration(manager.roundTrip.Load())))
 	defer cancel()
 	successor, err := manager.newLease(ctx, next)
 	if err == nil {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -46,4 +48,37 @@ func TestTransactionsKeepLeasesBesideManyIdleTables(t *testing.T) {
 		transactions.Wait()
 		require.ErrorIs(t, outdated.CheckTimestamp(fixture.getTimestamp()), ErrSchemaChanged)
 	})
+}
+
+func TestSlowGrantOfNextVersionStallsNoStatement(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		manager, _ := fixture.startGateway(false)
+		manager.catalog.cluster = distantCluster{fixture.cluster, 100 * time.Millisecond}
+		fixture.acquireLease(manager, "orders").Release()
+		// The grant outlasts the next round of renewals.
+		time.Sleep(2 * time.Second)
+		fixture.acquireLease(manager, "orders").Release()
+		next := fixture.setIndexState(pb.IndexState_INDEX_STATE_WRITE_ONLY)
+		for version := uint64(0); version != next.Version; time.Sleep(100 * time.Millisecond) {
+			startTime := time.Now()
+			lease := fixture.acquireLease(manager, "orders")
+			version = lease.Table.Version
+			lease.Release()
+			require.Zero(t, time.Since(startTime))
+		}
+	})
+}
+
+type distantCluster struct {
+	Cluster
+	roundTrip time.Duration
+}
+
+func (cluster distantCluster) GetTimestamp(ctx context.Context) (uint64, error) {
+	time.Sleep(cluster.roundTrip)
+	return cluster.Cluster.GetTimestamp(ctx)
+}
+
+func (cluster distantCluster) PersistPosition(ctx context.Context, _ *pb.PersistPositionRequest) error {
+	return concurrency.Sleep(ctx, concurrency.System, 20*cluster.roundTrip)
 }
