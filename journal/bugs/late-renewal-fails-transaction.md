@@ -40,3 +40,4 @@ The latter needed a new fault, a delayed deletion: a late list alone now postpon
 **A wrong first version** limited the postponement to one minute, which a single outage used up, and failed the script at nice 15.
 
 **Still open.** A gateway that alone is starved for 10 s, while meta answers promptly, looks dead, and a change may wait only one TTL for that. Only a commit that [derives its entries again](../index-changes-and-transactions.md#options) would avoid its 1213.
+`busy_host_expires_schema_lease` can still cause that, and stays open. It passed once with this fix, and once each at nice 15 and 12, but its runs prove little: the code before the fix passed both of its runs too.
