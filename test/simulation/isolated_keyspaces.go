@@ -54,6 +54,13 @@ func (gateway *gateway) collectBesideIsolatedKeyspace(ctx context.Context) error
 		}
 		return err
 	})
+	// A gateway stages a lock only in a range whose read sequence it knows.
+	for _, key := range [][]byte{primaryKey, secondaryKey} {
+		err = cmp.Or(err, world.retryUntilSuccess(ctx, "read a new table", func(ctx context.Context) error {
+			_, err := gateway.kv.ReadLatest(ctx, key)
+			return err
+		}))
+	}
 	if err != nil {
 		return err
 	}
