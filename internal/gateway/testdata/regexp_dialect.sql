@@ -14,3 +14,14 @@ DELETE FROM t WHERE id = 2
 SELECT id FROM t WHERE REGEXP_INSTR(s, '[[:punct:]]') = 4 => 1
 SELECT id FROM t WHERE REGEXP_INSTR(s, '[a-z]*', 1, 2) = 2 => 1
 EXPLAIN SELECT id FROM t WHERE REGEXP_INSTR(s, '\\s') = 1 ~> by_space
+
+-- No line starts after a final LF.
+SELECT HEX(REGEXP_REPLACE('a\nb\n', '^', '>', 1, 0, 'm')), REGEXP_INSTR('a\nb\n', '^', 1, 3, 0, 'm'), 'a\n' REGEXP '(?m)\n^', 'a\n\n' REGEXP '(?m)\n^' => 3E610A3E620A,0,0,1
+SELECT HEX(REGEXP_REPLACE('a\n \n', '^(\\s*)', '[$1]', 1, 0, 'm')), HEX(REGEXP_SUBSTR('a\nb\n', '^[^\n]*', 1, 2, 'm')), REGEXP_INSTR('a\n', '^\r*', 1, 2, 0, 'm') => 5B5D610A5B200A5D,62,0
+CREATE TABLE checked (s CHAR(9), CHECK (REGEXP_LIKE(s, '\n^', 'm'))) => error 1235
+CREATE TABLE checked (s CHAR(9), CHECK (REGEXP_LIKE(s, '^a', 'm')))
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'
+CREATE TABLE texts (id INT PRIMARY KEY, s VARCHAR(9), KEY by_line ((REGEXP_INSTR(s, '\n^', 1, 1, 0, 'm'))))
+SET sql_mode = DEFAULT
+INSERT INTO texts VALUES (1, 'a\n')
+SELECT id FROM texts WHERE REGEXP_INSTR(s, '\n^', 1, 1, 0, 'm') = 0 => 1

@@ -72,7 +72,7 @@ func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) 
 		return isCall && search.hasDialectPattern(ctx)
 	}) {
 		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where it would have another value than in a statement; "+
-			`list the characters of [:punct:], \v or \0, and count the occurrences of a pattern that matches no empty string`, ast.String(tree))
+			`list the characters of [:punct:], \v or \0, count the occurrences of a pattern that matches no empty string, and match a character after a multiline ^`, ast.String(tree))
 	}
 	if err != nil || !transform.InspectExpr(ctx, bound, isJSONValueCall) {
 		return err

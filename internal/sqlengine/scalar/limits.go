@@ -136,8 +136,8 @@ type measuredRegexp struct {
 	programLength int
 	// hasEmptyMatch is set if the pattern matches an empty part of some text.
 	hasEmptyMatch bool
-	// repeatsEmptyChoice is the result of that function.
-	repeatsEmptyChoice bool
+	// repeatsEmptyChoice and endsWithLineStart are the results of those functions.
+	repeatsEmptyChoice, endsWithLineStart bool
 	// ambiguousGroups is the result of listAmbiguousGroups.
 	ambiguousGroups []int
 }
@@ -152,7 +152,7 @@ func compileRegexp(source string) (compiled measuredRegexp, err error) {
 	}
 	compiled.Regexp, err = regexp.Compile(source)
 	compiled.hasEmptyMatch, compiled.repeatsEmptyChoice = hasEmptyMatch(tree), repeatsEmptyChoice(tree, false)
-	compiled.ambiguousGroups = listAmbiguousGroups(tree, false)
+	compiled.ambiguousGroups, compiled.endsWithLineStart = listAmbiguousGroups(tree, false), endsWithLineStart(tree)
 	return compiled, err
 }
 

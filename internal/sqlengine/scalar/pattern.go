@@ -19,7 +19,7 @@ var patternFunctions = map[string]*definition{
 	"regexp_like": defineSearch("ss?n", returnBoolean, func(in *invocation, search regexpSearch) any { return search.hasMatch(in) }),
 	"regexp_substr": defineSearch("ss?iin", returnText, func(in *invocation, search regexpSearch) any {
 		if match := search.findOccurrence(in, in.getCount(3)); match != nil {
-			return search.text[match[0]:match[1]]
+			return search.original[match[0]:match[1]]
 		}
 		return nil
 	}),
@@ -86,6 +86,8 @@ func computeLike(in *invocation) any {
 type regexpSearch struct {
 	pattern       measuredRegexp
 	skipped, text string
+	// original is the text from which a result is copied. It differs from text after maskFinalLineFeed.
+	original string
 }
 
 const maxRegexpBytes = 64 << 10
@@ -146,7 +148,13 @@ func defineSearch(parameters string, inferType typeRule, compute func(*invocatio
 		if strings.Contains(flags+source, "(?i") && in.dependsOnFullCaseFolding(flags, translated, text) {
 			return in.rejectValue("the regular expression %.64q on %.64q, where one letter equals several; use the match type 'c'", source, text)
 		}
-		return compute(in, regexpSearch{in.lastPattern, text[:offset], text[offset:]})
+		search := regexpSearch{in.lastPattern, text[:offset], text[offset:], text[offset:]}
+		if search.pattern.endsWithLineStart && strings.HasSuffix(text, "\n") && !in.operands[1].isInDefinition {
+			if err := search.maskFinalLineFeed(); err != nil {
+				return in.rejectValue("the regular expression %.64q on text that ends in LF: %v", source, err)
+			}
+		}
+		return compute(in, search)
 	})
 }
 
@@ -177,7 +185,7 @@ func replaceMatches(in *invocation, search regexpSearch) any {
 		if occurrence != 0 && index+1 != max(occurrence, 1) {
 			continue
 		}
-		result, copiedLength = append(result, search.text[copiedLength:match[0]]...), match[1]
+		result, copiedLength = append(result, search.original[copiedLength:match[0]]...), match[1]
 		for rest := replacement; rest != ""; {
 			switch {
 			case !in.allowsLength(len(result)):
@@ -189,7 +197,7 @@ func replaceMatches(in *invocation, search regexpSearch) any {
 				} else if !in.operands[1].isInTable && slices.Contains(search.pattern.ambiguousGroups, group) {
 					return in.rejectValue("$%d with the pattern %.64q, which repeats that group and lets it be empty; write + for * in the group", group, in.getText(1))
 				}
-				result, rest = append(result, search.text[max(match[2*group], 0):max(match[2*group+1], 0)]...), after
+				result, rest = append(result, search.original[max(match[2*group], 0):max(match[2*group+1], 0)]...), after
 			case rest[0] == '\\':
 				result, rest = append(result, rest[1:min(2, len(rest))]...), rest[min(2, len(rest)):]
 			default:
@@ -197,7 +205,7 @@ func replaceMatches(in *invocation, search regexpSearch) any {
 			}
 		}
 	}
-	return string(result) + search.text[copiedLength:]
+	return string(result) + search.original[copiedLength:]
 }
 
 // hasOtherMeaningInICU reports whether a regular expression has a set operation inside brackets, or a repetition without a minimum.

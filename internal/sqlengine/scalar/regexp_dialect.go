@@ -100,6 +100,69 @@ func hasEmptyMatch(tree *syntax.Regexp) bool {
 	}
 }
 
+// endsWithLineStart reports whether a match may have no character after a ^ of the match type 'm'.
+func endsWithLineStart(tree *syntax.Regexp) bool {
+	for _, child := range slices.Backward(tree.Sub) {
+		if endsWithLineStart(child) {
+			return true
+		} else if tree.Op == syntax.OpConcat && !hasEmptyMatch(child) {
+			return false
+		}
+	}
+	return tree.Op == syntax.OpBeginLine
+}
+
+// maskFinalLineFeed keeps ^ from matching after the LF that ends the text, where ICU starts no line. It replaces that LF
+// with a CR, which the rest of the pattern then matches as an LF. defineSearch has rejected text with a CR of its own.
+func (search *regexpSearch) maskFinalLineFeed() error {
+	tree, err := syntax.Parse(search.pattern.String(), syntax.Perl)
+	if err == nil {
+		search.text = strings.TrimSuffix(search.text, "\n") + "\r"
+		search.pattern.Regexp, err = regexp.Compile(aliasCarriageReturn(tree).String())
+	}
+	return err
+}
+
+// aliasCarriageReturn returns a copy of tree that matches a CR exactly where tree matches an LF.
+func aliasCarriageReturn(tree *syntax.Regexp) *syntax.Regexp {
+	aliased := *tree
+	aliased.Sub = nil
+	for _, child := range tree.Sub {
+		aliased.Sub = append(aliased.Sub, aliasCarriageReturn(child))
+	}
+	switch tree.Op {
+	case syntax.OpAnyCharNotNL:
+		return makeAliasedClass(0, '\n'-1, '\n'+1, utf8.MaxRune)
+	case syntax.OpCharClass:
+		return makeAliasedClass(tree.Rune...)
+	case syntax.OpLiteral:
+		aliased.Op = syntax.OpConcat
+		for _, character := range tree.Rune {
+			literal := &syntax.Regexp{Op: syntax.OpLiteral, Flags: tree.Flags, Rune: []rune{character}}
+			aliased.Sub = append(aliased.Sub, selectValue(character == '\n' || character == '\r', makeAliasedClass(character, character), literal))
+		}
+	}
+	return &aliased
+}
+
+// makeAliasedClass takes the inclusive bounds of sorted ranges. Its result matches a CR exactly if those contain LF.
+func makeAliasedClass(bounds ...rune) *syntax.Regexp {
+	class := &syntax.Regexp{Op: syntax.OpCharClass}
+	alternatives := []*syntax.Regexp{class}
+	for pair := range slices.Chunk(bounds, 2) {
+		if pair[0] < '\r' {
+			class.Rune = append(class.Rune, pair[0], min(pair[1], '\r'-1))
+		}
+		if pair[1] > '\r' {
+			class.Rune = append(class.Rune, max(pair[0], '\r'+1), pair[1])
+		}
+		if pair[0] <= '\n' && '\n' <= pair[1] {
+			alternatives = append(alternatives, &syntax.Regexp{Op: syntax.OpLiteral, Rune: []rune{'\r'}})
+		}
+	}
+	return &syntax.Regexp{Op: syntax.OpAlternate, Sub: alternatives}
+}
+
 // addAdjacentEmptyMatches inserts the empty matches directly after another match, which findMatches omits. It returns at most maxCount.
 func (search regexpSearch) addAdjacentEmptyMatches(in *invocation, matches [][]int, maxCount int) (completed [][]int) {
 	anchored, err := search.pattern.compileShifted(`\A`)
@@ -131,9 +194,12 @@ func (bound *call) hasDialectPattern(ctx *sql.Context) bool {
 	if !isConstant || translateRegexp(source) != source {
 		return isConstant
 	}
-	if bound.name != "regexp_replace" && (len(bound.operands) < 4 || evaluateConstant(ctx, &bound.operands[3], className) == "1") {
-		return false
+	if last := len(bound.operands) - 1; bound.classes[last] == className {
+		if matchType, isConstant := evaluateConstant(ctx, &bound.operands[last], className).(string); !isConstant || strings.Contains(matchType, "m") {
+			source = "(?m)" + source
+		}
 	}
+	countsMatches := bound.name == "regexp_replace" || len(bound.operands) >= 4 && evaluateConstant(ctx, &bound.operands[3], className) != "1"
 	pattern, err := compileRegexp(source)
-	return err == nil && pattern.hasEmptyMatch
+	return err == nil && (pattern.hasEmptyMatch && countsMatches || pattern.endsWithLineStart)
 }
