@@ -78,7 +78,7 @@ func checkDefinitionValues(ctx *sql.Context, tree ast.Expr, columns sql.Schema) 
 		return err
 	}
 	stored, err := bindTreeOverColumns(WithDefaultSettings(ctx), tree, columns)
-	if err == nil && (!IsSameExpression(ctx, stored, bound) || GetTextCollation(stored.Type(ctx)) != GetTextCollation(bound.Type(ctx))) {
+	if err == nil && (!isSameTree(ctx, stored, bound) || GetTextCollation(stored.Type(ctx)) != GetTextCollation(bound.Type(ctx))) {
 		return sqlerror.NewNotSupported("%.80s in a CHECK or an index, where JSON_VALUE would override the collation of another operand; add a COLLATE clause to JSON_VALUE", ast.String(tree))
 	}
 	return err

@@ -7,13 +7,28 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
 // IsSameExpression reports whether two expressions over one table have the same value for every row. Sessions
 // with different collations may have bound them, so the collation of the result itself may differ. left belongs to a table definition.
 func IsSameExpression(ctx *sql.Context, left, right sql.Expression) bool {
+	return isSameTree(ctx, left, right) && !transform.InspectExpr(ctx, right, readsRoundingPadding)
+}
+
+func isSameTree(ctx *sql.Context, left, right sql.Expression) bool {
 	return isSameNode(ctx, left, right) && slices.EqualFunc(left.Children(), right.Children(), func(leftChild, rightChild sql.Expression) bool {
-		return IsSameExpression(ctx, leftChild, rightChild)
+		return isSameTree(ctx, leftChild, rightChild)
+	})
+}
+
+// readsRoundingPadding reports whether node is a quotient whose digits may depend on the trailing zeros that ROUND and
+// TRUNCATE add only in a table definition.
+func readsRoundingPadding(ctx *sql.Context, node sql.Expression) bool {
+	bound, isCall := node.(*call)
+	return isCall && bound.result.kind == kindDecimal && bound.name == "/" && transform.InspectExpr(ctx, node, func(ctx *sql.Context, descendant sql.Expression) bool {
+		rounding, isCall := descendant.(*call)
+		return isCall && rounding.roundsBeyondScale(ctx)
 	})
 }
 
