@@ -25,6 +25,7 @@ func checkParameterTypes(t *testing.T, reference, gateway *sql.DB) {
 	for _, group := range []struct{ column, calls, values string }{
 		{"quantity", arithmetic, numbers}, {"price", arithmetic, numbers}, {"weight", arithmetic, numbers + "|NULL"},
 		{"due", choices, "'2024-2-1'|NULL"}, {"created", choices, "'2024-2-1'|'2024-02-01 10:00:00.5'|NULL"}, {"starts", choices, "'9:00'|NULL"},
+		{"quantity", "TRUNCATE(?, 8) / 7|ROUND(?, 2) / #|ROUND(-?, 6) + #|(ROUND(?, 3) - #) / 7|ROUND(-?)", numbers},
 		{"created", "ROUND(?)|ABS(?)|CAST(? AS SIGNED)|LEFT('abc', ?)|# + INTERVAL ? SECOND|# + INTERVAL ? DAY|FROM_UNIXTIME(?)", numbers},
 		{"created", "? + INTERVAL 1 DAY|? + INTERVAL 1 HOUR|TIMESTAMP(?)|DATEDIFF(?, #)", "'2024-02-01'|'2024-02-01 10:00:00'"},
 	} {

@@ -159,7 +159,7 @@ func (binder binder) typeParameters(bound *call) error {
 		return err
 	}
 	// Without another operand, a numeric function has a default.
-	context := selectValue(bound.name == "round" || bound.name == "truncate", kindDecimal, selectValue(numericFunctions[bound.name] != nil, kindDouble, kindNull))
+	context := selectValue(imposesDecimal(bound.name), kindDecimal, selectValue(numericFunctions[bound.name] != nil, kindDouble, kindNull))
 	for _, described := range bound.operands {
 		if described.isParameter() {
 			context = cmp.Or(described.source.(*Parameter).enclosingKind, context)
@@ -202,7 +202,7 @@ func (binder binder) typeParameters(bound *call) error {
 		case isVariable && described.kind == kindDecimal:
 			target = widestDecimalType
 		default:
-			if err := binder.propagateToOperand(&bound.operands[index], selectValue(hasTypedOperand, context, kindNull)); err != nil {
+			if err := binder.propagateToOperand(&bound.operands[index], selectValue(hasTypedOperand || imposesDecimal(bound.name), context, kindNull)); err != nil {
 				return err
 			}
 			if target = deriveParameterType(described, context); target != nil && described.kind.isNumber() {

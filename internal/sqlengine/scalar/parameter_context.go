@@ -45,7 +45,7 @@ func isUntyped(source sql.Expression) bool {
 	case *expression.BindVar:
 		return true
 	case *call:
-		if !derivesParameterTypes(node.name) || !slices.Contains(node.classes, classAny) {
+		if !derivesParameterTypes(node.name) || imposesDecimal(node.name) || !slices.Contains(node.classes, classAny) {
 			return false
 		}
 		for index, described := range slices.Backward(node.operands) {
@@ -58,12 +58,8 @@ func isUntyped(source sql.Expression) bool {
 	return false
 }
 
-// containsRounding reports whether ROUND or TRUNCATE contributes to the type of source.
-func containsRounding(source sql.Expression) bool {
-	node, isCall := source.(*call)
-	return isCall && (node.name == "round" || node.name == "truncate" || derivesParameterTypes(node.name) &&
-		slices.ContainsFunc(listSources(node.listOperands(classAny)), containsRounding))
-}
+// imposesDecimal reports whether a function makes an untyped operand a DECIMAL in any context, so that its result is typed.
+func imposesDecimal(name string) bool { return name == "round" || name == "truncate" }
 
 // propagateKind binds an untyped call again, with enclosing as the type of its parameters.
 func (binder binder) propagateKind(source sql.Expression, enclosing kind) (_ sql.Expression, err error) {
@@ -74,10 +70,6 @@ func (binder binder) propagateKind(source sql.Expression, enclosing kind) (_ sql
 	untyped, isCall := source.(*call)
 	if !isCall || untyped.name == "parameter" {
 		return source, nil
-	}
-	if !enclosing.isExact() && containsRounding(untyped) {
-		// MySQL rounds a parameter as a DECIMAL in any context, and gives that type to the parameters beside the result.
-		enclosing = kindDecimal
 	}
 	arguments := listSources(untyped.operands)
 	for index := range arguments {
