@@ -72,6 +72,9 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 			return err
 		}
 	}
+	if err := change.dropImplicitDefaults(ctx, definition, statement.ColumnsWithoutDefault); err != nil {
+		return err
+	}
 	if err := change.resolveParents(ctx, definition, false); err != nil {
 		return err
 	}
@@ -84,6 +87,18 @@ func (change *Change) createTable(ctx *sql.Context, statement *sqlparse.Statemen
 		return err
 	})
 	return sqlerror.DowngradeError(ctx, create.IfNotExists && errors.Is(err, catalog.ErrTableExists), sqlerror.TableExists, err)
+}
+
+// dropImplicitDefaults applies DROP DEFAULT to the named columns, which are nullable.
+func (change *Change) dropImplicitDefaults(ctx *sql.Context, definition *pb.Table, columnNames []string) error {
+	if len(columnNames) == 0 {
+		return nil
+	}
+	isEnabled, err := change.Catalog.IsFeatureEnabled(ctx, clusterversion.DroppedDefaults)
+	for _, column := range definition.Columns {
+		column.LacksDefault = isEnabled && slices.Contains(columnNames, column.Name)
+	}
+	return err
 }
 
 func (change *Change) copyDefinition(ctx *sql.Context, like *ast.OptLike, tableName string) (*pb.Table, error) {

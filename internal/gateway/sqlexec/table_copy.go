@@ -88,7 +88,7 @@ func (copier tableCopier) attemptCopy(ctx *sql.Context, database, name string) (
 		return 0, err
 	}
 	defer endClaim()
-	if err := copier.runText(ctx, fmt.Sprintf("CREATE TABLE %s%s (%s) %s", qualifier, temporaryName, strings.Join(columns, ", "), copier.OptionsText)); err != nil {
+	if err := copier.createEmptyTable(ctx, qualifier+temporaryName, columns); err != nil {
 		return 0, err
 	}
 	if rowCount, err = copier.insertRows(ctx, qualifier, temporaryName, source.ListStoredSchemas()); err == nil {
@@ -99,6 +99,22 @@ func (copier tableCopier) attemptCopy(ctx *sql.Context, database, name string) (
 		_ = copier.runText(ctx.WithContext(copier.session.process.parent), "DROP TABLE "+qualifier+temporaryName)
 	}
 	return rowCount, err
+}
+
+func (copier tableCopier) createEmptyTable(ctx *sql.Context, qualifiedName string, columns []sqltable.CopiedColumn) error {
+	var definitions, namesWithoutDefault []string
+	for _, column := range columns {
+		if definitions = append(definitions, column.Definition); column.LacksDefault {
+			namesWithoutDefault = append(namesWithoutDefault, column.Name)
+		}
+	}
+	text := fmt.Sprintf("CREATE TABLE %s (%s) %s", qualifiedName, strings.Join(definitions, ", "), copier.OptionsText)
+	statement, _, err := sqlparse.Parse(ctx, text, copier.statement.ParserOptions)
+	if err != nil {
+		return err
+	}
+	statement.ColumnsWithoutDefault = namesWithoutDefault
+	return copier.session.dispatchStatement(ctx, statement, copier.bindings, discardingWriter{})
 }
 
 // insertRows fails with errSourceChanged, before it reads a row, unless the query has the definitions of sourceSchemas again.
@@ -144,9 +160,9 @@ func (copier tableCopier) runText(ctx *sql.Context, text string) error {
 }
 
 // formatColumns returns the definitions of the columns of a query.
-func formatColumns(ctx *sql.Context, bound *query.Plan) (definitions []string, _ error) {
+func formatColumns(ctx *sql.Context, bound *query.Plan) (definitions []sqltable.CopiedColumn, _ error) {
 	for _, column := range bound.GetColumns() {
-		var candidates []string
+		var candidates []sqltable.CopiedColumn
 		_, columnName := query.GetOrigin(column)
 		for _, schema := range bound.ListOriginSchemas(column) {
 			definition, err := schema.FormatCopiedColumn(ctx, columnName, column)

@@ -29,6 +29,14 @@ CREATE TABLE failed AS (SELECT price FROM coarse UNION SELECT price FROM t) => e
 CREATE TABLE failed SELECT * FROM (SELECT price FROM t) coarse => error 1235
 CREATE TABLE aliased SELECT price FROM t coarse WHERE id = 1 AND NOT EXISTS (SELECT 1 FROM coarse)
 SELECT * FROM aliased => 1.50
+-- A column without a default has none in the copy, also if that is nullable.
+CREATE TABLE required (id INT PRIMARY KEY, dropped INT DEFAULT 3, optional INT, mandatory INT NOT NULL, state ENUM('a') NOT NULL)
+ALTER TABLE required ALTER dropped DROP DEFAULT
+CREATE TABLE required_copy SELECT r.dropped AS renamed, r.optional, r.mandatory, r.state FROM required LEFT JOIN required r USING (id)
+INSERT INTO required_copy (mandatory) VALUES (1) => error 1364
+INSERT INTO required_copy (renamed) VALUES (1) => error 1364
+INSERT INTO required_copy (renamed, mandatory) VALUES (NULL, 1)
+SELECT * FROM required_copy => NULL,NULL,1,NULL
 -- The copy has the definition under which it reads the rows.
 CREATE TABLE ledger (debit INT, credit INT)
 INSERT INTO ledger VALUES (1, 2)

@@ -50,6 +50,8 @@ type Statement struct {
 	Partitioning *Partitioning
 	// TableCopy is nil except for CREATE TABLE ... SELECT.
 	TableCopy *TableCopy
+	// ColumnsWithoutDefault names the nullable columns of a CREATE TABLE that lack even the default NULL, which no syntax expresses.
+	ColumnsWithoutDefault []string
 	// View is nil except for CREATE VIEW and ALTER VIEW, whose Tree is an empty *ast.DDL.
 	View          *ViewDefinition
 	isForwardable bool
