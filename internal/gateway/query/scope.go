@@ -68,7 +68,7 @@ func (binder *binder) bindUnchecked(names *scope, syntax ast.Expr) sql.Expressio
 
 func (binder *binder) resolveColumn(names *scope, name *ast.ColName) *column {
 	for current := names; current != nil; current = current.parent {
-		if found := findInScope(binder.ctx, current, name, current != names); found != nil {
+		if found := findInScope(binder.ctx, current, names, name); found != nil {
 			if current != names && current.block.rollup != nil && current.isAfterGrouping() {
 				checkError(sqlerror.NewNotSupported("a subquery that reads %s after WITH ROLLUP; use a derived table", formatName(name)))
 			}
@@ -82,34 +82,27 @@ func (binder *binder) resolveColumn(names *scope, name *ast.ColName) *column {
 
 func formatName(name *ast.ColName) string { return strings.ReplaceAll(ast.String(name), "`", "") }
 
-// findInScope prefers a table's column to an alias, except in HAVING. That sees only the select list
-// and the columns of GROUP BY, which it prefers.
-func findInScope(ctx *sql.Context, names *scope, name *ast.ColName, isOuter bool) *column {
-	block := names.block
-	if names.clause == havingClause && !names.isInAggregate {
-		candidates := names.findCandidates(name)
-		if keys, _ := partitionSlice(candidates, func(candidate *column) bool { return block.keySlots.Contains(candidate.slot) }); len(keys) > 0 {
-			if named, _ := partitionSlice(keys, func(key *column) bool { return slices.Contains(block.namedKeys, key) }); len(named) > 0 {
-				keys = slices.DeleteFunc(keys, func(key *column) bool {
-					return !slices.Contains(named, key) && slices.ContainsFunc(block.namedKeys, func(other *column) bool { return other.slot == key.slot })
-				})
-			}
-			// The columns of a derived table share a slot if they select the same column, and GROUP BY may have named either.
-			if slices.ContainsFunc(names.columns, func(other *column) bool {
-				return other.slot == keys[0].slot && !strings.EqualFold(other.Name, keys[0].Name)
-			}) {
-				if aliased := block.findItem(name, names.clause); aliased != nil && aliased.output.slot != keys[0].slot {
-					checkError(sqlerror.NewNotSupported("HAVING on %s, which is both an alias and a repeated column of a derived table; rename one", formatName(name)))
-				}
-			}
-			return selectUnambiguous(keys, name, names.clause)
+// seesResult reports whether a name that is written in the scope prefers the select list to the tables, in enclosing queries too.
+func (names *scope) seesResult() bool { return names.clause == havingClause && !names.isInAggregate }
+
+// findInScope searches one query for a name that is written in origin, which is names or the scope of a subquery.
+// It prefers a table's column to an alias, unless origin.seesResult.
+func findInScope(ctx *sql.Context, names, origin *scope, name *ast.ColName) *column {
+	block, isOuter := names.block, names != origin
+	seesItems := names.clause == groupClause || names.clause == havingClause || names.clause == orderClause || names.clause == selectClause && isOuter
+	switch {
+	case origin.seesResult() && names.seesResult():
+		// A subquery also sees the other columns of a query without groups.
+		if found := findInResult(ctx, names, name); found != nil || !isOuter || block.isGrouped() {
+			return found
 		}
-		if aliased := block.findItem(name, names.clause); aliased != nil {
-			return referToItem(ctx, names, aliased)
+	case origin.seesResult() && seesItems && block.hasBoundItem(name):
+		return findInResult(ctx, names, name)
+	case names.seesResult() && block.isGrouped() && !origin.isInAggregate && !slices.ContainsFunc(names.findCandidates(name), block.selectsColumn):
+		// MySQL rejects such a column unless it is a key of GROUP BY, so an alias can have its name.
+		if found := findInResult(ctx, names, name); found != nil {
+			return found
 		}
-		return selectUnambiguous(slices.DeleteFunc(candidates, func(candidate *column) bool {
-			return !slices.ContainsFunc(block.items, func(selected *item) bool { return selected.output.slot == candidate.slot })
-		}), name, names.clause)
 	}
 	if found := selectUnambiguous(names.findCandidates(name), name, names.clause); found != nil {
 		if names.isAfterGrouping() && !names.isUnchecked {
@@ -117,12 +110,48 @@ func findInScope(ctx *sql.Context, names *scope, name *ast.ColName, isOuter bool
 		}
 		return found
 	}
-	if names.clause == groupClause || names.clause == havingClause || names.clause == orderClause || names.clause == selectClause && isOuter {
+	if seesItems {
 		if aliased := block.findItem(name, names.clause); aliased != nil {
 			return referToItem(ctx, names, aliased)
 		}
 	}
 	return nil
+}
+
+// findInResult searches the columns of GROUP BY, then the names of the items, and then the selected columns.
+func findInResult(ctx *sql.Context, names *scope, name *ast.ColName) *column {
+	block, candidates := names.block, names.findCandidates(name)
+	if keys, _ := partitionSlice(candidates, func(candidate *column) bool { return block.keySlots.Contains(candidate.slot) }); len(keys) > 0 {
+		if named, _ := partitionSlice(keys, func(key *column) bool { return slices.Contains(block.namedKeys, key) }); len(named) > 0 {
+			keys = slices.DeleteFunc(keys, func(key *column) bool {
+				return !slices.Contains(named, key) && slices.ContainsFunc(block.namedKeys, func(other *column) bool { return other.slot == key.slot })
+			})
+		}
+		// The columns of a derived table share a slot if they select the same column, and GROUP BY may have named either.
+		if slices.ContainsFunc(names.columns, func(other *column) bool {
+			return other.slot == keys[0].slot && !strings.EqualFold(other.Name, keys[0].Name)
+		}) {
+			if aliased := block.findItem(name, names.clause); aliased != nil && aliased.output.slot != keys[0].slot {
+				checkError(sqlerror.NewNotSupported("HAVING on %s, which is both an alias and a repeated column of a derived table; rename one", formatName(name)))
+			}
+		}
+		return selectUnambiguous(keys, name, names.clause)
+	}
+	if aliased := block.findItem(name, names.clause); aliased != nil {
+		return referToItem(ctx, names, aliased)
+	}
+	selected, _ := partitionSlice(candidates, block.selectsColumn)
+	return selectUnambiguous(selected, name, names.clause)
+}
+
+func (block *block) selectsColumn(candidate *column) bool {
+	return slices.ContainsFunc(block.items, func(selected *item) bool { return selected.output != nil && selected.output.slot == candidate.slot })
+}
+
+// hasBoundItem reports whether findItem returns an item, and meets no forward reference.
+func (block *block) hasBoundItem(name *ast.ColName) bool {
+	named, _ := partitionSlice(block.items, func(selected *item) bool { return name.Name.EqualString(selected.name) })
+	return name.Qualifier.IsEmpty() && len(named) > 0 && named[len(named)-1].output != nil
 }
 
 func (names tableNames) findCandidates(name *ast.ColName) (candidates []*column) {

@@ -352,7 +352,7 @@ func (names *qualifiedScope) qualifyColumn(name *ast.ColName) {
 		if len(candidates) == 0 && (len(items) == 0 || !seesItems) {
 			continue
 		}
-		prefersItems := current.clause == havingClause && !current.isInAggregate
+		prefersItems := current.prefersItems(names, candidates, seesItems && len(items) > 0)
 		if prefersItems && name.Qualifier.IsEmpty() {
 			candidates = current.selectHavingCandidates(name, candidates, items)
 		}
@@ -364,6 +364,31 @@ func (names *qualifiedScope) qualifyColumn(name *ast.ColName) {
 		break
 	}
 	name.Name = ast.NewColIdent(makeValidName(name.Name.String()))
+}
+
+// prefersItems reports whether findInScope calls findInResult for a name that is written in origin.
+func (names *qualifiedScope) prefersItems(origin *qualifiedScope, candidates []qualifiedColumn, namesItem bool) bool {
+	isInHaving := names.clause == havingClause && !names.isInAggregate
+	if origin.clause == havingClause && !origin.isInAggregate {
+		return isInHaving || namesItem
+	}
+	isGrouped, isSelected := len(names.block.keys) > 0, false
+	for index := 0; isInHaving && index < len(names.block.items); index++ {
+		syntax := names.block.items[index].syntax
+		isGrouped = isGrouped || hasOwnAggregate(syntax)
+		isSelected = isSelected || slices.ContainsFunc(candidates, func(column qualifiedColumn) bool { return column.isNamedBy(syntax) })
+	}
+	return isInHaving && isGrouped && !isSelected && !origin.isInAggregate
+}
+
+// hasOwnAggregate ignores subqueries.
+func hasOwnAggregate(syntax ast.Expr) (isFound bool) {
+	_ = sqlparse.Walk(func(node ast.SQLNode) (bool, error) {
+		_, isSubquery := node.(*ast.Subquery)
+		isFound = isFound || isAggregateCall(node)
+		return !isSubquery, nil
+	}, syntax)
+	return isFound
 }
 
 // selectHavingCandidates prefers the keys of GROUP BY to the items that have the name, and those to other selected columns.
