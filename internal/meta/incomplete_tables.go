@@ -78,7 +78,7 @@ func (leader *leader) renameIncompleteTable(ctx context.Context, tableID uint64,
 			if formerName, isKnown := leader.incompleteTableNames.Load(tableID); isKnown {
 				outcome = fmt.Sprint(formerName, " to ", table.Name)
 			}
-			return outcome, leader.catalog.WaitForOlderLeases(ctx, tableID, table.Version)
+			return outcome, errors.Join(leader.catalog.RenameHistory(ctx, table), leader.catalog.WaitForOlderLeases(ctx, tableID, table.Version))
 		}
 		leader.incompleteTableNames.Store(tableID, table.GetQualifiedName())
 		switch err = leader.renameWithRelatedTables(ctx, table, newName); {

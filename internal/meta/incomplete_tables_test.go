@@ -44,6 +44,8 @@ func TestIncompleteTableIsRenamedOnceItsChildIsOnline(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		ctx, store := t.Context(), metakvtest.NewMemory(concurrency.System)
 		leader := &leader{runtime: concurrency.System, catalog: catalog.New(concurrency.System, store, &storelessCluster{store: store})}
+		_, err := store.Commit(ctx, nil, clusterversion.PutInitialVersion()...)
+		require.NoError(t, err)
 		require.NoError(t, leader.catalog.CreateDatabase(ctx, &pb.Database{Name: "d"}))
 		createTable := func(name, parentName, keyName string) catalog.Table {
 			column, err := rowcodec.MakeColumn("id", "int", false)
@@ -72,6 +74,10 @@ func TestIncompleteTableIsRenamedOnceItsChildIsOnline(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "d.t to incomplete", outcome)
 		}
+		_, err = leader.catalog.GetTableAt(ctx, "d", "t", incomplete.ActivationTimestamp)
+		require.ErrorIs(t, err, catalog.ErrTableNotFound, "AS OF the former name")
+		_, err = leader.catalog.GetTableAt(ctx, "d", "incomplete", incomplete.ActivationTimestamp)
+		require.NoError(t, err)
 		child, err = leader.catalog.GetTableByID(ctx, child.TableId)
 		require.NoError(t, err)
 		require.Equal(t, "incomplete", child.ForeignKeys[0].Parent.Name)

@@ -14,4 +14,6 @@ Until then an old transaction can miss a foreign key of that table and leave an 
 
 **Cost.** Open transactions on those tables fail within one lease. After a meta failover the command prints only the new name. A generated constraint name is not checked against those of other tables.
 
+**A sibling,** from a tester's lead: `AS OF` under the former name still read the partial rows. Before the admission, the former versions with that keyspace get the new name too, and keep it if the table is renamed back.
+
 **Tests.** The script, and `TestIncompleteTableIsRenamedOnceItsChildIsOnline`. The simulation accepts no loss.

@@ -40,3 +40,19 @@ func (catalog *Catalog) ForceRename(ctx context.Context, tables []Table, name st
 	_, err = catalog.commitVersion(ctx, renamed.Table, nextVersions[0], pending)
 	return err
 }
+
+// RenameHistory gives table's name to its former versions with the same rows, so that no past snapshot has those under another one.
+func (catalog *Catalog) RenameHistory(ctx context.Context, table Table) error {
+	history, err := catalog.listHistoryWithPrefix(ctx, makeIDKey(historyPrefix, table.TableId)+"/")
+	for _, former := range history {
+		if err != nil || former.Table.KeyspaceId != table.KeyspaceId || IsSameTable(former.Table.GetTableName(), table.GetTableName()) {
+			continue
+		}
+		key := makeHistoryKey(former.Table)
+		former.Table.Database, former.Table.Name = table.Database, table.Name
+		value, _ := former.MarshalVT() // A FormerTable always encodes.
+		// If the condition fails, the record has been pruned, or an earlier attempt has written it.
+		_, _, err = catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, former.revision)}, metakv.Put(key, value))
+	}
+	return err
+}
