@@ -12,8 +12,14 @@ import (
 	"rangefill/internal/operator/admin"
 )
 
+type rowVerificationReport struct {
+	Table          string   `json:"table"`
+	ViolationCount int      `json:"violation_count"`
+	Violations     []string `json:"violations"`
+}
+
 func newVerifyRowsCommand() *cobra.Command {
-	return makeClientCommand(&cobra.Command{
+	return addJSONFlag(makeClientCommand(&cobra.Command{
 		Use:   "verify-rows DB.TABLE",
 		Short: "Name the rows that violate their table's types and constraints",
 		Long: `Read a table while writes continue, and name each row that violates a type, NOT NULL or a CHECK, and the
@@ -27,17 +33,27 @@ The workers do the same for every table after an accepted loss and after 'rangef
 		if err != nil {
 			return err
 		}
-		violationCount, err := rowverify.VerifyTable(command.Context(), client.Meta, table.TableId, func(violation string) {
-			fmt.Fprintln(command.OutOrStdout(), escapeText(violation))
+		report := rowVerificationReport{Table: table.GetQualifiedName(), Violations: []string{}}
+		report.ViolationCount, err = rowverify.VerifyTable(command.Context(), client.Meta, table.TableId, func(violation string) {
+			if isJSONRequested(command) {
+				report.Violations = append(report.Violations, violation)
+			} else {
+				fmt.Fprintln(command.OutOrStdout(), escapeText(violation))
+			}
 		})
 		if err != nil {
 			return err
-		} else if violationCount > 0 {
-			return fmt.Errorf("table %s has violation_count=%d", table.GetQualifiedName(), violationCount)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Verified: the rows of %s satisfy its definition.\n", escapeText(table.GetQualifiedName()))
+		err = printReport(command, report, func(output io.Writer) {
+			if report.ViolationCount == 0 {
+				fmt.Fprintf(output, "Verified: the rows of %s satisfy its definition.\n", escapeText(report.Table))
+			}
+		})
+		if err == nil && report.ViolationCount > 0 {
+			return fmt.Errorf("table %s has violation_count=%d", report.Table, report.ViolationCount)
+		}
 		return err
-	})
+	}))
 }
 
 func printUnverifiedTables(output io.Writer, tables []admin.UnverifiedTable) {

@@ -404,6 +404,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`accept-old-disk` waited for clients, and then omitted tables](old-disk-acceptance-waits-for-clients.md)
 - [A meta node led for 7 s without serving](unready-meta-leader-stalls-cluster.md)
 - [`export-keyspace` shifted the columns of a rewritten table](export-misreads-recreated-table.md)
+- [`cluster verify-rows` had no `--json`](verify-rows-lacks-json.md)
 - [One bit of etcd's applied index stopped the cluster](damaged-applied-index-stops-cluster.md)
 - [The dashboard showed a mismatched index as healthy](dashboard-shows-mismatched-index-as-healthy.md)
 - [A `DELETE` counted one reference to a common table twice](delete-counts-common-table-twice.md)
