@@ -18,8 +18,21 @@ func IsSameExpression(ctx *sql.Context, left, right sql.Expression) bool {
 
 func isSameTree(ctx *sql.Context, left, right sql.Expression) bool {
 	return isSameNode(ctx, left, right) && slices.EqualFunc(left.Children(), right.Children(), func(leftChild, rightChild sql.Expression) bool {
+		if _, isCall := left.(*call); isCall {
+			// isSameOperation has compared the collations.
+			leftChild, rightChild = removeIntroducer(leftChild), removeIntroducer(rightChild)
+		}
 		return isSameTree(ctx, leftChild, rightChild)
 	})
+}
+
+// removeIntroducer returns the literal of _utf8mb4'text', as MySQL's dump writes every string, if that has the same characters.
+func removeIntroducer(source sql.Expression) sql.Expression {
+	if bound, isCall := source.(*call); isCall && bound.name == "introducer" && bound.operands[0].kind == kindText &&
+		bound.result.collation.CharacterSet() == sql.CharacterSet_utf8mb4 && bound.operands[0].collation.CharacterSet() == sql.CharacterSet_utf8mb4 {
+		return bound.operands[0].source
+	}
+	return source
 }
 
 // readsRoundingPadding reports whether node is a quotient whose digits may depend on the trailing zeros that ROUND and

@@ -3,6 +3,7 @@ package scalar
 import (
 	"flag"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -11,6 +12,8 @@ import (
 )
 
 var equivalenceCount = flag.Int("equivalence-count", 20000, "the number of expressions of TestSameExpressionsHaveEqualValues")
+
+var stringLiteralPattern = regexp.MustCompile(`'[^']*'`)
 
 // divergentForms extends nestedForms with the constructs that a table definition evaluates by other rules than a statement.
 var divergentForms = map[byte]string{
@@ -58,7 +61,7 @@ func TestSameExpressionsHaveEqualValues(t *testing.T) {
 	matchedCount := 0
 	for range *equivalenceCount {
 		text := generateText("NNNSSDTJBB"[random.IntN(10)], 2+random.IntN(2))
-		stored, storedError := BindText(definitionContext, text, columns)
+		stored, storedError := BindText(definitionContext, selectValue(random.IntN(2) == 0, text, stringLiteralPattern.ReplaceAllString(text, "_utf8mb4$0")), columns)
 		queried, queriedError := BindText(statementContext, text, columns)
 		if storedError != nil || queriedError != nil || DependsOnCurrentDate(definitionContext, stored) || !IsSameExpression(statementContext, stored, queried) {
 			continue
