@@ -477,6 +477,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`CREATE TABLE ... SELECT` gave a column without a default the default NULL](copy-regains-dropped-default.md)
 - [A subquery in `HAVING` read an alias where MySQL reads the column](having-subquery-prefers-alias.md)
 - [No query used an expression index from MySQL's dump](introducer-hides-expression-index.md)
+- [Four rare forms have other values than in MySQL (open)](four-rare-values-differ.md)
 - [A parameter lost characters after `SET NAMES`](prepared-parameter-loses-characters.md)
 - [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)
 - [Hundreds of unreserved words failed as names](foreign-key-on-keyword-column.md)

@@ -9,6 +9,6 @@ MySQL makes its operand a `DECIMAL` at once, and then treats the call like any o
 
 **Fix.** Binding does the same, which replaces the exception. The earlier attempt at this failed because it did not pass the type on to `-?` or `? + ?` inside the call.
 
-**Not covered.** A string with a fraction for another, integer parameter makes MySQL prepare again with the declared types. That is not modelled, so `ROUND(?, 6) / (n + ?)` with 3 and `'1.5'` has more digits than MySQL's.
+**Not covered.** A string with a fraction for another, integer parameter makes MySQL prepare again with the declared types. That [is not modelled](four-rare-values-differ.md), so `ROUND(?, 6) / (n + ?)` with 3 and `'1.5'` has more digits than MySQL's.
 
 **Test.** `checkParameterTypes` in `test/differential`.

@@ -11,6 +11,8 @@ Every release computes the same value for that text, so it needs no cluster vers
 `MODIFY` from `DOUBLE` to `YEAR` rounds in MySQL too, and is unchanged.
 
 **Not repaired.** A generated column of 23a1ea9f keeps rounding until `MODIFY` declares it again or a dump restores it, because its index entries hold the rounded values.
+An independent model tester noticed that a stored 2021 thus restores as 2020. A dump has no generated values, and MySQL computes 2020 from the same text.
+With a unique key on the column, the rows 2020.2 and 2020.7 then fail with 1062, on MySQL too.
 
 **Cost.** `SHOW CREATE TABLE` prints the added call. A value between 2155 and 2156 becomes 2155, where MySQL fails.
 
