@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"bytes"
 	"cmp"
 	"sync"
 	"sync/atomic"
@@ -20,17 +21,40 @@ import (
 func TestLaterLockHidesNoCommitFromValidation(t *testing.T) {
 	cluster := startCluster(t)
 	t.Run("lookup", func(t *testing.T) {
-		testLaterLock(t, newFixture(t, cluster), func(record *txn.ReadRecord, key []byte) { record.AddRowKeys(key) })
+		requireEarlierSerialTimestamp(t, commitBesideLaterLock(t, newFixture(t, cluster), func(record *txn.ReadRecord, key []byte) { record.AddRowKeys(key) }))
 	})
 	t.Run("scan", func(t *testing.T) {
-		testLaterLock(t, newFixture(t, cluster), func(record *txn.ReadRecord, key []byte) {
+		requireEarlierSerialTimestamp(t, commitBesideLaterLock(t, newFixture(t, cluster), func(record *txn.ReadRecord, key []byte) {
 			record.AddSpan(&pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, txn.ScanOptions{}).AdvanceTo(nil)
+		}))
+	})
+	// An index span has led to the row, which did not match. The transaction inserts into that span, and the first lock makes the row match.
+	t.Run("gap", func(t *testing.T) {
+		fixture := newFixture(t, cluster)
+		outcome := commitBesideLaterLock(t, fixture, func(record *txn.ReadRecord, key []byte) {
+			record.Gaps, record.Validation = txn.GapsOfOwnInserts, txn.ValidateGapsOnly
+			record.MayMatch = func(tuple []byte) bool { return bytes.Equal(tuple, encodeValue(2)) }
+			record.AddSpan(&pb.Span{StartKey: fixture.makeKey("a"), EndKey: fixture.makeKey("b")}, txn.ScanOptions{}).AdvanceTo(nil)
+			record.AddRowKeys(key)
 		})
+		require.ErrorContains(t, outcome.err, "has added a row where")
 	})
 }
 
-// testLaterLock validates the read of a row that is locked. After the first request, that lock commits, and another one has the value that was read.
-func testLaterLock(t *testing.T, fixture *fixture, addRead func(record *txn.ReadRecord, key []byte)) {
+type laterLockOutcome struct {
+	// err is that of the validated commit. otherCommitTimestamp is that of the first lock.
+	err                                   error
+	serialTimestamp, otherCommitTimestamp uint64
+}
+
+func requireEarlierSerialTimestamp(t *testing.T, outcome laterLockOutcome) {
+	require.NoError(t, outcome.err)
+	require.NotZero(t, outcome.serialTimestamp)
+	require.Less(t, outcome.serialTimestamp, outcome.otherCommitTimestamp, "the transaction follows a commit that it has missed")
+}
+
+// commitBesideLaterLock validates the read of a row that is locked. After the first request, that lock commits, and another one has the value that was read.
+func commitBesideLaterLock(t *testing.T, fixture *fixture, addRead func(record *txn.ReadRecord, key []byte)) laterLockOutcome {
 	require.NoError(t, fixture.beginWriting(1, "d").Commit(fixture.ctx, nil))
 	transport := &interceptedTransport{Transport: kvclient.NewNetworkTransport(fixture.meta)}
 	kv, readKey := kvclient.New(concurrency.System, transport), fixture.makeKey("d")
@@ -41,7 +65,7 @@ func testLaterLock(t *testing.T, fixture *fixture, addRead func(record *txn.Read
 	validated.AddReadRecord(record)
 	addRead(record, readKey)
 	_, _, err = validated.Get(fixture.ctx, readKey)
-	require.NoError(t, cmp.Or(err, validated.Put(fixture.makeKey("a"), encodeValue(1))))
+	require.NoError(t, cmp.Or(err, validated.PutNewRow(fixture.makeKey("a"), encodeValue(2))))
 
 	var firstStart, firstCommit, secondStart uint64
 	for _, timestamp := range []*uint64{&firstStart, &firstCommit, &secondStart} {
@@ -71,8 +95,7 @@ func testLaterLock(t *testing.T, fixture *fixture, addRead func(record *txn.Read
 		}
 		return response, err
 	})))
-	require.NoError(t, validated.Commit(fixture.ctx, nil))
+	err = validated.Commit(fixture.ctx, nil)
 	require.NoError(t, replaceLock())
-	require.NotZero(t, serialTimestamp.Load())
-	require.Less(t, serialTimestamp.Load(), firstCommit, "the transaction follows a commit that it has missed")
+	return laterLockOutcome{err, serialTimestamp.Load(), firstCommit}
 }
