@@ -447,6 +447,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A second pending write hid a commit from the validation](second-pending-write-hides-commit.md)
 - [A gateway that was cut from meta blocked hot rows](gateway-without-meta-blocks-rows.md)
 - [An abandoned home restarted the lock wait timeout](abandoned-home-restarts-lock-timeout.md)
+- [A killed autocommit write returned a conflict](killed-write-returns-conflict.md)
 - [The space check refused a rewrite of large rows that fitted](rewrite-of-large-rows-is-refused.md)
 - [A busy index was listed as unused after a rewrite](rewritten-index-is-listed-as-unused.md)
 - [A large row blocked changes of its table](large-row-blocks-changes.md)

@@ -336,6 +336,9 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 			}
 		}
 		switch {
+		case ctx.Err() != nil && sqltable.IsRetryable(err):
+			// Only the interruption has prevented another attempt.
+			return result, ctx.Err()
 		case err == nil || ctx.Err() != nil:
 			return result, err
 		case errors.Is(err, errFailedRemotely) && time.Since(startTime) >= session.settings.lockTimeout:
