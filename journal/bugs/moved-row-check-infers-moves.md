@@ -14,4 +14,4 @@
   A plain read that would show a moved and written row twice now fails also in a table without a unique key.
 - **Test.** The four scripts, `TestGateway/serial_order`, and the scenarios `swapped_rows`, `locked_moved_rows`, `moved_rows` and `rewritten_moved_rows`, each of which fails without a safeguard.
   `TestMovedRows` generates histories for a model that knows each row's identity. Of its 1,600, db6cdb0f loses an update in 37 and gives a needless 1213 in 114 (measured).
-- **Seen on the way.** A row that another transaction has only locked counts as changed for a write after a plain read, as in 23a1ea9f. That gives a needless 1213, and no wrong answer.
+- **Seen on the way.** A row that another transaction has only locked counts as changed for a write after a plain read, as in 23a1ea9f. That gives a needless 1213, and no wrong answer (`locked_row_counts_as_changed`).

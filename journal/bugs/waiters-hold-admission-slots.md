@@ -49,4 +49,4 @@ Each notes meta's revision at its arrival and later stores it in its key, so the
 waiter still awaits only a lower position. Exclusion depends on neither order, and the conditions of an acquisition are unchanged.
 
 The 5,300 waiters with a timeout of 12 s had returned after 15 s, on four cores that also ran another cluster. `TestOverflowingWaitersTimeOutWithoutLease` and `TestOverflowingWaitersAcquireInArrivalOrder` cover it.
-A waiter that holds another named lock or a table lock always waits in meta, because the search for deadlocks needs its edge. Thousands of those are as slow as before.
+A waiter that holds another named lock or a table lock always waits in meta, because the search for deadlocks needs its edge. Thousands of those are as slow as before (`lock_holding_waiters_overrun_timeout`).
