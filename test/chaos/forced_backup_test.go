@@ -13,7 +13,7 @@ import (
 func TestBackupAndPastSnapshotOutlastForcedCommit(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
-	cluster, restorePower := startClusterWithUndecidedCommit(t)
+	cluster, restorePower := startClusterWithUndecidedCommit(t, true)
 	cluster.runCommand("backup", "retain", "--table", "shop.pairs", "--for", "1h")
 	url, asOf := objectstore.MakeFileURL(t.TempDir()), " AS OF '"+time.Now().UTC().Format("2006-01-02 15:04:05.000")+"+00:00'"
 	cluster.runCommand("backup", "create", "--to", url)

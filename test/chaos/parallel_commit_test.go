@@ -157,14 +157,16 @@ func TestIndexWithoutQuorumIsDroppedWithoutLoss(t *testing.T) {
 }
 
 // startClusterWithUndecidedCommit kills a gateway after it has acknowledged the amount 110, together with two of the index's three stores.
-func startClusterWithUndecidedCommit(t *testing.T) (_ *testCluster, restorePower func()) {
+// Unless keepsOrdersAvailable is set, shop.orders may lose its quorum too.
+func startClusterWithUndecidedCommit(t *testing.T, keepsOrdersAvailable bool) (_ *testCluster, restorePower func()) {
 	cluster := startCluster(t, clusterOptions{storeCount: 5, rowCount: 1000, rangeCount: 1, workerCount: 1})
 	gateway, session := cluster.controllers["gateway-2"], cluster.openSession(1, false)
 	cluster.executeAll(session, createIndexedPairsStatement, "INSERT INTO shop.pairs VALUES (2, 100)")
-	// Only the index loses its quorum.
-	orders, err := cluster.client.GetTable(cluster.makeStepContext(), history.Table)
-	require.NoError(t, err)
-	cluster.moveFirstRange(t, orders.KeyspaceId, "store-1,store-2,store-3")
+	if keepsOrdersAvailable {
+		orders, err := cluster.client.GetTable(cluster.makeStepContext(), history.Table)
+		require.NoError(t, err)
+		cluster.moveFirstRange(t, orders.KeyspaceId, "store-1,store-2,store-3")
+	}
 	cluster.separatePairsIndex(t)
 	cluster.obtainLowWaterMarks(session)
 	gateway.setTriggers(faults.Trigger{Point: "txn.before_resolve_secondaries", Action: faults.ActionError})
@@ -178,7 +180,7 @@ func startClusterWithUndecidedCommit(t *testing.T) (_ *testCluster, restorePower
 func TestRowOutlivesItsGatewayAndIndex(t *testing.T) {
 	requireFullRun(t)
 	t.Parallel()
-	cluster, restorePower := startClusterWithUndecidedCommit(t)
+	cluster, restorePower := startClusterWithUndecidedCommit(t, false)
 	requireAmount := func(key string) {
 		startTime := time.Now()
 		amounts, err := cluster.openSession(0, false).QueryLines(cluster.makeStepContext(), "SELECT amount FROM shop.pairs FORCE INDEX ("+key+") WHERE amount > 0")

@@ -61,6 +61,8 @@ type Workload struct {
 	RunsRewrites bool
 	// AddsForeignKeys creates and constrains a child table continuously, while package sqltable writes it and its parent.
 	AddsForeignKeys bool
+	// CommitsChildAfterParentTimestamp delays an overlapping child until the parent's deletion has its commit timestamp, instead of until its first prewrite.
+	CommitsChildAfterParentTimestamp bool
 	// MovesRows changes the primary keys of a second table's rows, beside transactions that increment them.
 	MovesRows bool
 	// WritesBeforePlainRead makes those transactions also write a moved row before they record their plain read.

@@ -93,12 +93,16 @@ func (attempt *transaction) deleteChildlessParent(ctx context.Context) error {
 	if parent == nil {
 		return err
 	}
-	attempt.gateway.world.beforePrewrite[attempt.GetStartTimestamp()] = commitChild
+	if world := attempt.gateway.world; world.config.CommitsChildAfterParentTimestamp {
+		attempt.onCommitTimestamp = commitChild
+	} else {
+		world.beforePrewrite[attempt.GetStartTimestamp()] = commitChild
+	}
 	return attempt.writeRow(ctx, parentRowID, parent, nil, true)
 }
 
 // startOverlappingChild returns once toggleChild has its commit timestamp. It commits during commitChild, which
-// belongs between attempt's search for a common timestamp and its first lock.
+// belongs after attempt's search for a common timestamp.
 func (attempt *transaction) startOverlappingChild(ctx context.Context) (commitChild func()) {
 	gateway := attempt.gateway
 	hasTimestamp, mayCommit, hasEnded := gateway.NewEvent(), gateway.NewEvent(), gateway.NewEvent()

@@ -172,8 +172,10 @@ func TestSafeguardsPreventOrphansWithoutPrefixMarkers(t *testing.T) {
 	}
 	clusterversion.PrefixMarkers.MinVersion = clusterversion.Current + 1
 	setThreadCount(min(runtime.NumCPU(), 12))
-	_, violations := runSeeds(1, seedCount, scenarios["foreign_keys"].runSeed)
-	require.Empty(t, violations)
+	for _, name := range []string{"foreign_keys", "foreign_keys_with_late_children"} {
+		_, violations := runSeeds(1, seedCount, scenarios[name].runSeed)
+		require.Empty(t, violations, name)
+	}
 }
 
 // TestSafeguardsRetainLeasesWithoutConditions covers a cluster whose upgrade is not finalized.

@@ -304,6 +304,13 @@ var scenarios = map[string]scenario{
 		adjust:    func(config *Config) { config.EnforcesForeignKey, config.RowCount, config.SessionCount = true, 12, 4 },
 		getCounts: func(total Statistics) []int { return []int{total.ReferenceCheckCount} },
 	},
+	"foreign_keys_with_late_children": {
+		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, StoreWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: 500 * time.Millisecond, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.EnforcesForeignKey, config.CommitsChildAfterParentTimestamp, config.RowCount, config.SessionCount = true, true, 12, 4
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ReferenceCheckCount} },
+	},
 	"sharded_keys": {
 		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, WorkerWeight: 1, StoreWeight: 1, ChurnInterval: 500 * time.Millisecond},
 		adjust: func(config *Config) {

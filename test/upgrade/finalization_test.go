@@ -145,6 +145,7 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	require.NoError(t, previous.StartAll(t.Context()))
 	restartNodes(previous, "")
 	restartNodes(current, "meta-1 meta-2 meta-3 store-1 store-2 worker-1")
+	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: ")
 	// A node registers after it is ready, which a change of the meta leader can delay by seconds.
 	meta := clustertest.ConnectMeta(t, current.Cluster)
 	require.Eventually(t, func() bool {

@@ -193,7 +193,7 @@ BEGIN
 SELECT name FROM items WHERE id = 2 => c
 b> UPDATE items SET name = 'd' WHERE id = 2
 b> INSERT INTO items VALUES (3, 'c', 0)
-UPDATE items SET v = 1 WHERE id = 3
+UPDATE items SET v = 1 WHERE name = 'c'
 COMMIT
 
 -- A client can move a row itself: by DELETE and INSERT, by one REPLACE that changes all values, and by two.

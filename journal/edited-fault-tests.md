@@ -1,0 +1,29 @@
+# Edited fault tests since 23a1ea9f
+
+An independent model, which wrote none of the changes, read every removed or changed line of the fault tests up to d5b1a13b.
+It also compared the scripts in `test/knownbugs` with the testers' originals. Renames, lint fixes and added cases are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestPauseAdaptsToOverlappingWriters/1m0s` | It required the starved switch, and writers' waits of at most 750 ms. It now requires success, and that bound for readers. | **The writers' limit is looser: 60.1 s.** Not restored: a switch needs a moment without writers, which overlapping ones leave only if new ones wait. |
+| Simulation, `foreign_keys` | The child commits before the parent's first prewrite, instead of after its commit timestamp. | **Weaker, restored** as `foreign_keys_with_late_children`. Before a finalization, that order shows an orphan without `common_exclusive_timestamp` (seed 29). It passes 160 seeds with it. |
+| `TestRowOutlivesItsGatewayAndIndex` | `shop.orders` could no longer lose its quorum beside the index. | **Weaker, restored.** It passes. |
+| `TestPreviousReleaseWorksUntilFinalization` | It waits for the nodes' registration before the refused finalization. | **Weaker, restored:** the command must also be refused at once. Only the list of names needs the wait. It passes. |
+| `serial_order.sql` | A write by `name` that must commit became one by `id`. Other edits fail earlier, or add a level. | **Weaker, restored.** It passes. |
+| `upgrade_keeps_as_of_early` | A time long before a failover is read only with `as_of_accepts_estimates`. | Weaker, with the product: [no conversion exists](bugs/as-of-lacks-anchors.md#the-time-under-23a1ea9f). |
+| `connectors_support.py` | It omits MySQL's clients if they are not installed. | Weaker only on such a host; `make` installs them. |
+| `TestBackupAndPastSnapshotOutlastForcedCommit` | It expected the first backup to fail. `shop.orders` now keeps its quorum, which a backup needs. | Stricter. |
+| `TestOwnerFailoverWithHundredsOfSubtasksInFlight`, `TestConcurrentInsertsOfOneValueDuringUniqueBuild` | The earlier case remains beside a second one. The pause is asserted. | Stricter. |
+| `TestReplayOnMySQLUnderFaults`, `lost_locks/*.sql`, rolling upgrades | An outdated locked row, a write after the rejection, and a shutdown error outside a gateway's restart are no longer accepted. | Stricter. |
+| `TestDeposed*LeaderCausesNoStaleRead` | 40 ms between the partition and the pause. | As strict; [it reaches the race more often](undetected-safeguard-removals.md). |
+| Removal of `transaction_identity` | A directed test replaces `TestBatchesUnderFaults`, which still runs. | Stricter. It passes with the safeguard, and fails without. |
+| Removal of `lease_relisting`, `retention_confirmation` | Another scenario; an unfinalized cluster. | As strict: both removals fail. `late_lease_lists` still runs, but no longer detects the first in 160 seeds. |
+| Simulation's log damage, `TestDamageIsReported` | A bit flips in both copies of a frame, in twice the window. | As strict: a frame has twice the size, and one copy has its own tests. |
+| `TestDeferredRunsAreBoundedInBytesAndTime` | Deleted with the deferred sync. | `power_loss_repeats_checkpointed_scan` requires more. |
+| Meta's checksum tests, `selectDroppedKeyspaces` | Damage excludes commits; a drop takes two heartbeats. | As strict. |
+| Salvage of a root page, an old meta beside a rewrite, `testForcedCommit` | Expected losses became required results; the hold is per keyspace. | Stricter, or as strict. |
+| `owner_crash_repeats_foreign_key_check` | One case was moved out, and later back. | Equal to the original. |
+| `import_zstd_window_exceeds_worker_memory`, `added_column_makes_dump_unrestorable`, `old_disk_with_incomplete_parent_is_never_accepted` | They require one outcome instead of either. | Stricter. |
+| `slow_network_fails_writes_during_faults` | A sixth of the rows at a quarter of the rate, and a longer `timeout_seconds`. | Its assertions are unchanged, and it is expected to fail. Not run. |
+| `Makefile`, `knownbugs_test.go`, `reproduction.py` | The same packages run, and fixed scripts too. The default timeout is unchanged. | Stricter. |
+| `costs.sql` | It resolves locks and waits 1 s before the plans. | No fault test; the expected plans are unchanged. |
