@@ -8,6 +8,8 @@
 
 **Fix.** `rewriteIndexHints` combines a table's hints into one. It omits those for `ORDER BY` and `GROUP BY`: as plain hints they would also take the index from the search. A column's collation passes the parser inside its path.
 
-**Cost.** An unknown index in an omitted hint is no error, and in MySQL 1176.
+The first version lost the names of an omitted hint, and of `IGNORE` beside `USE` or `FORCE`, so an unknown index there was no error 1176 (an independent model tester's lead). They now pass the parser with a prefix, and `newTable` checks them.
+
+**Cost.** A view does not store these names, since 23a1ea9f could not parse them. It stays valid if such an index is dropped.
 
 **Tests.** The script, and `testdata/keyword_names.sql` of `TestGateway`.

@@ -132,7 +132,7 @@ func (statement *Statement) resolveTable(ctx *sql.Context, database, name string
 		return schema, unreadable, err
 	}
 	transaction := statement.transaction
-	if err := transaction.cluster.Leases.RefreshIndexes(ctx, database, name, options.HintIndexNames); err != nil {
+	if err := transaction.cluster.Leases.RefreshIndexes(ctx, database, name, slices.Concat(options.HintIndexNames, options.OmittedIndexNames)); err != nil {
 		return nil, unreadable, err
 	}
 	used := transaction.findTable(database, name)

@@ -115,7 +115,7 @@ func (database *database) getView(ctx *sql.Context, name string, options sqlpars
 	switch {
 	case options.IsIndexListing:
 		return NewVirtualTable(database.Name(), view.name, getIndexListingColumns(ctx), listNoRows), true, nil
-	case options.IsLocking || options.IsPast || options.Hint != "":
+	case options.IsLocking || options.IsPast || options.Hint != "" || options.OmittedIndexNames != nil:
 		return nil, false, sqlerror.NewNotSupported("FOR UPDATE, FOR SHARE, AS OF or an index hint on the view %s; name its tables", name)
 	}
 	return view, true, nil

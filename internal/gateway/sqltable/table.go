@@ -53,22 +53,24 @@ func newTable(session Session, schema *Schema, unreadable unreadableKeys, option
 		table.candidates = slices.DeleteFunc(slices.Clone(table.candidates), unreadable.isNewer)
 	}
 	var named []*accesspath.Key
-	for _, name := range options.HintIndexNames {
-		key := findKey(table.candidates, name)
+	for index, name := range slices.Concat(options.HintIndexNames, options.OmittedIndexNames) {
+		key, isOmitted := findKey(table.candidates, name), index >= len(options.HintIndexNames)
 		if unverified := findKey(schema.publicKeys, name); unverified != nil && schema.isUnverified(unverified) {
-			if options.Hint == sqlparse.HintForce {
+			if options.Hint == sqlparse.HintForce && !isOmitted {
 				return nil, schema.makeUnverifiedIndexError(unverified)
 			}
 			continue
 		}
 		if key == nil && (findKey(unreadable.newer, name) != nil || findKey(unreadable.former, name) != nil) {
-			options.Hint, table.hasIgnoredHint = selectValue(options.Hint == sqlparse.HintIgnore, options.Hint, ""), true
+			options.Hint, table.hasIgnoredHint = selectValue(options.Hint == sqlparse.HintIgnore || isOmitted, options.Hint, ""), true
 			continue
 		}
 		if key == nil {
 			return nil, sqlerror.UnknownKey.New("Key '%s' doesn't exist in table '%s'", name, table.Name())
 		}
-		named = append(named, key)
+		if !isOmitted {
+			named = append(named, key)
+		}
 	}
 	switch options.Hint {
 	case sqlparse.HintForce:

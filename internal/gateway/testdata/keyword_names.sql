@@ -22,7 +22,18 @@ EXPLAIN SELECT * FROM plan FORCE INDEX (comment) FORCE INDEX (file) IGNORE INDEX
 EXPLAIN SELECT copy FROM plan IGNORE INDEX (file) IGNORE INDEX (comment) WHERE copy = 2 ~> index: PRIMARY
 EXPLAIN SELECT copy FROM plan USE INDEX FOR JOIN () WHERE copy = 2 ~> index: PRIMARY
 SELECT 1 FROM plan USE INDEX FOR JOIN (missing) => error 1176
+SELECT 1 FROM plan USE INDEX FOR ORDER BY (missing) => error 1176
+SELECT 1 FROM plan FORCE INDEX (file) IGNORE INDEX FOR GROUP BY (missing) => error 1176
+SELECT 1 FROM plan USE INDEX (file) IGNORE INDEX (missing) => error 1176
+SELECT 1 FROM plan FORCE INDEX (file, missing) IGNORE INDEX (missing) => error 1176
+UPDATE plan USE INDEX () IGNORE INDEX (missing) SET copy = 9 => error 1176
+CREATE VIEW hinted AS SELECT copy FROM plan USE INDEX FOR ORDER BY (missing) => error 1176
+CREATE VIEW hinted AS SELECT a.copy FROM plan a USE INDEX FOR ORDER BY (comment) JOIN plan b USE INDEX (file) IGNORE INDEX (comment)
+SELECT (SELECT copy FROM plan USE INDEX FOR ORDER BY ()), (SELECT copy FROM plan USE INDEX FOR GROUP BY (`FILE`)), copy FROM hinted => 2,2,2
+WITH copies AS (SELECT copy FROM plan) SELECT copy FROM copies USE INDEX FOR ORDER BY (missing) => 2
 SELECT 1 FROM plan FORCE INDEX FOR ORDER BY () => error 1064
 -- MySQL's dump has these forms.
 CREATE VIEW tags AS select `x`.`a`, `x`.`b` from json_table('["A"]', '$[*]' columns (`a` varchar(10) character set utf8mb4 path '$', `b` text character set latin1 collate latin1_bin path '$')) `x`
 SELECT a, COLLATION(a), COLLATION(b) FROM tags WHERE a = 'a' => A,utf8mb4_0900_ai_ci,latin1_bin
+CREATE TABLE copied AS SELECT copy FROM plan USE INDEX FOR ORDER BY (comment)
+SELECT copy FROM copied => 2

@@ -26,6 +26,8 @@ const (
 type TableOptions struct {
 	Hint           HintKind `json:",omitempty"`
 	HintIndexNames []string `json:",omitempty"`
+	// OmittedIndexNames are those of hints without an effect, which must exist too.
+	OmittedIndexNames []string `json:",omitempty"`
 	LockingClause
 	// IsIndexListing replaces the table's rows with those of SHOW INDEX.
 	IsIndexListing bool `json:",omitempty"`
@@ -134,7 +136,7 @@ func annotateTable(table *ast.AliasedTableExpr, locking LockingClause) error {
 	case !isNamed, table.Hints == nil && !locking.IsLocking && table.AsOf == nil:
 		return nil
 	}
-	options := TableOptions{LockingClause: locking}
+	options := TableOptions{LockingClause: locking, OmittedIndexNames: extractOmittedNames(table)}
 	if table.Hints != nil {
 		options.Hint = HintKind(table.Hints.Type)
 		for _, name := range table.Hints.Indexes {

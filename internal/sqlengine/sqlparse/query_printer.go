@@ -14,6 +14,9 @@ import (
 // FormatQuery returns a text for which Parse returns tree, or fails with error 1235. The text is MySQL's syntax under the
 // default sql_mode, with quoted identifiers and escaped literals. Only an identifier can put a line break in it.
 func FormatQuery(ctx context.Context, tree ast.SelectStatement) (string, error) {
+	if err := Walk(clearOmittedNames, tree); err != nil {
+		return "", err
+	}
 	text := ast.NewTrackedBuffer(writeQueryNode).WriteNode(tree).String()
 	parsed, remainder, err := Parse(ctx, text, ast.ParserOptions{})
 	if err != nil && !sqlerror.Syntax.Matches(err) {
