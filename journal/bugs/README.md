@@ -478,6 +478,17 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`CREATE TABLE ... SELECT` gave a column without a default the default NULL](copy-regains-dropped-default.md)
 - [A subquery in `HAVING` read an alias where MySQL reads the column](having-subquery-prefers-alias.md)
 - [No query used an expression index from MySQL's dump](introducer-hides-expression-index.md)
+- [`ALTER TABLE` rewrote a `LEAST` that the user wrote](written-least-is-taken-for-digit-limit.md)
+- [The dump of a rounded quotient of 23a1ea9f did not restore](dump-of-rounded-column-does-not-restore.md)
+- [`ADD COLUMN` stored another default before `finalize-upgrade`](added-default-passes-version-gate.md)
+- [An added virtual `JSON_VALUE ... RETURNING` failed every read of a row](added-typed-json-column-breaks-reads.md)
+- [A view that joins on `CAST(... AS CHAR)` was unreadable](view-with-cast-in-join-is-unreadable.md)
+- [A view with `RAND(seed)` had other rows in a subquery](seeded-view-in-subquery-selects-other-rows.md)
+- [A sum that shares its window with `MAX` differed in a repeated hour](shared-window-differs-in-repeated-hour.md)
+- [A `DELETE` with `IN (SELECT DISTINCT ...)` ignored its own cascade](distinct-list-ignores-cascade.md)
+- [The replay of a grouped list took quadratic time](grouped-list-replay-is-quadratic.md)
+- [An `UPDATE` of the primary key was refused for its cascades](primary-key-update-is-refused.md)
+- [A write with `SYSDATE()`, `UUID()` or a random sample was refused for a harmless cascade](volatile-write-with-own-cascade-is-refused.md)
 - [Four rare forms have other values than in MySQL (open)](four-rare-values-differ.md)
 - [A parameter lost characters after `SET NAMES`](prepared-parameter-loses-characters.md)
 - [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)

@@ -9,6 +9,7 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
+	"rangefill/internal/sqlengine/sqlparse"
 )
 
 // Conversion turns the rows of a table into those of the target of its pb.TableChange. Gateways and workers share it, and
@@ -154,6 +155,8 @@ func (conversion *Conversion) addGeneratedColumn(computed computedColumn) {
 	// As in MySQL, the values of a new virtual column are not validated. The planner relies on NOT NULL, however.
 	column.keepsFields = column.keepsValues
 	column.mayFail = column.source != nil && !column.keepsOperand || !column.target.Descriptor.IsNullable && (!column.keepsValues || column.source.Descriptor.IsNullable)
+	// A typed JSON_VALUE rejects some documents that MySQL accepts, which would fail every read of their rows.
+	column.mayFail = column.mayFail || column.source == nil && sqlparse.HasReturningCall(computed.text)
 	conversion.computedColumns = append(conversion.computedColumns, computed)
 }
 
@@ -209,11 +212,18 @@ func DependsOnRules(descriptor *pb.Table) (bool, error) {
 			return false, err
 		}
 	}
+	// computedColumns lacks the defaults until the change is marked as a rewrite.
+	for columnIndex, column := range conversions[0].columns {
+		if column.origin.IsComputedDefault {
+			computed, err := conversions[0].Target.compileColumn(columnIndex, column.target.Descriptor.DefaultExpression)
+			if err != nil || computed.dependsOnRules() {
+				return true, err
+			}
+		}
+	}
 	return !slices.EqualFunc(conversions[0].columns, conversions[1].columns, func(current, earlier columnConversion) bool {
 		return current.keepsFields == earlier.keepsFields && current.rejectsChanges == earlier.rejectsChanges &&
 			(current.assignment == nil) == (earlier.assignment == nil) && (current.assignment == nil || current.assignment.text == earlier.assignment.text)
-	}) || slices.ContainsFunc(conversions[0].computedColumns, func(computed computedColumn) bool {
-		return computed.isDefault && computed.dependsOnRules()
 	}), nil
 }
 

@@ -27,7 +27,7 @@ func (change *Change) checkExpressionsEnabled(ctx *sql.Context, definition *pb.T
 		}
 	}
 	switch {
-	case slices.ContainsFunc(texts, hasReturningCall):
+	case slices.ContainsFunc(texts, sqlparse.HasReturningCall):
 		return change.RequireFeature(ctx, clusterversion.TypedJSONValues)
 	case slices.ContainsFunc(definition.Columns, mayHaveUnicodeClassDefault):
 		return change.RequireFeature(ctx, clusterversion.UnicodeClassDefaults)
@@ -35,17 +35,6 @@ func (change *Change) checkExpressionsEnabled(ctx *sql.Context, definition *pb.T
 		return change.RequireFeature(ctx, clusterversion.JSONRanges)
 	}
 	return nil
-}
-
-func hasReturningCall(text string) bool {
-	if !strings.Contains(text, " returning ") {
-		return false
-	}
-	tree, err := sqlparse.ParseStoredExpression(text)
-	return err == nil && sqlparse.ContainsNode(tree, func(node ast.SQLNode) bool {
-		call, isCall := node.(*ast.FuncExpr)
-		return isCall && sqlparse.FindReturningCast(call) != nil
-	})
 }
 
 func mayHaveUnicodeClassDefault(column *pb.Column) bool {

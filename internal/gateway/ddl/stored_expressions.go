@@ -58,8 +58,8 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 			column.DefaultExpression, err = scalar.FormatDefault(ctx, declared.Default, columns[slices.Index(definition.Columns, column)], columns)
 			err = cmp.Or(err, checkQualifiers(definition, declared.Default))
 		} else if declared.GeneratedExpr != nil {
-			if column.IsVirtual = !bool(declared.Stored); !scalar.IsExistingDefinition(ctx) {
-				// Unlike a CHECK or an index, a generated column of a dump gets MySQL's digits.
+			if column.IsVirtual = !bool(declared.Stored); !scalar.IsExistingDefinition(ctx) && !scalar.IsRestoringOwnRounding(ctx, declared.GeneratedExpr) {
+				// Unlike a CHECK or an index, a generated column of MySQL's dump gets MySQL's digits.
 				scalar.AddDigitLimits(ctx, declared.GeneratedExpr, columns)
 			}
 			column.GenerationExpression, err = scalar.FormatKeyExpression(ctx, declared.GeneratedExpr, columns)

@@ -36,6 +36,8 @@ type binder struct {
 	subqueryDepth int
 	// derivedTableDepth is the same for derived tables and common tables.
 	derivedTableDepth int
+	// clockCount counts the calls of SYSDATE in a replay, which volatileCount omits.
+	clockCount int
 	// quantifierCount counts the comparisons with IN, ANY or ALL of a subquery.
 	quantifierCount int
 	views           viewStack
@@ -154,6 +156,9 @@ func (binder *binder) resolveNode(names *scope, node ast.Expr) sql.Expression {
 			binder.insertIDReadCount++
 		} else if _, isWindowFunction := windowArgumentCounts[name]; isWindowFunction {
 			checkError(sqlerror.Syntax.New("%s needs an OVER clause", name))
+		} else if name == "sysdate" && binder.replay != nil {
+			binder.clockCount++
+			return binder.bindFixedClock(node)
 		} else if slices.Contains(volatileFunctions, name) {
 			binder.volatileCount++
 		}

@@ -4,13 +4,17 @@ package query
 // and a conjunct that selects those which the target's row sees. That conjunct reads only slots, so any plan may evaluate it.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // replay is one such binding.
@@ -25,22 +29,53 @@ type replay struct {
 	isInRepeatedQuery bool
 	// omitsConjunct is set if WHERE has a volatile conjunct, whose results cannot be repeated.
 	omitsConjunct bool
+	// visibilityCount counts the references to tables that see cascades.
+	visibilityCount int
+	// expandsGroups is set if a grouped list is evaluated for each row of the target. cost is then limited.
+	expandsGroups bool
+	cost          int
 }
 
-// produceMatches calls visit with the position of each matched row, and the results of its assignments with a subquery.
-func (replay *replay) produceMatches(ctx *sql.Context, visit func(position, sql.Row) error) error {
-	plan := bindPlan(ctx, replay.watcher.environment, replay.watcher.syntax, replay)
+// A replay aggregates a whole group for each row of the target. Beyond maxGroupedReplayCost it evaluates the list once, as MySQL does by materialization.
+// Each row of a changed table costs 1, and each run of the subquery groupedRunCost.
+const (
+	maxGroupedReplayCost = 1_000_000
+	groupedRunCost       = 1000
+)
+
+var errReplayBudgetExceeded = errors.New("the replay of a grouped list has exceeded maxGroupedReplayCost")
+
+func (replay *replay) addCost(cost int) error {
+	if replay.cost += cost; replay.expandsGroups && replay.cost > maxGroupedReplayCost {
+		return errReplayBudgetExceeded
+	}
+	return nil
+}
+
+// bindFixedClock binds a SYSDATE of a replay as a constant.
+func (binder *binder) bindFixedClock(syntax *ast.FuncExpr) sql.Expression {
+	values, text := binder.replay.watcher.clockValues, ast.String(syntax)
+	if values[text] == nil {
+		clock := requireValue(scalar.Bind(binder.ctx, syntax, func(ast.Expr) (sql.Expression, error) { return nil, nil }))
+		values[text] = expression.NewLiteral(requireValue(clock.Eval(binder.ctx, nil)), clock.Type(binder.ctx))
+	}
+	return values[text]
+}
+
+// produceMatches calls visit with the position of each matched row, and the result of assignColumns. plan is bound with replay.
+func (replay *replay) produceMatches(ctx *sql.Context, plan *Plan, visit func(position, sql.Row) error) error {
 	changed, assigned := plan.write.getFirstTarget(), make(sql.Row, len(plan.row))
 	return plan.getRoot().produceRows(ctx, plan.row, func() error {
 		encoded, err := replay.watcher.keys.encodePosition(ctx, plan.row)
-		if err == nil && slices.ContainsFunc(changed.assignments, func(current assignment) bool { return current.hasSubquery }) {
+		var values sql.Row
+		if err == nil && changed.mayAssignCascadedValue() {
 			copy(assigned, plan.row)
-			err = applyAssignments(ctx, changed.assignments, assigned)
+			values, err = changed.assignColumns(ctx, assigned, true)
 		}
 		if err != nil {
 			return err
 		}
-		return visit(encoded, changed.selectSubqueryValues(assigned))
+		return visit(encoded, values)
 	})
 }
 
@@ -55,14 +90,14 @@ func (replay *replay) setTarget(table *source) {
 func (binder *binder) completeReplay(matches *block) {
 	replay := binder.replay
 	volatile, repeatable := partitionSlice(matches.from.conjuncts, func(conjunct *predicate) bool { return conjunct.isVolatile })
+	matches.from.conjuncts = repeatable
+	hoisted := binder.addVisibility(&matches.from, true)
 	for _, conjunct := range volatile {
-		if replay.readsCascadedValue(conjunct) {
+		if replay.visibilityCount > 0 && replay.readsCascadedValue(conjunct) {
 			checkError(errCascadeChangesResult)
 		}
 		replay.omitsConjunct, matches.limit, matches.hasLimit = true, noLimit, false
 	}
-	matches.from.conjuncts = repeatable
-	hoisted := binder.addVisibility(&matches.from, true)
 	matches.from.conjuncts = slices.Concat(matches.from.conjuncts, hoisted, []*predicate{newReplayPredicate(replay.targetSlots, func(ctx *sql.Context, row sql.Row) (bool, error) {
 		encoded, err := replay.watcher.keys.encodePosition(ctx, row)
 		_, isRecorded := replay.watcher.findRow(encoded)
@@ -130,23 +165,33 @@ func (binder *binder) addListVisibility(list *membership) {
 	}
 }
 
-// expandReplayedList returns nil, or for a replay an equivalent of left IN list whose subqueries see the cascades. It expands a UNION, and a conjunct that selects a key of GROUP BY.
+// expandReplayedList returns nil, or for a replay an equivalent of left IN list whose subqueries see the cascades. It expands DISTINCT, a UNION, and a conjunct that selects a key of GROUP BY.
 func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator string, list *ast.Subquery, isConjunct bool) ast.Expr {
 	if operator != ast.EqualStr || !binder.isReplaying(binder.subqueryDepth) {
 		return nil
 	}
 	makeTest := func(query ast.SelectStatement) ast.Expr {
+		if expanded := binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query}, isConjunct); expanded != nil {
+			return expanded
+		}
 		return &ast.ComparisonExpr{Left: left, Operator: ast.InStr, Right: &ast.Subquery{Select: query}}
 	}
 	switch query := list.Select.(type) {
 	case *ast.ParenSelect:
 		return binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query.Select}, isConjunct)
 	case *ast.SetOp:
-		if strings.HasPrefix(query.Type, ast.UnionStr) && query.Limit == nil && query.With == nil {
-			return &ast.OrExpr{Left: makeTest(query.Left), Right: makeTest(query.Right)}
+		if strings.HasPrefix(query.Type, ast.UnionStr) && query.Limit == nil {
+			if first, second := addCommonTables(query.Left, query.With), addCommonTables(query.Right, query.With); first != nil && second != nil {
+				return &ast.OrExpr{Left: makeTest(first), Right: makeTest(second)}
+			}
 		}
 	case *ast.Select:
-		if key := findSelectedGroupKey(query); key != nil && isConjunct {
+		if query.QueryOpts.Distinct && query.Limit == nil {
+			duplicated := *query
+			duplicated.QueryOpts.Distinct = false
+			return makeTest(&duplicated)
+		}
+		if key := findSelectedGroupKey(query); key != nil && isConjunct && !binder.replay.watcher.materializesGroups {
 			// The ungrouped list keeps the target from being scanned.
 			ungrouped, matching := *query, *query
 			ungrouped.GroupBy, ungrouped.Having, ungrouped.OrderBy = nil, nil, nil
@@ -155,7 +200,32 @@ func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator s
 				condition = &ast.AndExpr{Left: query.Where.Expr, Right: condition}
 			}
 			matching.Where = ast.NewWhere(ast.WhereStr, condition)
-			return &ast.AndExpr{Left: makeTest(&ungrouped), Right: &ast.ExistsExpr{Subquery: &ast.Subquery{Select: &matching}}}
+			replay := binder.replay
+			replay.expandsGroups = true
+			addRunCost := &replayCondition{replay.targetSlots, func(*sql.Context, sql.Row) (bool, error) { return true, replay.addCost(groupedRunCost) }}
+			return &ast.AndExpr{Left: makeTest(&ungrouped), Right: &ast.AndExpr{Left: InjectExpression(addRunCost), Right: &ast.ExistsExpr{Subquery: &ast.Subquery{Select: &matching}}}}
+		}
+	}
+	return nil
+}
+
+// addCommonTables returns a copy of operand that has with, which may be nil. It returns nil if operand has its own WITH too.
+func addCommonTables(operand ast.SelectStatement, with *ast.With) ast.SelectStatement {
+	if with == nil {
+		return operand
+	}
+	switch operand := operand.(type) {
+	case *ast.ParenSelect:
+		return addCommonTables(operand.Select, with)
+	case *ast.Select:
+		if copied := *operand; copied.With == nil {
+			copied.With = with
+			return &copied
+		}
+	case *ast.SetOp:
+		if copied := *operand; copied.With == nil {
+			copied.With = with
+			return &copied
 		}
 	}
 	return nil
@@ -170,9 +240,12 @@ func findSelectedGroupKey(query *ast.Select) (key *ast.ColName) {
 	own, _ := selected.Expr.(*ast.ColName)
 	for _, element := range query.GroupBy {
 		name, isName := element.(*ast.ColName)
-		if !isName {
+		if position, isLiteral := element.(*ast.SQLVal); isLiteral && position.Type == ast.IntVal {
+			key = own
+		} else if !isName {
 			return nil
-		} else if own != nil && name.Name.Equal(own.Name) && name.Qualifier == own.Qualifier {
+		} else if own != nil && name.Name.Equal(own.Name) && (name.Qualifier == own.Qualifier || name.Qualifier.IsEmpty() || own.Qualifier.IsEmpty()) ||
+			name.Qualifier.IsEmpty() && name.Name.Equal(selected.As) {
 			key = own
 		}
 	}
@@ -214,6 +287,7 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 	if history == nil || table.table.IsPast() {
 		return conjuncts
 	}
+	replay.visibilityCount++
 	primaryKeys, versionSlot := makePrimaryKeys(binder.ctx, table), slot(0)
 	slots := findKeySlots(primaryKeys).Union(replay.targetSlots)
 	if len(history.addedVersions) > 0 {
@@ -222,6 +296,9 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 		slots.Add(versionSlot)
 	}
 	return append(conjuncts, newReplayPredicate(slots, func(ctx *sql.Context, row sql.Row) (bool, error) {
+		if err := replay.addCost(1); err != nil {
+			return false, err
+		}
 		version, isAdded := row[versionSlot].(*rowVersion)
 		if !isAdded {
 			key, _, err := appendKeys(ctx, nil, primaryKeys, row)

@@ -7,6 +7,7 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -43,13 +44,17 @@ type cascadeWatcher struct {
 	// changedTargetSlots are the columns of the target that a cascade has changed.
 	changedTargetSlots sql.ColSet
 	needsReplay        bool
-	memory             sqlmemory.Reservation
+	// materializesGroups is set once a replay has exceeded maxGroupedReplayCost.
+	materializesGroups bool
+	// clockValues maps the text of each SYSDATE to its value in all replays.
+	clockValues map[string]sql.Expression
+	memory      sqlmemory.Reservation
 }
 
 // matchedRow is a row of the target that the statement has matched.
 type matchedRow struct {
 	position
-	// values are the results of the assignments with a subquery.
+	// values are the result of assignColumns.
 	values sql.Row
 	// isSkipped is set if an UPDATE has not changed the row. IGNORE may have undone its cascades.
 	isSkipped bool
@@ -65,8 +70,12 @@ type positionKeys struct {
 // position has the encoded positionKeys of a row.
 type position struct{ order, primary []byte }
 
-func makePositionKeys(ctx *sql.Context, matches *block, table *source) positionKeys {
-	keys := positionKeys{primary: makePrimaryKeys(ctx, table), isSorted: predictSort(matches, table)}
+func makePositionKeys(ctx *sql.Context, matches *block, changed *target) positionKeys {
+	keys := positionKeys{primary: makePrimaryKeys(ctx, changed.source)}
+	// MySQL buffers the matches if it changes the key that it scans, and each of its keys contains the primary key.
+	keys.isSorted = predictSort(matches, changed.source) || slices.ContainsFunc(changed.assignments, func(current assignment) bool {
+		return findKeySlots(keys.primary).Contains(current.slot)
+	})
 	if !keys.isSorted {
 		keys.order = matches.order
 	}
@@ -138,9 +147,10 @@ func (binder *binder) watchMatches(names scope, changed *target) *cascadeWatcher
 	}
 	watcher := &cascadeWatcher{
 		environment: binder.Environment, syntax: binder.syntax, target: changed, tables: listCascadedTables(binder.tables), readSlots: binder.readSlots, matches: matches,
-		keys: makePositionKeys(binder.ctx, matches, changed.source), rowIndexes: map[string]int{}, histories: map[uint64]*tableHistory{},
+		keys: makePositionKeys(binder.ctx, matches, changed), rowIndexes: map[string]int{}, histories: map[uint64]*tableHistory{},
+		clockValues: map[string]sql.Expression{},
 	}
-	if watcher.keys.isSorted && !slices.ContainsFunc(changed.assignments, func(current assignment) bool { return current.hasSubquery }) {
+	if watcher.keys.isSorted && !changed.mayAssignCascadedValue() {
 		return nil
 	}
 	return watcher
@@ -198,8 +208,8 @@ func restoreWarnings(ctx *sql.Context, warnings []*sql.Warning) {
 	}
 }
 
-// recordRow adds the target's row, for which assigned has the new values. watcher may be nil.
-func (watcher *cascadeWatcher) recordRow(ctx *sql.Context, row, assigned sql.Row) error {
+// recordRow adds the target's row, with the values that assignColumns has returned for it. watcher may be nil.
+func (watcher *cascadeWatcher) recordRow(ctx *sql.Context, row, values sql.Row) error {
 	if watcher == nil {
 		return nil
 	}
@@ -207,7 +217,7 @@ func (watcher *cascadeWatcher) recordRow(ctx *sql.Context, row, assigned sql.Row
 	if err != nil {
 		return err
 	}
-	matched := matchedRow{position: encoded, values: watcher.target.selectSubqueryValues(assigned)}
+	matched := matchedRow{position: encoded, values: values}
 	watcher.rowIndexes[string(encoded.primary)], watcher.rows = len(watcher.rows), append(watcher.rows, matched)
 	return watcher.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(matched.values)+sqlmemory.EntryBytes+int64(len(encoded.order)+2*len(encoded.primary)))
 }
@@ -219,13 +229,47 @@ func (watcher *cascadeWatcher) skipLastRow() {
 	}
 }
 
-func (changed *target) selectSubqueryValues(assigned sql.Row) (values sql.Row) {
-	for _, current := range changed.assignments {
-		if current.hasSubquery {
-			values = append(values, assigned[current.slot])
+// listCascadedSubqueries returns the outermost subqueries in root that read a table which a cascade can change.
+func listCascadedSubqueries(root sql.Expression) (subqueries []sql.Expression) {
+	if leaf, isSubquery := root.(interface{ listTables() []*source }); isSubquery && len(listCascadedTables(leaf.listTables())) > 0 {
+		return []sql.Expression{root}
+	}
+	operands := root.Children()
+	if test, isComparison := root.(interface{ ListLeftOperands() []sql.Expression }); isComparison {
+		operands = test.ListLeftOperands()
+	}
+	for _, operand := range operands {
+		subqueries = append(subqueries, listCascadedSubqueries(operand)...)
+	}
+	return subqueries
+}
+
+func (changed *target) mayAssignCascadedValue() bool {
+	return slices.ContainsFunc(changed.assignments, func(current assignment) bool { return len(current.cascadedSubqueries) > 0 })
+}
+
+// assignColumns applies the assignments to row. With collectsValues, it returns the results that a cascade can change:
+// that of an assignment, or those of its subqueries if the assignment is volatile.
+func (changed *target) assignColumns(ctx *sql.Context, row sql.Row, collectsValues bool) (values sql.Row, _ error) {
+	if !collectsValues {
+		return nil, applyAssignments(ctx, changed.assignments, row)
+	}
+	for index, current := range changed.assignments {
+		if current.isVolatile {
+			for _, inner := range current.cascadedSubqueries {
+				// The assignment reports the error, unless it skips the subquery.
+				value, err := inner.Eval(ctx, row)
+				values = append(values, value, err == nil)
+			}
+		}
+		if err := applyAssignments(ctx, changed.assignments[index:index+1], row); err != nil {
+			return nil, err
+		}
+		if !current.isVolatile && len(current.cascadedSubqueries) > 0 {
+			values = append(values, row[current.slot])
 		}
 	}
-	return values
+	return values, nil
 }
 
 func (watcher *cascadeWatcher) recordCascade(ctx *sql.Context, cascade sqltable.Cascade) error {
@@ -263,9 +307,22 @@ func (watcher *cascadeWatcher) checkReplay(ctx *sql.Context) error {
 	for _, history := range watcher.histories {
 		history.buildVersions(watcher)
 	}
+	err := watcher.compareReplay(ctx)
+	if errors.Is(err, errReplayBudgetExceeded) {
+		watcher.materializesGroups = true
+		err = watcher.compareReplay(ctx)
+	}
+	return err
+}
+
+func (watcher *cascadeWatcher) compareReplay(ctx *sql.Context) error {
 	isMatched, addedKeys := make([]bool, len(watcher.rows)), map[string]bool{}
 	replayed := &replay{watcher: watcher, histories: watcher.histories}
-	err := replayed.produceMatches(ctx, func(encoded position, values sql.Row) error {
+	plan := bindPlan(ctx, watcher.environment, watcher.syntax, replayed)
+	if replayed.visibilityCount == 0 {
+		return nil
+	}
+	err := replayed.produceMatches(ctx, plan, func(encoded position, values sql.Row) error {
 		switch index, isRecorded := watcher.findRow(encoded); {
 		case !isRecorded && replayed.omitsConjunct:
 			addedKeys[string(encoded.primary)] = true
@@ -279,12 +336,42 @@ func (watcher *cascadeWatcher) checkReplay(ctx *sql.Context) error {
 	})
 	if err == nil && len(addedKeys) > 0 {
 		// The omitted conjunct may have rejected these rows. The cascades are not their cause if they also match without them.
-		err = (&replay{watcher: watcher}).produceMatches(ctx, func(encoded position, _ sql.Row) error {
+		err = watcher.replayWithoutCascades(ctx, func(encoded position, _ sql.Row) error {
 			delete(addedKeys, string(encoded.primary))
 			return nil
 		})
 	}
 	if err == nil && (len(addedKeys) > 0 || slices.Contains(isMatched, false)) {
+		err = errCascadeChangesResult
+	}
+	if errors.Is(err, errCascadeChangesResult) && len(watcher.clockValues) > 0 {
+		return watcher.compareAtFixedClock(ctx)
+	}
+	return err
+}
+
+func (watcher *cascadeWatcher) replayWithoutCascades(ctx *sql.Context, visit func(position, sql.Row) error) error {
+	replayed := &replay{watcher: watcher}
+	return replayed.produceMatches(ctx, bindPlan(ctx, watcher.environment, watcher.syntax, replayed), visit)
+}
+
+// compareAtFixedClock fails unless the replays with and without the cascades agree. SYSDATE has had other values for the recorded rows.
+func (watcher *cascadeWatcher) compareAtFixedClock(ctx *sql.Context) error {
+	expectedValues, matchedKeys := map[string]sql.Row{}, map[string]bool{}
+	err := watcher.replayWithoutCascades(ctx, func(encoded position, values sql.Row) error {
+		expectedValues[string(encoded.primary)] = values
+		return watcher.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(values)+2*(sqlmemory.EntryBytes+int64(len(encoded.primary))))
+	})
+	if replayed := (&replay{watcher: watcher, histories: watcher.histories}); err == nil {
+		err = replayed.produceMatches(ctx, bindPlan(ctx, watcher.environment, watcher.syntax, replayed), func(encoded position, values sql.Row) error {
+			if expected, isExpected := expectedValues[string(encoded.primary)]; !isExpected || !reflect.DeepEqual(values, expected) {
+				return errCascadeChangesResult
+			}
+			matchedKeys[string(encoded.primary)] = true
+			return nil
+		})
+	}
+	if err == nil && len(matchedKeys) < len(expectedValues) {
 		return errCascadeChangesResult
 	}
 	return err

@@ -196,7 +196,15 @@ func (planner *planner) newHashLookup(input operator, ownSlots, needed sql.ColSe
 	created := &hashLookup{input: input, live: makeSlotList(ownSlots.Intersection(needed))}
 	for _, conjunct := range conjuncts {
 		if own, other := conjunct.splitEquality(ownSlots); own != nil {
-			if stored, probe, isHashable := makeEqualityKeys(planner.ctx, own, other); isHashable {
+			equality, err := scalar.NewCall(planner.ctx, "=", own, other)
+			if err != nil {
+				// Only the binding of a view resolves a conflict of two collations.
+				equality = conjunct.Expression
+			}
+			if stored, probe, isHashable := makeEqualityKeys(planner.ctx, equality); isHashable {
+				if findSlots(probe.value).Intersects(ownSlots) {
+					stored, probe = probe, stored
+				}
 				created.storedKeys, created.probeKeys = append(created.storedKeys, stored), append(created.probeKeys, probe)
 				if left, _ := scalar.SplitColumnEquality(conjunct.Expression); left != nil && types.IsInteger(stored.valueType) {
 					created.exactConjuncts = append(created.exactConjuncts, conjunct)

@@ -64,6 +64,7 @@ func (binder *binder) markReevaluatedTables(query *boundQuery, keepsOrder bool) 
 			if table.hasMergedCalls && !keepsOrder && hasVolatileOrder(binder.ctx, table.derived.body.(*block)) {
 				checkError(sqlerror.NewNotSupported("ORDER BY a function such as RAND in the derived table %s of this subquery, where MySQL ignores it; add a LIMIT to that table", table.name))
 			}
+			checkRepeatedSeededRandom(binder.ctx, table)
 			table.requiresReevaluation = table.hasMergedCalls
 			binder.markReevaluatedTables(table.derived, keepsOrder || !table.hasMergedCalls)
 		}

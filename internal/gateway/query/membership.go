@@ -143,7 +143,7 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 	list := &membership{anyComparison: test, equalities: binder.appendConjuncts(nil, names, makeComparison(test.left, operator, outputs))}
 	operands, outputs = list.checkQuotients(binder, names, operands, outputs)
 	for index, operand := range operands {
-		if stored, probe, isHashable := makeEqualityKeys(binder.ctx, outputs[index], operand); isHashable {
+		if stored, probe, isHashable := makeEqualityKeys(binder.ctx, requireValue(scalar.NewCall(binder.ctx, "=", outputs[index], operand))); isHashable {
 			list.storedKeys, list.probeKeys = append(list.storedKeys, stored), append(list.probeKeys, probe)
 		}
 	}

@@ -49,17 +49,19 @@ func checkSeededRandom(ctx *sql.Context, block *block) {
 // if it merges that or pushes them into it, and draws a number for each reference to a merged column.
 func checkDerivedSeededRandom(ctx *sql.Context, outer *block, table *source) {
 	hasCondition := func(body *block) bool { return hasSeededCondition(ctx, &body.from) }
-	hasItem := func(body *block) bool {
-		return slices.ContainsFunc(body.items, func(selected *item) bool { return selected.value != nil && scalar.HasSeededRandom(ctx, selected.value) })
+	hasItem := func(body *block) bool { return hasSeededItem(ctx, body) }
+	readsMergedItem := func(body *block) bool {
+		return slices.ContainsFunc(body.names.tables, func(inner *source) bool { return containsMergedBlock(inner, hasItem) })
 	}
 	isFiltered := outer.from.getReferences().Intersects(table.slots) || len(outer.having) > 0
 	if table.isMerged {
 		isFiltered = outer.hasJoinOrCondition() || len(outer.having) > 0
 	}
-	if isFiltered && containsOpenBlock(table, hasCondition) || table.hasMergedCalls && !outer.copiesColumns() && containsMergedBlock(table, hasItem) {
+	if isFiltered && (containsOpenBlock(table, hasCondition) || containsOpenBlock(table, readsMergedItem)) ||
+		table.hasMergedCalls && !outer.copiesColumns() && containsMergedBlock(table, hasItem) {
 		checkError(sqlerror.NewNotSupported("RAND with a seed in %s, a derived table or a view that MySQL combines with this query; add a LIMIT to it", table.name))
-	} else if hasCondition(outer) && containsMergedBlock(table, (*block).hasJoinOrCondition) {
-		checkError(sqlerror.NewNotSupported("RAND with a seed in a condition on %s, which has a join or a condition of its own; add a LIMIT to it", table.name))
+	} else if hasCondition(outer) && (containsMergedBlock(table, (*block).hasJoinOrCondition) || containsMergedBlock(table, hasOrder)) {
+		checkError(sqlerror.NewNotSupported("RAND with a seed in a condition on %s, which has a join, a condition or an order of its own; add a LIMIT to it", table.name))
 	}
 }
 
@@ -76,7 +78,7 @@ func (block *block) copiesColumns() bool {
 		}
 		slots.Add(selected.output.slot)
 	}
-	return !block.hasJoinOrCondition() && !block.isGrouped() && !block.isDistinct && len(block.order)+len(block.having)+len(block.windows) == 0
+	return !block.hasJoinOrCondition() && !block.isGrouped() && !block.isDistinct && block.offset == 0 && len(block.order)+len(block.having)+len(block.windows) == 0
 }
 
 // containsMergedBlock reports whether matches holds for the query of table, or of a table in that, which MySQL merges.
@@ -107,6 +109,17 @@ func hasOrder(body *block) bool { return len(body.order) > 0 }
 
 func hasSeededOrder(ctx *sql.Context, body *block) bool {
 	return slices.ContainsFunc(body.order, func(key sortKey) bool { return scalar.HasSeededRandom(ctx, key.value) })
+}
+
+func hasSeededItem(ctx *sql.Context, body *block) bool {
+	return slices.ContainsFunc(body.items, func(selected *item) bool { return selected.value != nil && scalar.HasSeededRandom(ctx, selected.value) })
+}
+
+// checkRepeatedSeededRandom takes a table of a subquery. MySQL's plan decides whether each run of that draws further numbers for a merged table.
+func checkRepeatedSeededRandom(ctx *sql.Context, table *source) {
+	if containsMergedBlock(table, func(body *block) bool { return hasSeededCondition(ctx, &body.from) || hasSeededItem(ctx, body) }) {
+		checkError(sqlerror.NewNotSupported("RAND with a seed in %s, a derived table or a view that MySQL merges into a subquery; add a LIMIT to it", table.name))
+	}
 }
 
 // checkListedSeededRandom takes the subquery of IN, which MySQL may turn into a join or evaluate for each row.

@@ -197,6 +197,9 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	for _, key := range syntax.OrderBy {
 		block.order = append(block.order, makeSortKey(binder.ctx, scalar.NewSortValue(binder.ctx, binder.bindKey(names.enterClause(orderClause), key.Expr, syntax.GroupBy)), key.Direction))
 	}
+	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
+		block.offset, block.limit = binder.bindCount(syntax.Limit.Offset, "OFFSET"), binder.bindCount(syntax.Limit.Rowcount, "LIMIT")
+	}
 	if binder.volatileCount > 0 {
 		checkSeededRandom(binder.ctx, block)
 	}
@@ -211,9 +214,6 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	}
 	if slices.ContainsFunc(block.order, func(key sortKey) bool { return binder.unorderedSlots.Contains(getFieldSlot(key.value)) }) {
 		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate or a window; CAST the column to CHAR or add 0"))
-	}
-	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
-		block.offset, block.limit = binder.bindCount(syntax.Limit.Offset, "OFFSET"), binder.bindCount(syntax.Limit.Rowcount, "LIMIT")
 	}
 	checkStoredItems(binder.ctx, block, syntax != binder.syntax)
 	if block.roundAggregates(); syntax == binder.syntax {

@@ -37,9 +37,10 @@ func makeSortKey(ctx *sql.Context, value sql.Expression, direction string) sortK
 	return key
 }
 
-// makeEqualityKeys returns keys that are equal exactly if left = right.
-func makeEqualityKeys(ctx *sql.Context, left, right sql.Expression) (leftKey, rightKey sortKey, isHashable bool) {
-	if left, right, isHashable = scalar.SplitEquality(requireValue(scalar.NewCall(ctx, "=", left, right))); isHashable {
+// makeEqualityKeys returns keys that are equal exactly if equality, a bound comparison, is true.
+func makeEqualityKeys(ctx *sql.Context, equality sql.Expression) (leftKey, rightKey sortKey, isHashable bool) {
+	left, right, isHashable := scalar.SplitEquality(equality)
+	if isHashable {
 		leftKey, rightKey = makeSortKey(ctx, left, ""), makeSortKey(ctx, right, "")
 	}
 	return leftKey, rightKey, isHashable

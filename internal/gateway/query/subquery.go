@@ -119,6 +119,8 @@ func (leaf subqueryExpression) WithChildren(*sql.Context, ...sql.Expression) (sq
 	return nil, fmt.Errorf("subquery %d has no children", leaf.number)
 }
 
+func (leaf subqueryExpression) listTables() []*source { return leaf.tables }
+
 // IsNonDeterministic implements sql.NonDeterministicExpression.
 func (leaf subqueryExpression) IsNonDeterministic() bool { return leaf.isVolatile }
 

@@ -38,8 +38,9 @@ type assignment struct {
 	// notNullColumn is nil if the column accepts NULL. isStrict rejects NULL under any sql_mode.
 	notNullColumn *column
 	isStrict      bool
-	// hasSubquery is set only in an UPDATE.
-	hasSubquery bool
+	// cascadedSubqueries, the result of listCascadedSubqueries, and isVolatile are set only in an UPDATE.
+	cascadedSubqueries []sql.Expression
+	isVolatile         bool
 }
 
 type constraint struct {
@@ -307,9 +308,10 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 			binder.bindChecks(bound.targets[index])
 		}
 		binder.replay.setTarget(table)
-		subqueryCount := len(binder.subqueries)
+		volatileCount := binder.volatileCount + binder.clockCount
 		added := binder.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr)
-		if added.hasSubquery = len(binder.subqueries) > subqueryCount; bound.isJoin && findSlots(added.value).Intersects(assignedSlots) {
+		added.cascadedSubqueries, added.isVolatile = listCascadedSubqueries(added.value), binder.volatileCount+binder.clockCount > volatileCount
+		if bound.isJoin && findSlots(added.value).Intersects(assignedSlots) {
 			// MySQL's join order decides whether it reads the old or the new value.
 			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that", formatName(current.Name)))
 		}
@@ -341,10 +343,11 @@ func (update *update) changeRows(ctx *sql.Context, input operator, row sql.Row) 
 			if copy(assigned, row); update.isJoin {
 				matchedRows[targetRow{changed, stored.GetKey()}] = true
 			}
-			if err := applyAssignments(ctx, changed.assignments, assigned); err != nil {
+			values, err := changed.assignColumns(ctx, assigned, changed.watcher != nil)
+			if err != nil {
 				return err
 			}
-			if err := changed.watcher.recordRow(ctx, row, assigned); err != nil {
+			if err := changed.watcher.recordRow(ctx, row, values); err != nil {
 				return err
 			}
 			isChanged, err := changed.table.UpdateRow(ctx, stored, changed.getValues(assigned), changed.assignedColumns, changed.makeRowCheck(assigned))

@@ -32,6 +32,9 @@ type windowCall struct {
 	isRange     bool
 	start, end  frameBound
 
+	// windowName is empty unless OVER has only the name of a window.
+	windowName string
+
 	block  *block
 	reads  sql.ColSet
 	output *column
@@ -69,6 +72,9 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 	}
 	binder.recordWindowRange(call)
 	definition := names.block.resolveWindow(ast.WindowDef(*syntax.Over), 0)
+	if len(syntax.Over.OrderBy) == 0 && syntax.Over.Frame == nil {
+		call.windowName = syntax.Over.NameRef.Lowered()
+	}
 	hasLocalTime := false
 	makeKey := func(value sql.Expression, direction string) sortKey {
 		hasLocalTime = hasLocalTime || scalar.IsLocalTime(value)
@@ -110,16 +116,26 @@ func (call *windowCall) formatKeys() string {
 
 func (call *windowCall) isExtreme() bool { return call.name == "min" || call.name == "max" }
 
+// sharesWindowWithExtreme reports whether call is no MIN or MAX, but names the window of one. MySQL then reads the frame again for both,
+// unless the name is in parentheses, which the syntax tree does not show.
+func (call *windowCall) sharesWindowWithExtreme() bool {
+	return !call.isExtreme() && call.windowName != "" && slices.ContainsFunc(call.block.windows, func(other *windowCall) bool {
+		return other.windowName == call.windowName && other.isExtreme()
+	})
+}
+
 // needsOrderedLocalTimes reports whether MySQL's result is inconsistent if the local times of a partition are not in order.
 // It then subtracts rows that it has not added.
 func (call *windowCall) needsOrderedLocalTimes() bool {
 	switch call.name {
-	case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "lag", "lead":
+	case "row_number", "rank", "dense_rank", "ntile", "lag", "lead":
 		return false
+	case "percent_rank", "cume_dist":
+		return call.sharesWindowWithExtreme()
 	case "count", "sum", "avg", "bit_and", "bit_or", "bit_xor", "first_value", "last_value", "min", "max":
 		if call.start.kind == ast.UnboundedPreceding && call.end.kind == ast.CurrentRow {
 			// MySQL loses the instants between two sorts, and takes the extreme of the first sort key from a bound of the frame.
-			return call.isExtreme() && (call.block.hasSeveralWindowOrders ||
+			return call.isRange && call.sharesWindowWithExtreme() || call.isExtreme() && (call.block.hasSeveralWindowOrders ||
 				len(call.order) > 0 && scalar.IsLocalTime(call.order[0].value) && call.aggregate.findSlots().Equals(findSlots(call.order[0].value)))
 		}
 	}

@@ -94,3 +94,26 @@ SELECT id FROM topics ORDER BY id => 2 | 3
 ROLLBACK
 DELETE FROM topics WHERE (SELECT COUNT(*) FROM all_replies WHERE topic = topics.id) = 3
 SELECT id FROM replies ORDER BY id => 4 | 5 | 6
+-- A volatile call hides no cascade.
+INSERT INTO topics VALUES (1)
+INSERT INTO replies VALUES (1, 1, NULL), (2, 1, 1)
+DELETE FROM topics WHERE EXISTS (SELECT 1 FROM replies WHERE topic = topics.id AND SYSDATE() > '2020-01-01') => error 1235
+DELETE FROM topics WHERE id IN (SELECT topic FROM replies WHERE RAND() < 2) => error 1235
+DELETE FROM topics WHERE id IN (SELECT DISTINCT topic FROM replies) => error 1235
+DELETE FROM topics WHERE id IN (SELECT topic FROM replies GROUP BY 1) => error 1235
+DELETE FROM topics WHERE id IN (SELECT topic t FROM replies GROUP BY t HAVING COUNT(*) > 0) => error 1235
+DELETE FROM topics WHERE id IN (SELECT replies.topic FROM replies GROUP BY topic UNION SELECT 9) => error 1235
+DELETE FROM topics WHERE id IN (WITH c AS (SELECT 9 id) SELECT topic FROM replies UNION SELECT id FROM c) => error 1235
+BEGIN
+DELETE FROM topics WHERE id IN (WITH c AS (SELECT 9 id) SELECT DISTINCT topic FROM replies WHERE id < 6 GROUP BY 1 UNION SELECT id FROM c)
+SELECT id FROM topics => 3
+ROLLBACK
+CREATE TABLE codes (id INT PRIMARY KEY, code VARCHAR(60) UNIQUE)
+CREATE TABLE coded (id INT PRIMARY KEY, code VARCHAR(60), FOREIGN KEY (code) REFERENCES codes (code) ON UPDATE CASCADE)
+INSERT INTO codes VALUES (1, 'a'), (2, 'b')
+INSERT INTO coded VALUES (1, 'a'), (2, 'b')
+UPDATE codes SET code = CONCAT((SELECT COUNT(*) FROM coded WHERE code <= codes.code), 'x', UUID())
+UPDATE codes SET code = CHAR(96 + id)
+UPDATE codes SET code = CONCAT('z', (SELECT COUNT(*) FROM coded WHERE code <= codes.code), UUID()) => error 1235
+UPDATE codes SET code = CONCAT('z', (SELECT COUNT(*) FROM coded WHERE code <= codes.code), SYSDATE(6)) => error 1235
+UPDATE codes SET code = CONCAT(id, (SELECT COUNT(*) FROM coded WHERE code = codes.code), SYSDATE(6))

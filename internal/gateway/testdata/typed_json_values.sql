@@ -17,3 +17,9 @@ SELECT id, u FROM t FORCE INDEX (by_number) WHERE JSON_VALUE(doc, '$.a' RETURNIN
 SHOW CREATE TABLE t ~> json_value\(doc, _utf8mb4 ?'\$.a' returning signed\)
 CREATE TABLE copied LIKE t
 SELECT COUNT(*) FROM information_schema.check_constraints WHERE constraint_schema = DATABASE() AND check_clause LIKE '%returning unsigned%' => 2
+CREATE TABLE events (id INT PRIMARY KEY, doc JSON)
+INSERT INTO events VALUES (1, '{"at": "2024-01-02T23:11:12-05:00"}'), (2, JSON_OBJECT('at', TIMESTAMP '2024-01-03 10:11:12')), (3, JSON_OBJECT('at', DATE '2024-01-04')), (4, JSON_OBJECT('at', TIME '10:11:12')), (5, '{"at": "2024/01/05"}')
+ALTER TABLE events ADD day DATE AS (JSON_VALUE(doc, '$.at' RETURNING DATE)) => error 1235
+DELETE FROM events WHERE id = 5
+ALTER TABLE events ADD day DATE AS (JSON_VALUE(doc, '$.at' RETURNING DATE)), ADD at DATETIME AS (JSON_VALUE(doc, '$.at' RETURNING DATETIME))
+SELECT day, at, JSON_VALUE(doc, '$.at' RETURNING SIGNED) FROM events ORDER BY id => 2024-01-02,NULL,NULL | 2024-01-03,2024-01-03 10:11:12,NULL | 2024-01-04,2024-01-04 00:00:00,NULL | NULL,NULL,NULL

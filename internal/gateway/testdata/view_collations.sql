@@ -13,3 +13,10 @@ SELECT COLLATION(a) FROM nested WHERE a = 'a' => utf8mb4_unicode_ci
 SELECT collation_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'texts' AND column_name = 'a' => utf8mb4_bin
 -- MySQL fails with error 1267.
 SELECT id FROM compared => 10
+CREATE TABLE events (id INT PRIMARY KEY, subject VARCHAR(20)) COLLATE utf8mb4_unicode_ci
+INSERT INTO events VALUES (7, '10'), (8, '11')
+CREATE VIEW joined AS SELECT e.id FROM t JOIN events e ON subject = CAST(t.id AS CHAR)
+CREATE VIEW reversed AS SELECT e.id FROM events e LEFT JOIN (SELECT CAST(id AS CHAR) subject FROM t) q USING (subject) WHERE q.subject IS NOT NULL
+CREATE VIEW greater AS SELECT id FROM events WHERE subject > ALL (SELECT CAST(id AS CHAR) FROM t)
+CREATE VIEW listed AS SELECT id FROM events WHERE subject IN (SELECT CAST(id AS CHAR) FROM t) AND EXISTS (SELECT 1 FROM t WHERE CAST(t.id AS CHAR) = subject)
+SELECT * FROM joined, reversed, greater, listed => 7,7,8,7

@@ -369,6 +369,10 @@ func appendDigitsKey(destination, digits []byte, exponent int, isNegative bool) 
 func ComparesInOwnOrder(ctx *sql.Context, source, other sql.Expression) bool {
 	own, compared := describeOperand(ctx, source), describeOperand(ctx, other)
 	rule, err := chooseComparator(ctx, &own, &compared)
+	if own.kind == kindText && compared.kind == kindText && own.coercibility == compared.coercibility && getReaderCollation(ctx) != sql.Collation_Unspecified {
+		// The collation of the view's creator decides, and MySQL has no other result.
+		return true
+	}
 	return err != nil || own.kind == kindNull || compared.kind == kindNull || rule.followsKeyOrder(&own, true) || own.kind == kindSet && rule.domain == kindText
 }
 

@@ -47,27 +47,28 @@ func makeReturningBinder(declared *ast.ConvertType) func(binder, []sql.Expressio
 	}
 }
 
-// plainTimePattern matches a date, and perhaps a separator, a time of day, its fraction and a Z.
-var plainTimePattern = regexp.MustCompile(`^[1-9]\d{3}-\d\d-\d\d(?:([ T])\d\d:\d\d:\d\d(?:\.(\d{1,6}))?(Z)?)?$`)
+// plainTimePattern matches a date, and perhaps a separator, a time of day, its fraction, and a Z or an offset.
+var plainTimePattern = regexp.MustCompile(`^[1-9]\d{3}-\d\d-\d\d(?:([ T])\d\d:\d\d:\d\d(?:\.(\d{1,6}))?(Z|[-+]\d\d:\d\d)?)?$`)
 
 // extractTime returns NULL for an element that is no value of the result's type, a DATE or a DATETIME.
 func extractTime(in *invocation) any {
 	element := in.extractElement()
 	text, _ := element.(string)
-	if temporal, isTemporal := element.(jsonTemporal); isTemporal {
-		return in.rejectValue("JSON_VALUE with RETURNING of the date or time %s; use CAST", temporal)
+	isDate := in.result.kind == kindDate
+	if temporal, isTemporal := element.(jsonTemporal); isTemporal && temporal.valueType != temporalTime {
+		text = formatDatetime(time.UnixMicro(temporal.microseconds), isDate && temporal.valueType == temporalDate, maxFractionDigits)
 	} else if !strings.ContainsAny(text, "0123456789") {
 		return nil
 	}
-	groups, isDate := plainTimePattern.FindStringSubmatch(text), in.result.kind == kindDate
-	if groups != nil && (groups[3] != "" || !isDate && groups[1] != " ") {
+	groups := plainTimePattern.FindStringSubmatch(text)
+	if groups != nil && (groups[3] == "Z" || groups[3] == "-00:00" || groups[3] != "" && !hasOffset(text) || !isDate && groups[1] != " ") {
 		return nil
 	}
 	// MySQL reads other spellings too. It compares the digits that it does not print or store.
-	if groups == nil || isDate && groups[1] != "" && !in.operands[0].isInTable || !isDate && len(strings.TrimRight(groups[2], "0")) > in.result.scale {
+	if groups == nil || isDate && groups[1] != "" && !in.operands[0].isInTable || !isDate && (groups[3] != "" || len(strings.TrimRight(groups[2], "0")) > in.result.scale) {
 		return in.rejectValue("JSON_VALUE with RETURNING %s of the string %.64q; use CAST", in.result.valueType, text)
 	}
-	instant, err := time.Parse(selectValue(groups[1] == "", time.DateOnly, time.DateTime), strings.Replace(text, "T", " ", 1))
+	instant, err := time.Parse(selectValue(groups[1] == "", time.DateOnly, time.DateTime), strings.Replace(strings.TrimSuffix(text, groups[3]), "T", " ", 1))
 	return selectValue[any](err == nil, selectValue(isDate, instant.Truncate(24*time.Hour), instant), nil)
 }
 
@@ -102,7 +103,7 @@ func extractNumber(in *invocation) any {
 		}
 		number = parseDecimal(strconv.FormatFloat(selectValue(in.result.kind.isInteger(), math.RoundToEven(element), element), 'e', -1, 64))
 	case jsonTemporal:
-		return in.rejectValue("JSON_VALUE with RETURNING of the date or time %s; use CAST", element)
+		return nil
 	default:
 		if whole, _ := readInteger(element); whole.magnitude > math.MaxInt64 && !whole.isNegative && in.result.kind == kindDecimal {
 			// MySQL takes it for a negative number.

@@ -1,11 +1,13 @@
 package scalar
 
 // MySQL and a statement round a quotient to at most its own scale. A stored expression keeps the digits that it names, because
-// existing rows and index entries depend on that. So a new one gets the scale in its text, as in ROUND(n / d, least(6, 4)).
+// existing rows and index entries depend on that. So a new one gets the scale in its text, as in ROUND(n / d, least(6, 4, 4)).
+// The scale is repeated so that ALTER TABLE can distinguish this call from one that a user wrote.
 
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -70,16 +72,32 @@ func findDigitLimit(ctx *sql.Context, rounding *ast.FuncExpr, columns sql.Schema
 func AddDigitLimits(ctx *sql.Context, tree ast.Expr, columns sql.Schema) {
 	visitRoundings(tree, func(rounding *ast.FuncExpr, count *ast.Expr) {
 		if scale := findDigitLimit(ctx, rounding, columns); scale != nil {
-			*count = &ast.FuncExpr{Name: ast.NewColIdent("least"), Exprs: ast.SelectExprs{&ast.AliasedExpr{Expr: *count}, &ast.AliasedExpr{Expr: scale}}}
+			if bound, err := bindTreeOverColumns(WithColumnDefaultSettings(ctx), *count, columns); err == nil && !describeOperand(ctx, bound).kind.isNumber() {
+				// LEAST would compare a string as text.
+				*count = &ast.ConvertExpr{Name: "cast", Expr: *count, Type: &ast.ConvertType{Type: "signed"}}
+			}
+			limit := &ast.AliasedExpr{Expr: scale}
+			*count = &ast.FuncExpr{Name: ast.NewColIdent("least"), Exprs: ast.SelectExprs{&ast.AliasedExpr{Expr: *count}, limit, limit}}
 		}
 	})
+}
+
+// IsRestoringOwnRounding reports whether the statement is from a dump of rangefill, whose rows have the digits that tree names.
+// Only its printer writes a space before the count of digits.
+func IsRestoringOwnRounding(ctx *sql.Context, tree ast.Expr) (isOwn bool) {
+	if IsRestoringDump(ctx) {
+		visitRoundings(tree, func(rounding *ast.FuncExpr, _ *ast.Expr) {
+			isOwn = isOwn || strings.Contains(ctx.Query(), sqlparse.Printer{KeepsSpelling: true}.FormatExpression(rounding))
+		})
+	}
+	return isOwn
 }
 
 // removeDigitLimits is the inverse of AddDigitLimits.
 func removeDigitLimits(ctx *sql.Context, tree ast.Expr, columns sql.Schema) {
 	visitRoundings(tree, func(rounding *ast.FuncExpr, count *ast.Expr) {
 		limited, isCall := (*count).(*ast.FuncExpr)
-		if !isCall || !limited.Name.EqualString("least") || len(limited.Exprs) != 2 {
+		if !isCall || !limited.Name.EqualString("least") || len(limited.Exprs) != 3 || ast.String(limited.Exprs[1].(*ast.AliasedExpr).Expr) != ast.String(limited.Exprs[2].(*ast.AliasedExpr).Expr) {
 			return
 		}
 		*count = limited.Exprs[0].(*ast.AliasedExpr).Expr

@@ -160,3 +160,15 @@ func areTreesEqual(left, right reflect.Value) bool {
 	}
 	return left.Equal(right)
 }
+
+// HasReturningCall reports whether the stored expression text has a JSON_VALUE with RETURNING.
+func HasReturningCall(text string) bool {
+	if !strings.Contains(text, " returning ") {
+		return false
+	}
+	tree, err := ParseStoredExpression(text)
+	return err == nil && ContainsNode(tree, func(node ast.SQLNode) bool {
+		call, isCall := node.(*ast.FuncExpr)
+		return isCall && FindReturningCast(call) != nil
+	})
+}

@@ -1,0 +1,11 @@
+# A `DELETE` with `IN (SELECT DISTINCT ...)` ignored its own cascade
+
+**Found by** an independent model tester: `distinct_list_ignores_cascade`.
+
+**Symptom.** It deleted a row that MySQL keeps. So did a `UNION` with groups or a `WITH`, and `GROUP BY` of a position or an alias.
+
+**Cause.** [The replay](delete-with-exists-ignores-cascade.md) took these lists for materialized ones.
+
+**Fix.** It drops `DISTINCT`, expands the operands of a `UNION` recursively, and resolves those keys.
+
+**Tests.** The script, and `testdata/cascaded_reads.sql` of `TestGateway`.
