@@ -455,6 +455,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A failed AWS profile made writes anonymous](s3-write-without-credentials.md)
 - [`ADD FOREIGN KEY` had an infinite rate, which failed every JSON report](foreign-key-job-reports-infinite-rate.md)
 - [On a slow network, every schema version stalled all writes](schema-version-stalls-distant-gateways.md)
+- [Senders abandoned a home that was only as slow as the cluster](slow-home-is-abandoned.md)
 - [The statistics claimed a period that a restart had lost](statistics-claim-period-of-restarted-gateway.md)
 - [A stopped store was also reported as dead](stopped-store-is-reported-as-dead.md)
 - [Defaults and generated columns rounded a `DOUBLE` into `YEAR` and `BIT`](stored-expression-rounds-double.md)

@@ -15,4 +15,4 @@ After 2 s without progress, senders also abandon the home of a hot row. Both gat
 
 **Test.** `TestSlowGrantOfNextVersionStallsNoStatement`.
 
-**Still open.** The script was not repeated at its own size. The remaining slow writes are all on hot rows, and follow an abandoned home. A home that waits for meta or for a range that is changing shows no progress, although no other gateway would be faster.
+**Still open.** The script was not repeated at its own size. The remaining slow writes were all on hot rows, and followed an [abandoned home](slow-home-is-abandoned.md).

@@ -121,7 +121,7 @@ func (target *peer) checkAvailability(rowKey []byte) bool {
 		}
 		return false
 	}
-	return !target.monitor.isOverdue.Load() && !isWithin(&target.getProgress(rowKey).stallTime, avoidanceDuration)
+	return !target.monitor.isOverdue.Load() && !target.getProgress(rowKey).isAvoided()
 }
 
 // Forward sends the request that makeRequest returns to the home of rowKey. It returns nil if nothing
@@ -161,7 +161,7 @@ func (router *Router) forwardOnce(ctx context.Context, rowKey []byte, makeReques
 		abandon = interrupt
 	}
 	defer time.AfterFunc(probeDelay, func() {
-		home.watchStatement(streamContext, rowKey)
+		home.watchStatement(streamContext, router.environment.Meta, rowKey)
 		abandon()
 	}).Stop()
 	var stream callStream
