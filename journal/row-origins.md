@@ -16,6 +16,19 @@ two rows that swap their keys leave the same versions as two rows that are updat
 | Lock a derived key at each move | Not built. It tells that a row has arrived, not which one, and costs `REPLACE` its one-key commit. |
 | **The version that puts another row at a key names that row's former key** | Chosen. It is part of the MVCC record, not of the row, and ends with the version. |
 
+## Row identity
+
+A written row at time t *continues* a row of the snapshot at time s in exactly these cases.
+
+| Case | Evidence |
+|---|---|
+| It has the same primary key. | The ordinary write conflict. |
+| `UPDATE`, an upsert or a cascade has moved it. A `REPLACE` under an existing primary key is an update in place. | The trace below. |
+| It has that row's value of a unique index, including prefixes and expressions. NULL is no value. | The index's own encoding, at s and at t. |
+| It was inserted since s, and that row was deleted or moved since s, by one commit or several. | The replacements of both keys. Nothing records which row a client has inserted again, so every such pair counts. |
+
+No other value is compared.
+
 ## Rule
 
 A commit that leaves another row at a key than it found there marks that version as a *replacement*. If the row had another key before the transaction, the version has that *former key*, also where the new key was absent.
@@ -25,11 +38,11 @@ Before its commit, a transaction *traces* each row that it has written and that 
 With a former key and a commit timestamp c, it repeats that for the former key and (s, c − 1]. The trace ends in one of two ways.
 
 1. **The row existed at s, under key r.** If r is another key, the commit fails exactly if a plain read has shown r after the last locking read that returned the written row. No value and no condition matters.
-2. **The row was inserted since s.** To SQL it is a new row, which no plain read has shown. A client may still have moved it by `DELETE` and `INSERT` or by `REPLACE`, so it is compared with the read rows that were removed since s.
-   The commit fails if one of the two keys is absent at s or t. If both have a row at both times, it fails if the columns in which the two rows agree have changed under both keys: only then can a condition have found first the one and then the other.
-   A row whose unique values have changed counts as removed and inserted too.
+2. **The row was inserted since s.** The commit fails if such a plain read has shown any row whose key has a replacement in (s, t].
 
-A row that is only updated in place therefore never conflicts with a read of another one.
+In both cases it also fails if the row has gained a unique value that a read row had at s. A row that is only updated in place and keeps its unique values therefore never conflicts with a read of another one.
+
+A trace follows at most 64 moves, and up to 32 requests run at once. A row with more counts as inserted, and is compared with later plain reads too. That only adds conflicts: if it had a read key at s, that key has a replacement.
 
 ## Safety argument
 
@@ -41,16 +54,18 @@ A row that is only updated in place therefore never conflicts with a read of ano
 - **Segments, backups and restores** hold rows without history, and need none: a restore has new keyspaces. After a rewrite, the whole table counts as read.
 - **Reads and writes in any order** (`moved_row_later_read`, `moved_row_repeated_write`). Each read, reread and write has the number of its statement. A locking read exempts a write only from the plain reads before it.
   An inserted row is compared with the reads up to its last write, and again after a further one.
-- **Rows that the client has moved itself** (`replacement_mark`). `REPLACE`, or `DELETE` and `INSERT` in one transaction, leave no tombstone, so they need the mark.
-- **Before a finalization** no version has a mark and no trace runs, because a store of 23a1ea9f would misread both. A row then counts as inserted or removed if its key is absent at s or t, or its unique values differ.
+- **Rows that the client has moved itself** (`replacement_mark`). `DELETE` and `INSERT` in one transaction leave no tombstone, so they need the mark.
+- **Unique values** (`moved_unique_value`). A value has one row at s and one at t, which are confirmed reads, so no history is needed. A collision of two hashes only adds a conflict.
+- **Before a finalization** no version has a mark and no trace runs, because a store of 23a1ea9f would misread both. A row then counts as inserted or removed if its key is absent at s or t.
   23a1ea9f had no check at all. The same holds for the commits of a gateway that has yet to learn of the finalization.
 
 ## Limits
 
-- Case 2 can give a needless 1213, if one client deletes a row that the transaction has read and another inserts one that it writes. The earlier check did so too.
-- Updates that pass a value without a unique key from one row to another move no row. The searches used to fail such a write as a side effect. So did they after two `REPLACE`s that leave no value in common.
+- Case 2 gives a needless 1213 if one client deletes a row that the transaction has read, and another inserts one that it writes, also under their former keys. The written row has then changed since the snapshot, so snapshot isolation would fail too.
+- `UPDATE` or `REPLACE` statements that keep two primary keys and exchange values without a unique index move no row. A client that regards such a value as the identity can overwrite the other's change, as in MySQL and 23a1ea9f.
+  No rule can tell that from [two rows whose values meet by chance](bugs/replace-starves-unrelated-write.md).
 
 ## Cost
 
-A version of a moved row grows by its former key, and that of `REPLACE` by 4 bytes, until it is collected. A commit makes one more read if it writes other rows of a table than it has read, as before.
+A version of a moved row grows by its former key, and that of a row which one commit deletes and inserts by 4 bytes, until it is collected. A commit makes one more read if it writes other rows of a table than it has read, as before.
 If those have changed, it makes three more, and one for each move. It no longer copies conditions or spans.

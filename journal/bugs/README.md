@@ -444,6 +444,10 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An update was lost if its moved row was found before the plain read](moved-row-found-before-plain-read.md)
 - [A write through a join starved after a plain read](join-write-starves-after-plain-read.md)
 - [The check for moved rows lost updates and starved writers](moved-row-check-infers-moves.md)
+- [`REPLACE` starved the write of an unrelated row](replace-starves-unrelated-write.md)
+- [An update was lost if the value of a unique expression index had moved](expression-key-move-loses-update.md)
+- [An update was lost if a `REPLACE` followed the move of its row](replace-after-move-loses-update.md)
+- [The trace of moved rows delayed a commit without a bound](trace-of-moves-delays-commit.md)
 - [A second pending write hid a commit from the validation](second-pending-write-hides-commit.md)
 - [A gateway that was cut from meta blocked hot rows](gateway-without-meta-blocks-rows.md)
 - [An abandoned home restarted the lock wait timeout](abandoned-home-restarts-lock-timeout.md)

@@ -26,17 +26,27 @@ const movedRowCount, movedKeyCount, movedWorkerCount = 4, 6, 8
 
 var movedHistoryCount = flag.Uint64("moved-row-histories", 1600, "number of histories in TestMovedRows")
 
-// movedLayouts have the columns of items after position and quantity, and the column that names a row. Only links identifies a row of the last two.
-var movedLayouts = []struct{ columns, nameColumn string }{
-	{", name VARCHAR(9)", "name"},
-	{", name VARCHAR(9), KEY (name)", "name"},
-	{", name VARCHAR(9) UNIQUE", "name"},
-	{", name VARCHAR(9), padding VARCHAR(999) DEFAULT '" + strings.Repeat("x", 600) + "'", "name"},
-	{"", ""},
-	{", KEY (quantity)", ""},
+type movedLayout struct {
+	// columns follow position and quantity in items.
+	columns string
+	// nameExpression names a row. Without one, only links identifies it.
+	nameExpression string
+	isNameUnique   bool
 }
 
-// In a condition, $i is the identity of a row and $p its latest position.
+// If nameExpression is no column, the rest of the column name changes with each version.
+var movedLayouts = []movedLayout{
+	{", name VARCHAR(9)", "name", false},
+	{", name VARCHAR(9), KEY (name)", "name", false},
+	{", name VARCHAR(9) UNIQUE", "name", true},
+	{", name VARCHAR(9), UNIQUE (name(2))", "LEFT(name, 2)", true},
+	{", name VARCHAR(9), UNIQUE ((LEFT(name, 2)))", "LEFT(name, 2)", true},
+	{", name VARCHAR(9), padding VARCHAR(999) DEFAULT '" + strings.Repeat("x", 600) + "'", "name", false},
+	{"", "", false},
+	{", KEY (quantity)", "", false},
+}
+
+// In a condition, $i is the identity of a row, $p its latest position and $n the nameExpression.
 var (
 	linkConditions = []string{
 		"position = $p",
@@ -45,13 +55,13 @@ var (
 		"EXISTS (SELECT 1 FROM links WHERE id = $i AND links.position = items.position)",
 		"position + 0 = $p",
 	}
-	nameConditions = []string{"name = 'N$i'", "name = @name$i"}
+	nameConditions = []string{"$n = 'N$i'", "$n = @name$i"}
 )
 
 type modelRow struct {
 	position, quantity int
-	// isChanged and isReinserted concern the commits since the snapshot.
-	isChanged, isReinserted bool
+	// isChanged concerns the commits since the snapshot.
+	isChanged bool
 }
 
 type movedCounts struct{ requiredConflicts, requiredCommits, lostUpdates, needlessConflicts atomic.Int64 }
@@ -61,7 +71,11 @@ type movedWorker struct {
 	interleaving
 	subject, other *sql.Conn
 	totals         *movedCounts
-	nameColumn     string
+	movedLayout
+	// isInserted marks the positions whose rows were inserted since the snapshot, and isVacated those that a row has left since.
+	isInserted, isVacated map[int]bool
+	// snapshotPositions has, by latest position, the position that UPDATE statements have moved its row from.
+	snapshotPositions map[int]int
 	// rows and snapshot are indexed by identity.
 	rows, snapshot []modelRow
 	// isRead marks the rows of plain reads, and isStale those that no locking read has returned since.
@@ -100,7 +114,7 @@ func TestMovedRows(t *testing.T) {
 
 func (worker *movedWorker) createTables(workerIndex int) {
 	layout, database := movedLayouts[workerIndex%len(movedLayouts)], fmt.Sprint("moved_", workerIndex)
-	worker.nameColumn = layout.nameColumn
+	worker.movedLayout = layout
 	worker.runOther("CREATE DATABASE "+database, "USE "+database, "CREATE TABLE items (position INT PRIMARY KEY, quantity INT"+layout.columns+")",
 		"CREATE TABLE links (id INT PRIMARY KEY, position INT)")
 	worker.runSubject("USE " + database)
@@ -128,12 +142,19 @@ func (worker *movedWorker) runSubject(text string) (answer string) {
 	return answer
 }
 
+func (worker *movedWorker) formatName(identity int) string {
+	if worker.nameExpression == "name" {
+		return fmt.Sprintf("'n%d'", identity)
+	}
+	return fmt.Sprintf("'n%d-%d'", identity, worker.rows[identity].quantity)
+}
+
 // formatInsert returns the rest of an INSERT or a REPLACE of the latest versions of identities.
 func (worker *movedWorker) formatInsert(identities ...int) string {
 	columns, tuples := "position, quantity", make([]string, len(identities))
 	for index, identity := range identities {
-		if tuples[index] = fmt.Sprintf("(%d, %d", worker.rows[identity].position, worker.rows[identity].quantity); worker.nameColumn != "" {
-			columns, tuples[index] = "position, quantity, name", fmt.Sprintf("%s, 'n%d'", tuples[index], identity)
+		if tuples[index] = fmt.Sprintf("(%d, %d", worker.rows[identity].position, worker.rows[identity].quantity); worker.nameExpression != "" {
+			columns, tuples[index] = "position, quantity, name", tuples[index]+", "+worker.formatName(identity)
 		}
 	}
 	return fmt.Sprintf("INTO items (%s) VALUES %s)", columns, strings.Join(tuples, "), "))
@@ -164,15 +185,56 @@ func (*movedWorker) findRow(rows []modelRow, position int) (identity int) {
 func (worker *movedWorker) changeRow(identity, position int) string {
 	row := &worker.rows[identity]
 	text := fmt.Sprintf("UPDATE items SET position = %d, quantity = quantity + 1 WHERE position = %d", position, row.position)
-	row.position, row.quantity, row.isChanged = position, row.quantity+1, true
+	if position != row.position {
+		worker.isVacated[row.position] = true
+		worker.isInserted[position], worker.snapshotPositions[position] = worker.isInserted[row.position], worker.snapshotPositions[row.position]
+	}
+	worker.storeRow(identity, position)
 	return text
+}
+
+// storeRow increments a row in the model, and gives it position.
+func (worker *movedWorker) storeRow(identity, position int) {
+	row := &worker.rows[identity]
+	row.position, row.quantity, row.isChanged = position, row.quantity+1, true
+}
+
+// reinsertRows deletes identities and inserts them at positions, in one commit or in two.
+func (worker *movedWorker) reinsertRows(identities []int, positions ...int) {
+	var texts []string
+	for index, identity := range identities {
+		texts = append(texts, fmt.Sprint("DELETE FROM items WHERE position = ", worker.rows[identity].position))
+		worker.isVacated[worker.rows[identity].position] = true
+		worker.isInserted[positions[index]], worker.snapshotPositions[positions[index]] = true, positions[index]
+		worker.storeRow(identity, positions[index])
+	}
+	if texts = append(texts, "INSERT "+worker.formatInsert(identities...)); worker.random.IntN(2) == 0 {
+		texts = slices.Concat([]string{"BEGIN"}, texts, []string{"COMMIT"})
+	}
+	worker.runOther(texts...)
+}
+
+// exchangeNames swaps two rows by statements that keep the primary keys, so only the unique index shows the move.
+func (worker *movedWorker) exchangeNames(first, second int) {
+	firstPosition := worker.rows[first].position
+	worker.storeRow(first, worker.rows[second].position)
+	worker.storeRow(second, firstPosition)
+	if worker.random.IntN(2) == 0 {
+		worker.runOther("REPLACE " + worker.formatInsert(first, second))
+		return
+	}
+	worker.runOther(fmt.Sprint("UPDATE items SET name = NULL WHERE position = ", firstPosition))
+	for _, identity := range []int{first, second} {
+		row := worker.rows[identity]
+		worker.runOther(fmt.Sprintf("UPDATE items SET name = %s, quantity = %d WHERE position = %d", worker.formatName(identity), row.quantity, row.position))
+	}
 }
 
 func (worker *movedWorker) changeRows(allowsReinsertion bool) {
 	identities := worker.random.Perm(movedRowCount)
 	first, second := identities[0], identities[1]
 	firstPosition, secondPosition := worker.rows[first].position, worker.rows[second].position
-	switch kind := worker.random.IntN(9); {
+	switch kind := worker.random.IntN(12); {
 	case kind == 0:
 		worker.runOther(worker.changeRow(first, worker.drawFreePosition()))
 	case kind == 1:
@@ -182,8 +244,9 @@ func (worker *movedWorker) changeRows(allowsReinsertion bool) {
 			"SAVEPOINT s", fmt.Sprint("UPDATE items SET position = 1000 WHERE position = ", firstPosition), "ROLLBACK TO s",
 			worker.changeRow(first, secondPosition), "COMMIT")
 	case kind == 3:
-		for identity, row := range worker.rows {
-			worker.changeRow(identity, row.position+1)
+		slices.SortFunc(identities, func(left, right int) int { return worker.rows[right].position - worker.rows[left].position })
+		for _, identity := range identities {
+			worker.changeRow(identity, worker.rows[identity].position+1)
 		}
 		worker.runOther("UPDATE items SET position = position + 1, quantity = quantity + 1 ORDER BY position DESC")
 	case kind == 4:
@@ -191,14 +254,17 @@ func (worker *movedWorker) changeRows(allowsReinsertion bool) {
 		worker.changeRow(first, worker.drawFreePosition())
 		worker.runOther(fmt.Sprint(upsert, worker.rows[first].position))
 	case kind == 5 && allowsReinsertion:
-		worker.changeRow(first, worker.drawFreePosition())
-		worker.rows[first].isReinserted = true
-		worker.runOther(fmt.Sprint("DELETE FROM items WHERE position = ", firstPosition), "INSERT "+worker.formatInsert(first))
+		worker.reinsertRows(identities[:1], worker.drawFreePosition())
 	case kind == 6 && allowsReinsertion:
-		worker.changeRow(first, secondPosition)
-		worker.changeRow(second, firstPosition)
-		worker.rows[first].isReinserted, worker.rows[second].isReinserted = true, true
-		worker.runOther("REPLACE " + worker.formatInsert(first, second))
+		worker.reinsertRows(identities[:2], secondPosition, firstPosition)
+	case kind <= 8 && worker.isNameUnique:
+		worker.exchangeNames(first, second)
+	case kind <= 10:
+		// The quantities are small, so one row often gets the former quantity of another.
+		for _, identity := range identities[:1+worker.random.IntN(movedRowCount)] {
+			worker.storeRow(identity, worker.rows[identity].position)
+			worker.runOther("REPLACE " + worker.formatInsert(identity))
+		}
 	default:
 		worker.runOther(worker.changeRow(first, firstPosition), worker.changeRow(second, secondPosition))
 	}
@@ -206,10 +272,10 @@ func (worker *movedWorker) changeRows(allowsReinsertion bool) {
 
 func (worker *movedWorker) drawCondition(identity int) string {
 	conditions := linkConditions
-	if worker.nameColumn != "" {
+	if worker.nameExpression != "" {
 		conditions = slices.Concat(conditions, nameConditions)
 	}
-	return strings.NewReplacer("$i", fmt.Sprint(identity), "$p", fmt.Sprint(worker.rows[identity].position)).Replace(conditions[worker.random.IntN(len(conditions))])
+	return strings.NewReplacer("$n", worker.nameExpression, "$i", fmt.Sprint(identity), "$p", fmt.Sprint(worker.rows[identity].position)).Replace(conditions[worker.random.IntN(len(conditions))])
 }
 
 // readRow does nothing if the transaction has written the row's key in the snapshot, and would thus read its own version.
@@ -231,11 +297,14 @@ func (worker *movedWorker) writeRow(identity int) {
 
 // allowsConflict reports whether docs/sql.md permits error 1213.
 func (worker *movedWorker) allowsConflict() bool {
-	hasReadChangedRow := slices.ContainsFunc(slices.Collect(maps.Keys(worker.isRead)), func(identity int) bool { return worker.rows[identity].isChanged })
+	hasReadRemovedRow := slices.ContainsFunc(slices.Collect(maps.Keys(worker.isRead)), func(identity int) bool { return worker.isVacated[worker.snapshot[identity].position] })
+	isPositionRead := func(position int) bool { return worker.isRead[worker.findRow(worker.snapshot, position)] }
 	for identity := range worker.isWritten {
 		row := worker.rows[identity]
-		isKeyRead := worker.isRead[worker.findRow(worker.snapshot, row.position)]
-		if row.isChanged && isKeyRead || row.isReinserted && hasReadChangedRow {
+		// After exchangeNames, the row of a key continues two rows of the snapshot.
+		formerPosition := worker.snapshotPositions[row.position]
+		isKeyRead := isPositionRead(row.position) || formerPosition != worker.snapshot[identity].position && isPositionRead(formerPosition)
+		if row.isChanged && isKeyRead || worker.isInserted[row.position] && hasReadRemovedRow {
 			return true
 		}
 	}
@@ -245,8 +314,10 @@ func (worker *movedWorker) allowsConflict() bool {
 func (worker *movedWorker) resetRows() {
 	worker.rows, worker.trace, worker.hasFailed, worker.needsConflict, worker.isShownTwice = nil, nil, false, false, false
 	worker.isRead, worker.isStale, worker.isWritten = map[int]bool{}, map[int]bool{}, map[int]bool{}
+	worker.isInserted, worker.isVacated, worker.snapshotPositions = map[int]bool{}, map[int]bool{}, map[int]int{}
 	identities := worker.random.Perm(movedRowCount)
 	for _, position := range worker.random.Perm(movedKeyCount)[:movedRowCount] {
+		worker.snapshotPositions[position] = position
 		worker.rows = append(worker.rows, modelRow{position: position, quantity: worker.random.IntN(3)})
 	}
 	worker.snapshot = slices.Clone(worker.rows)
@@ -260,8 +331,7 @@ func (worker *movedWorker) checkHistory() {
 	if worker.random.IntN(2) == 0 {
 		worker.readRow(worker.random.IntN(movedRowCount))
 	}
-	// A row without a name that is inserted again has nothing in common with the deleted one.
-	allowsReinsertion := worker.nameColumn != "" && worker.random.IntN(3) == 0
+	allowsReinsertion := worker.random.IntN(2) == 0
 	for range 1 + worker.random.IntN(3) {
 		worker.changeRows(allowsReinsertion)
 	}

@@ -69,8 +69,10 @@ type Workload struct {
 	WritesBeforePlainRead bool
 	// LocksBeforePlainRead makes them lock and reread it instead.
 	LocksBeforePlainRead bool
-	// SwapsRows moves the rows by updates of their primary keys, and hides their columns from the comparison of rows.
+	// SwapsRows moves the rows by updates of their primary keys.
 	SwapsRows bool
+	// MovesUniqueNames moves them by updates in place, and declares their names unique.
+	MovesUniqueNames bool
 	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
 	SwitchStallProbability float64
 	// IsolatesKeyspaces keeps locks in further tables from being resolved during garbage collections. It requires that no meta node has a fault.

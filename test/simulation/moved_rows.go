@@ -93,8 +93,10 @@ func (table *movedTable) replaceRow(ctx context.Context, stored item) (replaced 
 	if replaced, _, err = transaction.Get(ctx, rowKey); err != nil {
 		return nil, err
 	}
+	if !table.world.config.MovesUniqueNames {
+		requireNoError(transaction.Delete(rowKey))
+	}
 	requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, stored)))
-	transaction.SetRowOrigin(rowKey, transaction.GetRowOrigin(nil))
 	if err = transaction.Commit(ctx, nil); err == nil {
 		table.recordCommit(stored)
 	}
@@ -142,12 +144,11 @@ func (table *movedTable) swapRows(ctx context.Context) error {
 	return err
 }
 
-func (table *movedTable) hashColumns(_, tuple []byte) ([]uint64, error) {
-	if table.world.config.SwapsRows {
-		return []uint64{}, nil
+func (table *movedTable) hashUniqueValues(_ context.Context, _, tuple []byte) ([]uint64, error) {
+	if !table.world.config.MovesUniqueNames {
+		return nil, nil
 	}
-	stored := table.decodeItem(tuple)
-	return []uint64{uint64(stored.name), uint64(stored.value)}, nil
+	return []uint64{uint64(table.decodeItem(tuple).name)}, nil
 }
 
 var errRowAbsent = errors.New("the row does not exist")
@@ -189,7 +190,7 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 		}
 		transaction.BeginStatement()
 	}
-	transaction.SetRowHasher(keyspaceID, txn.RowHasher{HashColumns: table.hashColumns})
+	transaction.SetRowHasher(keyspaceID, table.hashUniqueValues)
 	transaction.RecordSnapshotRow(readKey)
 	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
 

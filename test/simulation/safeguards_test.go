@@ -79,6 +79,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.MovedRowCheck:            "moved_rows",
 		faults.ReplacementMark:          "moved_rows",
 		faults.FormerKey:                "swapped_rows",
+		faults.MovedUniqueValue:         "moved_unique_values",
 		faults.MovedRowLaterRead:        "locked_moved_rows",
 		faults.MovedRowRepeatedWrite:    "rewritten_moved_rows",
 		faults.DeadlockDetection:        "lock_waits",

@@ -272,6 +272,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
 	},
+	"moved_unique_values": {
+		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
+		adjust: func(config *Config) {
+			config.MovesRows, config.MovesUniqueNames, config.SessionCount, config.RowCount = true, true, 0, 4
+		},
+		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
+	},
 	"locked_moved_rows": {
 		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
 		adjust: func(config *Config) {

@@ -1,7 +1,7 @@
 package txn
 
 // snapshot_rows.go identifies a row by its key, which another transaction may change. The commit therefore traces each written row
-// to its key in the snapshot. reinserted_rows.go examines those that the snapshot lacks. See journal/row-origins.md.
+// to its key in the snapshot. reinserted_rows.go examines the moves that no trace shows. See journal/row-origins.md.
 
 import (
 	"bytes"
@@ -20,6 +20,8 @@ type rowWrite struct {
 	// rereadStatement is that of the last locking read that returned the row before its first write, or 0.
 	rereadStatement, lastStatement uint32
 	isChecked                      bool
+	// isUntraced marks a row with too many moves to trace. It counts as inserted, and each later check examines it again.
+	isUntraced bool
 }
 
 // precedesRead reports whether the row was not reread between the last statement of read and its write.
@@ -81,12 +83,12 @@ func (transaction *Transaction) checkMovedRows(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, key := range rows.uncheckedKeys[keyspaceID] {
+		rows.uncheckedKeys[keyspaceID] = slices.DeleteFunc(rows.uncheckedKeys[keyspaceID], func(key []byte) bool {
 			written := rows.writes[string(key)]
-			written.isChecked = true
+			written.isChecked = !written.isUntraced
 			rows.writes[string(key)] = written
-		}
-		delete(rows.uncheckedKeys, keyspaceID)
+			return written.isChecked
+		})
 	}
 	for moved := range rows.movedRows {
 		written := rows.writes[moved.key]
@@ -97,20 +99,23 @@ func (transaction *Transaction) checkMovedRows(ctx context.Context) error {
 	return nil
 }
 
-// traceWrittenRows adds to movedRows the unchecked rows of a keyspace that had other keys at snapshotTimestamp, and checks the inserted ones.
+// traceWrittenRows adds to movedRows the unchecked rows of a keyspace that had other keys at snapshotTimestamp, and calls checkSuccessors.
 func (transaction *Transaction) traceWrittenRows(ctx context.Context, keyspaceID uint32, snapshotTimestamp uint64) error {
 	rows := &transaction.interactive.snapshotRows
-	hasher := rows.hashers[keyspaceID]
-	var insertions []insertion
+	hasher, candidates := rows.hashers[keyspaceID], makeSuccessors()
 	for page := range slices.Chunk(rows.uncheckedKeys[keyspaceID], tracedKeyCount) {
-		tracedKeys, err := transaction.traceRows(ctx, snapshotTimestamp, page)
+		traces, err := transaction.traceRows(ctx, snapshotTimestamp, page)
 		if err != nil {
 			return err
 		}
 		earlierKeys := slices.Clone(page)
-		for index, tracedKey := range tracedKeys {
-			if tracedKey != nil {
-				earlierKeys[index] = tracedKey
+		for index, trace := range traces {
+			if trace.pendingTimestamp != 0 {
+				written := rows.writes[string(page[index])]
+				written.isUntraced, traces[index].key = true, nil
+				rows.writes[string(page[index])] = written
+			} else if trace.key != nil {
+				earlierKeys[index] = trace.key
 			}
 		}
 		changes, err := transaction.readKeyChanges(ctx, hasher, snapshotTimestamp, earlierKeys, page)
@@ -118,17 +123,17 @@ func (transaction *Transaction) traceWrittenRows(ctx context.Context, keyspaceID
 			return err
 		}
 		for index, change := range changes {
-			isInserted := tracedKeys[index] == nil || change.before == nil
-			if !isInserted && !bytes.Equal(tracedKeys[index], page[index]) {
+			isInserted := traces[index].key == nil || change.before == nil
+			if !isInserted && !bytes.Equal(traces[index].key, page[index]) {
 				if rows.movedRows == nil {
 					rows.movedRows = map[movedRow]struct{}{}
 				}
-				rows.movedRows[movedRow{string(page[index]), string(tracedKeys[index])}] = struct{}{}
+				rows.movedRows[movedRow{string(page[index]), string(traces[index].key)}] = struct{}{}
 			}
-			if change.after != nil && (isInserted || hasher.hasNewIdentity(change)) {
-				insertions = append(insertions, insertion{change, rows.writes[string(page[index])]})
+			if change.after != nil {
+				candidates.addRow(rows.writes[string(page[index])], change, isInserted)
 			}
 		}
 	}
-	return transaction.checkInsertions(ctx, keyspaceID, snapshotTimestamp, insertions)
+	return transaction.checkSuccessors(ctx, keyspaceID, snapshotTimestamp, candidates)
 }

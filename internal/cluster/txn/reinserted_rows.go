@@ -1,27 +1,24 @@
 package txn
 
-// A client can also move a row by deleting it and inserting it again, which no origin records. A written row that was inserted
-// since the snapshot is therefore compared with the read rows that were removed. See journal/row-origins.md.
+// No origin records two ways in which a written row can continue a read one: it has taken over a unique value of that row,
+// or it was inserted and that row was removed. See journal/row-origins.md.
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/faults"
 )
 
-// maxComparedPairCount limits the comparisons of one check. Beyond it, a row counts as reinserted.
-const maxComparedPairCount = 1 << 22
+var (
+	errRowReinserted    = &ConflictError{Reason: "other transactions have removed a row that this one has read, and may have inserted it again as one that it writes"}
+	errUniqueValueMoved = &ConflictError{Reason: "another transaction has moved a unique value from a row that this one has read to one that it writes"}
+)
 
-var errRowReinserted = &ConflictError{Reason: "other transactions have removed a row that this one has read, and may have inserted it again as one that it writes"}
-
-// RowHasher compares the rows of one table.
-type RowHasher struct {
-	// HashColumns returns a hash for each column, which is equal for the values that SQL compares as equal.
-	HashColumns func(rowKey, tuple []byte) ([]uint64, error)
-	// UniqueColumns are those of the unique secondary indexes. Two versions that differ in one count as different rows.
-	UniqueColumns []int
-}
+// RowHasher returns a hash for each of a row's values in a unique secondary index. The hash also depends on the index.
+type RowHasher func(ctx context.Context, rowKey, tuple []byte) ([]uint64, error)
 
 // SetRowHasher precedes the RecordSnapshotRow of a keyspace.
 func (transaction *Transaction) SetRowHasher(keyspaceID uint32, hasher RowHasher) {
@@ -33,77 +30,96 @@ func (transaction *Transaction) SetRowHasher(keyspaceID uint32, hasher RowHasher
 	}
 }
 
-// keyChange has the results of HashColumns in the snapshot and at the transaction's timestamp, or nil for an absent row.
+// keyChange has the results of a RowHasher in the snapshot and at the transaction's timestamp. Only an absent row has nil.
 type keyChange struct{ before, after []uint64 }
 
-// hasNewIdentity requires both rows.
-func (hasher RowHasher) hasNewIdentity(change keyChange) bool {
-	return slices.ContainsFunc(hasher.UniqueColumns, func(index int) bool { return change.before[index] != change.after[index] })
+// mayDeriveFrom reports whether a statement of read lies between the row's reread and its last write. A later one may show an untraced row twice.
+func (written rowWrite) mayDeriveFrom(read snapshotRead) bool {
+	return written.precedesRead(read) && (written.isUntraced || read.firstStatement <= written.lastStatement)
 }
 
-// insertion has, as after, a written row that the snapshot lacks.
-type insertion struct {
-	keyChange
-	written rowWrite
+// successors are the written rows that may continue another row of the snapshot.
+type successors struct {
+	// insertedRows were inserted since the snapshot.
+	insertedRows map[rowWrite]struct{}
+	// byUniqueHash has the rows that have gained a unique value since the snapshot.
+	byUniqueHash map[uint64][]rowWrite
+	// statementBounds has the lowest rereadStatement, the highest lastStatement and any isUntraced of all, or is nil without a row.
+	statementBounds *rowWrite
 }
 
-// mayDeriveFrom reports whether a statement of read lies between the row's reread and its last write.
-func (inserted insertion) mayDeriveFrom(read snapshotRead) bool {
-	return inserted.written.precedesRead(read) && read.firstStatement <= inserted.written.lastStatement
+func makeSuccessors() *successors {
+	return &successors{insertedRows: map[rowWrite]struct{}{}, byUniqueHash: map[uint64][]rowWrite{}}
 }
 
-// mayRestore is false if both keys have a row at both times, and no columns lead first to the removed row and then to the inserted one.
-func (inserted insertion) mayRestore(removal keyChange) bool {
-	if inserted.before == nil || removal.after == nil {
-		return true
-	}
-	hasLeft, hasArrived := false, false
-	for index, hash := range removal.before {
-		if hash == inserted.after[index] {
-			hasLeft, hasArrived = hasLeft || hash != removal.after[index], hasArrived || hash != inserted.before[index]
+// addRow ignores a row that is not inserted and has gained no unique value.
+func (candidates *successors) addRow(written rowWrite, change keyChange, isInserted bool) {
+	hasGainedValue := false
+	for _, hash := range change.after {
+		if !slices.Contains(change.before, hash) && !faults.IsDisabled(faults.MovedUniqueValue) {
+			candidates.byUniqueHash[hash], hasGainedValue = append(candidates.byUniqueHash[hash], written), true
 		}
 	}
-	return hasLeft && hasArrived
+	if isInserted {
+		candidates.insertedRows[written] = struct{}{}
+	} else if !hasGainedValue {
+		return
+	}
+	if candidates.statementBounds == nil {
+		candidates.statementBounds = &written
+	}
+	bounds := candidates.statementBounds
+	bounds.rereadStatement, bounds.lastStatement = min(bounds.rereadStatement, written.rereadStatement), max(bounds.lastStatement, written.lastStatement)
+	bounds.isUntraced = bounds.isUntraced || written.isUntraced
 }
 
-// checkInsertions returns errRowReinserted if one of insertions may be a row that a plain read has shown at snapshotTimestamp.
-func (transaction *Transaction) checkInsertions(ctx context.Context, keyspaceID uint32, snapshotTimestamp uint64, insertions []insertion) error {
-	if len(insertions) == 0 {
+// checkRead fails if one of candidates may continue a read row that had uniqueHashes in the snapshot.
+func (candidates *successors) checkRead(read snapshotRead, uniqueHashes []uint64, isRemoved bool) error {
+	for _, hash := range uniqueHashes {
+		if slices.ContainsFunc(candidates.byUniqueHash[hash], func(written rowWrite) bool { return written.mayDeriveFrom(read) }) {
+			return errUniqueValueMoved
+		}
+	}
+	if !isRemoved {
+		return nil
+	}
+	for written := range candidates.insertedRows {
+		if written.mayDeriveFrom(read) {
+			return errRowReinserted
+		}
+	}
+	return nil
+}
+
+// checkSuccessors fails if one of candidates may continue a row that a plain read has shown at snapshotTimestamp.
+func (transaction *Transaction) checkSuccessors(ctx context.Context, keyspaceID uint32, snapshotTimestamp uint64, candidates *successors) error {
+	if candidates.statementBounds == nil {
 		return nil
 	}
 	rows := &transaction.interactive.snapshotRows
-	if slices.ContainsFunc(insertions, func(inserted insertion) bool { return inserted.mayDeriveFrom(rows.byKeyspaceID[keyspaceID]) }) {
-		return errRowReinserted
-	}
-	anyInsertion := insertions[0]
-	for _, inserted := range insertions {
-		anyInsertion.written.rereadStatement = min(anyInsertion.written.rereadStatement, inserted.written.rereadStatement)
-		anyInsertion.written.lastStatement = max(anyInsertion.written.lastStatement, inserted.written.lastStatement)
+	// A read of the whole table records no keys, so it counts as one of a removed row with every unique value.
+	if err := candidates.checkRead(rows.byKeyspaceID[keyspaceID], slices.Collect(maps.Keys(candidates.byUniqueHash)), true); err != nil {
+		return err
 	}
 	var readKeys [][]byte
 	for key, read := range rows.byKey {
-		if rowKey := []byte(key); read.timestamp == snapshotTimestamp && keys.GetKeyspaceID(rowKey) == keyspaceID && anyInsertion.mayDeriveFrom(read) {
+		if rowKey := []byte(key); read.timestamp == snapshotTimestamp && keys.GetKeyspaceID(rowKey) == keyspaceID && candidates.statementBounds.mayDeriveFrom(read) {
 			readKeys = append(readKeys, rowKey)
 		}
 	}
-	hasher, pairCount := rows.hashers[keyspaceID], 0
 	for page := range slices.Chunk(sortDistinctKeys(readKeys), tracedKeyCount) {
 		replacements, err := transaction.findReplacements(ctx, snapshotTimestamp, transaction.identity.timestamp, page)
 		if err != nil {
 			return err
 		}
-		changes, err := transaction.readKeyChanges(ctx, hasher, snapshotTimestamp, page, page)
+		changes, err := transaction.readKeyChanges(ctx, rows.hashers[keyspaceID], snapshotTimestamp, page, page)
 		if err != nil {
 			return err
 		}
 		for index, change := range changes {
-			if change.before == nil || change.after != nil && replacements[string(page[index])] == nil && !hasher.hasNewIdentity(change) {
-				continue
-			}
-			read := rows.byKey[string(page[index])]
-			mayBeSameRow := func(inserted insertion) bool { return inserted.mayDeriveFrom(read) && inserted.mayRestore(change) }
-			if pairCount += len(insertions); pairCount > maxComparedPairCount || slices.ContainsFunc(insertions, mayBeSameRow) {
-				return errRowReinserted
+			isRemoved := change.before != nil && (change.after == nil || replacements[string(page[index])] != nil)
+			if err := candidates.checkRead(rows.byKey[string(page[index])], change.before, isRemoved); err != nil {
+				return err
 			}
 		}
 	}
@@ -129,7 +145,9 @@ func (transaction *Transaction) hashStoredRows(ctx context.Context, hasher RowHa
 	for page := range slices.Chunk(sortDistinctKeys(slices.Clone(rowKeys)), comparedKeyCount) {
 		pairs, _, err := readComparison{transaction: transaction}.readRows(ctx, timestamp, page)
 		for index := 0; index < len(pairs) && err == nil; index++ {
-			hashesByKey[string(pairs[index].Key)], err = hasher.HashColumns(pairs[index].Key, pairs[index].Value)
+			var hashes []uint64
+			hashes, err = hasher(ctx, pairs[index].Key, pairs[index].Value)
+			hashesByKey[string(pairs[index].Key)] = append([]uint64{}, hashes...)
 		}
 		if err != nil {
 			return nil, convertError(err)

@@ -9,12 +9,17 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
-// tracedKeyCount keys and their former keys fit into one response.
-const tracedKeyCount = 256
+const (
+	// tracedKeyCount keys and their former keys fit into one response.
+	tracedKeyCount = 256
+	// maxTracedMoveCount limits the sequential requests of one trace.
+	maxTracedMoveCount = 64
+)
 
 // insertedOrigin is that of a row which the transaction has inserted. It is never modified.
 var insertedOrigin = &pb.RowOrigin{}
@@ -24,18 +29,15 @@ func (client *Client) hasRowOrigins() bool {
 	return client.kv.Gate.IsEnabled(clusterversion.RowOrigins)
 }
 
-// GetRowOrigin returns the origin of the row that the transaction has under rowKey, or of an inserted row if rowKey is nil.
+// GetRowOrigin returns the origin of the row that the transaction has under rowKey.
 func (transaction *Transaction) GetRowOrigin(rowKey []byte) *pb.RowOrigin {
-	if rowKey == nil {
-		return insertedOrigin
-	}
 	if buffered, _ := transaction.findWrite(rowKey); buffered.origin != nil {
 		return buffered.origin
 	}
 	return &pb.RowOrigin{FormerKey: bytes.Clone(rowKey)}
 }
 
-// SetRowOrigin follows the write of a row that has moved to rowKey or has replaced the row there. origin is the result of
+// SetRowOrigin follows the write of a row that has moved to rowKey. origin is the result of
 // GetRowOrigin before any write of the row's previous key.
 func (transaction *Transaction) SetRowOrigin(rowKey []byte, origin *pb.RowOrigin) {
 	transaction.mutex.Lock()
@@ -67,7 +69,10 @@ func (buffered write) inheritOrigin(previous write) *pb.RowOrigin {
 
 // getStoredOrigin returns nil for an insert under an absent key, which a trace recognizes by a tombstone or by the snapshot.
 func (buffered write) getStoredOrigin() *pb.RowOrigin {
-	if len(buffered.origin.GetFormerKey()) > 0 && !faults.IsDisabled(faults.FormerKey) {
+	if len(buffered.origin.GetFormerKey()) > 0 {
+		if faults.IsDisabled(faults.FormerKey) {
+			return nil
+		}
 		return buffered.origin
 	}
 	if buffered.origin == nil || buffered.isNewRow || buffered.isExpectedAbsent || faults.IsDisabled(faults.ReplacementMark) {
@@ -91,33 +96,58 @@ func (transaction *Transaction) findReplacements(ctx context.Context, startTimes
 	return byKey, convertError(err)
 }
 
-// traceRows returns, for the latest stored row of each of sortedKeys, its key at snapshotTimestamp. That is nil, or a key which
-// the snapshot lacks, if the row was inserted later. sortedKeys has at most tracedKeyCount elements.
-func (transaction *Transaction) traceRows(ctx context.Context, snapshotTimestamp uint64, sortedKeys [][]byte) ([][]byte, error) {
-	tracedKeys := slices.Clone(sortedKeys)
-	// pending has the indexes of the unfinished traces, by the timestamp at which their rows had their tracedKeys.
-	pending := map[uint64][]int{}
-	for index := range sortedKeys {
-		pending[transaction.identity.timestamp] = append(pending[transaction.identity.timestamp], index)
+// rowTrace follows one row back to a snapshot.
+type rowTrace struct {
+	// key is nil, or one that the snapshot lacks, if the row was inserted since the snapshot.
+	key []byte
+	// pendingTimestamp is one at which the row had key, or 0 once the trace has reached the snapshot.
+	pendingTimestamp uint64
+}
+
+// traceRows follows the latest stored row of each of sortedKeys to snapshotTimestamp. A row with maxTracedMoveCount or more moves
+// keeps a pendingTimestamp. sortedKeys has at most tracedKeyCount elements.
+func (transaction *Transaction) traceRows(ctx context.Context, snapshotTimestamp uint64, sortedKeys [][]byte) ([]rowTrace, error) {
+	traces := make([]rowTrace, len(sortedKeys))
+	for index, key := range sortedKeys {
+		traces[index] = rowTrace{key, transaction.identity.timestamp}
 	}
-	for len(pending) > 0 {
-		timestamp := slices.Max(slices.Collect(maps.Keys(pending)))
-		var requestedKeys [][]byte
-		for _, index := range pending[timestamp] {
-			requestedKeys = append(requestedKeys, tracedKeys[index])
-		}
-		replacements, err := transaction.findReplacements(ctx, snapshotTimestamp, timestamp, sortDistinctKeys(requestedKeys))
-		if err != nil {
-			return nil, err
-		}
-		for _, index := range pending[timestamp] {
-			if replacement := replacements[string(tracedKeys[index])]; len(replacement.GetFormerKey()) > 0 {
-				tracedKeys[index], pending[replacement.CommitTimestamp-1] = replacement.FormerKey, append(pending[replacement.CommitTimestamp-1], index)
-			} else if replacement != nil {
-				tracedKeys[index] = nil
+	for range maxTracedMoveCount {
+		pending := map[uint64][]*rowTrace{}
+		for index, trace := range traces {
+			if trace.pendingTimestamp != 0 {
+				pending[trace.pendingTimestamp] = append(pending[trace.pendingTimestamp], &traces[index])
 			}
 		}
-		delete(pending, timestamp)
+		if len(pending) == 0 {
+			break
+		}
+		group, ctx := concurrency.NewGroup(ctx, transaction.client.runtime, validationParallelism)
+		for _, timestamp := range slices.Sorted(maps.Keys(pending)) {
+			group.Go(func() error { return transaction.advanceTraces(ctx, snapshotTimestamp, timestamp, pending[timestamp]) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
 	}
-	return tracedKeys, nil
+	return traces, nil
+}
+
+// advanceTraces follows one move of each of traces, which have pendingTimestamp.
+func (transaction *Transaction) advanceTraces(ctx context.Context, snapshotTimestamp, pendingTimestamp uint64, traces []*rowTrace) error {
+	requestedKeys := make([][]byte, len(traces))
+	for index, trace := range traces {
+		requestedKeys[index] = trace.key
+	}
+	replacements, err := transaction.findReplacements(ctx, snapshotTimestamp, pendingTimestamp, sortDistinctKeys(requestedKeys))
+	for _, trace := range traces {
+		switch replacement := replacements[string(trace.key)]; {
+		case replacement == nil:
+			trace.pendingTimestamp = 0
+		case len(replacement.FormerKey) == 0:
+			*trace = rowTrace{}
+		default:
+			*trace = rowTrace{replacement.FormerKey, replacement.CommitTimestamp - 1}
+		}
+	}
+	return err
 }

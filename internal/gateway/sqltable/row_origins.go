@@ -1,56 +1,37 @@
 package sqltable
 
-// The transaction needs the origin of each row that changes its key, and a comparison of rows. See txn.RowHasher.
+// The transaction identifies a row by its origin and by its unique values. See journal/row-origins.md.
 
 import (
 	"bytes"
-	"encoding/binary"
+	"context"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/zeebo/xxh3"
 
-	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/collation"
 )
 
-// findOrigins returns those of the changes that move or replace a row. It precedes their writes, one of which may overwrite the source of another.
+// findOrigins returns those of the changes that move a row. It precedes their writes, one of which may overwrite the source of another.
+// A REPLACE under an existing key has no origin, so it counts as an update of that key's row.
 func (editor *editor) findOrigins() (origins map[*rowChange]*pb.RowOrigin) {
 	for _, change := range editor.changes {
-		isInsert := change.before == nil && change.sourceKey == nil
-		if change.after != nil && !isInsert && !bytes.Equal(change.sourceKey, change.rowKey) {
+		if change.after != nil && change.sourceKey != nil && !bytes.Equal(change.sourceKey, change.rowKey) {
 			setEntry(&origins, change, editor.statement.transaction.started.GetRowOrigin(change.sourceKey))
 		}
 	}
 	return origins
 }
 
-func (schema *Schema) hashColumns(rowKey, tuple []byte) ([]uint64, error) {
+// hashUniqueValues is a txn.RowHasher.
+func (schema *Schema) hashUniqueValues(ctx context.Context, rowKey, tuple []byte) (hashes []uint64, _ error) {
 	fields, err := schema.Codec.SplitTuple(nil, rowKey, tuple)
 	if err != nil {
 		return nil, err
 	}
-	hashes := make([]uint64, len(fields))
-	for index, field := range fields {
-		if field != nil {
-			hashes[index] = hashField(schema.Codec.Columns[index], field)
-		}
-	}
-	return hashes, nil
-}
-
-// maxCollatedBytes is the size up to which a text is hashed by its weights. No client identifies a row by a longer one in another spelling.
-const maxCollatedBytes = 4096
-
-func hashField(column *rowcodec.Column, field []byte) uint64 {
-	collated, hasCollation := column.Type.(sql.TypeWithCollation)
-	if !hasCollation || column.Descriptor.Kind != pb.ColumnKind_COLUMN_KIND_TEXT || len(field) > maxCollatedBytes {
-		return xxh3.Hash(field)
-	}
-	rules := collation.GetCollation(collation.ID(collated.Collation()))
-	var encoded []byte
-	for _, weight := range rules.TrimPadding(rules.AppendWeights(nil, string(field))) {
-		encoded = binary.BigEndian.AppendUint32(encoded, weight)
-	}
-	return xxh3.Hash(encoded)
+	err = schema.visitUniquePrefixes(ctx, rowKey, fields, func(_ *accesspath.Key, prefix []byte) error {
+		hashes = append(hashes, xxh3.Hash(prefix))
+		return nil
+	})
+	return hashes, err
 }

@@ -34,7 +34,7 @@ func (reader *Reader) startSnapshotRead(ctx context.Context) error {
 	reads := transaction.snapshotReads[tableID]
 	if schema := reader.table.schema; reads.schema != schema {
 		reads.schema = schema
-		transaction.started.SetRowHasher(schema.Descriptor.KeyspaceId, txn.RowHasher{HashColumns: schema.hashColumns, UniqueColumns: schema.listUniqueColumns()})
+		transaction.started.SetRowHasher(schema.Descriptor.KeyspaceId, schema.hashUniqueValues)
 	}
 	for _, index := range reader.options.ColumnIndexes {
 		if !slices.Contains(reads.columnIndexes, index) {

@@ -196,7 +196,7 @@ b> INSERT INTO items VALUES (3, 'c', 0)
 UPDATE items SET v = 1 WHERE name = 'c'
 COMMIT
 
--- A client can move a row itself: by DELETE and INSERT, by one REPLACE that changes all values, and by two.
+-- A client can move a row itself: by DELETE and INSERT, or with a unique value by one REPLACE that changes all values, and by two.
 BEGIN
 SELECT v FROM items WHERE id = 3 => 1
 b> DELETE FROM items WHERE id = 3
@@ -204,6 +204,7 @@ b> INSERT INTO items VALUES (4, 'c', 51)
 b> INSERT INTO items VALUES (3, 'e', 0)
 UPDATE items SET v = 2 WHERE name = 'c'
 COMMIT => error 1213
+CREATE UNIQUE INDEX name ON items (name)
 BEGIN
 SELECT v FROM items WHERE id = 4 => 51
 b> REPLACE INTO items VALUES (3, 'C', 101), (4, 'f', 7)
@@ -284,7 +285,8 @@ b> UPDATE parts SET id = 5, v = 200 WHERE id = 3
 UPDATE parts SET w = 1 WHERE name = 'b'
 SELECT MIN(v) FROM parts WHERE name = 'b' => error 1213
 
--- Replaced rows are compared by their collation.
+-- Unique values are compared by their collation.
+CREATE UNIQUE INDEX unique_name ON parts (name)
 SET @name = 'b'
 BEGIN
 SELECT v FROM parts WHERE id = 5 => 200
@@ -294,6 +296,7 @@ UPDATE parts FORCE INDEX (name) SET v = 201 WHERE name = @name
 COMMIT => error 1213
 
 -- A read of the whole table by a write causes no conflict.
+DROP INDEX unique_name ON parts
 CREATE TABLE part_sums (v INT)
 BEGIN
 SELECT v FROM parts WHERE id = 5 => 0
@@ -302,14 +305,20 @@ INSERT INTO part_sums SELECT SUM(v) FROM parts
 UPDATE parts SET v = v + 1 WHERE id = 4
 COMMIT
 
--- Neither do two rows that are replaced and pass no value on, or that are deleted and inserted again.
+-- Neither do two rows that are replaced, even if one gets a former value of the other.
 BEGIN
 SELECT v FROM parts WHERE id = 5 => 1
-b> REPLACE INTO parts VALUES (5, 'd', 2, 0), (4, 'B', 300, 0)
-b> DELETE FROM parts WHERE id IN (4, 5)
-b> INSERT INTO parts VALUES (5, 'd', 3, 0), (4, 'B', 301, 0)
+b> REPLACE INTO parts VALUES (5, 'd', 2, 0), (4, 'B', 1, 0)
 UPDATE parts SET v = v + 1 WHERE name = @name
 COMMIT
+
+-- Two rows that are deleted and inserted again may have exchanged their keys.
+BEGIN
+SELECT v FROM parts WHERE id = 5 => 2
+b> DELETE FROM parts WHERE id IN (4, 5)
+b> INSERT INTO parts VALUES (5, 'd', 3, 0), (4, 'B', 302, 0)
+UPDATE parts SET v = v + 1 WHERE name = @name
+COMMIT => error 1213
 
 -- A second write of a row that was inserted again conflicts with a plain read after the first.
 START TRANSACTION WITH CONSISTENT SNAPSHOT

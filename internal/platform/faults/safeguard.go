@@ -153,6 +153,8 @@ const (
 	FormerKey Safeguard = "former_key"
 	// Without ReplacementMark, a version that replaces a row by an inserted one looks like an update.
 	ReplacementMark Safeguard = "replacement_mark"
+	// Without MovedUniqueValue, a row that has taken over a unique value of a read row does not count as read.
+	MovedUniqueValue Safeguard = "moved_unique_value"
 	// Without MovedRowLaterRead, a locking read exempts a moved row also from later plain reads.
 	MovedRowLaterRead Safeguard = "moved_row_later_read"
 	// Without MovedRowRepeatedWrite, the check for moved rows covers only the first write of each row.
