@@ -1,6 +1,6 @@
 # Edited fault tests since 23a1ea9f
 
-An independent model, which wrote none of the changes, read every removed or changed line of the fault tests up to d5b1a13b.
+An independent model, which wrote none of the changes, read every removed or changed line of the fault tests up to 5bd9faea.
 It also compared the scripts in `test/knownbugs` with the testers' originals. Renames, lint fixes and added cases are not listed.
 
 | Test | Change | Verdict |
@@ -27,3 +27,12 @@ It also compared the scripts in `test/knownbugs` with the testers' originals. Re
 | `slow_network_fails_writes_during_faults` | A sixth of the rows at a quarter of the rate, and a longer `timeout_seconds`. | Its assertions are unchanged, and it is expected to fail. Not run. |
 | `Makefile`, `knownbugs_test.go`, `reproduction.py` | The same packages run, and fixed scripts too. The default timeout is unchanged. | Stricter. |
 | `costs.sql` | It resolves locks and waits 1 s before the plans. | No fault test; the expected plans are unchanged. |
+| `TestLaterLockHidesNoCommitFromValidation` | A third case, for which the write became an insertion. | As strict. |
+
+It read these edits on their branches, and did not run them:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `serial_order.sql`, `TestMovedRows`, the scenario `moved_rows` | Rows that `REPLACE` exchanges must conflict only with a unique index. Rows that are deleted and inserted again may conflict more often. | **Weaker, with the product,** whose earlier rule no release has. That rule starved unrelated writes, so it is not restored. |
+| `TestMemberAcceptsWritesAfterSnapshotReplacesFullDatabase` | The leader writes once before the follower must. | As strict for the quota. It no longer shows that a ready follower of an idle leader accepts writes; a real leader is never idle. |
+| `export_misreads_recreated_table` | It requires a refusal instead of any message. | Stricter. |
