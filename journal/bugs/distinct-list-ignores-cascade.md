@@ -7,5 +7,8 @@
 **Cause.** [The replay](delete-with-exists-ignores-cascade.md) took these lists for materialized ones.
 
 **Fix.** It drops `DISTINCT`, expands the operands of a `UNION` recursively, and resolves those keys.
+`TestWritesBesideOwnCascades` now generates these forms, and found the same difference for a grouped list under `OR`. That is expanded too, and the list as written decides between NULL and FALSE.
+
+**Unchanged.** A grouped list of `NOT IN`, or in `SET`, is read first, as by MySQL's materialization. An exact expansion needs a search for NULL in each run, which the replay's budget does not count.
 
 **Tests.** The script, and `testdata/cascaded_reads.sql` of `TestGateway`.

@@ -7,5 +7,6 @@
 **Cause.** MySQL buffers the matches if it changes the primary key. [The replay](delete-with-exists-ignores-cascade.md) assumed that only for `ORDER BY`.
 
 **Fix.** An assignment to a column of that key counts as a sort.
+With a subquery in `SET`, the replay at first still evaluated `WHERE` with the cascades, as `TestWritesBesideOwnCascades` then found. After a sort, only the assignments see them.
 
-**Tests.** The script.
+**Tests.** The script, `testdata/cascaded_reads.sql` of `TestGateway`, and that test. It had missed the bug because its oracle also evaluated `WHERE` between the writes.

@@ -29,14 +29,14 @@ const (
 
 // cascadeWrite is an UPDATE or a DELETE of users that does not reach its LIMIT.
 type cascadeWrite struct {
-	// assignments is empty for a DELETE, and join for one table.
-	assignments, join, condition, order string
+	// assignedCount is empty for a DELETE, and join for one table. An UPDATE assigns it to n, and changes the primary key.
+	assignedCount, join, condition, order string
 }
 
 func (write cascadeWrite) formatStatement(condition string) string {
 	switch {
-	case write.assignments != "":
-		return "UPDATE users SET " + write.assignments + " WHERE " + condition + write.order
+	case write.assignedCount != "":
+		return "UPDATE users SET n = " + write.assignedCount + ", id = id + 100 WHERE " + condition + write.order
 	case write.join != "":
 		return "DELETE users FROM users " + write.join + " WHERE " + condition
 	}
@@ -44,6 +44,7 @@ func (write cascadeWrite) formatStatement(condition string) string {
 }
 
 // A write gives MySQL's rows. It may be rejected only if MySQL, writing the users one at a time, writes others than match at the start.
+// An UPDATE of the primary key matches its rows at the start in MySQL too, so only its assignments may cause that.
 func TestWritesBesideOwnCascades(t *testing.T) {
 	reference, err := sql.Open("mysql", mysqltest.StartServer(t).FormatDSN())
 	require.NoError(t, err)
@@ -113,20 +114,32 @@ func (trial *foreignKeyTrial) makeCorrelatedRows() string {
 		"comments WHERE author = users.inviter", "all_comments WHERE author = users.id", "threads WHERE author = users.id", "outer_threads WHERE author = users.id AND post IS NULL",
 		"posts JOIN comments ON post = posts.id WHERE posts.author = users.id", "posts LEFT JOIN comments ON post = posts.id WHERE editor = users.id AND post IS NULL",
 		"posts WHERE author = users.id AND NOT EXISTS (SELECT 1 FROM comments WHERE post = posts.id)", "posts WHERE editor = users.id AND id IN (SELECT post FROM comments)",
+		"posts WHERE author = users.id AND editor < 100", "comments WHERE author = users.id AND SYSDATE() > '2020-01-01'",
 		"(SELECT id FROM comments WHERE author = users.id UNION SELECT id FROM posts WHERE editor = users.id) ids")
 }
 
+// makeGroupedList returns a query of one column with GROUP BY, or a UNION that has one as an operand.
+func (trial *foreignKeyTrial) makeGroupedList() string {
+	list := trial.pickText("SELECT editor FROM posts GROUP BY editor", "SELECT author FROM comments GROUP BY 1",
+		"SELECT editor AS listed FROM posts GROUP BY listed", "SELECT comments.author FROM comments GROUP BY author") +
+		trial.pickText("", " HAVING COUNT(*) = 1", " HAVING COUNT(*) > 1")
+	return list + trial.pickOptional(30, " UNION SELECT author FROM posts WHERE id = 1")
+}
+
 func (trial *foreignKeyTrial) makeCascadeCondition() string {
-	switch draw := trial.IntN(10); {
+	switch draw := trial.IntN(13); {
 	case draw < 3:
 		return trial.pickOptional(50, "NOT ") + "EXISTS (SELECT 1 FROM " + trial.makeCorrelatedRows() + ")"
 	case draw < 6:
 		return fmt.Sprintf("(SELECT COUNT(*) FROM %s) %s %d", trial.makeCorrelatedRows(), trial.pickText("=", "<", ">"), 1+trial.IntN(2))
 	case draw < 9:
-		return "users.id " + trial.pickOptional(40, "NOT ") + "IN (SELECT " + trial.pickText(
+		return "users.id " + trial.pickOptional(40, "NOT ") + "IN (SELECT " + trial.pickOptional(30, "DISTINCT ") + trial.pickText(
 			"author FROM comments WHERE id < 6", "author FROM comments WHERE author > 0", "editor FROM posts WHERE author > 3", "author FROM threads WHERE post < 5",
 			"author FROM all_comments WHERE post IS NULL", "author + 1 FROM posts WHERE author > 0",
-			"author FROM comments WHERE id < 4 UNION SELECT editor FROM posts WHERE editor > 4") + ")"
+			"author FROM comments WHERE id < 4 UNION SELECT editor FROM posts WHERE editor > 4",
+			"author FROM posts WHERE editor < 100 AND author > 0", "editor FROM posts WHERE editor > 0 AND SYSDATE() > '2020-01-01'") + ")"
+	case draw < 12:
+		return "users.id IN (" + trial.makeGroupedList() + ")"
 	}
 	return "inviter " + trial.pickText("IS NULL", "IS NOT NULL", "< 5")
 }
@@ -136,9 +149,15 @@ func (trial *foreignKeyTrial) makeCascadeWrite() cascadeWrite {
 	if trial.isDrawn(40) {
 		write.condition = "(" + write.condition + trial.pickText(" AND ", " OR ") + trial.pickText("n = 1", "n > 1", trial.makeCascadeCondition()) + ")"
 	}
+	// A random value cannot be repeated, so it is accepted only in a conjunct that sees no cascade.
+	if write.condition += trial.pickOptional(10, " AND users.id > -RAND()"); trial.isDrawn(5) {
+		write.condition = "users.id IN (SELECT author FROM (SELECT author FROM comments WHERE id < 6 ORDER BY RAND() LIMIT 100) sample)"
+	}
 	switch draw := trial.IntN(10); {
 	case draw == 0:
-		write.assignments = "n = (SELECT COUNT(*) FROM " + trial.makeCorrelatedRows() + "), id = id + 100"
+		write.assignedCount = "(SELECT COUNT(*) FROM " + trial.makeCorrelatedRows() + ")" + trial.pickOptional(40, " + LENGTH(UUID())")
+	case draw == 5:
+		write.assignedCount = "0"
 	case draw == 1:
 		write.join, write.condition = "LEFT JOIN "+trial.pickText("comments", "posts", "threads")+" joined ON joined.author = users.id", "joined.author IS "+trial.pickOptional(50, "NOT ")+"NULL"
 	case draw == 2:
@@ -189,11 +208,12 @@ func (trial *foreignKeyTrial) compareCascadeWrite(write cascadeWrite) (outcome s
 			id = cascadeUserCount - index
 		}
 		condition := fmt.Sprint("users.id = ", id, " AND ", write.condition)
-		serial = append(serial, write.formatStatement(condition))
-		value, _ := strings.CutSuffix(strings.TrimPrefix(write.assignments, "n = "), ", id = id + 100")
-		row := trial.queryRows(0, "SELECT COUNT(*), MAX("+cmp.Or(value, "0")+") FROM users "+write.join+" WHERE "+condition)[0]
-		plain := cascadeWrite{assignments: strings.Replace(write.assignments, value, row[1], min(len(value), 1))}
-		buffered = append(buffered, plain.formatStatement(fmt.Sprint("id = ", id, " AND ", row[0])))
+		row := trial.queryRows(0, "SELECT COUNT(*), MAX("+cmp.Or(write.assignedCount, "0")+") FROM users "+write.join+" WHERE "+condition)[0]
+		plain, initialCondition := cascadeWrite{}, fmt.Sprint("id = ", id, " AND ", row[0])
+		if write.assignedCount != "" {
+			plain.assignedCount, condition = row[1], initialCondition
+		}
+		serial, buffered = append(serial, write.formatStatement(condition)), append(buffered, plain.formatStatement(initialCondition))
 	}
 	assert.NotEqual(trial, trial.runInTransaction(0, buffered...), trial.runInTransaction(0, serial...), "rejected: %s", text)
 	return "rejected"

@@ -220,6 +220,8 @@ type predicate struct {
 	isVolatile bool
 	// hasSubquery predicates are evaluated after the others.
 	hasSubquery bool
+	// seesCascades is set in a replay if a subquery reads a table with the changes of earlier rows.
+	seesCascades bool
 	// operands are nil unless the predicate is a comparison that is never true for a NULL operand.
 	operands   []sql.Expression
 	isEquality bool
@@ -234,7 +236,7 @@ var strictComparisons = []string{ast.EqualStr, ast.NotEqualStr, ast.LessThanStr,
 // appendConjuncts binds a condition, which may be nil.
 func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, condition ast.Expr) []*predicate {
 	created, volatileCount, subqueryCount := &predicate{}, binder.volatileCount, len(binder.subqueries)
-	written := removeParentheses(condition)
+	written, visibilityCount := removeParentheses(condition), binder.replay.getVisibilityCount()
 	binder.conjunct = written
 	switch node := written.(type) {
 	case nil:
@@ -272,6 +274,7 @@ func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, cond
 		}
 		created.Expression = requireValue(newCondition(binder.ctx, binder.bindExpression(names, binder.includeZeroDate(names, condition))))
 	}
+	created.seesCascades = binder.replay.getVisibilityCount() > visibilityCount
 	if created.slots = findSlots(created.Expression); binder.spansTables(created.slots) {
 		if scalar.MarkJoinEquality(binder.ctx, created.Expression); created.isEquality {
 			created.operands[0], created.operands[1] = scalar.SelectInstants(created.operands[0], created.operands[1])

@@ -86,6 +86,21 @@ func (replay *replay) setTarget(table *source) {
 	}
 }
 
+// finishAssignments precedes the binding of an UPDATE's WHERE, which sees no cascade if MySQL buffers the matches. replay may be nil.
+func (replay *replay) finishAssignments() {
+	if replay != nil && replay.watcher.keys.isSorted {
+		replay.histories = nil
+	}
+}
+
+// getVisibilityCount returns 0 if replay is nil.
+func (replay *replay) getVisibilityCount() int {
+	if replay == nil {
+		return 0
+	}
+	return replay.visibilityCount
+}
+
 // completeReplay follows the binding of matches, the query for the rows of the target.
 func (binder *binder) completeReplay(matches *block) {
 	replay := binder.replay
@@ -93,7 +108,7 @@ func (binder *binder) completeReplay(matches *block) {
 	matches.from.conjuncts = repeatable
 	hoisted := binder.addVisibility(&matches.from, true)
 	for _, conjunct := range volatile {
-		if replay.visibilityCount > 0 && replay.readsCascadedValue(conjunct) {
+		if replay.histories != nil && replay.visibilityCount > 0 && replay.readsCascadedValue(conjunct) {
 			checkError(errCascadeChangesResult)
 		}
 		replay.omitsConjunct, matches.limit, matches.hasLimit = true, noLimit, false
@@ -107,7 +122,7 @@ func (binder *binder) completeReplay(matches *block) {
 
 // readsCascadedValue reports false only if no cascade has changed what conjunct, one of the statement's WHERE, reads.
 func (replay *replay) readsCascadedValue(conjunct *predicate) bool {
-	return conjunct.hasSubquery && !conjunct.slots.Empty() || !conjunct.slots.SubsetOf(replay.target.slots) || conjunct.slots.Intersects(replay.watcher.changedTargetSlots)
+	return conjunct.seesCascades || !conjunct.slots.SubsetOf(replay.target.slots) || conjunct.slots.Intersects(replay.watcher.changedTargetSlots)
 }
 
 // isReplaying reports whether the subquery at depth, or the statement itself at 0, may be evaluated for each row of the target.
@@ -165,20 +180,20 @@ func (binder *binder) addListVisibility(list *membership) {
 	}
 }
 
-// expandReplayedList returns nil, or for a replay an equivalent of left IN list whose subqueries see the cascades. It expands DISTINCT, a UNION, and a conjunct that selects a key of GROUP BY.
-func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator string, list *ast.Subquery, isConjunct bool) ast.Expr {
+// expandReplayedList returns nil, or for a replay an equivalent of left IN list whose subqueries see the cascades. It expands DISTINCT, a UNION, and a list that selects a key of GROUP BY in a conjunct or, unless isNegated, elsewhere in WHERE.
+func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator string, list *ast.Subquery, isConjunct, isNegated bool) ast.Expr {
 	if operator != ast.EqualStr || !binder.isReplaying(binder.subqueryDepth) {
 		return nil
 	}
 	makeTest := func(query ast.SelectStatement) ast.Expr {
-		if expanded := binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query}, isConjunct); expanded != nil {
+		if expanded := binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query}, isConjunct, isNegated); expanded != nil {
 			return expanded
 		}
 		return &ast.ComparisonExpr{Left: left, Operator: ast.InStr, Right: &ast.Subquery{Select: query}}
 	}
 	switch query := list.Select.(type) {
 	case *ast.ParenSelect:
-		return binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query.Select}, isConjunct)
+		return binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query.Select}, isConjunct, isNegated)
 	case *ast.SetOp:
 		if strings.HasPrefix(query.Type, ast.UnionStr) && query.Limit == nil {
 			if first, second := addCommonTables(query.Left, query.With), addCommonTables(query.Right, query.With); first != nil && second != nil {
@@ -191,7 +206,7 @@ func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator s
 			duplicated.QueryOpts.Distinct = false
 			return makeTest(&duplicated)
 		}
-		if key := findSelectedGroupKey(query); key != nil && isConjunct && !binder.replay.watcher.materializesGroups {
+		if key := findSelectedGroupKey(query); key != nil && (isConjunct || !isNegated && names.clause == whereClause) && !binder.replay.watcher.materializesGroups {
 			// The ungrouped list keeps the target from being scanned.
 			ungrouped, matching := *query, *query
 			ungrouped.GroupBy, ungrouped.Having, ungrouped.OrderBy = nil, nil, nil
@@ -203,7 +218,13 @@ func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator s
 			replay := binder.replay
 			replay.expandsGroups = true
 			addRunCost := &replayCondition{replay.targetSlots, func(*sql.Context, sql.Row) (bool, error) { return true, replay.addCost(groupedRunCost) }}
-			return &ast.AndExpr{Left: makeTest(&ungrouped), Right: &ast.AndExpr{Left: InjectExpression(addRunCost), Right: &ast.ExistsExpr{Subquery: &ast.Subquery{Select: &matching}}}}
+			isListed := &ast.AndExpr{Left: makeTest(&ungrouped), Right: &ast.AndExpr{Left: InjectExpression(addRunCost), Right: &ast.ExistsExpr{Subquery: &ast.Subquery{Select: &matching}}}}
+			if isConjunct {
+				return isListed
+			}
+			// EXISTS is never NULL, so the list as written decides between NULL and FALSE.
+			isUnknown := &ast.IsExpr{Operator: ast.IsNullStr, Expr: InjectExpression(binder.bindAny(names, left, operator, list, false))}
+			return &ast.OrExpr{Left: isListed, Right: &ast.AndExpr{Left: isUnknown, Right: &ast.NullVal{}}}
 		}
 	}
 	return nil

@@ -58,9 +58,10 @@ func (binder *binder) bindSubqueryComparison(names *scope, syntax *ast.Compariso
 	case quantifier == sqlparse.AllFunction:
 		operator = negatedComparisons[operator]
 	}
-	isConjunct := binder.conjunct == ast.Expr(syntax) && syntax.Operator != ast.NotInStr && quantifier != sqlparse.AllFunction
+	isNegated := syntax.Operator == ast.NotInStr || quantifier == sqlparse.AllFunction
+	isConjunct := binder.conjunct == ast.Expr(syntax) && !isNegated
 	var test sql.Expression
-	if expanded := binder.expandReplayedList(names, syntax.Left, operator, inner, isConjunct); expanded != nil {
+	if expanded := binder.expandReplayedList(names, syntax.Left, operator, inner, isConjunct, isNegated); expanded != nil {
 		test = binder.bindExpression(names, expanded)
 	} else {
 		test = binder.bindAny(names, syntax.Left, operator, inner, isConjunct)
@@ -68,7 +69,7 @@ func (binder *binder) bindSubqueryComparison(names *scope, syntax *ast.Compariso
 	if list, isMembership := test.(*membership); isMembership && !isConjunct {
 		list.checkNullAwareLookup(binder)
 	}
-	if syntax.Operator == ast.NotInStr || quantifier == sqlparse.AllFunction {
+	if isNegated {
 		return binder.bindExpression(names, &ast.NotExpr{Expr: InjectExpression(test)})
 	}
 	return test

@@ -321,6 +321,7 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 	for _, changed := range bound.targets {
 		binder.bindZoneChecks(changed, func(index int) bool { return slices.Contains(changed.assignedColumns, index) })
 	}
+	binder.replay.finishAssignments()
 	return binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
 }
 

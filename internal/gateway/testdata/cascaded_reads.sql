@@ -101,6 +101,7 @@ DELETE FROM topics WHERE EXISTS (SELECT 1 FROM replies WHERE topic = topics.id A
 DELETE FROM topics WHERE id IN (SELECT topic FROM replies WHERE RAND() < 2) => error 1235
 DELETE FROM topics WHERE id IN (SELECT DISTINCT topic FROM replies) => error 1235
 DELETE FROM topics WHERE id IN (SELECT topic FROM replies GROUP BY 1) => error 1235
+DELETE FROM topics WHERE id = 9 OR id IN (SELECT topic FROM replies GROUP BY topic) => error 1235
 DELETE FROM topics WHERE id IN (SELECT topic t FROM replies GROUP BY t HAVING COUNT(*) > 0) => error 1235
 DELETE FROM topics WHERE id IN (SELECT replies.topic FROM replies GROUP BY topic UNION SELECT 9) => error 1235
 DELETE FROM topics WHERE id IN (WITH c AS (SELECT 9 id) SELECT topic FROM replies UNION SELECT id FROM c) => error 1235
@@ -117,3 +118,17 @@ UPDATE codes SET code = CHAR(96 + id)
 UPDATE codes SET code = CONCAT('z', (SELECT COUNT(*) FROM coded WHERE code <= codes.code), UUID()) => error 1235
 UPDATE codes SET code = CONCAT('z', (SELECT COUNT(*) FROM coded WHERE code <= codes.code), SYSDATE(6)) => error 1235
 UPDATE codes SET code = CONCAT(id, (SELECT COUNT(*) FROM coded WHERE code = codes.code), SYSDATE(6))
+-- Only the assignments of an UPDATE of the primary key see its cascades.
+CREATE TABLE members (id INT PRIMARY KEY, inviter INT, n INT, FOREIGN KEY (inviter) REFERENCES members (id) ON DELETE SET NULL)
+CREATE TABLE messages (sender INT, receiver INT, FOREIGN KEY (sender) REFERENCES members (id) ON DELETE CASCADE ON UPDATE CASCADE)
+INSERT INTO members VALUES (1, NULL, 0), (2, NULL, 0), (3, NULL, NULL), (4, NULL, 0), (5, 4, 0)
+INSERT INTO messages VALUES (1, 2), (2, 1), (4, NULL)
+UPDATE members SET n = (SELECT COUNT(*) FROM messages WHERE sender = members.id), id = id + 100 WHERE id IN (SELECT receiver FROM messages WHERE sender < 100)
+SELECT id, n FROM members WHERE id > 100 ORDER BY id => 101,1 | 102,1
+-- A random sample is read once, even if the cascade changes the written table.
+DELETE FROM members WHERE id IN (SELECT sender FROM (SELECT sender FROM messages WHERE sender < 102 ORDER BY RAND() LIMIT 9) sample)
+SELECT id, inviter FROM members ORDER BY id => 3,NULL | 5,NULL | 102,NULL
+-- A grouped list under OR is still NULL for a NULL operand.
+INSERT INTO messages VALUES (5, 7)
+DELETE FROM members WHERE NOT (n IN (SELECT receiver FROM messages GROUP BY receiver)) OR id = 9
+SELECT id FROM members ORDER BY id => 3 | 102
