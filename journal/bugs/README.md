@@ -494,7 +494,8 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [The replay of a grouped list took quadratic time](grouped-list-replay-is-quadratic.md)
 - [An `UPDATE` of the primary key was refused for its cascades](primary-key-update-is-refused.md)
 - [A write with `SYSDATE()`, `UUID()` or a random sample was refused for a harmless cascade](volatile-write-with-own-cascade-is-refused.md)
-- [Four rare forms have other values than in MySQL (open)](four-rare-values-differ.md)
+- [A later window, or one over a join, sorted a repeated hour by instants](later-window-orders-by-instant.md)
+- [Three rare forms have other values than in MySQL (open)](four-rare-values-differ.md)
 - [A parameter lost characters after `SET NAMES`](prepared-parameter-loses-characters.md)
 - [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)
 - [Hundreds of unreserved words failed as names](foreign-key-on-keyword-column.md)

@@ -15,7 +15,7 @@ Now this does as MySQL for the ranking functions, and for counts, sums, bit oper
 With any other `RANGE` frame MySQL contradicts itself: `MAX` is NULL for a frame that has rows, and a sum of positive values is negative. That is error 1235, only for a partition whose local times are out of order.
 An independent model tester asked for a running `MAX` over the default frame (`running_maximum_is_refused`). For ascending values MySQL returned 4, 7, 3, 4, 8, which first looked inconsistent.
 It has a rule: MySQL reads that frame from its start for each row, and stops at the first greater local time. `findPeerEnd` does the same. Of 1,120 generated queries, only `MAX` of the sort key itself differed, which stays rejected.
-So does a query with several orders of windows. MySQL loses the instants between its sorts, so there a later window's ranks and counts are in the order of local times, and here in that of instants.
+MySQL loses the instants between its sorts, so [a later window](later-window-orders-by-instant.md) is in the order of local times.
 
 **Test.** The scripts, and `testdata/repeated_hour.sql` of `TestGateway`.
 

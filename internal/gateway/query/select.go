@@ -51,8 +51,6 @@ type block struct {
 
 	namedWindows ast.Window
 	windows      []*windowCall
-	// hasSeveralWindowOrders is set if two of windows have different keys.
-	hasSeveralWindowOrders bool
 
 	isDistinct    bool
 	order         []sortKey
@@ -200,7 +198,7 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
 		block.offset, block.limit = binder.bindCount(syntax.Limit.Offset, "OFFSET"), binder.bindCount(syntax.Limit.Rowcount, "LIMIT")
 	}
-	if binder.volatileCount > 0 {
+	if block.selectWindowKeys(binder.ctx); binder.volatileCount > 0 {
 		checkSeededRandom(binder.ctx, block)
 	}
 	if block.rollup != nil && len(block.windows) > 0 {

@@ -91,7 +91,7 @@ func (partition *partition) emitRows(emit func() error) error {
 	defer partition.memory.ReleaseAll(partition.ctx)
 	if call := partition.call; call.instantKeys != nil && call.needsOrderedLocalTimes() &&
 		!slices.IsSortedFunc(partition.entries, func(left, right sortEntry) int { return bytes.Compare(left.key, right.key) }) {
-		return sqlerror.NewNotSupported("%s over this RANGE frame in the hour that the time zone repeats; use ROWS, or order by UNIX_TIMESTAMP of the column", strings.ToUpper(call.name))
+		return sqlerror.NewNotSupported("%s over this frame in the hour that the time zone repeats; order by UNIX_TIMESTAMP of the column", strings.ToUpper(call.name))
 	}
 	if call := partition.call; call.instantKeys != nil && call.isRange && call.isExtreme() {
 		var greatest []byte

@@ -27,13 +27,15 @@ type windowCall struct {
 
 	// partition and order have the local time of a TIMESTAMP, which decides partitions, peers and frames.
 	partition, order []sortKey
-	// instantKeys has both with instants, by which the rows are sorted. It is nil if no key is a local time.
+	// instantKeys has both with instants, by which the rows are sorted. It is nil if no key is a local time, or after selectWindowKeys.
 	instantKeys []sortKey
 	isRange     bool
 	start, end  frameBound
 
 	// windowName is empty unless OVER has only the name of a window.
 	windowName string
+	// baseWindow is the name of the window that OVER has or extends, or empty.
+	baseWindow ast.ColIdent
 
 	block  *block
 	reads  sql.ColSet
@@ -57,7 +59,7 @@ var windowArgumentCounts = map[string][2]int{
 }
 
 func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Expression {
-	call, inner := &windowCall{name: syntax.Name.Lowered(), count: 1, block: names.block}, *names
+	call, inner := &windowCall{name: syntax.Name.Lowered(), count: 1, baseWindow: syntax.Over.NameRef, block: names.block}, *names
 	if names.clause != selectClause && names.clause != orderClause || names.isInAggregate || names.isInWindow {
 		checkError(sqlerror.WindowMisused.New("You cannot use the window function '%s' in this context", call.name))
 	}
@@ -101,9 +103,6 @@ func (binder *binder) bindWindowCall(names *scope, syntax *ast.FuncExpr) sql.Exp
 		}
 	}
 	call.reads = call.reads.Union(findKeySlots(call.partition)).Union(findKeySlots(call.order))
-	if len(names.block.windows) > 0 && names.block.windows[0].formatKeys() != call.formatKeys() {
-		names.block.hasSeveralWindowOrders = true
-	}
 	if names.block.windows = append(names.block.windows, call); len(names.block.windows) > maxWindowCallCount {
 		checkError(sqlerror.TooManyColumns.New("Too many columns: a SELECT may call %d window functions", maxWindowCallCount))
 	}
@@ -131,12 +130,12 @@ func (call *windowCall) needsOrderedLocalTimes() bool {
 	case "row_number", "rank", "dense_rank", "ntile", "lag", "lead":
 		return false
 	case "percent_rank", "cume_dist":
-		return call.sharesWindowWithExtreme()
+		return !call.isRange || call.sharesWindowWithExtreme()
 	case "count", "sum", "avg", "bit_and", "bit_or", "bit_xor", "first_value", "last_value", "min", "max":
 		if call.start.kind == ast.UnboundedPreceding && call.end.kind == ast.CurrentRow {
-			// MySQL loses the instants between two sorts, and takes the extreme of the first sort key from a bound of the frame.
-			return call.isRange && call.sharesWindowWithExtreme() || call.isExtreme() && (call.block.hasSeveralWindowOrders ||
-				len(call.order) > 0 && scalar.IsLocalTime(call.order[0].value) && call.aggregate.findSlots().Equals(findSlots(call.order[0].value)))
+			// MySQL takes the extreme of the first sort key from a bound of the frame.
+			return call.isRange && call.sharesWindowWithExtreme() || call.isExtreme() &&
+				len(call.order) > 0 && scalar.IsLocalTime(call.order[0].value) && call.aggregate.findSlots().Equals(findSlots(call.order[0].value))
 		}
 	}
 	return call.isRange && (call.start.kind != ast.UnboundedPreceding || call.end.kind != ast.UnboundedFollowing)

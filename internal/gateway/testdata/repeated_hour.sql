@@ -34,7 +34,6 @@ SELECT COUNT(*) OVER (ORDER BY at), RANK() OVER (ORDER BY at), PERCENT_RANK() OV
 SELECT RANK() OVER (ORDER BY at), COUNT(*) OVER (PARTITION BY at) FROM samples WHERE id IN (2, 5) => 1,2 | 1,2
 SELECT MAX(id) OVER (ORDER BY at), MIN(-id) OVER (ORDER BY at) FROM samples ORDER BY id => 1,-1 | 2,-2 | 5,-5 | 1,-1 | 2,-2 | 6,-6
 SELECT MAX(at) OVER (ORDER BY at) FROM samples => error 1235
-SELECT MAX(id) OVER (ORDER BY at), MIN(id) OVER (ORDER BY at DESC) FROM samples => error 1235
 SELECT MAX(id) OVER (ORDER BY at RANGE CURRENT ROW) FROM samples => error 1235
 SELECT COUNT(*) OVER (ORDER BY at RANGE INTERVAL 30 MINUTE PRECEDING) FROM samples => error 1235
 SELECT COUNT(*) OVER (ORDER BY at RANGE INTERVAL 30 MINUTE PRECEDING) FROM samples WHERE id NOT IN (4, 5) ORDER BY id => 1 | 1 | 2 | 2
@@ -42,3 +41,18 @@ SELECT MAX(id) OVER (ORDER BY at ROWS 1 PRECEDING) FROM samples ORDER BY id => 1
 SELECT MAX(id) OVER w, SUM(id) OVER w FROM samples WINDOW w AS (ORDER BY at) => error 1235
 SELECT MAX(id) OVER w, CUME_DIST() OVER w FROM samples WINDOW w AS (ORDER BY at) => error 1235
 SELECT MAX(id) OVER w, MIN(-id) OVER w, RANK() OVER w > 0 FROM samples WINDOW w AS (ORDER BY at) ORDER BY id => 1,-1,1 | 2,-2,1 | 5,-5,1 | 1,-1,1 | 2,-2,1 | 6,-6,1
+SELECT CUME_DIST() OVER (ORDER BY at ROWS 1 PRECEDING) FROM samples => error 1235
+-- Only the first sort of one table uses instants.
+SELECT MAX(id) OVER (ORDER BY at), MIN(id) OVER (ORDER BY at DESC) FROM samples ORDER BY id => 1,1 | 2,2 | 5,3 | 1,2 | 2,2 | 6,6
+SELECT COUNT(*) OVER (), RANK() OVER (ORDER BY at) FROM samples ORDER BY id => 6,1 | 6,3 | 6,5 | 6,2 | 6,3 | 6,6
+SELECT RANK() OVER (ORDER BY at), RANK() OVER w FROM samples WINDOW w AS (ORDER BY id) ORDER BY id => 1,1 | 3,2 | 5,3 | 2,4 | 3,5 | 6,6
+SELECT RANK() OVER (w ORDER BY at) FROM samples WINDOW w AS (PARTITION BY id > 0) ORDER BY id => 1 | 3 | 5 | 2 | 3 | 6
+SELECT RANK() OVER (PARTITION BY at), RANK() OVER (ORDER BY id), RANK() OVER (ORDER BY at) FROM samples ORDER BY id => 1,1,1 | 1,2,2 | 1,3,3 | 1,4,4 | 1,5,5 | 1,6,6
+SELECT COUNT(*) OVER (ORDER BY a.at RANGE INTERVAL 30 MINUTE PRECEDING) FROM samples a JOIN samples b USING (id) ORDER BY id => 1 | 3 | 3 | 2 | 3 | 2
+SELECT RANK() OVER (ORDER BY a.at) FROM samples a JOIN samples b ON b.id = 1 ORDER BY a.id => 1 | 2 | 3 | 4 | 5 | 6
+SELECT RANK() OVER (ORDER BY at) FROM samples WHERE id IN (SELECT id FROM samples) ORDER BY id => 1 | 3 | 5 | 2 | 3 | 6
+SELECT RANK() OVER (ORDER BY at) FROM (SELECT * FROM samples) merged ORDER BY id => 1 | 2 | 3 | 4 | 5 | 6
+SELECT RANK() OVER (ORDER BY at) FROM (SELECT * FROM samples LIMIT 9) materialized ORDER BY id => 1 | 3 | 5 | 2 | 3 | 6
+SELECT RANK() OVER (ORDER BY at) FROM samples GROUP BY id ORDER BY id => 1 | 2 | 3 | 4 | 5 | 6
+SELECT RANK() OVER (ORDER BY at), COUNT(*) FROM samples GROUP BY id ORDER BY id => 1,1 | 3,1 | 5,1 | 2,1 | 3,1 | 6,1
+SELECT DISTINCT id, RANK() OVER (ORDER BY at) FROM samples ORDER BY id => 1,1 | 2,2 | 3,3 | 4,4 | 5,5 | 6,6

@@ -1,4 +1,4 @@
-"""In a repeated hour, MySQL 8.4 sorts a later window, and one over a join, by local times. --control uses a fixed offset."""
+"""In a repeated hour, a later window, or one over a join, sorts by instants, and in MySQL 8.4 by local times. --control uses a fixed offset."""
 from connectors_support import compare_result
 from reproduction import run_reproduction
 
