@@ -400,6 +400,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A promoted meta node passed for a learner](promoted-member-passes-for-learner.md)
 - [A meta leader omitted the marks of an unproved start](meta-leader-omits-unproved-marks.md)
 - [Damage to etcd's tables of members and leases went unnoticed](damaged-etcd-tables-pass-for-intact.md)
+- [A healthy meta node exited as damaged after a snapshot](snapshot-marks-meta-as-damaged.md)
 - [`range split` failed just after the death of a store](split-fails-after-store-death.md)
 - [`accept-old-disk` waited for clients, and then omitted tables](old-disk-acceptance-waits-for-clients.md)
 - [A meta node led for 7 s without serving](unready-meta-leader-stalls-cluster.md)

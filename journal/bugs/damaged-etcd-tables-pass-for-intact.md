@@ -10,6 +10,7 @@ One with two hidden members started as the only voter, and panicked only because
 **Fix.** A start compares the members with Raft's configuration in the same file, and looks up the lease of each renewal key. After a mismatch the node exits before it votes, and its next start rejoins with a copy.
 
 **Argument.** etcd commits both copies of each fact together, so one damaged copy differs from the other. A commit between its two writes of a change of members, followed by a crash, only causes a needless rejoin.
+A received snapshot [broke that premise](snapshot-marks-meta-as-damaged.md).
 
 | Rejected | Why |
 |---|---|

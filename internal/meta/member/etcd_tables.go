@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"rangefill/internal/cluster/metakv"
 )
@@ -22,37 +24,48 @@ const minLeaseLifetime = 365 * 24 * time.Hour
 
 // reopenEtcd is openEtcd for existing files, and marks the disk as damaged if the tables without checksums are.
 func (member *Member) reopenEtcd(ctx context.Context, lastLogIndex uint64) (*etcdserver.EtcdServer, error) {
+	log, snapshot, err := member.openLog(wal.OpenForRead)
+	if err != nil {
+		return nil, err
+	}
+	_ = log.Close() // It is read-only.
 	server, err := member.openEtcd(nil, false, 0)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkAppliedIndex(server, lastLogIndex), checkMemberTable(server), checkLeaseTable(context.WithoutCancel(ctx), server)); err != nil {
+	if err := errors.Join(checkAppliedIndex(server, lastLogIndex), checkMemberTable(server, snapshot.GetConfState()), checkLeaseTable(context.WithoutCancel(ctx), server)); err != nil {
 		server.Cleanup()
 		return nil, errors.Join(fmt.Errorf("%w: %w", err, errDamaged), member.identity.updateIdentity(func(next *identity) { next.IsDamaged = true }))
 	}
 	return server, nil
 }
 
-// checkMemberTable keeps a member from counting a quorum among the wrong voters.
-func checkMemberTable(server *etcdserver.EtcdServer) error {
+// checkMemberTable keeps a member from counting a quorum among the wrong voters. etcd can overwrite the configuration in a
+// received database with the last one that it has replayed, so snapshotConfiguration, which is from the log, confirms the table too.
+func checkMemberTable(server *etcdserver.EtcdServer, snapshotConfiguration *raftpb.ConfState) error {
 	transaction := server.Backend().ReadTx()
 	transaction.RLock()
 	configuration := schema.UnsafeConfStateFromBackend(server.Logger(), transaction)
 	transaction.RUnlock()
-	expected, actual := map[uint64]bool{}, map[uint64]bool{}
-	for _, memberID := range configuration.GetVoters() {
-		expected[memberID] = true
-	}
-	for _, memberID := range configuration.GetLearners() {
-		expected[memberID] = false
-	}
+	expected, actual := mapVoters(configuration), map[uint64]bool{}
 	for _, peer := range server.Cluster().Members() {
 		actual[uint64(peer.ID)] = !peer.IsLearner
 	}
-	if configuration != nil && !maps.Equal(actual, expected) {
-		return fmt.Errorf("etcd's table of members has is_voter_by_id=%v (expected %v)", actual, expected)
+	if configuration == nil || maps.Equal(actual, expected) || snapshotConfiguration != nil && maps.Equal(actual, mapVoters(snapshotConfiguration)) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("etcd's table of members has is_voter_by_id=%v (expected %v)", actual, expected)
+}
+
+func mapVoters(configuration *raftpb.ConfState) (isVoterByID map[uint64]bool) {
+	isVoterByID = map[uint64]bool{}
+	for _, memberID := range configuration.GetVoters() {
+		isVoterByID[memberID] = true
+	}
+	for _, memberID := range configuration.GetLearners() {
+		isVoterByID[memberID] = false
+	}
+	return isVoterByID
 }
 
 // checkLeaseTable keeps a member from rejecting the writes of a live lease, from keeping its keys after the revocation, and from ending it early.
