@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/platform/concurrency"
@@ -28,6 +29,9 @@ const (
 func (leader *leader) isSealedOnServingVoters(ctx context.Context, keyspaceID uint32) bool {
 	ctx, cancel := leader.runtime.WithTimeout(ctx, incompleteTableTimeout)
 	defer cancel()
+	if leader.meta.RequireFeature(ctx, clusterversion.ReportedSeals) != nil {
+		return false
+	}
 	var mutex sync.Mutex
 	sealedByRangeID := map[uint64][]sealedReplica{}
 	requests := concurrency.NewWaitGroup(leader.runtime)

@@ -429,6 +429,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [The page of a missing job showed two errors](missing-job-page-shows-two-errors.md)
 - [`accept-old-disk` served a half-filled table](old-disk-serves-half-filled-table.md)
 - [`accept-old-disk` always failed for an incomplete table with a foreign key](old-disk-with-foreign-key-is-never-accepted.md)
+- [`accept-old-disk` took a store of 23a1ea9f for complete](old-disk-trusts-previous-release.md)
 - [A torn write made a meta node ignore `confirm-disk`](torn-meta-write-voids-confirmation.md)
 - [`verify-rows` named valid rows, and their export did not load](valid-rows-are-called-invalid.md)
 - [An oversized row took five times its size before error 1118](oversized-row-is-copied-before-refusal.md)

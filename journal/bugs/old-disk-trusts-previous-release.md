@@ -1,0 +1,13 @@
+# `accept-old-disk` took a store of 23a1ea9f for complete
+
+Found by an independent model tester: `old_disk_trusts_previous_release_store`. [The shortcut for complete tables](old-disk-with-foreign-key-is-never-accepted.md) caused it.
+
+**Symptom.** In a mixed cluster, a rewritten table of 3,000 rows kept its name and had none.
+
+**Cause.** Meta took the absence of a range from a store's list of unsealed ranges for a seal. 23a1ea9f sends no such list.
+
+**Fix.** The shortcut needs cluster version 7, which no such store can join. Before the finalization the table is always renamed.
+
+**Limit, by reading.** `range recover` uses the same list, so it [trusts a store of 23a1ea9f](accepted-loss-deletes-rewritten-rows.md) as that release did, until the store is upgraded.
+
+**Test.** The script. The simulation accepts no loss.
