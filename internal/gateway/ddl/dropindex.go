@@ -26,7 +26,7 @@ func (change *Change) dropIndex(ctx *sql.Context, table catalog.Table, clause *a
 			return err
 		}
 	}
-	err := change.awaitDrop(ctx, table.TableId, []*pb.Index{table.FindIndex(name)}, func(ctx context.Context) error { return change.Jobs.DropIndex(ctx, table.Table, name) })
+	err := change.awaitDrop(ctx, table.Table, []*pb.Index{table.FindIndex(name)}, func(ctx context.Context) error { return change.Jobs.DropIndex(ctx, table.Table, name) })
 	if failure, ok := errors.AsType[*pb.JobFailure](err); ok {
 		return sqlerror.DowngradeError(ctx, clause.IfExists && failure.Kind == pb.FailureKind_FAILURE_KIND_INDEX_NOT_FOUND, sqlerror.KeyNotDropped, err)
 	} else if err != nil {
@@ -63,5 +63,5 @@ func (change *Change) dropPublicIndexes(ctx *sql.Context, table catalog.Table, d
 	if err != nil {
 		return err
 	}
-	return change.awaitDrop(ctx, table.TableId, dropped, func(ctx context.Context) error { return change.Jobs.Wait(ctx, jobID) })
+	return change.awaitDrop(ctx, table.Table, dropped, func(ctx context.Context) error { return change.Jobs.Wait(ctx, jobID) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -108,17 +109,21 @@ func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID ui
 
 // awaitDrop runs drop, which submits the removal of public indexes and waits for it. That cannot be undone. If none of the indexes
 // can reject a row, the statement thus succeeds after LockTimeout, as soon as they are not public. The job continues.
-func (change *Change) awaitDrop(ctx context.Context, tableID uint64, indexes []*pb.Index, drop func(context.Context) error) error {
+func (change *Change) awaitDrop(ctx context.Context, table *pb.Table, indexes []*pb.Index, drop func(context.Context) error) error {
 	errHidden := errors.New("the indexes are no longer public")
 	waitContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	mayRejectRows := func(index *pb.Index) bool {
-		return index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC || index.IsUnique || slices.ContainsFunc(index.Parts, func(part *pb.KeyPart) bool { return part.Expression != "" })
+		if index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC {
+			return true
+		}
+		encoder, err := rowcodec.NewIndexEncoder(table, index)
+		return err != nil || encoder.MayRejectRow()
 	}
 	if change.LockTimeout > 0 && !slices.ContainsFunc(indexes, mayRejectRows) {
 		go func() {
 			for delay := change.LockTimeout; concurrency.Sleep(waitContext, concurrency.System, delay) == nil; delay = change.LockTimeout / pollsPerLockTimeout {
-				if change.areHiddenByDrop(waitContext, tableID, indexes) {
+				if change.areHiddenByDrop(waitContext, table.TableId, indexes) {
 					cancel(errHidden)
 				}
 			}
