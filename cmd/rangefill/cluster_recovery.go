@@ -141,13 +141,15 @@ func printCatalogDifferences(output io.Writer, differences *pb.AcceptOldMetaResp
 
 func newExportKeyspaceCommand() *cobra.Command {
 	var tableName string
+	var isAmbiguityAccepted bool
 	command := makeClientCommand(&cobra.Command{
-		Use:   "export-keyspace KEYSPACE_ID [--as DB.TABLE]",
+		Use:   "export-keyspace KEYSPACE_ID [--as DB.TABLE [--accept-ambiguous-values]]",
 		Short: "Print the rows of a keyspace, also of one whose definition is lost",
 		Long: `Print one snapshot of a keyspace, such as an orphaned one that 'rangefill cluster delete-orphaned-data' lists.
 
 Without a flag, print the key and the stored fields of each row in hexadecimal. With --as, print INSERT statements
-for that table. Create it first with the lost table's CREATE TABLE and every later ALTER TABLE, since a row stores no types.`,
+for that table. Create it first with the lost table's CREATE TABLE and every later ALTER TABLE, since a row stores no types.
+It prints nothing and fails if the values depend on a DROP COLUMN or an ADD COLUMN that the rows cannot confirm.`,
 		Example: "  rangefill cluster export-keyspace --dir /tmp/shop 17 --as shop.orders > orders.sql",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -162,10 +164,14 @@ for that table. Create it first with the lost table's CREATE TABLE and every lat
 			}
 		}
 		output := bufio.NewWriter(command.OutOrStdout())
-		printWarning := func(warning string) { command.PrintErrln("Warning:", escapeText(warning)) }
-		return errors.Join(client.ExportKeyspace(command.Context(), uint32(keyspaceID), table.Table, output, printWarning), output.Flush())
+		err = client.ExportKeyspace(command.Context(), uint32(keyspaceID), table.Table, isAmbiguityAccepted, output)
+		if errors.Is(err, admin.ErrAmbiguousExport) {
+			return fmt.Errorf("%w; correct the table, or pass --accept-ambiguous-values and check the rows before you delete the keyspace", err)
+		}
+		return errors.Join(err, output.Flush())
 	})
 	command.Flags().StringVar(&tableName, "as", "", "table whose columns decode the rows")
+	command.Flags().BoolVar(&isAmbiguityAccepted, "accept-ambiguous-values", false, "export although added or dropped columns may be misread")
 	return command
 }
 

@@ -25,8 +25,8 @@ const (
 )
 
 // ExportKeyspace writes one snapshot of a keyspace, which need not belong to a table. With a definition, it writes INSERT statements
-// for that table. With nil, it writes the key and the stored fields of each row in hexadecimal. onWarning follows the last row.
-func (client *Client) ExportKeyspace(ctx context.Context, keyspaceID uint32, definition *pb.Table, output io.Writer, onWarning func(string)) error {
+// for that table. With nil, it writes the key and the stored fields of each row in hexadecimal. ErrAmbiguousExport precedes all output.
+func (client *Client) ExportKeyspace(ctx context.Context, keyspaceID uint32, definition *pb.Table, isAmbiguityAccepted bool, output io.Writer) error {
 	if err := verify.CheckQuorums(ctx, client.Meta, keyspaceID); err != nil {
 		return fmt.Errorf("keyspace_id=%d does not exist or is unavailable: %w", keyspaceID, err)
 	}
@@ -43,36 +43,40 @@ func (client *Client) ExportKeyspace(ctx context.Context, keyspaceID uint32, def
 		if err != nil {
 			return err
 		}
-		usage := fieldUsage{valueCounts: make([]uint64, definition.CountFields())}
-		defer func() {
-			for _, warning := range usage.listWarnings(definition) {
-				onWarning(warning)
-			}
-		}()
-		formatRow = func(pair *pb.KeyValue) (string, error) {
-			usage.addRow(pair.Value)
-			return formatInsert(table, validator, pair)
-		}
-		if _, err := fmt.Fprintln(output, "SET time_zone = '+00:00', "+strictModeAssignment+", foreign_key_checks = 0;"); err != nil {
-			return err
-		}
+		formatRow = func(pair *pb.KeyValue) (string, error) { return formatInsert(table, validator, pair) }
 	}
 	kv := kvclient.Connect(client.Meta)
 	return verify.RunWhileAvailable(ctx, client.Meta, []uint32{keyspaceID}, func(ctx context.Context) error {
-		return verify.WithSnapshot(ctx, client.Meta, kv, func(snapshot *txn.Transaction) (err error) {
-			for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && err == nil; {
-				var pairs []*pb.KeyValue
-				pairs, span, err = kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: snapshot.GetStartTimestamp(), Span: span})
-				for _, pair := range pairs {
-					line, err := formatRow(pair)
-					if err != nil {
-						return fmt.Errorf("row_key=%x: %w", pair.Key, err)
-					} else if _, err := fmt.Fprintln(output, line); err != nil {
-						return err
+		return verify.WithSnapshot(ctx, client.Meta, kv, func(snapshot *txn.Transaction) error {
+			scanRows := func(visit func(*pb.KeyValue) error) (err error) {
+				for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && err == nil; {
+					var pairs []*pb.KeyValue
+					pairs, span, err = kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: snapshot.GetStartTimestamp(), Span: span})
+					for _, pair := range pairs {
+						if err := visit(pair); err != nil {
+							return fmt.Errorf("row_key=%x: %w", pair.Key, err)
+						}
 					}
 				}
+				return err
 			}
-			return err
+			if definition != nil && !isAmbiguityAccepted {
+				if err := checkAmbiguities(definition, scanRows); err != nil {
+					return err
+				}
+			}
+			if definition != nil {
+				if _, err := fmt.Fprintln(output, "SET time_zone = '+00:00', "+strictModeAssignment+", foreign_key_checks = 0;"); err != nil {
+					return err
+				}
+			}
+			return scanRows(func(pair *pb.KeyValue) error {
+				line, err := formatRow(pair)
+				if err == nil {
+					_, err = fmt.Fprintln(output, line)
+				}
+				return err
+			})
 		})
 	})
 }

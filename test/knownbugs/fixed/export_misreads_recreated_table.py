@@ -18,10 +18,13 @@ def reproduce_bug(cluster, is_control):
     statements_by_table = {
         "rewritten": ["CREATE TABLE rewritten (id INT PRIMARY KEY, legacy INT, quantity INT, price INT)", "ALTER TABLE rewritten DROP COLUMN legacy"],
         "stamped": ["CREATE TABLE stamped (id INT PRIMARY KEY, quantity INT, price INT)", f"ALTER TABLE stamped ADD COLUMN created_at DATETIME(6) DEFAULT {default}"]}
+    if not is_control:
+        # The field of the dropped column stays empty although the columns are shifted.
+        statements_by_table["sparse"] = [statement.replace("rewritten", "sparse") for statement in statements_by_table["rewritten"]]
     for table, (creation, change) in statements_by_table.items():
         root.run_sql(creation, f"INSERT INTO {table} (id, quantity, price) VALUES (1, 2, 300)", change)
     if not is_control:
-        root.run_sql("ALTER TABLE rewritten FORCE")
+        root.run_sql("ALTER TABLE rewritten FORCE", "UPDATE sparse SET quantity = NULL", "ALTER TABLE sparse FORCE")
     expected_by_table = {table: str(root.run_sql(f"SELECT * FROM {table}")) for table in statements_by_table}
     keyspace_ids = {descriptor["table"]: int(descriptor["start_key"][:8], 16) for table in statements_by_table for descriptor in cluster.list_ranges("--table", f"d.{table}")}
     root.run_sql("SELECT SLEEP(2)")
@@ -34,8 +37,12 @@ def reproduce_bug(cluster, is_control):
         process = cluster.try_command("cluster", "export-keyspace", str(keyspace_ids[f"d.{table}"]), "--as", f"d.{table}")
         root.run_sql("SELECT 1", *process.stdout.splitlines())
         rows = str(root.run_sql(f"SELECT * FROM {table}"))
-        is_silent = process.returncode == 0 and not process.stderr
-        yield f"{table} has {expected_by_table[table]}, or a message", f"{rows} with exit status {process.returncode} and stderr={process.stderr!r}", is_silent and rows != expected_by_table[table]
+        is_refused = process.returncode != 0 and not process.stdout and "--accept-ambiguous-values" in process.stderr
+        yield f"{table} has {expected_by_table[table]}, or a failure without output", f"{rows} with exit status {process.returncode} and stderr={process.stderr!r}", not is_refused and rows != expected_by_table[table]
+    statements = cluster.run_command("cluster", "export-keyspace", str(keyspace_ids["d.stamped"]), "--as", "d.stamped", "--accept-ambiguous-values").splitlines()
+    root.run_sql("DELETE FROM stamped", *statements)
+    rows = str(root.run_sql("SELECT id, quantity, price FROM stamped"))
+    yield "the stored values after the confirmation", rows, rows != str(root.run_sql("SELECT 1, 2, 300"))
     if not is_control:
         root.run_sql("DELETE FROM rewritten", "ALTER TABLE rewritten FORCE")
         process = cluster.try_command("cluster", "export-keyspace", str(keyspace_ids["d.rewritten"]), "--as", "d.rewritten")
