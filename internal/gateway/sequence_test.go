@@ -22,7 +22,7 @@ func TestSequences(t *testing.T) {
 		"concurrent_batches": testConcurrentBatches, "repeated_row_ids": testRepeatedRowIDs,
 		"initial_counter": testCounterIsPublishedWithTable, "hot_row": testGeneratingStatementIsNotForwarded, "retries": testRetriesReuseValues,
 		"cached_counter": testCachedCounterIsNotLowered, "lock_wait": testWaitingInsertTakesNewValue, "upsert_collision": testUpsertSkipsExistingValue,
-		"failing_query": testFailingQueryTakesNoValues,
+		"failing_query": testFailingQueryTakesNoValues, "recovery_margin": testValueBeyondMarginAdvancesPosition,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster, name)) })
 	}

@@ -440,6 +440,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A plain read made a `READ COMMITTED` transaction fail](read-committed-plain-read-conflicts.md)
 - [The stores accepted a survivor of meta that had forgotten a drop](recovered-meta-forgets-drop.md)
 - [`recover-meta` issued range ids again](recovered-meta-reissues-range-ids.md)
+- [`recover-meta` issued the `AUTO_INCREMENT` value of a deleted row again](recovered-meta-reissues-deleted-id.md)
 - [A restore of large definitions never ended](restore-of-large-definitions-never-ends.md)
 - [A restore reported 100% while its index job was paused](restore-reports-completion-before-indexes.md)
 - [A retried transaction starved beside small writers](retried-transaction-starves.md)

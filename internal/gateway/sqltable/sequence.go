@@ -73,6 +73,8 @@ type sequence struct {
 	// The last reserveBlock replaced previousCounter at counterRevision.
 	previousCounter uint64
 	counterRevision int64
+	// recoveredCounter is a lower bound of the counter after any recovery of meta that the stores accept.
+	recoveredCounter uint64
 	// usedCount is a decaying count of the values that statements have taken, less a penalty for discarded ones.
 	usedCount uint64
 }
@@ -164,7 +166,7 @@ func (sequence *sequence) returnValues(ctx context.Context, end uint64) error {
 			return err
 		}
 		// The write may apply even after an error. Other gateways may have cached previousCounter.
-		sequence.end = max(sequence.next, sequence.previousCounter)
+		sequence.end, sequence.recoveredCounter = max(sequence.next, sequence.previousCounter), 0
 		_, err = sequence.writeCounter(ctx, entry, sequence.end)
 		return err
 	})
@@ -225,11 +227,26 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 				return err
 			}
 		} else if result.IsApplied {
+			if err := sequence.persistCounter(ctx, end, result.Revision); err != nil {
+				return err
+			}
 			sequence.end, sequence.reservedAt, sequence.blockWriteCount = end, time.Now(), writeCount
 			sequence.previousCounter, sequence.counterRevision = counter, result.Revision
 			return nil
 		}
 	}
+}
+
+// persistCounter returns once no recovery of meta can issue a value below counter, which was written at revision. No client sees a row id.
+func (sequence *sequence) persistCounter(ctx context.Context, counter uint64, revision int64) error {
+	for counter > sequence.recoveredCounter && !sequence.id.isRowID {
+		if sequence.cluster.Catalog.PersistRevision(ctx, revision) == nil {
+			sequence.recoveredCounter = metakv.AddSequenceMargin(counter)
+		} else if err := concurrency.Sleep(ctx, concurrency.System, reserveRetryDelay); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readCounter returns the first unreserved value. A table can have rows but no counter, as after accept-old-meta.

@@ -84,6 +84,9 @@ func RecordRecovery(ctx context.Context, store metakv.Store, recoveryCount uint6
 	operations := []metakv.Operation{metakv.Put(recoveryCountKey, metakv.EncodeNumber(recoveryCount))}
 	// Otherwise the cluster is new, or the count is that of a recovery under an earlier release.
 	if entry.Exists() || hasStartedAsSurvivor {
+		if err := metakv.SkipSequenceMargins(ctx, store); err != nil {
+			return err
+		}
 		operations = append(operations, metakv.Put(recoveryFenceKey, nil), metakv.Delete(metakv.LinkCoverageKey))
 	}
 	result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(recoveryCountKey, entry.ModRevision)}, operations...)
