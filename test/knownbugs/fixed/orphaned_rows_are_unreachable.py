@@ -29,7 +29,7 @@ def reproduce_bug(cluster, is_control):
     root = cluster.open_connection()
     create_table(root, "found")
     root.run_sql("CREATE TABLE narrow (id INT PRIMARY KEY)")
-    root.run_sql(*cluster.try_command("cluster", "export-keyspace", keyspace_id, "--as", "d.found").stdout.splitlines() or ["SELECT 0"])
+    root.run_sql(*cluster.try_command("cluster", "export-keyspace", keyspace_id, "--as", "d.found", "--accept-ambiguous-values").stdout.splitlines() or ["SELECT 0"])
     rows = root.run_sql(QUERY.format("found")).rows
     yield str(expected_rows), rows, rows != expected_rows
     process = cluster.try_command("cluster", "export-keyspace", keyspace_id, "--as", "d.narrow")
