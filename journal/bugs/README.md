@@ -420,6 +420,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Limits differed from the manual](limits-differ-from-manual.md)
 - [lock_wait_timeout limited no wait](lock-wait-timeout-is-ignored.md)
 - [A dropped index rejected a long value](dropped-index-rejects-long-value.md)
+- [The unique key of a timed-out job still failed writes](timed-out-key-fails-writes.md)
 - [`LOCK TABLES` on a view did not protect its definition](locked-view-is-replaced.md)
 - [The rename of one table ignored lock_wait_timeout](rename-ignores-lock-wait-timeout.md)
 - [A dead idle gateway failed schema changes with 1205](dead-gateway-fails-ddl-with-lock-timeout.md)

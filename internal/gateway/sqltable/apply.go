@@ -55,6 +55,8 @@ func (editor *editor) applyChanges(ctx *sql.Context) error {
 func (editor *editor) writeChanges(ctx *sql.Context) error {
 	var checks []uniqueCheck
 	started, origins := editor.statement.transaction.started, editor.findOrigins()
+	rollbacks := editor.statement.getRollbacks()
+	rollbacks.refreshForGuards(ctx, editor.schema)
 	for _, change := range editor.changes {
 		previousBytes := started.GetMemoryBytes()
 		if err := editor.writeRow(ctx, change); err != nil {
@@ -84,10 +86,10 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 			return err
 		}
 	}
-	if err := editor.runUniqueChecks(ctx, checks); err != nil || editor.schema.pending == nil {
+	if err := editor.runUniqueChecks(ctx, checks); err != nil || editor.schema.pending == nil || rollbacks.containsJob(editor.schema.isChangedBy) {
 		return err
 	}
-	return editor.statement.getRollbacks().filterRejection(ctx, editor.writeTarget(ctx), editor.schema.isChangedBy)
+	return rollbacks.filterRejection(ctx, editor.writeTarget(ctx), editor.schema.isChangedBy)
 }
 
 func (editor *editor) lockGuards(ctx context.Context) error {
@@ -207,7 +209,7 @@ func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, ke
 	}
 	prefix, hasNull := key.Encoder.GetUniquePrefix(newEntry)
 	// An entry that keeps its unique value still moves, which could hide a duplicate from validation.
-	if hasNull || isPublic(key) && bytes.HasPrefix(oldEntry, prefix) {
+	if hasNull || isPublic(key) && bytes.HasPrefix(oldEntry, prefix) || editor.statement.getRollbacks().isIndexAbandoned(key) {
 		return checks, nil
 	}
 	if err := editor.requireCompleteIndex(ctx, key); err != nil {

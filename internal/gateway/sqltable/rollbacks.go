@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/cluster/metaclient"
@@ -16,6 +17,9 @@ import (
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
 )
+
+// guardRefreshBackoff keeps a slow meta from delaying every write beside a job.
+const guardRefreshBackoff = 10 * time.Second
 
 // rollbackCache lists the jobs that are rolling back. A nil one lists none.
 type rollbackCache struct {
@@ -27,6 +31,8 @@ type rollbackCache struct {
 	expiryUptime time.Duration
 	// refreshed is closed at the end of the running request, or is nil.
 	refreshed chan struct{}
+	// backoffUptime is the time until which refreshForGuards does nothing.
+	backoffUptime atomic.Int64
 }
 
 // refreshJobs returns once the cache has every rollback that started queue.RollbackNoticeDelay before the call.
@@ -49,6 +55,26 @@ func (cache *rollbackCache) refreshJobs(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// refreshForGuards precedes a write that would lock the guard of a key that a job is adding. After a failure, the write locks it.
+func (cache *rollbackCache) refreshForGuards(ctx context.Context, schema *Schema) {
+	if cache == nil || !schema.hasJobGuards() || cache.meta.Runtime.GetUptime() < time.Duration(cache.backoffUptime.Load()) {
+		return
+	}
+	refreshContext, cancel := cache.meta.Runtime.WithTimeout(ctx, queue.RollbackNoticeDelay)
+	defer cancel()
+	if cache.refreshJobs(refreshContext) != nil && ctx.Err() == nil {
+		cache.backoffUptime.Store(int64(cache.meta.Runtime.GetUptime() + guardRefreshBackoff))
+	}
+}
+
+// hasJobGuards reports whether writes of equal values conflict because of an unfinished job.
+func (schema *Schema) hasJobGuards() bool {
+	if pending := schema.pending; pending != nil && (pending.mayMergeRows || pending.target.hasJobGuards()) {
+		return true
+	}
+	return slices.ContainsFunc(schema.maintainedIndexes, func(key *accesspath.Key) bool { return key.Descriptor.IsUnique && !isEnforced(key) })
 }
 
 func (cache *rollbackCache) readJobs(ctx context.Context) error {
@@ -94,9 +120,16 @@ func (cache *rollbackCache) filterIndexRejection(ctx context.Context, cause erro
 	if cause == nil || isEnforced(key) {
 		return cause
 	}
-	return cache.filterRejection(ctx, cause, func(job *pb.Job) bool {
-		return job.Kind == pb.JobKind_JOB_KIND_INDEX_BUILD && slices.ContainsFunc(job.Indexes, key.Descriptor.HasSameKeyspace)
-	})
+	return cache.filterRejection(ctx, cause, func(job *pb.Job) bool { return isBuiltBy(key, job) })
+}
+
+// isIndexAbandoned reports whether the build of an index in any state is known to be rolling back.
+func (cache *rollbackCache) isIndexAbandoned(key *accesspath.Key) bool {
+	return !isEnforced(key) && cache.containsJob(func(job *pb.Job) bool { return isBuiltBy(key, job) })
+}
+
+func isBuiltBy(key *accesspath.Key, job *pb.Job) bool {
+	return job.Kind == pb.JobKind_JOB_KIND_INDEX_BUILD && slices.ContainsFunc(job.Indexes, key.Descriptor.HasSameKeyspace)
 }
 
 // isChangedBy reports whether job owns the pending change of the table.

@@ -109,11 +109,28 @@ func (client *Client) ListActiveJobs(ctx context.Context, tableID uint64) (jobs 
 // RollbackNoticeDelay is how long a gateway may use a result of ListRollbacks.
 const RollbackNoticeDelay = time.Second
 
-// ListRollbacks returns the jobs that are rolling back, and a revision at which all of them were.
+// jobPageLength bounds the claims and subtasks of one job that ListRollbacks reads.
+const jobPageLength = 32
+
+// ListRollbacks returns the jobs that are rolling back, and a revision that includes the start of each rollback.
 func (client *Client) ListRollbacks(ctx context.Context) (jobs []*pb.Job, revision int64, err error) {
-	state, err := client.readState(ctx, statusPrefix)
-	if err != nil {
-		return nil, 0, err
+	state := newState()
+	for afterKey := ""; ; {
+		entries, err := client.store.ListPage(ctx, statusPrefix, afterKey, jobPageLength)
+		if err != nil {
+			return nil, 0, fmt.Errorf("read the job queue: %w", err)
+		}
+		for _, entry := range entries {
+			if err := state.applyEntry(entry); err != nil {
+				return nil, 0, err
+			}
+		}
+		if len(entries) < jobPageLength {
+			break
+		}
+		// The next page skips the other claims or subtasks of this job. A job's own record precedes only its subtasks.
+		lastKey := entries[len(entries)-1].Key
+		afterKey = lastKey[:strings.LastIndexByte(lastKey, '/')+1] + "\xff"
 	}
 	for _, job := range state.ListJobs() {
 		if job.Record.State == pb.JobState_JOB_STATE_ROLLING_BACK {
