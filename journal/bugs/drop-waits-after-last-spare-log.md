@@ -16,3 +16,4 @@
 **Limit.** The current log's reserve of 1 MiB still ends, within hours on an idle store (projected). No finite reserve outlasts a program that takes every block.
 
 **Tests.** `drop_waits_after_last_spare_log`, whose 16 drops return, and `TestRangeDeletionsStartNoLogWhileFlushWaits`. The simulation omits these flushes.
+`idle_store_flushes_range_deletion` covers the call from the store's loop. Its first version dropped 12 MB and passed without that call, since a store excises so much.
