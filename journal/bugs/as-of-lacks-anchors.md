@@ -48,7 +48,8 @@ A first version started the stall at the bound. The generated test showed that a
 
 **Cost.** A retained table's history from before the upgrade would be unreadable, so the session variable `as_of_accepts_estimates` reads any stall with the uncorrected conversion. The error names it. A gateway of 23a1ea9f keeps its bug until it is upgraded.
 
-**Limit, by reading.** A leader of 23a1ea9f that follows one of this release copies that one's anchors into the stores' position. If `accept-old-meta` then restores them, that leader's term does not become a stall.
+**A wrong guess.** A leader of 23a1ea9f that follows one of this release was thought to copy its anchors into the stores' position, so that `accept-old-meta` would omit the stall.
+Each leader starts from an empty position, and a store replaces its own as a whole. `old_meta_hides_term_of_previous_release` runs that sequence, and every read is rejected.
 
 ## Tests
 
