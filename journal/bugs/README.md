@@ -473,6 +473,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A purge in batches deleted one row instead of its `LIMIT`](delete-limit-stops-early.md)
 - [ALTER TABLE and RENAME starved, and stopped readers meanwhile](switch-starves-and-stops-readers.md)
 - [An unavailable range stopped the collection of every table](unavailable-range-stops-collection.md)
+- [`AS OF` through an index of a held table blocked for two minutes](held-table-hangs-past-index-read.md)
 - [An upgrade did not name what 23a1ea9f had damaged](upgrade-keeps-damaged-data.md)
 - [A rewrite during an upgrade published an index with deleted rows](upgrade-mixes-column-conversions.md)
 - [The scans of ALTER TABLE ignored the row limit](validation-ignores-row-limit.md)

@@ -67,8 +67,8 @@ func (catalog *Catalog) ListTablesAt(ctx context.Context, timestamp uint64) (tab
 	return tables, err
 }
 
-// GetTableAt returns the table that had a name at an issued timestamp, with only the indexes that a read at timestamp may use.
-// It fails with ErrTableNotFound or a SnapshotTooOldError.
+// GetTableAt returns the table that had a name at an issued timestamp, with only the indexes that were complete at timestamp.
+// IsIndexReadable is false for those that garbage collection has passed. It fails with ErrTableNotFound or a SnapshotTooOldError.
 func (catalog *Catalog) GetTableAt(ctx context.Context, database, name string, timestamp uint64) (*pb.Table, error) {
 	if err := catalog.RequireFeature(ctx, clusterversion.RetainedSnapshots); err != nil {
 		return nil, err
@@ -105,7 +105,14 @@ func (catalog *Catalog) GetTableAt(ctx context.Context, database, name string, t
 		}
 		return nil, fmt.Errorf("%w: %s.%s at timestamp=%d", ErrTableNotFound, database, name, timestamp)
 	}
-	return copyWithReadableIndexes(versions[0].Table, current.Table, timestamp), catalog.checkRetained(ctx, versions[0], safePoints, timestamp)
+	table := copyWithReadableIndexes(versions[0].Table, current.Table, timestamp)
+	for _, index := range table.Indexes {
+		// An unavailable range can hold the safe point of the rows alone.
+		if safePoint := safePoints.FindSafePoint(index.KeyspaceId); timestamp < safePoint {
+			index.VerifiedTimestamp = safePoint
+		}
+	}
+	return table, catalog.checkRetained(ctx, versions[0], safePoints, timestamp)
 }
 
 func (catalog *Catalog) checkRetained(ctx context.Context, version *pb.FormerTable, safePoints *pb.SafePoints, timestamp uint64) error {

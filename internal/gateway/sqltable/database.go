@@ -128,7 +128,9 @@ func (statement *Statement) resolveTable(ctx *sql.Context, database, name string
 		if options.PastTime == nil {
 			return nil, unreadable, sqlerror.NewNotSupported("AS OF in this kind of statement")
 		}
-		schema, err = statement.getPastSchema(ctx, database, name, *options.PastTime)
+		if schema, err = statement.getPastSchema(ctx, database, name, *options.PastTime); err == nil {
+			unreadable.newer = schema.listNewerKeys(schema.pastTimestamp)
+		}
 		return schema, unreadable, err
 	}
 	transaction := statement.transaction
