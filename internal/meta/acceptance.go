@@ -3,7 +3,6 @@ package meta
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -35,7 +34,7 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 			otherTables = append(otherTables, table)
 			continue
 		}
-		outcome, err := leader.renameIncompleteTable(ctx, table.TableId, fmt.Sprint("incomplete_", table.TableId))
+		outcome, err := leader.renameIncompleteTable(ctx, table.TableId, catalog.MakeIncompleteName(table.TableId))
 		if ctx.Err() != nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		} else if err != nil {

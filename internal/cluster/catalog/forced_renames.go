@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"rangefill/internal/cluster/metakv"
 )
@@ -53,6 +55,25 @@ func (catalog *Catalog) RenameHistory(ctx context.Context, table Table) error {
 		value, _ := former.MarshalVT() // A FormerTable always encodes.
 		// If the condition fails, the record has been pruned, or an earlier attempt has written it.
 		_, _, err = catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, former.revision)}, metakv.Put(key, value))
+	}
+	return err
+}
+
+// MakeIncompleteName returns the start of the name that a table gets once it has lost the rows of the job that filled it.
+func MakeIncompleteName(tableID uint64) string { return fmt.Sprint("incomplete_", tableID) }
+
+// CheckCompleteness precedes a plain read of an open transaction, which keeps its version after the end of the lease.
+// It fails with ErrSchemaChanged if the table has got MakeIncompleteName since. Only a superseded lease needs a request.
+func (lease *Lease) CheckCompleteness(ctx context.Context) error {
+	held := lease.Table
+	if !lease.IsSuperseded() || strings.HasPrefix(held.Name, MakeIncompleteName(held.TableId)) {
+		return nil
+	}
+	current, err := lease.manager.catalog.readTable(ctx, held.TableId)
+	if errors.Is(err, ErrTableNotFound) {
+		return nil
+	} else if err == nil && current.KeyspaceId == held.KeyspaceId && strings.HasPrefix(current.Name, MakeIncompleteName(held.TableId)) {
+		return fmt.Errorf("%w: table %s has lost rows, and is now %s", ErrSchemaChanged, held.GetQualifiedName(), current.Name)
 	}
 	return err
 }

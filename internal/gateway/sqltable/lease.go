@@ -70,6 +70,11 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 	if err := transaction.cluster.Leases.UpdateReference(ctx, &table.reference, access); err != nil {
 		return nil, err
 	}
+	if table != &added && !access.IsRetryable && !table.reference.IsPinning() {
+		if err := table.reference.Lease.CheckCompleteness(ctx); err != nil {
+			return nil, err
+		}
+	}
 	previous := table.schema
 	if err := table.updateSchema(&transaction.cluster.schemas); err != nil {
 		table.reference.Release()
