@@ -38,7 +38,8 @@ def reproduce_bug(cluster, is_control):
         root.run_sql("SELECT 1", *process.stdout.splitlines())
         rows = str(root.run_sql(f"SELECT * FROM {table}"))
         is_refused = process.returncode != 0 and not process.stdout and "--accept-ambiguous-values" in process.stderr
-        yield f"{table} has {expected_by_table[table]}, or a failure without output", f"{rows} with exit status {process.returncode} and stderr={process.stderr!r}", not is_refused and rows != expected_by_table[table]
+        actual = f"{rows} with exit status {process.returncode} and stderr={process.stderr!r}"
+        yield f"{table} has {expected_by_table[table]}, or a failure without output", actual, not is_refused and rows != expected_by_table[table]
     statements = cluster.run_command("cluster", "export-keyspace", str(keyspace_ids["d.stamped"]), "--as", "d.stamped", "--accept-ambiguous-values").splitlines()
     root.run_sql("DELETE FROM stamped", *statements)
     rows = str(root.run_sql("SELECT id, quantity, price FROM stamped"))
