@@ -488,6 +488,9 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An index on a rounded dividend changed an answer](index-on-padded-rounding-misses-rows.md)
 - [A rounded parameter beside an integer lost digits](rounded-integer-parameter-loses-digits.md)
 - [`CREATE TABLE ... SELECT` gave a column without a default the default NULL](copy-regains-dropped-default.md)
+- [A stored -0, integer types and a column name differ from MySQL (open)](equal-values-have-other-forms.md)
+- [A string that is no integer kept the derived types of other parameters](fractional-text-keeps-parameter-types.md)
+- [Three text values differed from MySQL](three-leads-of-text-values.md)
 - [A subquery in `HAVING` read an alias where MySQL reads the column](having-subquery-prefers-alias.md)
 - [No query used an expression index from MySQL's dump](introducer-hides-expression-index.md)
 - [`ALTER TABLE` rewrote a `LEAST` that the user wrote](written-least-is-taken-for-digit-limit.md)
@@ -502,7 +505,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An `UPDATE` of the primary key was refused for its cascades](primary-key-update-is-refused.md)
 - [A write with `SYSDATE()`, `UUID()` or a random sample was refused for a harmless cascade](volatile-write-with-own-cascade-is-refused.md)
 - [A later window, or one over a join, sorted a repeated hour by instants](later-window-orders-by-instant.md)
-- [Three rare forms have other values than in MySQL (open)](four-rare-values-differ.md)
+- [Two rare JSON forms have the values of another plan of MySQL (open)](four-rare-values-differ.md)
 - [A parameter lost characters after `SET NAMES`](prepared-parameter-loses-characters.md)
 - [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)
 - [Hundreds of unreserved words failed as names](foreign-key-on-keyword-column.md)

@@ -1,9 +1,26 @@
-# Three rare forms have other values than in MySQL (open)
+# Two rare JSON forms have the values of another plan of MySQL (open)
 
-Each has a script whose expected values, and those of its control, pass on MySQL 8.4.2. No fix was written for any of them. A fourth, [the order of a later window](later-window-orders-by-instant.md), is fixed.
+Each has a script whose expected values, and those of its control, pass on MySQL 8.4.2. Two more of this list are fixed: [the order of a later window](later-window-orders-by-instant.md), and [a fractional string parameter](fractional-text-keeps-parameter-types.md).
 
-| Script | Found by | Cause | Obstacle |
-|---|---|---|---|
-| `returned_decimal_is_rounded_early` | A model, with [typed `JSON_VALUE`](typed-json-value-fails-restore.md) | MySQL rounds the result only to print or store it. Here it is rounded at once. | With an index on the expression, MySQL's `= 1.26` finds 1.255, and without it does not. Unrounded values would keep every query from using such an index. |
-| `fractional_text_keeps_parameter_types` | A model, with random prepared expressions | `recordTypeMatch` ignores strings. MySQL prepares again if one has a fraction for an integer, and a quotient of the other parameters then has fewer digits. | The strings and positions that cause this were not measured. |
-| `derived_json_choice_becomes_text` | An independent model tester | MySQL merges the derived table and converts the chosen JSON string to a number. Here its column probably holds the text with quotes, which converts to 0. | The cause is not confirmed. |
+## `returned_decimal_is_rounded_early`
+
+**Found by** a model, with [typed `JSON_VALUE`](typed-json-value-fails-restore.md). MySQL keeps the digits beyond `RETURNING DECIMAL(6,2)` as it does those of a quotient. Here they were rounded at once.
+
+**Fixed** for arithmetic, functions, casts, sums and assignments: 1.255 times 100 is 125.50. Digits beyond the thirtieth are still lost. The test is `testdata/typed_json_values.sql` of `TestGateway`.
+
+**Open** for comparisons, which round first, so that an index changes no answer. In a condition, MySQL's answer depends on its plan (measured, for a stored 1.255):
+
+| Condition | Through an index on the expression, and here | With `IGNORE INDEX` |
+|---|---|---|
+| `= 1.26`, `>= 1.26` | The row | No row |
+| `= 1.255`, `< 1.26` | No row | The row |
+
+In the select list of the table itself, MySQL always compares all digits. Following that alone would make a row match a condition whose value is 0.
+
+**Failed attempt.** Replacing the call only under arithmetic failed the round trip of a stored definition, and missed casts and assignments.
+
+## `derived_json_choice_becomes_text`
+
+**Found by** an independent model tester. The column of a derived table holds `IF(c, j->'$.a', 0.001)` as text, so the JSON string `"2.5"` has quotes and converts to 0.
+
+MySQL's answer depends on its plan (measured). If it merges the table, `x + 0` is 2.5. With `NO_MERGE`, it is 0, as here. No code was tried: the stored text does not tell a JSON string from a text with quotes.

@@ -7,6 +7,6 @@
 **Fix.** Both fail as in MySQL. A table definition still accepts the escape, so `JSON_VALID` and `JSON_VALUE` give 1235: MySQL's 0 and NULL would disagree with an existing index.
 
 **Not fixed.** A column stores -0 as 0. Its field is also its key encoding, in which equal values must have equal bytes.
-A signed field in the tuple alone (analysed, no code tried) would make a covering index or a primary key return 0 where a scan returns -0, and block scans compare and group fields as bytes. A fix needs the sign in the values of entries too, behind a cluster version.
+[Two attempts failed](equal-values-have-other-forms.md).
 
 **Test.** `TestGateway/invalid_values`.

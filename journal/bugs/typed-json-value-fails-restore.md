@@ -10,6 +10,6 @@
 `CHAR`, `DATE` and `DATETIME` join the numbers.
 
 **Limits.** `FLOAT`, `TIME`, `YEAR`, `JSON` and other character sets stay error 1235, and so does a row with a number or a date in an unusual spelling.
-MySQL 8.4.2 compares digits of the result that it neither prints nor stores: 2.5 as `DECIMAL(10,0)` prints 3 and does not equal 3. Here a number is rounded first, and such a time is rejected.
+MySQL 8.4.2 compares digits of the result that it neither prints nor stores: 2.5 as `DECIMAL(10,0)` prints 3 and does not equal 3. Here a comparison rounds the number first, and such a time is rejected.
 
 **Test.** `testdata/typed_json_values.sql` of `TestGateway`.

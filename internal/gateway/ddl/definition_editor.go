@@ -160,20 +160,20 @@ func (editor *definitionEditor) updateDigitLimits() error {
 	if err := cmp.Or(sourceErr, targetErr); err != nil {
 		return err
 	}
-	updateText := func(text *string, keepsSpelling bool) {
-		if strings.Contains(*text, "/") {
-			*text = scalar.UpdateDigitLimits(editor.ctx, sqlparse.Printer{KeepsSpelling: keepsSpelling}, *text, sourceColumns, targetColumns)
+	updateText := func(text *string, keepsSpelling, isPrinted bool) {
+		if strings.Contains(*text, "/") || isPrinted && *text != "" {
+			*text = scalar.UpdateDigitLimits(editor.ctx, sqlparse.Printer{KeepsSpelling: keepsSpelling}, *text, sourceColumns, targetColumns, isPrinted)
 		}
 	}
-	for _, column := range editor.target.Columns {
-		updateText(&column.GenerationExpression, true)
+	for columnIndex, column := range editor.target.Columns {
+		updateText(&column.GenerationExpression, true, types.IsText(targetColumns[columnIndex].Type))
 	}
 	for _, check := range editor.target.Checks {
-		updateText(&check.Expression, false)
+		updateText(&check.Expression, false, false)
 	}
 	for _, index := range editor.target.Indexes {
 		for _, part := range index.Parts {
-			updateText(&part.Expression, true)
+			updateText(&part.Expression, true, false)
 		}
 	}
 	return nil

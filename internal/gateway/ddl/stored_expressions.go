@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/gateway/sqltable"
@@ -60,7 +61,7 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 		} else if declared.GeneratedExpr != nil {
 			if column.IsVirtual = !bool(declared.Stored); !scalar.IsExistingDefinition(ctx) && !scalar.IsRestoringOwnRounding(ctx, declared.GeneratedExpr) {
 				// Unlike a CHECK or an index, a generated column of MySQL's dump gets MySQL's digits.
-				scalar.AddDigitLimits(ctx, declared.GeneratedExpr, columns)
+				scalar.AddDigitLimits(ctx, declared.GeneratedExpr, columns, types.IsText(columns[slices.Index(definition.Columns, column)].Type))
 			}
 			column.GenerationExpression, err = scalar.FormatKeyExpression(ctx, declared.GeneratedExpr, columns)
 			if err = cmp.Or(err, checkQualifiers(definition, declared.GeneratedExpr)); err != nil && sql.CastSQLError(err).Num == int(sqlerror.InvalidKey) {

@@ -45,7 +45,9 @@ func (binder *binder) bindJSONTable(names *scope, syntax *ast.JSONTableExpr) *so
 			checkError(sqlerror.NewNotSupported("NESTED PATH, DEFAULT and ERROR in JSON_TABLE; join a second JSON_TABLE, or use COALESCE"))
 		}
 		columnType := definition.Type
-		if columnType.Collate == "" && columnType.Charset == "" {
+		if name := strings.ToLower(columnType.Type); strings.HasSuffix(name, "binary") || strings.HasSuffix(name, "blob") {
+			checkError(sqlerror.NewNotSupported("a column of the type %s in JSON_TABLE; declare it as VARCHAR, and CAST it", name))
+		} else if columnType.Collate == "" && columnType.Charset == "" {
 			columnType.Collate = binder.ctx.GetCollation().Name()
 		} else if columnType.Collate == "" && columnType.Charset == "utf8mb4" {
 			columnType.Collate = sql.Collation_utf8mb4_0900_ai_ci.Name()

@@ -30,12 +30,17 @@ INSERT INTO limited (n, places) VALUES (2, '10')
 SELECT a, b, c, e FROM limited => 0.6667000000,0.6667000000,0.6667000000,0.6667000000
 ALTER TABLE limited MODIFY n DECIMAL(10,3)
 SELECT a, b, c, e FROM limited => 0.6667000000,0.6666667000,0.6666667000,0.6666670000
+CREATE TABLE labels (price DECIMAL(6,2), label VARCHAR(20) AS (ROUND(price, 4)) STORED)
+INSERT INTO labels (price) VALUES (1.5)
+SELECT label FROM labels => 1.50
+ALTER TABLE labels MODIFY price DECIMAL(7,3)
+SELECT label FROM labels => 1.500
 -- This is the text of MySQL's dump.
 SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'
 CREATE TABLE restored (`n` int, `d` int, `ratio` decimal(12,6) GENERATED ALWAYS AS (round((`n` / `d`),6)) STORED)
 INSERT INTO restored (n, d) VALUES (2, 3)
 SELECT ratio FROM restored => 0.666700
--- Only a dump of rangefill keeps the digits, which 23a1ea9f has stored.
+-- Unlike in MySQL, a dump of rangefill keeps the digits, which 23a1ea9f has stored.
 SET @old_time_zone = '+00:00'
 CREATE TABLE dumped (`n` int, `d` int, `ratio` decimal(12,6) GENERATED ALWAYS AS (round((`n` / `d`),6)) STORED)
 CREATE TABLE own (`n` int, `d` int, `ratio` decimal(12,6) GENERATED ALWAYS AS (round((n / d), 6)) STORED)

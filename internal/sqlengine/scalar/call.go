@@ -159,6 +159,7 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 	if function.readsClock {
 		bound.result.zone = GetTimeZone(binder.ctx)
 	}
+	bound.result.hasReturnedDigits = bound.result.kind == kindDecimal && slices.ContainsFunc(bound.operands, func(described operand) bool { return described.hasReturnedDigits })
 	bound.result.hasParameterBytes = bound.returnsParameterBytes()
 	bound.result.isChosen, bound.result.keepsScale = function.isLazy && len(untyped) > 0, name == "if" || name == "case"
 	for _, described := range untyped {

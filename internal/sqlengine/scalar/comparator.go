@@ -130,6 +130,9 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 	if value == nil {
 		return nil
 	}
+	if number, isDecimal := value.(*apd.Decimal); isDecimal && from.hasReturnedDigits {
+		value = from.roundToScale(number)
+	}
 	if rule.rejectsFraction {
 		if number := (&evaluation{ctx: state.ctx, isQuiet: true}).convertToDecimal(value, from); roundDecimal(number, 0, apd.RoundDown).Cmp(number) != 0 {
 			return state.rejectValue("comparing an integer column with %s in a list of rows; write an integer", number)

@@ -39,7 +39,7 @@ func makeReturningBinder(declared *ast.ConvertType) func(binder, []sql.Expressio
 			return nil, sqlerror.NewNotSupported("JSON_VALUE with RETURNING %s; use CAST", ast.String(declared))
 		}
 		typed.name, typed.result.isConstant = sqlparse.ReturningFunction+" "+typed.result.valueType.String(), bound.(*call).result.isConstant
-		if declared.Length != nil {
+		if typed.result.hasReturnedDigits = target.kind == kindDecimal; declared.Length != nil {
 			typed.name += " " + string(declared.Length.Val)
 		}
 		typed.function = defineFunction(typed.function.parameters, nil, extract)
@@ -121,6 +121,10 @@ func extractNumber(in *invocation) any {
 		if _, fitsWithoutRounding := fitDecimal(roundDecimal(number, 0, apd.RoundDown), in.result.digitCount, 0); !isInRange && fitsWithoutRounding {
 			// MySQL returns a value outside the type.
 			return in.rejectValue("JSON_VALUE with RETURNING %s of %s; use a wider type", in.result.valueType, number)
+		}
+		if -int(number.Exponent) > in.result.scale {
+			// As for a quotient, an enclosing expression or a column gets the digits beyond the scale.
+			fitted = roundDecimal(number, min(-int(number.Exponent), maxScale), apd.RoundHalfUp)
 		}
 		return selectValue[any](isInRange, fitted, nil)
 	case kindUnsigned:

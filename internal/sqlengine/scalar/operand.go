@@ -119,6 +119,8 @@ type operand struct {
 	// isChosen is set for the result of COALESCE, IF and the like. keepsScale is set for IF and CASE,
 	// whose values may have fewer fractional digits than their type.
 	isChosen, keepsScale bool
+	// hasReturnedDigits is set for a DECIMAL that is computed from a JSON_VALUE with RETURNING DECIMAL. A comparison rounds it to its scale, as an index does.
+	hasReturnedDigits bool
 	// choiceKinds has a bit for the kind of each operand from which such a result may come.
 	choiceKinds uint32
 }
@@ -167,6 +169,7 @@ func describeOperand(ctx *sql.Context, source sql.Expression) operand {
 	case *call:
 		described.hasParameterBytes, described.isColumn = node.result.hasParameterBytes, node.name == localTimeName && node.operands[0].isColumn
 		described.isConstant, described.isChosen, described.keepsScale = node.result.isConstant, node.result.isChosen, node.result.keepsScale
+		described.hasReturnedDigits = node.result.hasReturnedDigits
 		if described.kind, described.choiceKinds = node.result.kind, node.result.choiceKinds; described.kind.isString() {
 			described.coercibility = node.result.coercibility
 		}

@@ -43,13 +43,21 @@ func recordTypeMatch(described operand, derived kind) {
 	case kindTime:
 		isCompatible, parameter.isReadAsTime = declared != kindDate, true
 	}
-	if !declared.isString() && declared != kindNull {
+	if declared == kindText && (derived == kindSigned || derived == kindUnsigned) {
+		// MySQL converts the string to a number first, whose type must then fit.
+		if parameter.decidesType = true; !isIntegerText(parameter.Literal) {
+			parameter.match = matchIncompatible
+		}
+	} else if !declared.isString() && declared != kindNull {
 		parameter.match = max(parameter.match, selectValue(isCompatible, matchCompatible, matchIncompatible))
 	}
 }
 
-// recordArgumentTypeMatch is recordTypeMatch for the count of an INTERVAL, or an operand of a bit operator.
+// recordArgumentTypeMatch is recordTypeMatch for a string as an integer argument, the count of an INTERVAL, or an operand of a bit operator.
 func recordArgumentTypeMatch(bound *call, index int) {
+	if bound.classes[index] == classInteger && bound.operands[index].kind == kindText {
+		recordTypeMatch(bound.operands[index], kindSigned)
+	}
 	switch bound.name {
 	case "interval", "interval in seconds":
 		if index == 1 {

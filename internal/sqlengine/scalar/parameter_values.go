@@ -37,6 +37,9 @@ func ParseParameter(text string, declaredType query.Type, collation sql.Collatio
 // SelectParameterCollation returns the collation of a parameter: prepared, which is that of its statement, unless that would change the bytes of text under own.
 func SelectParameterCollation(prepared, own sql.CollationID, text string) sql.CollationID {
 	isASCII := !strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII })
+	if prepared.CharacterSet() == sql.CharacterSet_utf8mb3 && own.CharacterSet() == sql.CharacterSet_utf8mb4 && IsEncodable(prepared, text) {
+		return prepared
+	}
 	return selectValue(isASCII || prepared.CharacterSet() == own.CharacterSet() || prepared.CharacterSet() == sql.CharacterSet_utf8mb4, prepared, own)
 }
 

@@ -39,15 +39,15 @@ func hasUnroundedQuotient(root sql.Expression) bool {
 	return described.isCallOf("/") || !described.isCallOf("round", "truncate", "cast to decimal") && slices.ContainsFunc(root.Children(), hasUnroundedQuotient)
 }
 
-// visitRoundings calls visit for each ROUND and TRUNCATE in tree with the address of its count of digits, if tree has a division.
-// The trailing zeros of a dividend decide the digits of its quotient too.
-func visitRoundings(tree ast.Expr, visit func(rounding *ast.FuncExpr, count *ast.Expr)) {
-	if !sqlparse.ContainsNode(tree, func(node ast.SQLNode) bool {
+func hasDivision(tree ast.Expr) bool {
+	return sqlparse.ContainsNode(tree, func(node ast.SQLNode) bool {
 		operation, isOperation := node.(*ast.BinaryExpr)
 		return isOperation && operation.Operator == ast.DivStr
-	}) {
-		return
-	}
+	})
+}
+
+// visitRoundings calls visit for each ROUND and TRUNCATE in tree with the address of its count of digits.
+func visitRoundings(tree ast.Expr, visit func(rounding *ast.FuncExpr, count *ast.Expr)) {
 	_ = sqlparse.Walk(func(node ast.SQLNode) (bool, error) {
 		if syntax, isCall := node.(*ast.FuncExpr); isCall && len(syntax.Exprs) == 2 && (syntax.Name.EqualString("round") || syntax.Name.EqualString("truncate")) {
 			if count, isExpression := syntax.Exprs[1].(*ast.AliasedExpr); isExpression {
@@ -69,7 +69,11 @@ func findDigitLimit(ctx *sql.Context, rounding *ast.FuncExpr, columns sql.Schema
 }
 
 // AddDigitLimits changes tree, an expression over columns, so that a table definition rounds its quotients as a statement does.
-func AddDigitLimits(ctx *sql.Context, tree ast.Expr, columns sql.Schema) {
+// Trailing zeros decide the digits of a quotient, and with isPrinted, which is set for the value of a string column, those of any result.
+func AddDigitLimits(ctx *sql.Context, tree ast.Expr, columns sql.Schema, isPrinted bool) {
+	if !isPrinted && !hasDivision(tree) {
+		return
+	}
 	visitRoundings(tree, func(rounding *ast.FuncExpr, count *ast.Expr) {
 		if scale := findDigitLimit(ctx, rounding, columns); scale != nil {
 			if bound, err := bindTreeOverColumns(WithColumnDefaultSettings(ctx), *count, columns); err == nil && !describeOperand(ctx, bound).kind.isNumber() {
@@ -109,7 +113,7 @@ func removeDigitLimits(ctx *sql.Context, tree ast.Expr, columns sql.Schema) {
 
 // UpdateDigitLimits returns the text for targetColumns of a stored expression over sourceColumns, which may be empty.
 // It changes text only if the new columns change the scale to which a quotient is rounded.
-func UpdateDigitLimits(ctx *sql.Context, printer sqlparse.Printer, text string, sourceColumns, targetColumns sql.Schema) string {
+func UpdateDigitLimits(ctx *sql.Context, printer sqlparse.Printer, text string, sourceColumns, targetColumns sql.Schema, isPrinted bool) string {
 	var texts [2]string
 	for index, columns := range []sql.Schema{sourceColumns, targetColumns} {
 		tree, err := sqlparse.ParseStoredExpression(text)
@@ -117,7 +121,7 @@ func UpdateDigitLimits(ctx *sql.Context, printer sqlparse.Printer, text string, 
 			return text
 		}
 		removeDigitLimits(ctx, tree, sourceColumns)
-		AddDigitLimits(ctx, tree, columns)
+		AddDigitLimits(ctx, tree, columns, isPrinted)
 		if texts[index] = printer.FormatExpression(tree); !printer.KeepsSpelling {
 			texts[index] = parenthesizeOperation(tree, texts[index])
 		}

@@ -110,7 +110,7 @@ func parenthesizeOperation(tree ast.Expr, text string) string {
 func FormatCheck(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (string, error) {
 	if isNewDefinition(ctx) {
 		roundComparedConstants(ctx, tree, columns)
-		AddDigitLimits(ctx, tree, columns)
+		AddDigitLimits(ctx, tree, columns, false)
 	}
 	text, bound, err := formatDefinition(ctx, sqlparse.Printer{}, tree, columns)
 	if err != nil {
@@ -135,7 +135,7 @@ func readsClockOrSession(_ *sql.Context, node sql.Expression) bool {
 // FormatKeyExpression validates the expression of a key part over columns and returns its text for a table descriptor.
 func FormatKeyExpression(ctx *sql.Context, tree ast.Expr, columns sql.Schema) (string, error) {
 	if isNewDefinition(ctx) {
-		AddDigitLimits(ctx, tree, columns)
+		AddDigitLimits(ctx, tree, columns, false)
 	}
 	text, bound, err := formatDefinition(ctx, sqlparse.Printer{KeepsSpelling: true}, tree, columns)
 	if err == nil && (!IsDeterministic(ctx, bound) || DependsOnCurrentDate(ctx, bound)) {

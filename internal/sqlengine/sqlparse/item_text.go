@@ -50,6 +50,9 @@ func (statement *Statement) correctItemTexts(query *ast.Select) {
 		if !isExpression || item.InputExpression == "" || !item.As.IsEmpty() {
 			continue
 		}
+		if literal, isLiteral := RemoveParentheses(item.Expr).(*ast.SQLVal); isLiteral && literal.Type == ast.StrVal && item.EndParsePos <= len(statement.Text) {
+			item.As = ast.NewColIdent(findFirstAdjacentString(statement.Text[max(item.StartParsePos-1, 0):item.EndParsePos], statement.ParserOptions))
+		}
 		item.InputExpression = trimItemText(item.InputExpression, statement.ParserOptions)
 		if source := statement.spellingSource; source != nil {
 			if start := strings.LastIndex(statement.Text[:min(item.EndParsePos, len(statement.Text))], item.InputExpression); start >= 0 {
@@ -58,6 +61,19 @@ func (statement *Statement) correctItemTexts(query *ast.Select) {
 		}
 		item.InputExpression = restoreTemporalLiterals(item.InputExpression)
 	}
+}
+
+// findFirstAdjacentString takes the text of a string literal. If that consists of several strings, it returns the first, after which MySQL names the column.
+func findFirstAdjacentString(text string, options ast.ParserOptions) string {
+	scanned, _ := scanFirstStatement(text, options)
+	isString := func(index int) bool { return strings.IndexAny(scanned.getToken(index), `'"`) == 0 }
+	for index := range scanned.tokens {
+		if isString(index) && isString(index+1) {
+			_, value := ast.NewStringTokenizer(text[scanned.tokens[index].start:scanned.tokens[index].end]).Scan()
+			return string(value)
+		}
+	}
+	return ""
 }
 
 // trimItemText removes what the parser leaves around an item: comments, carriage returns, and the preceding comma if white space is before that.

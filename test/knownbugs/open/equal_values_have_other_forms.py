@@ -1,4 +1,4 @@
-"""A stored -0, the types of materialized integers, and the column name of adjacent string literals differ from MySQL 8.4.
+"""A stored -0 and the types of materialized integers differ from MySQL 8.4.
 
 --control runs similar statements on which both agree.
 """
@@ -15,11 +15,10 @@ TYPE_CASES = [
 
 def reproduce_bug(cluster, is_control):
     connection = cluster.start_with_database()
-    zero, alias = ("0", " AS a") if is_control else ("-0", "")
+    zero = "0" if is_control else "-0"
     connection.run_sql("CREATE TABLE t (id INT PRIMARY KEY, n INT, amount DOUBLE)", f"INSERT INTO t VALUES (1, 1, {zero}e0), (2, 2, 1)")
-    for expected, text in [(zero, "SELECT amount FROM t WHERE id = 1"), ("ab", f"SELECT a FROM (SELECT 'a' 'b'{alias}) derived")]:
-        actual = connection.try_statement(text)
-        yield f"{expected} for `{text}`", actual, str(actual) != expected
+    actual = connection.try_statement("SELECT amount FROM t WHERE id = 1")
+    yield f"the stored value {zero}", actual, str(actual) != zero
     for expected, text in [(LONGLONG, "SELECT n > 0 FROM t")] if is_control else TYPE_CASES:
         connection.write_packet(b"\x03" + text.encode())
         type_code = connection.read_result(lambda _packet, columns: columns[0][0]).rows[0]

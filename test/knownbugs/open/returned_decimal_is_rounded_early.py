@@ -1,4 +1,4 @@
-"""MySQL 8.4 computes with the digits of JSON_VALUE beyond its RETURNING DECIMAL. --control stores no such digit."""
+"""MySQL 8.4 compares the digits of JSON_VALUE beyond its RETURNING DECIMAL, unless it uses an index. --control stores no such digit."""
 from connectors_support import compare_result
 from reproduction import run_reproduction
 
