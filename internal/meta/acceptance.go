@@ -30,7 +30,7 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 	var otherTables []catalog.Table
 	for _, table := range tables {
 		// A keyspace is sealed before it is published, so this disk may lack any row of the table.
-		if !slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) || leader.isSealedOnServingVoters(ctx, table.KeyspaceId) {
+		if !slices.Contains(unsealedKeyspaceIDs, table.KeyspaceId) {
 			otherTables = append(otherTables, table)
 			continue
 		}

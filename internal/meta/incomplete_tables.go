@@ -6,68 +6,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/clusterversion"
-	"rangefill/internal/encoding/keys"
-	"rangefill/internal/meta/rangeadmin"
-	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/rpc/pb"
 )
 
 const (
 	// maxRenameAttemptCount bounds the attempts of one AcceptOldDisk to rename a table.
 	maxRenameAttemptCount = 5
-	// incompleteTableTimeout bounds each wait for a store or a related table, and is below the timeout of the command's request.
+	// incompleteTableTimeout bounds each wait for a related table, and is below the timeout of the command's request.
 	incompleteTableTimeout = 3 * time.Second
 )
-
-// isSealedOnServingVoters reports whether each range of the keyspace has a voter that serves and has all its ingested rows.
-// An accepted old disk has no restart proof, so it votes only once it has that voter's log.
-func (leader *leader) isSealedOnServingVoters(ctx context.Context, keyspaceID uint32) bool {
-	ctx, cancel := leader.runtime.WithTimeout(ctx, incompleteTableTimeout)
-	defer cancel()
-	if leader.meta.RequireFeature(ctx, clusterversion.ReportedSeals) != nil {
-		return false
-	}
-	var mutex sync.Mutex
-	sealedByRangeID := map[uint64][]sealedReplica{}
-	requests := concurrency.NewWaitGroup(leader.runtime)
-	for _, store := range leader.registry.ListStores() {
-		if !store.IsAlive || store.Refusal.Cause != "" {
-			continue
-		}
-		requests.Go(func() {
-			var inventory *pb.ListReplicasResponse
-			// A store that does not answer shows no seal.
-			if client, err := leader.meta.GetRangeAdminClient(ctx, store.StoreId); err == nil {
-				inventory, _ = client.ListReplicas(ctx, &pb.ListReplicasRequest{StoreId: store.StoreId, Spans: []*pb.Span{keys.MakeKeyspaceSpan(keyspaceID)}})
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, replica := range inventory.GetReplicas() {
-				if !slices.Contains(inventory.UnsealedRangeIds, replica.RangeId) {
-					sealedByRangeID[replica.RangeId] = append(sealedByRangeID[replica.RangeId], sealedReplica{store.StoreId, replica.Epoch})
-				}
-			}
-		})
-	}
-	requests.Wait()
-	snapshot := leader.directory.TakeSnapshot()
-	for entry := range snapshot.IterateKeyspace(keyspaceID) {
-		descriptor := entry.Report.Route.Range
-		if rangeadmin.IsMoving(descriptor) || !slices.ContainsFunc(sealedByRangeID[descriptor.RangeId], func(sealed sealedReplica) bool {
-			return sealed.epoch == descriptor.Epoch && descriptor.FindReplica(sealed.storeID) != nil
-		}) {
-			return false
-		}
-	}
-	return len(sealedByRangeID) > 0 && len(snapshot.ListHoles(keyspaceID)) == 0
-}
-
-type sealedReplica struct{ storeID, epoch uint64 }
 
 // renameIncompleteTable returns the table's former and new name, once no transaction can use the former. The new one
 // starts with namePrefix. It can be repeated, but only the leader that has renamed the table knows the former name.

@@ -6,7 +6,7 @@ Found by an independent model tester: `old_disk_trusts_previous_release_store`. 
 
 **Cause.** Meta took the absence of a range from a store's list of unsealed ranges for a seal. 23a1ea9f sends no such list.
 
-**Fix.** The shortcut needs cluster version 7, which no such store can join. Before the finalization the table is always renamed.
+**Fix.** The shortcut first got a gate of cluster version 7, and was then deleted for another reason. The table is always renamed.
 
 **Limit, by reading.** `range recover` uses the same list, so it [trusts a store of 23a1ea9f](accepted-loss-deletes-rewritten-rows.md) as that release did, until the store is upgraded.
 

@@ -27,11 +27,14 @@ One that a restore holds is complete, and is released as by `accept-old-meta`.
 
 `old_disk_renames_complete_table`: a current store had all rows. A live store is no proof, since it may have missed the end of the job too.
 
-**Fix.** Meta asks the serving stores. The table keeps its name only if each range has, at the directory's epoch and outside a move, a member whose replica is sealed. No answer within 3 s means a rename.
+**A fix, undone.** Meta asked the serving stores. The table kept its name only if each range had, at the directory's epoch and outside a move, a member whose replica is sealed. No answer within 3 s meant a rename.
 
 **Argument.** A sealed replica has every ingest. The accepted disk votes only once it has the log of each peer that an operator has not given up, so every later leader has the seal.
 That needs a disk without any restart proof. A copy of the last process's disk could still use its fences, so the acceptance now voids them. Giving up the sealed store afterwards is a second accepted loss.
 
-**Cost.** An accepted copy also waits for a peer that its process had fenced, and ignores `confirm-disk`.
+**Why it was undone.** An independent model tester lost the sealed store before the accepted disk had caught up, and removed it as `cluster status` advises. The table then served 0 of 3,000 rows under its name, without a message.
+That is worse than a needless rename, so the bug is open again. The fix also [trusted a store of 23a1ea9f](old-disk-trusts-previous-release.md).
+
+**Cost.** The voided proof stays. An accepted copy also waits for a peer that its process had fenced, and ignores `confirm-disk`.
 
 **Tests.** The script, `old_disk_trusts_store_that_missed_rewrite` and `TestAcceptedOldDiskOfLastProcessHasNoProof`.

@@ -18,6 +18,8 @@ The simulation never restores etcd, so the tests are directed.
 
 **Cost.** A gateway waits for a sync on a majority of the stores at its first block of a table, about 30 times below the value 256, and then once per margin. A recovery leaves a gap.
 
-**Limits.** `accept-old-meta` still continues after the table's greatest value, since no disk bounds what an old copy has missed. A gateway or meta node of 23a1ea9f keeps the bug until it is upgraded.
+**Limits.** While most stores are down, the wait covers only the live ones, as for range ids and drops; a majority would stop inserts into available tables.
+A value can then repeat if the survivor lags, and only the stores that were down confirm it. That is by reading.
+`accept-old-meta` still continues after the table's greatest value, since no disk bounds what an old copy has missed. A gateway or meta node of 23a1ea9f keeps the bug until it is upgraded.
 
 **Tests.** The script, `recovered_meta_reissues_id_beyond_margin`, `TestEachRecoverySkipsSequenceMarginsOnce`, `TestSequenceMarginIsMonotonicAndExhaustsNoType` and `TestSequences/recovery_margin`.

@@ -125,9 +125,6 @@ var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}
 // RowOrigins covers pb.Mutation.Origin and pb.GetRequest.HistoryTimestamp.
 var RowOrigins = Feature{Name: "the origin of a row", MinVersion: 7}
 
-// ReportedSeals means that every store fills pb.ListReplicasResponse.UnsealedRangeIds.
-var ReportedSeals = Feature{Name: "the proof that a store has all rows of a job", MinVersion: 7}
-
 // IgnoredRollbacks means that no gateway rejects a row because of a job that is rolling back.
 var IgnoredRollbacks = Feature{Name: "the early reply of a job that has timed out", MinVersion: 7}
 
