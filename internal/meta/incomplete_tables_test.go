@@ -81,5 +81,9 @@ func TestIncompleteTableIsRenamedOnceItsChildIsOnline(t *testing.T) {
 		child, err = leader.catalog.GetTableByID(ctx, child.TableId)
 		require.NoError(t, err)
 		require.Equal(t, "incomplete", child.ForeignKeys[0].Parent.Name)
+
+		outcome, err := leader.renameIncompleteTable(ctx, createTable("other", "", "").TableId, "incomplete")
+		require.NoError(t, err)
+		require.Equal(t, "d.other to incomplete_2", outcome, "the name is in use")
 	})
 }

@@ -8,6 +8,6 @@ Found by an independent model tester: `old_disk_trusts_previous_release_store`. 
 
 **Fix.** The shortcut first got a gate of cluster version 7, and was then deleted for another reason. The table is always renamed.
 
-**Limit, by reading.** `range recover` uses the same list, so it [trusts a store of 23a1ea9f](accepted-loss-deletes-rewritten-rows.md) as that release did, until the store is upgraded.
+**A sibling.** [`range recover`](accepted-loss-deletes-rewritten-rows.md) uses the same list. It now changes nothing while a survivor runs an earlier release, and asks for its upgrade.
 
-**Test.** The script. The simulation accepts no loss.
+**Tests.** The script, and `range_recover_trusts_previous_release_store`. The simulation accepts no loss.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
@@ -102,6 +103,9 @@ func (client *Client) checkRecovery(ctx context.Context, options RecoveryOptions
 		err = survey.checkDeadStores()
 	}
 	if err == nil {
+		err = client.checkSurvivorVersions(ctx, survey)
+	}
+	if err == nil {
 		plan, err = client.describeSurvey(ctx, survey)
 	}
 	if err == nil && len(plan.UnrecoverableKeyspaces) > 0 && !options.SkipsUnrecoverable {
@@ -109,6 +113,25 @@ func (client *Client) checkRecovery(ctx context.Context, options RecoveryOptions
 			strings.Join(plan.UnrecoverableKeyspaces, ", "))
 	}
 	return plan, err == nil && (canLoseWrites || len(survey.steps) > 0), err
+}
+
+// checkSurvivorVersions rejects a survivor of an earlier release, which does not report that it has missed the end of a job.
+func (client *Client) checkSurvivorVersions(ctx context.Context, survey *rangeSurvey) error {
+	const sealReportVersion = 7
+	records, err := node.ListRecords(ctx, client.Meta.KV)
+	isSurvivorByID, isSurvivorByName := map[uint64]bool{}, map[string]bool{}
+	for _, step := range survey.steps {
+		isSurvivorByID[step.survivorID] = true
+	}
+	for _, store := range survey.stores {
+		isSurvivorByName[store.FormatName()] = isSurvivorByID[store.StoreId]
+	}
+	if names := joinNodeNames(records, func(record node.Record) bool {
+		return isSurvivorByName[record.Name] && record.MaxClusterVersion < sealReportVersion
+	}); names != "" {
+		return fmt.Errorf("these stores run an earlier release, which cannot show that it has all rows of a rewrite, import or restore: %s; restart them with this binary first", names)
+	}
+	return err
 }
 
 // RecoverRanges checks the whole recovery, calls onPlan, and then accepts the loss of the named dead stores.
