@@ -1,0 +1,39 @@
+# A delay above 750 ms left a gateway 32 slots
+
+The known limit of [an earlier fix](slow-network-collapses-admission.md).
+
+**Symptom.** On an idle cluster whose stores, but not meta, were 56 ms away, 150 connections with queries of 1.15 s got 31 of a possible 137 statements/s.
+
+**Cause.** The allowed latency had a constant bound of 750 ms, because one gateway cannot tell a slow cluster from one that the others overload.
+A statement that outlasted its slot was also recorded with the slot's lifetime of 1 s, whatever it took.
+
+**Fix.** Above the bound, a queue adds slots on trial.
+
+- Its baseline is the lowest of its last 32 medians at the fewest slots. The history ends when the queue is empty.
+- Once the median exceeds the baseline by a quarter, it returns to 32 slots at once, for 8 medians and at least 5 s. That drop shows the other gateways the true baseline.
+- Below the bound, the gateways' own steps can hold the latency near 750 ms. A baseline between 675 and 900 ms therefore counts only if no median of this backlog was lower.
+- A statement is recorded when it ends.
+
+**What failed,** in the model of `latency_allowance_test.go`.
+
+| Attempt | Result |
+|---|---|
+| A baseline of 15 to 30 s, and a gradual withdrawal | The steps built on each other: 64 gateways reached 7.9 s, where the old code has 1.2 s. |
+| The same with an immediate withdrawal | 5.6 s. The baseline was forgotten before the step's statements had ended. |
+| A trial at every baseline above 675 ms | One of 32 gateways held the latency at 1.0 s, instead of 744 ms. |
+| That with a bound of 600 ms | 16 gateways had 601 ms, instead of 304 ms. |
+
+**Result.** The cluster above serves 127 statements/s. In the model, constant delays of 0.55 to 4 s reach 97% of the possible throughput or more; 4 s needs over a minute for that.
+
+Goodput under real overload was measured in three runs each of 30 s: 16 gateways, 3,000 connections, and three stores that shared one core with a busy loop. The host had other load, and the spread would hide a loss of 10%.
+
+| Updates per second | Before | After |
+|---|---|---|
+| The stores at nice 10 | 1,379; 1,492; 1,411 | 1,216; 1,460; 1,469 |
+| At nice 16 | 182; 726; 247 | 154; 742; 336 |
+
+**Cost.** Where 32 slots per gateway already overload the cluster beyond 675 ms, the trials raise the model's median latency by 7 to 24%.
+
+**Tests.** `TestLatencyThatSlotsDoNotCauseCostsNoThroughput` has three new delays. `TestStepsAboveSharedLatencyDoNotAccumulate` and `TestWithdrawalResetsOnlySlotsThatAllowanceAdded` are new.
+
+**Still open.** A real delay in that ambiguous band leaves 32 slots if the same backlog has seen a lower latency: `TestKnownBugAmbiguousLatencyAfterOverloadLeavesFewestSlots`. The last two attempts in the table were made for it.
