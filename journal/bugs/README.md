@@ -512,3 +512,4 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Hundreds of unreserved words failed as names](foreign-key-on-keyword-column.md)
 - [Index hints and `JSON_TABLE` of MySQL's dump were syntax errors](view-forms-of-dump-do-not-restore.md)
 - [A write through a join lost the update of a moved row](referenced-moved-row-loses-update.md)
+- [A transaction of large rows had one timeout, and sent 512 MB at once](large-rows-share-one-timeout.md)
