@@ -516,5 +516,5 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A write through a join lost the update of a moved row](referenced-moved-row-loses-update.md)
 - [A transaction of large rows had one timeout, and sent 512 MB at once](large-rows-share-one-timeout.md)
 - [`DELETE ... LIMIT` with a grouped list ignores its own cascade (open)](limited-delete-ignores-cascade.md)
-- [A window beside a constant table sorts a repeated hour by local times (open)](constant-table-changes-window-order.md)
+- [A window beside a constant table sorted a repeated hour by local times (partly open)](constant-table-changes-window-order.md)
 - [`INSERT ... SELECT`, views and subqueries round `JSON_VALUE ... RETURNING DECIMAL` (open)](returned-decimal-is-stored-rounded.md)

@@ -6,3 +6,5 @@
 
 **Cause.** `expandReplayedList` treats each list that it cannot expand as materialized. Under `LIMIT`, MySQL evaluated the list for each row with all four settings of `optimizer_switch` that the tester tried.
 The generator of `TestWritesBesideOwnCascades` has neither form.
+
+**No code was tried.** An error for each such list would reject a batched removal of duplicates. An exact replay evaluates the whole list again for each row, and `maxGroupedReplayCost` does not count the rows of unchanged tables that this reads.

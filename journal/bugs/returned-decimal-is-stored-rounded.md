@@ -4,4 +4,7 @@
 
 **Symptom.** For 1.495 as `DECIMAL(6,2)`, `INSERT ... SELECT` stores 1.500 in a `DECIMAL(9,3)` and 2 in an `INT`, where MySQL stores 1.495 and 1. Times 100, it is 150.00 through a view or a scalar subquery, and 149.50 in MySQL.
 
-**Probable cause**, not traced. The output of a query is rounded to its scale.
+**Cause.** The output of a query is rounded to its scale unless `isQuotient` reports further digits, and that knows only the division.
+
+**Failed attempt.** With the call added to `isQuotient`, `INSERT ... SELECT`, a derived table and a subquery had MySQL's values. But ordinary statements then got a quotient's error 1235, even for a stored 1.49:
+`INSERT ... SELECT DISTINCT` into a wider `DECIMAL`, and a condition on a derived table that groups by the value. A fix needs the digits without those errors.

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"rangefill/internal/sqlengine/scalar"
 )
 
 // selectWindowKeys makes each window of the block sort by local times, except those that share MySQL's first sort of one table.
@@ -15,7 +17,7 @@ func (block *block) selectWindowKeys(ctx *sql.Context) {
 	if !slices.ContainsFunc(block.windows, func(call *windowCall) bool { return call.instantKeys != nil }) {
 		return
 	}
-	dependencies := block.from.appendDependencies(nil, sql.ColSet{})
+	dependencies := block.from.listJoinDependencies()
 	tables := block.from.listVaryingTables(ctx, closeDependencies(sql.ColSet{}, dependencies))
 	sortsTable := len(tables) == 1 && tables[0].table != nil && len(block.aggregates) == 0
 	if sortsTable && block.isGrouped() {
@@ -72,10 +74,13 @@ func (group *joinGroup) listVaryingTables(ctx *sql.Context, constantSlots sql.Co
 		}
 	}
 	for _, conjunct := range group.conjuncts {
-		if body := findSemiJoinedBlock(ctx, conjunct.Expression); body != nil && body.isSelectProjectJoin() {
+		if body := findSemiJoinedBlock(ctx, conjunct.Expression); body != nil && body.maySemiJoin() {
 			var innerSlots sql.ColSet
-			if !body.from.getReferences().Intersects(group.getSlots()) {
-				innerSlots = closeDependencies(innerSlots, body.from.appendDependencies(nil, sql.ColSet{}))
+			_, isAbsence := conjunct.Expression.(*absence)
+			_, isNegated := conjunct.Expression.(*expression.Not)
+			// No table of an anti join is constant.
+			if !isAbsence && !isNegated && body.from.getReferences().Intersection(group.getSlots()).SubsetOf(constantSlots) {
+				innerSlots = closeDependencies(innerSlots, body.from.listJoinDependencies())
 			}
 			tables = append(tables, body.from.listVaryingTables(ctx, innerSlots)...)
 		}
@@ -83,21 +88,39 @@ func (group *joinGroup) listVaryingTables(ctx *sql.Context, constantSlots sql.Co
 	return tables
 }
 
+// listJoinDependencies is appendDependencies with IN of one element as an equality.
+func (group *joinGroup) listJoinDependencies() []dependency {
+	extended := joinGroup{sources: group.sources, conjuncts: slices.Clone(group.conjuncts)}
+	for _, conjunct := range group.conjuncts {
+		if conjunct.operands == nil && scalar.IsEquality(conjunct.Expression) {
+			extended.conjuncts = append(extended.conjuncts, &predicate{operands: conjunct.Children(), isEquality: true, isVolatile: conjunct.isVolatile})
+		}
+	}
+	return extended.appendDependencies(nil, sql.ColSet{})
+}
+
+// maySemiJoin reports whether MySQL can join the block of IN or EXISTS. It first removes DISTINCT, a GROUP BY without aggregates, and a LIMIT that leaves the first row.
+func (block *block) maySemiJoin() bool {
+	return len(block.aggregates)+len(block.having)+len(block.windows) == 0 && block.rollup == nil && (!block.hasLimit || block.offset == 0 && block.limit > 0)
+}
+
 func (table *source) hasLimitOfOneRow() bool {
-	if table.derived == nil {
+	if table.derived == nil || !table.dependencies.Empty() {
 		return false
 	}
 	body, isBlock := table.derived.body.(*block)
 	return isBlock && body.limit <= 1
 }
 
-// findSemiJoinedBlock returns the query of EXISTS, NOT EXISTS, IN, or NOT IN of operands that are never NULL. Otherwise it returns nil.
+// findSemiJoinedBlock returns the query of EXISTS, a correlated NOT EXISTS, IN, or NOT IN of operands that are never NULL. Otherwise it returns nil.
 func findSemiJoinedBlock(ctx *sql.Context, condition sql.Expression) (body *block) {
 	switch test := condition.(type) {
 	case *existence:
 		body, _ = test.body.(*block)
 	case *absence:
-		body, _ = test.body.(*block)
+		if !test.outerSlots.Empty() {
+			body, _ = test.body.(*block)
+		}
 	case *membership:
 		body, _ = test.body.(*block)
 	case *expression.Not:

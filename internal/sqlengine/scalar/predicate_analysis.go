@@ -22,6 +22,12 @@ func IsAlwaysNull(root sql.Expression) bool {
 	return false
 }
 
+// IsEquality reports whether root is = of two scalars, or IN with one element.
+func IsEquality(root sql.Expression) bool {
+	bound, isComparison := root.(*comparison)
+	return isComparison && bound.operator == "="
+}
+
 // SelectExtremes returns the candidates for which the right operand of a comparison is least, greatest and NULL. Unless
 // predicate is an equality, they decide whether it holds for any. The result is all candidates if their order is unknown.
 func SelectExtremes(ctx *sql.Context, predicate sql.Expression, candidates []sql.Row, loadRow func(sql.Row) sql.Row) []sql.Row {
