@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"rangefill/internal/cluster/catalog"
@@ -26,7 +25,7 @@ func (leader *leader) renameIncompleteTable(ctx context.Context, tableID uint64,
 		if err != nil {
 			return "", err
 		}
-		if strings.HasPrefix(table.Name, namePrefix) {
+		if table.HasNamePrefix(namePrefix) {
 			outcome = table.GetQualifiedName()
 			if formerName, isKnown := leader.incompleteTableNames.Load(tableID); isKnown {
 				outcome = fmt.Sprint(formerName, " to ", table.Name)

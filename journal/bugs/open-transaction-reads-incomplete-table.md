@@ -14,3 +14,11 @@ Found by an independent model tester: `open_transaction_reads_incomplete_table`.
 A rejection by the stores would cover both. Their only such means is the safe point, whose advance without a sweep of locks can lose commits.
 
 **Test.** The script. The simulation accepts no loss.
+
+## Two finds in that fix
+
+An independent model tester found both.
+
+- **A similar name passed for the mark.** `RENAME` of table 2 to `incomplete_2026` failed an open reader on a healthy cluster, and `accept-old-disk` would have left a table of that name in place. The id must now end at an underscore or with the name (`rename_to_similar_name_fails_reader`).
+- **Open.** The check reads only the table's current record, so a reader gets the partial rows again once that is dropped, truncated or renamed (`open_reader_of_dropped_incomplete_table`).
+  Not tried: failing every superseded reader whose snapshot precedes the last accepted loss, which would also end the use of a name as a mark.

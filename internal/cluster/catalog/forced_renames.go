@@ -62,17 +62,22 @@ func (catalog *Catalog) RenameHistory(ctx context.Context, table Table) error {
 // MakeIncompleteName returns the start of the name that a table gets once it has lost the rows of the job that filled it.
 func MakeIncompleteName(tableID uint64) string { return fmt.Sprint("incomplete_", tableID) }
 
+// HasNamePrefix reports whether the table's name is prefix, or continues it with an underscore.
+func (table Table) HasNamePrefix(prefix string) bool {
+	return strings.HasPrefix(table.Name+"_", prefix+"_")
+}
+
 // CheckCompleteness precedes a plain read of an open transaction, which keeps its version after the end of the lease.
 // It fails with ErrSchemaChanged if the table has got MakeIncompleteName since. Only a superseded lease needs a request.
 func (lease *Lease) CheckCompleteness(ctx context.Context) error {
 	held := lease.Table
-	if !lease.IsSuperseded() || strings.HasPrefix(held.Name, MakeIncompleteName(held.TableId)) {
+	if !lease.IsSuperseded() || held.HasNamePrefix(MakeIncompleteName(held.TableId)) {
 		return nil
 	}
 	current, err := lease.manager.catalog.readTable(ctx, held.TableId)
 	if errors.Is(err, ErrTableNotFound) {
 		return nil
-	} else if err == nil && current.KeyspaceId == held.KeyspaceId && strings.HasPrefix(current.Name, MakeIncompleteName(held.TableId)) {
+	} else if err == nil && current.KeyspaceId == held.KeyspaceId && current.HasNamePrefix(MakeIncompleteName(held.TableId)) {
 		return fmt.Errorf("%w: table %s has lost rows, and is now %s", ErrSchemaChanged, held.GetQualifiedName(), current.Name)
 	}
 	return err
