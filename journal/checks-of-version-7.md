@@ -35,3 +35,26 @@ No independent reader has checked these four changes.
 
 `TestGateway/costs` failed once: it chose a scan of 3,600 rows over lookups that cost as much as 3,340. By reading, the table's size had been estimated while the last locks of its `INSERT` were unresolved, and was cached. That was not reproduced.
 The script now reads the table and outlasts the cached estimate before its first plan. Its assertions are unchanged.
+
+## The cost of the first fixes
+
+Three alternating runs on one machine. Every statement was served, and every index verified. Runs on a contended host are in parentheses.
+
+| | 23a1ea9f | 70179bc1 |
+|---|---|---|
+| `calm` build, s | 2.09, 1.78, (2.89) | 2.00, 1.94, 2.06 |
+| `live` build, s | 3.86, 4.28, (44.9) | 5.84, 5.77, (7.83) |
+| Write p50 with the index public, ms | 3.04, 3.29, (3.79) | 3.53, 3.53, (5.10) |
+| Write p99 during the build, ms | 9.5, 11.4, (160) | 12.5, 11.8, (14.1) |
+| Runs in which the guard held | 2 of 2 (and 0 of 1) | 2 of 2 (and 1 of 1) |
+
+In one later run of 5774c08a, the write p99 during the build was 1,046 ms. The load generator's own send delay had a p99 of 938 ms then, so the whole machine probably stalled; that is not shown.
+
+## The scripts of earlier releases' bugs
+
+On db6cdb0f, 155 of 157 passed.
+
+| Script | Result |
+|---|---|
+| `unique_build_admits_plain_duplicate` | It fails, and [MySQL behaves the same](bugs/unique-build-admits-duplicate.md). |
+| `one_disk_loses_split_child` | Its setup timed out in four of four runs, and passed on 23a1ea9f. It runs two stores in turns for exactly two round trips, and `range split` now [first waits for a majority of the stores](bugs/recovered-meta-reissues-range-ids.md), so the split never started. A copy with three turns reached the same state as on 23a1ea9f, and kept every row. |
