@@ -23,18 +23,16 @@ A written row at time t *continues* a row of the snapshot at time s in exactly t
 | Case | Evidence |
 |---|---|
 | It has the same primary key. | The ordinary write conflict. |
-| `UPDATE`, an upsert or a cascade has moved it. A `REPLACE` under an existing primary key is an update in place, and so are a `DELETE` and an `INSERT` of one key in one commit. | The trace below. |
+| `UPDATE`, an upsert or a cascade has moved it. A `REPLACE` under an existing primary key is an update in place. | The trace below. |
 | It has that row's value of a unique index, including prefixes and expressions. NULL is no value. | The index's own encoding, at s and at t. |
 | It was inserted since s, and that row was deleted or moved since s, by one commit or several. | The replacements of both keys. Nothing records which row a client has inserted again, so every such pair counts. |
 
-No other value is compared. The unique indexes are those of the last version of the table that the transaction has used.
-A `REPLACE` that takes a unique value from a row under another key is no update: it deletes that row and inserts its own.
+No other value is compared.
 
 ## Rule
 
 A commit that leaves another row at a key than it found there marks that version as a *replacement*. If the row had another key before the transaction, the version has that *former key*, also where the new key was absent.
 The statements of a transaction, cascades and the members of a commit group compose in the write buffer. A tombstone counts as a replacement without a former key.
-A buffered deletion retains the origin of its row, and an insertion under that key inherits it. A key that a row has moved away from gets an empty origin, so an insertion there is a replacement.
 
 Before its commit, a transaction *traces* each row that it has written and that has a commit since its snapshot s. It asks for the key's newest replacement in (s, t], where t is its own timestamp.
 With a former key and a commit timestamp c, it repeats that for the former key and (s, c − 1]. The trace ends in one of two ways.
@@ -56,20 +54,18 @@ A trace follows at most 64 moves, and up to 32 requests run at once. A row with 
 - **Segments, backups and restores** hold rows without history, and need none: a restore has new keyspaces. After a rewrite, the whole table counts as read.
 - **Reads and writes in any order** (`moved_row_later_read`, `moved_row_repeated_write`). Each read, reread and write has the number of its statement. A locking read exempts a write only from the plain reads before it.
   An inserted row is compared with the reads up to its last write, and again after a further one.
-- **Keys that are used again** (`replacement_mark`). A commit that moves a row away and inserts another under its key leaves no tombstone, so it needs the mark.
-  The statement that moves the row sets it, whether the insertion is in that statement or a later one. So each key that a row has left has a replacement, which case 2 and the limit of 64 moves rely on.
+- **Rows that the client has moved itself** (`replacement_mark`). `DELETE` and `INSERT` in one transaction leave no tombstone, so they need the mark.
 - **Unique values** (`moved_unique_value`). A value has one row at s and one at t, which are confirmed reads, so no history is needed. A collision of two hashes only adds a conflict.
 - **Before a finalization** no version has a mark and no trace runs, because a store of 23a1ea9f would misread both. A row then counts as inserted or removed if its key is absent at s or t.
   23a1ea9f had no check at all. The same holds for the commits of a gateway that has yet to learn of the finalization.
 
 ## Limits
 
-- Case 2 gives a needless 1213 if one client deletes a row that the transaction has read, and another inserts one that it writes, also under their former keys if the deletion and the insertion are separate commits. The written row has then changed since the snapshot, so snapshot isolation would fail too.
-- `UPDATE` or `REPLACE` statements that keep a primary key move no row from it, whichever values without a unique index they pass to another row. Nor do a `DELETE` and an `INSERT` of that key in one commit, which may be that of a commit group.
-  A client that regards such a value as the identity can overwrite the other's change, as in MySQL and 23a1ea9f.
+- Case 2 gives a needless 1213 if one client deletes a row that the transaction has read, and another inserts one that it writes, also under their former keys. The written row has then changed since the snapshot, so snapshot isolation would fail too.
+- `UPDATE` or `REPLACE` statements that keep two primary keys and exchange values without a unique index move no row. A client that regards such a value as the identity can overwrite the other's change, as in MySQL and 23a1ea9f.
   No rule can tell that from [two rows whose values meet by chance](bugs/replace-starves-unrelated-write.md).
 
 ## Cost
 
-A version of a moved row grows by its former key, and that of any other replacement by 4 bytes, until it is collected. A commit makes one more read if it writes other rows of a table than it has read, as before.
+A version of a moved row grows by its former key, and that of a row which one commit deletes and inserts by 4 bytes, until it is collected. A commit makes one more read if it writes other rows of a table than it has read, as before.
 If those have changed, it makes three more, and one for each move. It no longer copies conditions or spans.

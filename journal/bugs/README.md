@@ -453,8 +453,6 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`REPLACE` starved the write of an unrelated row](replace-starves-unrelated-write.md)
 - [An update was lost if the value of a unique expression index had moved](expression-key-move-loses-update.md)
 - [An update was lost if a `REPLACE` followed the move of its row](replace-after-move-loses-update.md)
-- [An update was lost if one statement moved a row and used its key again](refilled-key-loses-update.md)
-- [`DELETE` and `INSERT` of one key starved the write of an unread row](refresh-starves-unread-write.md)
 - [The trace of moved rows delayed a commit without a bound](trace-of-moves-delays-commit.md)
 - [A second pending write hid a commit from the validation](second-pending-write-hides-commit.md)
 - [A gateway that was cut from meta blocked hot rows](gateway-without-meta-blocks-rows.md)
@@ -518,3 +516,6 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`DELETE ... LIMIT` with a grouped list ignores its own cascade (open)](limited-delete-ignores-cascade.md)
 - [A window beside a constant table sorted a repeated hour by local times (partly open)](constant-table-changes-window-order.md)
 - [`INSERT ... SELECT`, views and subqueries round `JSON_VALUE ... RETURNING DECIMAL` (open)](returned-decimal-is-stored-rounded.md)
+- [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)
+- [An update is lost if one statement moves a row and uses its key again](refilled-key-loses-update.md)
+- [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)

@@ -152,21 +152,12 @@ func (worker *movedWorker) formatName(identity int) string {
 // formatInsert returns the rest of an INSERT or a REPLACE of the latest versions of identities.
 func (worker *movedWorker) formatInsert(identities ...int) string {
 	columns, tuples := "position, quantity", make([]string, len(identities))
-	if worker.nameExpression != "" {
-		columns += ", name"
-	}
 	for index, identity := range identities {
-		tuples[index] = worker.formatTuple(identity)
+		if tuples[index] = fmt.Sprintf("(%d, %d", worker.rows[identity].position, worker.rows[identity].quantity); worker.nameExpression != "" {
+			columns, tuples[index] = "position, quantity, name", tuples[index]+", "+worker.formatName(identity)
+		}
 	}
-	return fmt.Sprintf("INTO items (%s) VALUES %s", columns, strings.Join(tuples, ", "))
-}
-
-func (worker *movedWorker) formatTuple(identity int) string {
-	row := worker.rows[identity]
-	if worker.nameExpression == "" {
-		return fmt.Sprintf("(%d, %d)", row.position, row.quantity)
-	}
-	return fmt.Sprintf("(%d, %d, %s)", row.position, row.quantity, worker.formatName(identity))
+	return fmt.Sprintf("INTO items (%s) VALUES %s)", columns, strings.Join(tuples, "), "))
 }
 
 func (worker *movedWorker) storeLinks() {
@@ -208,55 +199,19 @@ func (worker *movedWorker) storeRow(identity, position int) {
 	row.position, row.quantity, row.isChanged = position, row.quantity+1, true
 }
 
-// reinsertRows deletes identities and inserts them at positions, in one commit or in two. One commit that uses
-// a deleted position again counts as an update, so only a unique name shows that move.
+// reinsertRows deletes identities and inserts them at positions, in one commit or in two.
 func (worker *movedWorker) reinsertRows(identities []int, positions ...int) {
 	var texts []string
-	usesDeletedPositions := worker.findRow(worker.rows, positions[0]) >= 0
-	isRefresh := worker.rows[identities[0]].position == positions[0]
-	isOneCommit := worker.random.IntN(2) == 0 && (!usesDeletedPositions || isRefresh || worker.isNameUnique)
 	for index, identity := range identities {
 		texts = append(texts, fmt.Sprint("DELETE FROM items WHERE position = ", worker.rows[identity].position))
-		if !isOneCommit || !usesDeletedPositions {
-			worker.markReinserted(worker.rows[identity].position, positions[index])
-		}
+		worker.isVacated[worker.rows[identity].position] = true
+		worker.isInserted[positions[index]], worker.snapshotPositions[positions[index]] = true, positions[index]
 		worker.storeRow(identity, positions[index])
 	}
-	if texts = append(texts, "INSERT "+worker.formatInsert(identities...)); isOneCommit {
+	if texts = append(texts, "INSERT "+worker.formatInsert(identities...)); worker.random.IntN(2) == 0 {
 		texts = slices.Concat([]string{"BEGIN"}, texts, []string{"COMMIT"})
 	}
 	worker.runOther(texts...)
-}
-
-// markReinserted records that a row has left oldPosition, and that the one at newPosition counts as inserted.
-func (worker *movedWorker) markReinserted(oldPosition, newPosition int) {
-	worker.isVacated[oldPosition], worker.isInserted[newPosition], worker.snapshotPositions[newPosition] = true, true, newPosition
-}
-
-// refillPosition moves first, and inserts second at the former position of first, in one statement or in two of one commit. It may then reinsert first.
-func (worker *movedWorker) refillPosition(first, second int) {
-	firstPosition, secondPosition, freePosition := worker.rows[first].position, worker.rows[second].position, worker.drawFreePosition()
-	worker.runOther(fmt.Sprint("DELETE FROM items WHERE position = ", secondPosition))
-	prefix, suffix, firstTuple := "REPLACE ", "", worker.formatTuple(first)
-	if worker.isNameUnique && worker.random.IntN(2) == 0 {
-		worker.markReinserted(firstPosition, freePosition)
-		worker.storeRow(first, freePosition)
-		firstTuple = worker.formatTuple(first)
-	} else {
-		prefix, suffix = "INSERT ", fmt.Sprint(" ON DUPLICATE KEY UPDATE quantity = quantity + 1, position = ", freePosition)
-		worker.changeRow(first, freePosition)
-	}
-	worker.markReinserted(secondPosition, firstPosition)
-	worker.storeRow(second, firstPosition)
-	prefix += worker.formatInsert()
-	if secondTuple := worker.formatTuple(second); worker.random.IntN(2) == 0 {
-		worker.runOther(prefix + firstTuple + ", " + secondTuple + suffix)
-	} else {
-		worker.runOther("BEGIN", prefix+firstTuple+suffix, prefix+secondTuple+suffix, "COMMIT")
-	}
-	if worker.random.IntN(2) == 0 {
-		worker.reinsertRows([]int{first}, worker.drawFreePosition())
-	}
 }
 
 // exchangeNames swaps two rows by statements that keep the primary keys, so only the unique index shows the move.
@@ -265,8 +220,6 @@ func (worker *movedWorker) exchangeNames(first, second int) {
 	worker.storeRow(first, worker.rows[second].position)
 	worker.storeRow(second, firstPosition)
 	if worker.random.IntN(2) == 0 {
-		worker.markReinserted(firstPosition, worker.rows[first].position)
-		worker.markReinserted(worker.rows[first].position, firstPosition)
 		worker.runOther("REPLACE " + worker.formatInsert(first, second))
 		return
 	}
@@ -281,7 +234,7 @@ func (worker *movedWorker) changeRows(allowsReinsertion bool) {
 	identities := worker.random.Perm(movedRowCount)
 	first, second := identities[0], identities[1]
 	firstPosition, secondPosition := worker.rows[first].position, worker.rows[second].position
-	switch kind := worker.random.IntN(15); {
+	switch kind := worker.random.IntN(12); {
 	case kind == 0:
 		worker.runOther(worker.changeRow(first, worker.drawFreePosition()))
 	case kind == 1:
@@ -304,10 +257,6 @@ func (worker *movedWorker) changeRows(allowsReinsertion bool) {
 		worker.reinsertRows(identities[:1], worker.drawFreePosition())
 	case kind == 6 && allowsReinsertion:
 		worker.reinsertRows(identities[:2], secondPosition, firstPosition)
-	case kind == 12 && allowsReinsertion:
-		worker.refillPosition(first, second)
-	case kind >= 12:
-		worker.reinsertRows(identities[:2], firstPosition, secondPosition)
 	case kind <= 8 && worker.isNameUnique:
 		worker.exchangeNames(first, second)
 	case kind <= 10:

@@ -93,10 +93,10 @@ func (table *movedTable) replaceRow(ctx context.Context, stored item) (replaced 
 	if replaced, _, err = transaction.Get(ctx, rowKey); err != nil {
 		return nil, err
 	}
-	requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, stored)))
 	if !table.world.config.MovesUniqueNames {
-		transaction.SetRowOrigin(rowKey, &pb.RowOrigin{})
+		requireNoError(transaction.Delete(rowKey))
 	}
+	requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, stored)))
 	if err = transaction.Commit(ctx, nil); err == nil {
 		table.recordCommit(stored)
 	}

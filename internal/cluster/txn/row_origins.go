@@ -38,8 +38,7 @@ func (transaction *Transaction) GetRowOrigin(rowKey []byte) *pb.RowOrigin {
 }
 
 // SetRowOrigin follows the write of a row that has moved to rowKey. origin is the result of
-// GetRowOrigin before any write of the row's previous key. An empty origin follows the write of a key that
-// a row has moved away from: any row that the transaction inserts there continues no other.
+// GetRowOrigin before any write of the row's previous key.
 func (transaction *Transaction) SetRowOrigin(rowKey []byte, origin *pb.RowOrigin) {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
@@ -57,23 +56,19 @@ func (transaction *Transaction) SetRowOrigin(rowKey []byte, origin *pb.RowOrigin
 }
 
 // inheritOrigin returns the origin of a write that replaces previous, which is the zero value for a new key.
-// A deletion retains the origin, so a row that is deleted and inserted again under its key counts as updated.
 func (buffered write) inheritOrigin(previous write) *pb.RowOrigin {
 	switch {
-	case !buffered.isRow || buffered.operation == pb.Operation_OPERATION_LOCK:
+	case !buffered.isRow || buffered.operation != pb.Operation_OPERATION_PUT:
 		return nil
-	case previous.operation != pb.Operation_OPERATION_DELETE && (buffered.isNewRow || buffered.isExpectedAbsent):
+	case buffered.isNewRow || buffered.isExpectedAbsent || previous.operation == pb.Operation_OPERATION_DELETE:
 		return insertedOrigin
 	default:
 		return previous.origin
 	}
 }
 
-// getStoredOrigin returns nil for a deletion, and for an insert under an absent key, which a trace recognizes by a tombstone or by the snapshot.
+// getStoredOrigin returns nil for an insert under an absent key, which a trace recognizes by a tombstone or by the snapshot.
 func (buffered write) getStoredOrigin() *pb.RowOrigin {
-	if buffered.operation != pb.Operation_OPERATION_PUT {
-		return nil
-	}
 	if len(buffered.origin.GetFormerKey()) > 0 {
 		if faults.IsDisabled(faults.FormerKey) {
 			return nil

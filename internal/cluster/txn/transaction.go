@@ -40,7 +40,7 @@ type write struct {
 	isRowCopy bool
 	// isShared marks a lock of ShareRows.
 	isShared bool
-	// origin is nil for a lock, and for a row that was stored under key. A deletion has that of a row which is inserted after it.
+	// origin is nil for a deletion, a lock, and a row that was stored under key.
 	origin *pb.RowOrigin
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
 	changedIndexes []int

@@ -100,7 +100,6 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 // followSwitch adapts what the transaction knows about a table to its version current. previous is nil before the first use.
 func (transaction *Transaction) followSwitch(previous, current *Schema) error {
 	table := current.Descriptor
-	transaction.updateRowHasher(current)
 	if reads, hasReads := transaction.snapshotReads[table.TableId]; hasReads && previous != nil && previous.Descriptor.SwitchTimestamp != table.SwitchTimestamp {
 		reads.columnIndexes = slices.Clone(current.columnIndexes)
 		if transaction.snapshotReads[table.TableId] = reads; previous.Descriptor.KeyspaceId != table.KeyspaceId {

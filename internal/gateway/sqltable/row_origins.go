@@ -12,45 +12,15 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// findOrigins returns the origin of each change that moves a row to its key, and an empty one for any other whose row has moved away.
-// It precedes their writes, one of which may overwrite the source of another.
-func (editor *editor) findOrigins(ctx context.Context) (origins map[*rowChange]*pb.RowOrigin, _ error) {
-	markReplaced := func(change *rowChange) {
-		if change.after == nil || change.sourceKey == nil {
-			setEntry(&origins, change, &pb.RowOrigin{})
-		}
-	}
+// findOrigins returns those of the changes that move a row. It precedes their writes, one of which may overwrite the source of another.
+// A REPLACE under an existing key has no origin, so it counts as an update of that key's row.
+func (editor *editor) findOrigins() (origins map[*rowChange]*pb.RowOrigin) {
 	for _, change := range editor.changes {
 		if change.after != nil && change.sourceKey != nil && !bytes.Equal(change.sourceKey, change.rowKey) {
 			setEntry(&origins, change, editor.statement.transaction.started.GetRowOrigin(change.sourceKey))
-			markReplaced(editor.byRowKey[string(change.sourceKey)])
-		}
-		if len(editor.byUniquePrefix) == 0 || len(editor.changes) == 1 || change.after != nil && change.sourceKey != nil {
-			continue
-		}
-		// A REPLACE under an existing key counts as an update, unless it takes a unique value from a row under another key.
-		err := editor.schema.visitUniquePrefixes(ctx, change.rowKey, change.before, func(_ *accesspath.Key, prefix []byte) error {
-			if owner := editor.byUniquePrefix[string(prefix)]; owner != nil && owner != change {
-				markReplaced(change)
-				markReplaced(owner)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
 		}
 	}
-	return origins, nil
-}
-
-// updateRowHasher makes the transaction identify the rows that it has read by the unique indexes of current. It ignores a version with another keyspace.
-func (transaction *Transaction) updateRowHasher(current *Schema) {
-	table := current.Descriptor
-	if reads := transaction.snapshotReads[table.TableId]; reads.schema != nil && reads.schema != current && reads.schema.Descriptor.KeyspaceId == table.KeyspaceId {
-		reads.schema = current
-		transaction.snapshotReads[table.TableId] = reads
-		transaction.started.SetRowHasher(table.KeyspaceId, current.hashUniqueValues)
-	}
+	return origins
 }
 
 // hashUniqueValues is a txn.RowHasher.

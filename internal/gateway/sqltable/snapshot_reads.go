@@ -18,7 +18,7 @@ import (
 
 // snapshotReads is what the plain reads of an open transaction have used of one table.
 type snapshotReads struct {
-	// schema is that of the last txn.RowHasher.
+	// schema is that of the last read.
 	schema        *Schema
 	columnIndexes []int
 	// hasScan is set by any read other than by primary key. It may have shown the absence of any row.

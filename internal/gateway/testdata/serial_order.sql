@@ -312,46 +312,7 @@ b> REPLACE INTO parts VALUES (5, 'd', 2, 0), (4, 'B', 1, 0)
 UPDATE parts SET v = v + 1 WHERE name = @name
 COMMIT
 
--- Nor do two rows that one commit deletes and inserts again.
-BEGIN
-SELECT v FROM parts WHERE id = 5 => 2
-b> BEGIN
-b> DELETE FROM parts WHERE id IN (4, 5)
-b> INSERT INTO parts VALUES (5, 'd', 2, 0), (4, 'B', 301, 0)
-b> COMMIT
-UPDATE parts SET v = v + 1 WHERE name = @name
-COMMIT
-
--- A row that one commit moves, deletes and inserts again keeps its former key.
-CREATE TABLE bins (id INT PRIMARY KEY, name CHAR(1), v INT)
-INSERT INTO bins VALUES (1, 'a', 0), (2, 'b', 0)
-BEGIN
-SELECT v FROM bins WHERE id = 1 => 0
-b> BEGIN
-b> DELETE FROM bins WHERE id = 2
-b> UPDATE bins SET id = 2 WHERE id = 1
-b> DELETE FROM bins WHERE id = 2
-b> INSERT INTO bins VALUES (2, 'a', 50), (1, 'b', 0)
-b> COMMIT
-UPDATE bins SET v = 1 WHERE name = 'a'
-COMMIT => error 1213
-
--- A unique index identifies rows if it was added after the plain read, and not if it was dropped.
-BEGIN
-SELECT v FROM bins WHERE id = 2 => 50
-b> CREATE UNIQUE INDEX name ON bins (name)
-b> UPDATE bins SET name = 'c', v = 0 WHERE id = 2
-b> UPDATE bins SET name = 'a', v = 100 WHERE id = 1
-UPDATE bins SET v = 51 WHERE name = 'a'
-COMMIT => error 1213
-BEGIN
-SELECT v FROM bins WHERE id = 1 => 100
-b> DROP INDEX name ON bins
-b> UPDATE bins SET name = 'a' WHERE id = 2
-UPDATE bins SET v = v + 1 WHERE id = 2
-COMMIT
-
--- Two rows that one commit deletes and another inserts may have exchanged their keys.
+-- Two rows that are deleted and inserted again may have exchanged their keys.
 BEGIN
 SELECT v FROM parts WHERE id = 5 => 2
 b> DELETE FROM parts WHERE id IN (4, 5)
