@@ -72,9 +72,6 @@ type ticket struct {
 	// startUptime is when the ticket entered owner.
 	startUptime   time.Duration
 	arrivalUptime time.Duration
-	// expiredStartUptime is the admission of a statement that has outlasted its slot, if isExpired.
-	expiredStartUptime time.Duration
-	isExpired          bool
 	// result is nil if the statement was admitted at once, and otherwise receives one value.
 	result chan error
 	// hasYielded is true once the statement has waited for another client.
@@ -132,12 +129,9 @@ func (entry *ticket) releaseSlot(now time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if latency := now - entry.startUptime; entry.owner == &queue.running {
-		queue.recordLatency(now, latency)
-		if queue.adjustSlotCount(latency); latency <= queue.targetLatency {
+		if queue.adjustSlotCount(now, latency); latency <= queue.targetLatency {
 			queue.addCredits(creditsPerStatement)
 		}
-	} else if entry.isExpired && !entry.hasYielded.Load() {
-		queue.recordLatency(now, now-entry.expiredStartUptime)
 	}
 	entry.moveTo(nil, now)
 	queue.admitWaiters(now)
@@ -177,15 +171,8 @@ func (queue *admissionQueue) findFreeSlot() bool {
 	return queue.running.Len()+queue.overdue.Len() < int(queue.slotCount)
 }
 
-func (queue *admissionQueue) recordLatency(now, latency time.Duration) {
-	// The slots that a long round trip justifies are no step of the allowance.
-	isTargetRaised := queue.targetLatency <= queue.allowance.allowedLatency
-	if queue.allowance.recordLatency(now, latency, queue.slotCount, queue.waiting.Len() > 0, !queue.timeouts.hasRecentAbandonment(now)) && isTargetRaised {
-		queue.slotCount = minSlotCount
-	}
-}
-
-func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
+func (queue *admissionQueue) adjustSlotCount(now, latency time.Duration) {
+	queue.allowance.recordLatency(now, latency, queue.slotCount, queue.waiting.Len() > 0, !queue.timeouts.hasRecentAbandonment(now))
 	switch {
 	case queue.waiting.Len() == 0:
 	case latency > queue.targetLatency:
@@ -273,8 +260,7 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 		if now-oldest.startUptime < slotLifetimeFactor*queue.targetLatency {
 			break
 		}
-		queue.adjustSlotCount(now - oldest.startUptime)
-		oldest.isExpired, oldest.expiredStartUptime = true, oldest.startUptime
+		queue.adjustSlotCount(now, now-oldest.startUptime)
 		oldest.moveTo(&queue.overdue, now)
 	}
 	queue.addCredits(creditsPerTick)

@@ -466,7 +466,6 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`ADD FOREIGN KEY` had an infinite rate, which failed every JSON report](foreign-key-job-reports-infinite-rate.md)
 - [On a slow network, every schema version stalled all writes](schema-version-stalls-distant-gateways.md)
 - [Senders abandoned a home that was only as slow as the cluster](slow-home-is-abandoned.md)
-- [A delay above 750 ms left a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)
 - [The statistics claimed a period that a restart had lost](statistics-claim-period-of-restarted-gateway.md)
 - [A stopped store was also reported as dead](stopped-store-is-reported-as-dead.md)
 - [Defaults and generated columns rounded a `DOUBLE` into `YEAR` and `BIT`](stored-expression-rounds-double.md)
@@ -519,3 +518,4 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)
 - [An update is lost if one statement moves a row and uses its key again](refilled-key-loses-update.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
+- [A delay above 750 ms leaves a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)

@@ -23,3 +23,5 @@ A value can then repeat if the survivor lags, and only the stores that were down
 `accept-old-meta` still continues after the table's greatest value, since no disk bounds what an old copy has missed. A gateway or meta node of 23a1ea9f keeps the bug until it is upgraded.
 
 **Tests.** The script, `recovered_meta_reissues_id_beyond_margin`, `TestEachRecoverySkipsSequenceMarginsOnce`, `TestSequenceMarginIsMonotonicAndExhaustsNoType` and `TestSequences/recovery_margin`.
+
+An independent model tester measured that wait at about 3 s when four of seven stores died or paused, although the table was available.

@@ -1,4 +1,4 @@
-# A delay above 750 ms left a gateway 32 slots
+# A delay above 750 ms leaves a gateway 32 slots
 
 The known limit of [an earlier fix](slow-network-collapses-admission.md).
 
@@ -7,7 +7,7 @@ The known limit of [an earlier fix](slow-network-collapses-admission.md).
 **Cause.** The allowed latency had a constant bound of 750 ms, because one gateway cannot tell a slow cluster from one that the others overload.
 A statement that outlasted its slot was also recorded with the slot's lifetime of 1 s, whatever it took.
 
-**Fix.** Above the bound, a queue adds slots on trial.
+**The fix of 6330ce64, which is undone.** Above the bound, a queue adds slots on trial.
 
 - Its baseline is the lowest of its last 32 medians at the fewest slots. The history ends when the queue is empty.
 - Once the median exceeds the baseline by a quarter, it returns to 32 slots at once, for 8 medians and at least 5 s. That drop shows the other gateways the true baseline.
@@ -34,6 +34,7 @@ Goodput under real overload was measured in three runs each of 30 s: 16 gateways
 
 **Cost.** Where 32 slots per gateway already overload the cluster beyond 675 ms, the trials raise the model's median latency by 7 to 24%.
 
-**Tests.** `TestLatencyThatSlotsDoNotCauseCostsNoThroughput` has three new delays. `TestStepsAboveSharedLatencyDoNotAccumulate` and `TestWithdrawalResetsOnlySlotsThatAllowanceAdded` are new.
+**Why it is undone.** An independent model tester had 150 clients of a healthy cluster read results of 8 MB slowly. A point read then waited 19.8 s, instead of 5.7 s, and 2.7 s on 23a1ea9f (`slow_readers_block_admission`).
+A slot's lifetime follows the allowed latency, which no longer had a bound, so long statements kept their slots. A bound on the lifetime alone was not tried.
 
-**Still open.** A real delay in that ambiguous band leaves 32 slots if the same backlog has seen a lower latency: `TestKnownBugAmbiguousLatencyAfterOverloadLeavesFewestSlots`. The last two attempts in the table were made for it.
+**State.** Open: `TestKnownBugVerySlowDisksLeaveFewestSlots`.
