@@ -8,7 +8,7 @@ Found by an independent model tester: `open_transaction_reads_incomplete_table`.
 
 **Fix.** Once that lease is superseded, each further plain read of the table looks up its current name, and fails with error 1213 if it is `incomplete_ID`.
 
-**Cost.** A read of meta in each such statement, so only in transactions that are older than a change of the table.
+**Cost.** A read of meta in each such statement, so only in transactions that are older than a change of the table. They wait while meta is unavailable (`old_reader_waits_for_meta`, open).
 
 **Limits, by reading.** The check precedes the read, so it misses a statement that is already waiting for the stores, and a table that has been renamed back. The runbook's stop of all nodes ends those.
 A rejection by the stores would cover both. Their only such means is the safe point, whose advance without a sweep of locks can lose commits.
