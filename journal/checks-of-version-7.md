@@ -58,3 +58,13 @@ On db6cdb0f, 155 of 157 passed.
 |---|---|
 | `unique_build_admits_plain_duplicate` | It fails, and [MySQL behaves the same](bugs/unique-build-admits-duplicate.md). |
 | `one_disk_loses_split_child` | Its setup timed out in four of four runs, and passed on 23a1ea9f. It runs two stores in turns for exactly two round trips, and `range split` now [first waits for a majority of the stores](bugs/recovered-meta-reissues-range-ids.md), so the split never started. A copy with three turns reached the same state as on 23a1ea9f, and kept every row. |
+
+## `make chaos` on db6cdb0f
+
+With one seed, `test/chaos -full` passed. Of the scripts, three controls failed, which only `-full` runs.
+
+| Control | Cause | Change |
+|---|---|---|
+| `upgrade_keeps_invalid_rows` | Its `ALTER TABLE` now needs a finalized upgrade. | The control omits it. |
+| `dropped_table_keeps_rewritten_copies`, also in 3 of 21 further runs | By reading, a segment that is dropped before a sweep has seen it in use stays for 30 s, as in 23a1ea9f. That is the script's timeout too. | It waits 5 s before the drop. The timeout is unchanged. |
+| `snapshot_exceeds_full_disk` | Not shown. Four further runs passed. Its 20 MB of writes beside 28 MiB of free space may reach the open `backlog_exceeds_full_disk`. | None |

@@ -1,6 +1,7 @@
 """DROP TABLE frees none of the old copies of a rewritten table until --gc-retention has passed. --control runs no rewrite."""
 import contextlib
 import os
+import time
 
 from harness import wait_until
 from reproduction import run_reproduction
@@ -24,6 +25,7 @@ def reproduce_bug(cluster, is_control):
     cluster.run_command("import", "--table", "d.t", str(path))
     if not is_control:
         root.run_sql("ALTER TABLE t FORCE", "ALTER TABLE t FORCE")
+    time.sleep(5)  # A segment that no sweep has seen in use counts as staged, and stays for 30 s.
     root.run_sql("DROP TABLE t")
     is_deleted = wait_until(lambda: measure_segment_mebibytes(cluster) == 0, DELETION_TIMEOUT_SECONDS)
     yield f"no segments {DELETION_TIMEOUT_SECONDS} s after DROP TABLE", f"{measure_segment_mebibytes(cluster)} MiB", not is_deleted

@@ -1,6 +1,6 @@
 """Under 23a1ea9f, a change of FLOAT(M,D) to DOUBLE(M,D) leaves unrounded values. An upgrade names neither them nor orphans.
 
---control runs the ALTER TABLE after the upgrade, and keeps the parent row.
+--control omits the ALTER TABLE, and keeps the parent row.
 """
 # requires: 23a1ea9f
 import json
@@ -24,8 +24,6 @@ def reproduce_bug(cluster, is_control):
     if not is_control:
         root.run_sql(ALTERATION, "SET foreign_key_checks = 0", "DELETE FROM prices WHERE id = 3")
     root = upgrade_stopped_cluster(cluster, "RANGEFILL_RELEASED_BINARY", must_finalize=False)
-    if is_control:
-        root.run_sql(ALTERATION)
     require_condition(lambda: cluster.try_command("cluster", "finalize-upgrade").returncode == 0, "a successful finalize-upgrade")
     require_condition(lambda: not any(table["is_pending"] for table in list_unverified_tables(cluster)), "the end of the verification")
     violations, expected = [text for table in list_unverified_tables(cluster) for text in table["violations"]], VIOLATIONS * (not is_control)
