@@ -1,6 +1,6 @@
 """Under 23a1ea9f, a change of FLOAT(M,D) to DOUBLE(M,D) leaves unrounded values. An upgrade names neither them nor orphans.
 
---control omits the ALTER TABLE, and keeps the parent row.
+--control writes the rounded value after the ALTER TABLE, and keeps the parent row.
 """
 # requires: 23a1ea9f
 import json
@@ -23,6 +23,8 @@ def reproduce_bug(cluster, is_control):
                  "CREATE TABLE offers (id INT PRIMARY KEY, code INT, FOREIGN KEY (code) REFERENCES prices (code))", "INSERT INTO offers VALUES (6, 1), (7, 3), (8, NULL)")
     if not is_control:
         root.run_sql(ALTERATION, "SET foreign_key_checks = 0", "DELETE FROM prices WHERE id = 3")
+    else:
+        root.run_sql(ALTERATION, "UPDATE prices SET price = 19.99 WHERE id = 2")
     root = upgrade_stopped_cluster(cluster, "RANGEFILL_RELEASED_BINARY", must_finalize=False)
     require_condition(lambda: cluster.try_command("cluster", "finalize-upgrade").returncode == 0, "a successful finalize-upgrade")
     require_condition(lambda: not any(table["is_pending"] for table in list_unverified_tables(cluster)), "the end of the verification")
