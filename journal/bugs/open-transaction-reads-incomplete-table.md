@@ -6,12 +6,9 @@ Found by an independent model tester: `open_transaction_reads_incomplete_table`.
 
 **Cause.** A reading transaction keeps its version after the end of its lease, which [the rename's argument](old-disk-acceptance-waits-for-clients.md) had overlooked.
 
-**Fix.** Once that lease is superseded, each further plain read of the table looks up its current name, and fails with error 1213 if it is `incomplete_ID`.
+**First fix.** Once that lease is superseded, each further plain read of the table looks up its current name, and fails with error 1213 if it is `incomplete_ID`.
 
-**Cost.** A read of meta in each such statement, so only in transactions that are older than a change of the table. They wait while meta is unavailable (`old_reader_waits_for_meta`, open).
-
-**Limits, by reading.** The check precedes the read, so it misses a statement that is already waiting for the stores, and a table that has been renamed back. The runbook's stop of all nodes ends those.
-A rejection by the stores would cover both. Their only such means is the safe point, whose advance without a sweep of locks can lose commits.
+**Cost.** A read of meta in each such statement, so only in transactions that are older than a change of the table. They waited while meta was unavailable (`old_reader_waits_for_meta`).
 
 **Test.** The script. The simulation accepts no loss.
 
@@ -20,5 +17,22 @@ A rejection by the stores would cover both. Their only such means is the safe po
 An independent model tester found both.
 
 - **A similar name passed for the mark.** `RENAME` of table 2 to `incomplete_2026` failed an open reader on a healthy cluster, and `accept-old-disk` would have left a table of that name in place. The id must now end at an underscore or with the name (`rename_to_similar_name_fails_reader`).
-- **Open.** The check reads only the table's current record, so a reader gets the partial rows again once that is dropped, truncated or renamed (`open_reader_of_dropped_incomplete_table`).
-  Not tried: failing every superseded reader whose snapshot precedes the last accepted loss, which would also end the use of a name as a mark.
+- **The mark ended with the name.** The check read only the table's current record, so a reader got the partial rows again once that was dropped, truncated or renamed (`open_reader_of_dropped_incomplete_table`).
+
+## A mark on the keyspace
+
+**Fix.** The rename also writes a key for the keyspace, which nothing deletes, under the prefix that every gateway watches. A version whose revision is below that key's fails before each statement and after each read.
+The check makes no request, so no reader waits for meta. It also covers a transaction that has written, and a statement that was already waiting for the stores.
+
+**Argument.** The key and the new name are one etcd transaction, so exactly the versions under the former name are older, whatever happens to the table later. A rename back gives a newer version, and a second acceptance a newer key.
+The key precedes the end of the older leases, and so the admission of the disk. 23a1ea9f ignores it.
+
+| Rejected | Why |
+|---|---|
+| Failing the readers whose snapshot precedes the last accepted loss | That timestamp is issued before the rename, so a transaction from between the two would pass. Gateways do not watch it, so the wait for meta would remain. |
+| A rejection by the stores | Their only such means is the safe point, whose advance without a sweep of locks can lose commits. |
+
+**Tests.** Both scripts, and `TestForcedRenameFailsOlderReadersWithoutRequest`.
+
+**Open.** A gateway whose watch has not delivered the key still reads the partial rows (`isolated_gateway_reads_incomplete_table`, found while checking this fix). The first fix had that gap too, unless an earlier change had superseded the lease.
+Such a gateway cannot tell a partition from an outage of meta, so asking meta after the lease's end would make every open reader wait during an outage. The runbook's stop of all nodes ends its transactions.

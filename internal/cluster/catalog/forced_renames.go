@@ -2,12 +2,18 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
 	"rangefill/internal/cluster/metakv"
 )
+
+// incompletePrefix maps a keyspace of rows to the name that ForceRename gave its table. The key outlives the table, as readers may.
+const incompletePrefix = catalogPrefix + "incomplete-keyspaces/"
+
+func makeIncompleteKey(keyspaceID uint32) string {
+	return makeIDKey(incompletePrefix, uint64(keyspaceID))
+}
 
 // ForceRename gives the first of tables the name, and publishes the others, which are its distinct related tables, with it. Unlike
 // RenameTables, it waits for no open transaction and no table lock. One that commits before the older leases end can therefore
@@ -24,7 +30,8 @@ func (catalog *Catalog) ForceRename(ctx context.Context, tables []Table, name st
 	}
 	renamed := tables[0]
 	pending.isRepair = true
-	pending.operations = append(pending.operations, metakv.Put(makeFormerNameKey(renamed.Database, renamed.Name), fmt.Append(nil, renamed.TableId, renamed.Version+1)))
+	pending.operations = append(pending.operations, metakv.Put(makeFormerNameKey(renamed.Database, renamed.Name), fmt.Append(nil, renamed.TableId, renamed.Version+1)),
+		metakv.Put(makeIncompleteKey(renamed.KeyspaceId), []byte(name)))
 	for position, next := range nextVersions {
 		current := tables[position]
 		if err := catalog.EndRetention(ctx, current.TableId); err != nil {
@@ -67,18 +74,20 @@ func (table Table) HasNamePrefix(prefix string) bool {
 	return strings.HasPrefix(table.Name+"_", prefix+"_")
 }
 
-// CheckCompleteness precedes a plain read of an open transaction, which keeps its version after the end of the lease.
-// It fails with ErrSchemaChanged if the table has got MakeIncompleteName since. Only a superseded lease needs a request.
-func (lease *Lease) CheckCompleteness(ctx context.Context) error {
-	held := lease.Table
-	if !lease.IsSuperseded() || held.HasNamePrefix(MakeIncompleteName(held.TableId)) {
+// CheckCompleteness precedes and follows reads, since a transaction keeps its version after the end of the lease. It fails with
+// ErrSchemaChanged if ForceRename has marked the rows since that version. It makes no request, so it lags as the watch does.
+func (lease *Lease) CheckCompleteness() error {
+	manager, held := lease.manager, lease.Table
+	if !manager.HasIncompleteKeyspaces() {
 		return nil
 	}
-	current, err := lease.manager.catalog.readTable(ctx, held.TableId)
-	if errors.Is(err, ErrTableNotFound) {
-		return nil
-	} else if err == nil && current.KeyspaceId == held.KeyspaceId && current.HasNamePrefix(MakeIncompleteName(held.TableId)) {
-		return fmt.Errorf("%w: table %s has lost rows, and is now %s", ErrSchemaChanged, held.GetQualifiedName(), current.Name)
+	if mark := manager.mirror.Get(makeIncompleteKey(held.KeyspaceId)); mark.ModRevision > held.Revision {
+		return fmt.Errorf("%w: table %s has lost rows, and was renamed to %s", ErrSchemaChanged, held.GetQualifiedName(), mark.Value)
 	}
-	return err
+	return nil
+}
+
+// HasIncompleteKeyspaces reports whether CheckCompleteness can fail for any lease.
+func (manager *LeaseManager) HasIncompleteKeyspaces() bool {
+	return manager.hasIncompleteKeyspaces.Load()
 }

@@ -162,6 +162,8 @@ type LeaseManager struct {
 	mirror  *metakv.Mirror
 	// hasWriteDelays is set while writeDelays is not empty.
 	hasWriteDelays atomic.Bool
+	// hasIncompleteKeyspaces is set once mirror has a key under incompletePrefix.
+	hasIncompleteKeyspaces atomic.Bool
 	// roundTrip is the time.Duration that the timestamp of the last renewal took.
 	roundTrip atomic.Int64
 
@@ -460,6 +462,8 @@ func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
 	for _, entry := range changes {
 		if changesByKey[entry.Key] = entry; strings.HasPrefix(entry.Key, writeDelayPrefix) {
 			manager.updateWriteDelay(entry)
+		} else if strings.HasPrefix(entry.Key, incompletePrefix) {
+			manager.hasIncompleteKeyspaces.Store(true)
 		}
 	}
 	for _, lease := range manager.listLeases() {

@@ -151,8 +151,8 @@ type pageReader struct {
 func (reader pageReader) ReadBlockPage(ctx context.Context, options kvclient.ScanOptions, limitBytes int) (kvclient.BlockPage, error) {
 	page, err := reader.BlockReader.ReadBlockPage(ctx, options, limitBytes)
 	selectValue(reader.key.Encoder == nil, readRowCount, readEntryCount).Add(float64(page.RowCount))
-	if err == nil && reader.key.Encoder != nil && reader.lease != nil {
-		err = reader.lease.CheckIndexRead(ctx, reader.key.Descriptor)
+	if err == nil {
+		err = checkLeasedRead(ctx, reader.lease, reader.key)
 	}
 	return page, err
 }

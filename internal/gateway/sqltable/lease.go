@@ -70,8 +70,8 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 	if err := transaction.cluster.Leases.UpdateReference(ctx, &table.reference, access); err != nil {
 		return nil, err
 	}
-	if table != &added && !access.IsRetryable && !table.reference.IsPinning() {
-		if err := table.reference.Lease.CheckCompleteness(ctx); err != nil {
+	if table != &added {
+		if err := table.reference.Lease.CheckCompleteness(); err != nil {
 			return nil, err
 		}
 	}

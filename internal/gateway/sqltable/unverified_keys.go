@@ -34,13 +34,21 @@ func (schema *Schema) makeUnverifiedIndexError(key *accesspath.Key) error {
 
 // checkIndexRead follows each read through key, before its result is used.
 func (statement *Statement) checkIndexRead(ctx context.Context, schema *Schema, key *accesspath.Key) error {
-	if key.Encoder == nil {
+	if key.Encoder == nil && !statement.transaction.cluster.Leases.HasIncompleteKeyspaces() {
 		return nil
 	}
-	if lease := statement.findLease(schema); lease != nil {
-		return lease.CheckIndexRead(ctx, key.Descriptor)
+	return checkLeasedRead(ctx, statement.findLease(schema), key)
+}
+
+// checkLeasedRead follows a read through key. lease is nil under AS OF.
+func checkLeasedRead(ctx context.Context, lease *catalog.Lease, key *accesspath.Key) error {
+	if lease == nil {
+		return nil
 	}
-	return nil
+	if err := lease.CheckCompleteness(); err != nil || key.Encoder == nil {
+		return err
+	}
+	return lease.CheckIndexRead(ctx, key.Descriptor)
 }
 
 func (statement *Statement) findLease(schema *Schema) *catalog.Lease {
