@@ -319,6 +319,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A copied condition ignored sql_mode](copied-condition-ignores-sql-mode.md)
 - [A copy of a cluster destroyed a finished backup](copy-destroys-finished-backup.md)
 - [A damaged last log frame passed for a torn write](damaged-last-frame-loses-write.md)
+- [A log that was truncated inside a sector passed for a torn write](truncated-log-passes-for-torn-write.md)
 - [AS OF could not read a table of a dropped database](dropped-database-hides-retained-table.md)
 - [A dump succeeded and did not restore](dump-succeeds-and-does-not-restore.md)
 - [Errors named tables and values that the account could not see](errors-name-hidden-tables.md)

@@ -29,7 +29,7 @@ The first version counted a pair as one frame. 23a1ea9f then found twice the rec
 if, after its last valid frame, a header starts an invalid frame within one sector, or a frame of any size is one bit away from a valid one. The rule only adds reports of damage, so it can cost a wait, and never a write.
 A torn frame is misjudged if its old sector differs from the new one in one bit, or with a probability of 2^-29 per byte. Correcting the bit was rejected, because such a match would then put wrong bytes into Raft's log.
 
-**What cannot be detected.** Damage that leaves, in both copies, what a torn write can leave: erased blocks, a truncation, or several wrong bits in a frame of several sectors, whose old contents are unknown.
+**What cannot be detected.** Damage that leaves, in both copies, what a torn write can leave: erased blocks, a truncation [between sectors](truncated-log-passes-for-torn-write.md), or several wrong bits in a frame of several sectors, whose old contents are unknown.
 That disk also results from a power loss during a write that was never acknowledged, where a confirmed disk must serve. A further copy or sync only moves the same case to the last block written (`erased_frame_copies_lose_write`).
 
 **etcd's log.** Reading etcd's decoder showed the same bug, and a wider one: a damaged length or a zeroed sector anywhere in the last file passes for a torn write, and etcd drops all later records.

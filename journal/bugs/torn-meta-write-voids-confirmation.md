@@ -18,4 +18,4 @@ A flipped bit in the frame's length could make one record cover acknowledged one
 ## A second torn write
 
 Another tester's `second_torn_meta_write_voids_confirmation`: etcd's repair truncates the file, which then grows by appends, so the next torn record passes its end. The check now accepts that if both lengths agree, or if less than a header is left.
-A truncated file leaves the same disk, and equals an erased end. Extending the file after each repair would not have covered those that are already short. The Go test above now also cuts the file at each sector.
+A file that is truncated [between sectors](truncated-log-passes-for-torn-write.md) leaves the same disk, and equals an erased end. Extending the file after each repair would not have covered those that are already short. The Go test above now also cuts the file at each sector.

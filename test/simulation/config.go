@@ -143,6 +143,8 @@ type Faults struct {
 	DamagesOneFrameCopy bool
 	// DamagesBothFrameCopies is the same with that bit in both copies.
 	DamagesBothFrameCopies bool
+	// TruncatesLog is the same with a truncation inside one of the last frames.
+	TruncatesLog bool
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.
@@ -220,6 +222,7 @@ type Statistics struct {
 	StagedCheckCount, ExpiredStagedCheckCount                                         int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
+	TruncatedFileCount                                                                int
 	EmptyDiskCount, RemovedStoreCount                                                 int
 	NewerVersionWriteCount, RetainedWriterCount, ReplacementCount                     int
 	ImportCount, ImportRollbackCount                                                  int

@@ -32,6 +32,10 @@ func (world *world) damageDisk(target *storeMachine) {
 	case world.config.DamagesOneFrameCopy || world.config.DamagesBothFrameCopies:
 		target.crashProcess(true)
 		world.damageLog(target, world.config.DamagesBothFrameCopies)
+	case world.config.TruncatesLog:
+		kind = "truncated log"
+		target.crashProcess(true)
+		world.truncateLog(target)
 	case choice < 1:
 		kind, target.disk = "empty disk", newDisk()
 		world.statistics.EmptyDiskCount++
@@ -80,6 +84,23 @@ func (world *world) damageLog(target *storeMachine, damagesBothCopies bool) {
 				}
 			}
 			break
+		}
+	}
+}
+
+// truncateLog cuts each file of the write-ahead log at an odd length, so inside a sector, near its last write.
+func (world *world) truncateLog(target *storeMachine) {
+	const maxRemovedBytes = 32 << 10
+	directory := target.disk.findInode(walDirectory)
+	if directory == nil {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(directory.children)) {
+		file := directory.children[name]
+		if end := min(file.lastWriteEnd, len(file.data)); end > 1 {
+			file.data = file.data[:max(end-2-world.random.IntN(maxRemovedBytes), 0)|1]
+			file.syncChanges()
+			world.statistics.TruncatedFileCount++
 		}
 	}
 }

@@ -115,6 +115,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.FrozenReplicaRetention:   "merges_with_late_replicas",
 		faults.FrameCopy:                "damaged_last_frame",
 		faults.DamagedTail:              "damaged_frame_copies",
+		faults.TruncatedLog:             "truncated_log",
 		faults.SyncRecordFlush:          "second_device",
 		faults.OldDiskCheck:             "disk_loss",
 		faults.LogDamageCheck:           "disk_loss",

@@ -443,6 +443,13 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.FlippedBitCount} },
 	},
+	"truncated_log": {
+		faults: Faults{ConfirmsDisks: true, TruncatesLog: true, FaultInterval: 200 * time.Millisecond, DiskLossWeight: 1},
+		adjust: func(config *Config) {
+			config.StoreCount, config.FaultDuration, config.SessionCount, config.StatementInterval = 3, 7*time.Second, 16, 700*time.Millisecond
+		},
+		getCounts: func(total Statistics) []int { return []int{total.TruncatedFileCount} },
+	},
 	"disk_loss_beside_lost_store": {
 		faults: Faults{FaultInterval: 150 * time.Millisecond, DiskLossWeight: 10, StoreWeight: 1},
 		adjust: func(config *Config) {

@@ -77,8 +77,13 @@ func isTornRecord(tail []byte, offset int64) bool {
 		return false
 	}
 	boundary := int(sectorBytes - offset%sectorBytes)
-	if len(tail) < maxHeaderBytes || boundary < maxHeaderBytes && isAllZeros(tail[boundary:]) {
+	// etcd ends a write only after a record or a page, so no power loss ends the file elsewhere inside a sector.
+	endsAfterSector := (offset+int64(len(tail)))%sectorBytes == 0
+	if boundary < min(maxHeaderBytes, len(tail)) && isAllZeros(tail[boundary:]) {
 		return true // No entry or hard state is that short.
+	}
+	if len(tail) < maxHeaderBytes {
+		return endsAfterSector
 	}
 	// A damaged length could include later records, so the data length must confirm it.
 	recordBytes := binary.LittleEndian.Uint64(tail) & (1<<56 - 1)
@@ -95,7 +100,7 @@ func isTornRecord(tail []byte, offset int64) bool {
 		return false
 	}
 	if end > uint64(len(tail)) {
-		return true
+		return endsAfterSector
 	}
 	if !isAllZeros(tail[end:]) {
 		return false

@@ -87,3 +87,23 @@ func TestTornLastRecordIsNotDamageAtAnyAlignment(t *testing.T) {
 		require.Error(t, checkZeroedLog(endOffsets[1]-100, endOffsets[1]-99), "first_data_length=%d", firstDataLength)
 	}
 }
+
+func TestLogThatEndsInsideRecordAndSectorIsDamaged(t *testing.T) {
+	const sectorBytes = 512
+	directory := filepath.Join(t.TempDir(), "wal")
+	log, err := wal.Create(zap.NewNop(), directory, nil)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*.wal"))
+	require.NoError(t, errors.Join(err, os.Truncate(paths[0], 4096)))
+	empty, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(1)), Data: bytes.Repeat([]byte{7}, 1600)}
+	require.NoError(t, errors.Join(log.Save(&raftpb.HardState{}, []*raftpb.Entry{entry}), log.Close()))
+	intact, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	// Records are aligned to 8 bytes.
+	for length := (len(bytes.TrimRight(empty, "\x00"))+7)/8*8 + 9; length < len(bytes.TrimRight(intact, "\x00")); length++ {
+		require.NoError(t, os.WriteFile(paths[0], intact[:length], 0o600))
+		require.Equal(t, length%sectorBytes == 0, checkLogTail(directory) == nil, "length=%d", length)
+	}
+}

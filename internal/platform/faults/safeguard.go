@@ -62,6 +62,8 @@ const (
 	FrameCopy Safeguard = "frame_copy"
 	// Without DamagedTail, a last frame with damage to both copies passes for a torn write.
 	DamagedTail Safeguard = "damaged_tail"
+	// Without TruncatedLog, a file of the write-ahead log that ends inside a sector passes for a torn write.
+	TruncatedLog Safeguard = "truncated_log"
 	// Without EarlyApprovalCheck, a commit relies on the approval of another start timestamp.
 	EarlyApprovalCheck Safeguard = "early_approval_check"
 	// These four belong to row locks. Only liveness depends on the first three. Without RowLocks, a store loses each lock at once.

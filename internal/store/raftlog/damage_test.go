@@ -72,6 +72,8 @@ func TestDamageIsReported(t *testing.T) {
 		"truncated file":                       {truncateFile, true, "frame_count=2 (expected at least 6)", 2},
 		"missing file":                         {func([]byte) []byte { return nil }, true, "is missing", 1},
 		"unrecorded last frame":                {flipBit(2*frameBytes + frameHeaderLength), false, "the last frame has no valid copy", 3},
+		"unrecorded truncation in a frame":     {func(contents []byte) []byte { return contents[:frameBytes+frameHeaderLength+1] }, false, "is truncated", 2},
+		"unrecorded truncation in padding":     {func(contents []byte) []byte { return contents[:frameBytes-1] }, false, "is truncated", 2},
 		// The disk alone cannot tell this from a power loss before the write.
 		"unrecorded truncated file": {truncateFile, false, "", 2},
 	} {

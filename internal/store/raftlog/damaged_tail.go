@@ -17,6 +17,11 @@ import (
 // sectorBytes is the least amount that a disk writes atomically.
 const sectorBytes = 512
 
+// isTruncatedInSector reports a length that no write leaves, since every write is padded to whole sectors.
+func isTruncatedInSector(data []byte) bool {
+	return len(data)%sectorBytes != 0 && !faults.IsDisabled(faults.TruncatedLog)
+}
+
 // findTailOffset returns the offset after all copies of the last valid frame.
 func findTailOffset(data []byte, sequence uint64) (tailOffset int) {
 	var previous []byte
@@ -35,8 +40,11 @@ func findTailOffset(data []byte, sequence uint64) (tailOffset int) {
 	return tailOffset
 }
 
-// findDamagedTail reports a frame after the last valid one that a torn write does not explain.
+// findDamagedTail reports an end of the file, or a frame after the last valid one, that a torn write does not explain.
 func findDamagedTail(data []byte, sequence uint64) error {
+	if isTruncatedInSector(data) {
+		return fmt.Errorf("the file is truncated at length=%d (expected a multiple of %d)", len(data), sectorBytes)
+	}
 	for offset := findTailOffset(data, sequence); offset+sectorBytes <= len(data) && !faults.IsDisabled(faults.DamagedTail); offset = files.AlignUp(offset + 1) {
 		if isDamagedFrame(data[offset:], sequence) {
 			return fmt.Errorf("the last frame has no valid copy, and is damaged at offset=%d", offset)

@@ -92,6 +92,8 @@ type walFile struct {
 	overwritableBytes int
 	// isOffsetStale means that a DurableWriter has written beyond the offset of the descriptor.
 	isOffsetStale bool
+	// isTruncated keeps Start from reusing the file, whose length would be reported as damage again.
+	isTruncated bool
 }
 
 // OpenWAL reads the files and changes nothing in them. The caller then calls Replay, saves the
@@ -126,6 +128,7 @@ func OpenWAL(config WALConfig) (*WAL, error) {
 			return nil, fmt.Errorf("read %s: %w", wal.makePath(sequence), err)
 		}
 		wal.addFrames(data, sequence)
+		wal.files[len(wal.files)-1].isTruncated = isTruncatedInSector(data)
 		if damage := findDamagedTail(data, sequence); damage != nil {
 			tailDamage = fmt.Errorf("%s: %w", wal.makePath(sequence), damage)
 		}
@@ -267,9 +270,15 @@ func (wal *WAL) allocateSequence() uint64 {
 	return wal.lastSequence
 }
 
-// prepareFile renames oldFile, or creates a file if oldFile is nil.
+// prepareFile renames oldFile, or creates a file if oldFile is nil or truncated.
 func (wal *WAL) prepareFile(oldFile *walFile, sequence uint64) (prepared *walFile, err error) {
 	fileSystem, prepared := wal.config.FS, &walFile{sequence: sequence}
+	if oldFile != nil && oldFile.isTruncated {
+		if err := fileSystem.Remove(wal.makePath(oldFile.sequence)); err != nil {
+			return nil, err
+		}
+		oldFile = nil
+	}
 	if path := wal.makePath(sequence); oldFile == nil {
 		prepared.File, err = fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	} else {
