@@ -18,10 +18,27 @@ The simulation never restores etcd, so the tests are directed.
 
 **Cost.** A gateway waits for a sync on a majority of the stores at its first block of a table, about 30 times below the value 256, and then once per margin. A recovery leaves a gap.
 
-**Limits.** While most stores are down, the wait covers only the live ones, as for range ids and drops; a majority would stop inserts into available tables.
-A value can then repeat if the survivor lags, and only the stores that were down confirm it. That is by reading.
-`accept-old-meta` still continues after the table's greatest value, since no disk bounds what an old copy has missed. A gateway or meta node of 23a1ea9f keeps the bug until it is upgraded.
+**Limits.** `accept-old-meta` still continues after the table's greatest value, since no disk bounds what an old copy has missed. A gateway or meta node of 23a1ea9f keeps the bug until it is upgraded.
 
 **Tests.** The script, `recovered_meta_reissues_id_beyond_margin`, `TestEachRecoverySkipsSequenceMarginsOnce`, `TestSequenceMarginIsMonotonicAndExhaustsNoType` and `TestSequences/recovery_margin`.
 
-An independent model tester measured that wait at about 3 s when four of seven stores died or paused, although the table was available.
+## The live stores did not suffice
+
+A lead from reading, reproduced by a model: `minority_records_auto_increment`.
+
+**Symptom.** Two of three stores were cut from meta, and committed the ids 2 to 501. The third then died with two meta nodes. The two confirmed a survivor that lagged, and the next id was 33.
+
+**Cause.** While most stores counted as dead, the wait covered only the live ones, as for range ids and drops. The lead had assumed stopped stores, but one that meta takes for dead can still serve gateways.
+
+**Fix.** The wait needs a majority, as an acknowledged schema change does. That intersects every set of stores that can confirm a survivor, so the safety argument above holds without an exception.
+It ends after a minute with error 1205, also for the statements that are queued behind it, and the gateway then keeps its previous block.
+
+| Rejected | Why |
+|---|---|
+| Accepting the live stores if they hold a quorum of the table's ranges | They too can serve without reaching the recovered meta, which then never hears their refusal. |
+| A recovery that waits for all stores | It would wait for each dead store, and the removal of the only one with the counter would repeat the values anyway. |
+
+**Cost.** While no majority of the stores can sync a position, a table whose ranges are available takes inserts only up to the margin, and none through a gateway that has not used it yet. Before, they waited about 3 s.
+Other inserts into that table through the gateway, and its `SHOW CREATE TABLE`, queue behind a waiting one. Each wait also reads one key of meta.
+
+**Test.** The script.

@@ -36,9 +36,13 @@ const (
 	// As in MySQL, a failed statement uses up its values, if they are at most maxLostValueCount.
 	maxLostValueCount = 16
 	returnTimeout     = 5 * time.Second
+	// persistTimeout bounds the wait for a majority of the stores, as a transaction bounds that for a range.
+	persistTimeout = time.Minute
 	// maxPeekAttemptCount bounds the reads of a counter whose table changes during each of them.
 	maxPeekAttemptCount = 20
 )
+
+var errCounterNotPersisted = fmt.Errorf("no majority of the stores has recorded an AUTO_INCREMENT counter within timeout=%s: %w", persistTimeout, context.DeadlineExceeded)
 
 // sequenceID stays the same when a change of the table moves the counter to another key.
 type sequenceID struct {
@@ -58,6 +62,8 @@ type sequence struct {
 	requestedMinimum atomic.Uint64
 	// writeCount numbers the writes of reserveBlock.
 	writeCount atomic.Uint64
+	// timeoutCount counts the timeouts of persistCounter. Each also fails the calls that wait for lock and need a block.
+	timeoutCount atomic.Uint64
 
 	// lock is a mutex that a killed statement can stop waiting for. It guards the fields below.
 	lock chan struct{}
@@ -127,7 +133,7 @@ func (sequence *sequence) runLocked(ctx context.Context, schema *Schema, use fun
 func (sequence *sequence) takeValues(ctx context.Context, schema *Schema, minimum, count uint64) (first uint64, err error) {
 	// Without a unique key, no conflict would reveal that an open transaction has stored a value of an earlier block.
 	needsNewBlock := schema.allowsEqualIDs && !sequence.id.isRowID
-	initialWriteCount := sequence.writeCount.Load()
+	initialWriteCount, initialTimeoutCount := sequence.writeCount.Load(), sequence.timeoutCount.Load()
 	sequence.requestedCount.Add(count)
 	withdrawRequest := sync.OnceFunc(func() { sequence.requestedCount.Add(-count) })
 	defer withdrawRequest()
@@ -139,6 +145,9 @@ func (sequence *sequence) takeValues(ctx context.Context, schema *Schema, minimu
 		}
 		previousNext := sequence.next
 		if addSaturating(max(sequence.next, minimum), count) > sequence.end {
+			if sequence.timeoutCount.Load() != initialTimeoutCount {
+				return errCounterNotPersisted
+			}
 			if err := sequence.reserveBlock(ctx, minimum, count, !needsNewBlock); err != nil {
 				return err
 			}
@@ -196,7 +205,7 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 	if time.Since(sequence.reservedAt) > busyBlockDuration {
 		sequence.usedCount /= 2
 	}
-	for {
+	for previousNext, previousEnd := sequence.next, sequence.end; ; {
 		entry, counter, err := sequence.readCounter(ctx)
 		if err != nil {
 			return err
@@ -227,7 +236,9 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 				return err
 			}
 		} else if result.IsApplied {
-			if err := sequence.persistCounter(ctx, end, result.Revision); err != nil {
+			if err := sequence.persistCounter(ctx, end); err != nil {
+				// counter may not be persisted either, so it must not serve as a lower bound.
+				sequence.next, sequence.end = previousNext, previousEnd
 				return err
 			}
 			sequence.end, sequence.reservedAt, sequence.blockWriteCount = end, time.Now(), writeCount
@@ -237,15 +248,25 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 	}
 }
 
-// persistCounter returns once no recovery of meta can issue a value below counter, which was written at revision. No client sees a row id.
-func (sequence *sequence) persistCounter(ctx context.Context, counter uint64, revision int64) error {
-	for counter > sequence.recoveredCounter && !sequence.id.isRowID {
-		if sequence.cluster.Catalog.PersistRevision(ctx, revision) == nil {
-			sequence.recoveredCounter = metakv.AddSequenceMargin(counter)
-		} else if err := concurrency.Sleep(ctx, concurrency.System, reserveRetryDelay); err != nil {
-			return err
-		}
+// persistCounter returns once no recovery of meta can issue a value below counter, which has been written. No client sees a row id.
+// The live stores do not suffice, since those that meta takes for dead may commit the rows, and later confirm a recovery.
+func (sequence *sequence) persistCounter(ctx context.Context, counter uint64) error {
+	if counter <= sequence.recoveredCounter || sequence.id.isRowID {
+		return nil
 	}
+	waitContext, cancel := context.WithTimeout(ctx, persistTimeout)
+	defer cancel()
+	for sequence.cluster.Catalog.PersistOnMajority(waitContext) != nil {
+		if concurrency.Sleep(waitContext, concurrency.System, reserveRetryDelay) == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		sequence.timeoutCount.Add(1)
+		return errCounterNotPersisted
+	}
+	sequence.recoveredCounter = metakv.AddSequenceMargin(counter)
 	return nil
 }
 
