@@ -149,7 +149,8 @@ func newExportKeyspaceCommand() *cobra.Command {
 
 Without a flag, print the key and the stored fields of each row in hexadecimal. With --as, print INSERT statements
 for that table. Create it first with the lost table's CREATE TABLE and every later ALTER TABLE, since a row stores no types.
-It prints nothing and fails if the values depend on a DROP COLUMN or an ADD COLUMN that the rows cannot confirm.`,
+Run TRUNCATE wherever that table was truncated or imported, since both renumber the fields.
+It prints nothing and fails if the values depend on a dropped, added or moved column that the rows cannot confirm.`,
 		Example: "  rangefill cluster export-keyspace --dir /tmp/shop 17 --as shop.orders > orders.sql",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -171,7 +172,7 @@ It prints nothing and fails if the values depend on a DROP COLUMN or an ADD COLU
 		return errors.Join(err, output.Flush())
 	})
 	command.Flags().StringVar(&tableName, "as", "", "table whose columns decode the rows")
-	command.Flags().BoolVar(&isAmbiguityAccepted, "accept-ambiguous-values", false, "export although added or dropped columns may be misread")
+	command.Flags().BoolVar(&isAmbiguityAccepted, "accept-ambiguous-values", false, "export although added, dropped or moved columns may be misread")
 	return command
 }
 

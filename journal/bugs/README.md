@@ -407,6 +407,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An open transaction read a half-filled table under its former name](open-transaction-reads-incomplete-table.md)
 - [A meta node led for 7 s without serving](unready-meta-leader-stalls-cluster.md)
 - [`export-keyspace` shifted the columns of a rewritten table](export-misreads-recreated-table.md)
+- [`export-keyspace` exchanged the columns of a truncated or imported table](export-exchanges-truncated-columns.md)
 - [`cluster verify-rows` had no `--json`](verify-rows-lacks-json.md)
 - [One bit of etcd's applied index stopped the cluster](damaged-applied-index-stops-cluster.md)
 - [The dashboard showed a mismatched index as healthy](dashboard-shows-mismatched-index-as-healthy.md)

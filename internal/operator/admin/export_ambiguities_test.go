@@ -13,6 +13,7 @@ import (
 func TestExportIsAmbiguousIfRowsFitAnotherHistory(t *testing.T) {
 	dropped := &pb.Table{FieldCount: 4, Columns: []*pb.Column{{FieldIndex: 0}, {FieldIndex: 2}, {FieldIndex: 3}}}
 	added := &pb.Table{FieldCount: 2, Columns: []*pb.Column{{FieldIndex: 0}, {FieldIndex: 1, MissingValue: []byte{1}}}}
+	moved := &pb.Table{FieldCount: 3, Columns: []*pb.Column{{FieldIndex: 0}, {FieldIndex: 2}, {FieldIndex: 1}}}
 	plain, value := &pb.Table{Columns: []*pb.Column{{}, {}, {}}}, []byte{2}
 	for name, test := range map[string]struct {
 		table       *pb.Table
@@ -26,6 +27,8 @@ func TestExportIsAmbiguousIfRowsFitAnotherHistory(t *testing.T) {
 		"shift of a NULL":        {dropped, [][][]byte{{value, nil, value}}, true},
 		"added default":          {added, [][][]byte{{value}}, true},
 		"added default, no rows": {added, nil, false},
+		"moved column":           {moved, [][][]byte{{nil, value, value}}, true},
+		"moved column, no rows":  {moved, nil, false},
 	} {
 		err := checkAmbiguities(test.table, func(visit func(*pb.KeyValue) error) (err error) {
 			for _, fields := range test.rows {
