@@ -36,3 +36,5 @@ The key precedes the end of the older leases, and so the admission of the disk. 
 
 **Open.** A gateway whose watch has not delivered the key still reads the partial rows (`isolated_gateway_reads_incomplete_table`, found while checking this fix). The first fix had that gap too, unless an earlier change had superseded the lease.
 Such a gateway cannot tell a partition from an outage of meta, so asking meta after the lease's end would make every open reader wait during an outage. The runbook's stop of all nodes ends its transactions.
+Examined by reading, and not built: a store listens only after its admission, so a gateway could ask meta only if it has opened a connection to a store since its last answer from meta.
+That would have to cover every transport and relay, and a reader would still wait during an outage whenever it needs a new connection.
