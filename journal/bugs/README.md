@@ -521,3 +521,5 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An update is lost if one statement moves a row and uses its key again](refilled-key-loses-update.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
 - [A delay above 750 ms leaves a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)
+- [`KILL QUERY` of an `ALTER TABLE` closed its connection](killed-alter-closes-connection.md)
+- [A rename after one that had timed out aborted an open writer](repeated-rename-aborts-writer.md)

@@ -258,6 +258,8 @@ func (catalog *Catalog) commitVersion(ctx context.Context, current, next *pb.Tab
 	if err := faults.Reach(ctx, "catalog.before_version"); err != nil {
 		return Table{}, err
 	}
+	ctx, release := ignoreInterruption(ctx)
+	defer release()
 	result, isAmbiguous, err := catalog.commitOperations(ctx, pending.conditions, pending.operations...)
 	if err != nil && isAmbiguous {
 		err = fmt.Errorf("%w: %w", txn.ErrOutcomeUnknown, err)
@@ -347,6 +349,8 @@ func (catalog *Catalog) updateTable(ctx context.Context, getCurrent func() (Tabl
 		}
 		published, err := catalog.PublishTable(ctx, current, next, nil)
 		if err == nil {
+			ctx, release := ignoreInterruption(ctx)
+			defer release()
 			return published, catalog.WaitForGateways(ctx, published.TableId, published.Version)
 		}
 		if !isUnappliedConflict(err) {

@@ -106,6 +106,7 @@ func (change *Change) runChangeJob(ctx *sql.Context, table catalog.Table, tableC
 		return err
 	}
 	job := &pb.Job{Kind: pb.JobKind_JOB_KIND_TABLE_CHANGE, Details: &pb.Job_TableChange{TableChange: tableChange}}
+	change.mayHaveJob = true
 	jobID, err := change.Jobs.SubmitJob(change.ConnectionContext, table.Table, job)
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ import (
 
 const (
 	cancelJobTimeout = time.Minute
-	// rollbackTimeout limits how long a killed statement waits for the rollback, which an older writer can delay without limit.
+	// rollbackTimeout limits how long a killed statement waits for a rollback or a drop, which an older writer can delay without limit.
 	rollbackTimeout = 10 * time.Second
 )
 
@@ -146,6 +146,7 @@ func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clau
 		return err
 	}
 	warnAboutRedundantIndexes(ctx, definition, len(table.Indexes))
+	change.mayHaveJob = true
 	// KILL QUERY ends ctx but not the connection's context, so the job's id and outcome stay known.
 	jobID, err := change.Jobs.Submit(change.ConnectionContext, table.Table, added, replaced...)
 	if err != nil {

@@ -41,6 +41,8 @@ type Change struct {
 	BindView func(*sql.Context, *pb.View) error
 	// RequireFeature fails unless the cluster version has a feature.
 	RequireFeature func(context.Context, clusterversion.Feature) error
+	// mayHaveJob is set before the statement submits or cancels a job.
+	mayHaveJob bool
 }
 
 // Planner has the SQL engine bind and analyze a statement.
@@ -50,10 +52,12 @@ type Planner func(*sql.Context, *sqlparse.Statement) (sql.Node, error)
 func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Statement) error {
 	switch tree := statement.Tree.(type) {
 	case *ast.AlterTable:
-		if statement.Alteration.Definitions != nil {
-			return change.changeDefinition(ctx, statement)
-		}
-		return change.alterIndexes(ctx, statement)
+		return change.runInterruptible(ctx, func(ctx *sql.Context) error {
+			if statement.Alteration.Definitions != nil {
+				return change.changeDefinition(ctx, statement)
+			}
+			return change.alterIndexes(ctx, statement)
+		})
 	case *ast.DBDDL:
 		return change.changeDatabase(ctx, tree)
 	case *ast.DDL:
@@ -69,7 +73,7 @@ func (change *Change) ExecuteStatement(ctx *sql.Context, statement *sqlparse.Sta
 			}
 			return change.dropTables(ctx, tree)
 		case ast.RenameStr:
-			return change.renameTable(ctx, tree)
+			return change.runInterruptible(ctx, func(ctx *sql.Context) error { return change.renameTable(ctx, tree) })
 		case ast.TruncateStr:
 			table, err := change.getAuthorizedTable(ctx, tree.Table, ast.AuthType_DROP)
 			if err == nil {

@@ -32,7 +32,7 @@ func (change *Change) dropIndex(ctx *sql.Context, table catalog.Table, clause *a
 	} else if err != nil {
 		return err
 	}
-	return change.waitForGateways(ctx, table.TableId, change.Catalog.WaitForGateways)
+	return change.waitForGateways(ctx.WithContext(change.ConnectionContext), table.TableId, change.Catalog.WaitForGateways)
 }
 
 // replaceIndexes makes all dropClauses and addClauses take effect in one version of the table.
@@ -59,9 +59,11 @@ func (change *Change) dropPublicIndexes(ctx *sql.Context, table catalog.Table, d
 	if len(dropped) == 0 {
 		return nil
 	}
-	jobID, err := change.Jobs.SubmitDrop(ctx, table.Table, dropped...)
-	if err != nil {
-		return err
-	}
-	return change.awaitDrop(ctx, table.Table, dropped, func(ctx context.Context) error { return change.Jobs.Wait(ctx, jobID) })
+	return change.awaitDrop(ctx, table.Table, dropped, func(ctx context.Context) error {
+		jobID, err := change.Jobs.SubmitDrop(ctx, table.Table, dropped...)
+		if err != nil {
+			return err
+		}
+		return change.Jobs.Wait(ctx, jobID)
+	})
 }

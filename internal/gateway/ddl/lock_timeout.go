@@ -15,7 +15,10 @@ import (
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
-const pollsPerLockTimeout = 4
+const (
+	pollsPerLockTimeout    = 4
+	hiddenDropPollInterval = 250 * time.Millisecond
+)
 
 func (change *Change) waitForOpenWriters(ctx context.Context, tables ...catalog.Table) error {
 	var tableIDs []uint64
@@ -108,10 +111,14 @@ func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID ui
 }
 
 // awaitDrop runs drop, which submits the removal of public indexes and waits for it. That cannot be undone. If none of the indexes
-// can reject a row, the statement thus succeeds after LockTimeout, as soon as they are not public. The job continues.
+// can reject a row, the statement thus succeeds after LockTimeout or KILL QUERY, as soon as they are not public. The job continues.
 func (change *Change) awaitDrop(ctx context.Context, table *pb.Table, indexes []*pb.Index, drop func(context.Context) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	change.mayHaveJob = true
 	errHidden := errors.New("the indexes are no longer public")
-	waitContext, cancel := context.WithCancelCause(ctx)
+	waitContext, cancel := change.delayInterruption(ctx)
 	defer cancel(nil)
 	mayRejectRows := func(index *pb.Index) bool {
 		if index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC {
@@ -122,7 +129,10 @@ func (change *Change) awaitDrop(ctx context.Context, table *pb.Table, indexes []
 	}
 	if change.LockTimeout > 0 && !slices.ContainsFunc(indexes, mayRejectRows) {
 		go func() {
-			for delay := change.LockTimeout; concurrency.Sleep(waitContext, concurrency.System, delay) == nil; delay = change.LockTimeout / pollsPerLockTimeout {
+			timeoutContext, cancelTimeout := context.WithTimeout(ctx, change.LockTimeout)
+			defer cancelTimeout()
+			defer context.AfterFunc(waitContext, cancelTimeout)()
+			for <-timeoutContext.Done(); concurrency.Sleep(waitContext, concurrency.System, hiddenDropPollInterval) == nil; {
 				if change.areHiddenByDrop(waitContext, table.TableId, indexes) {
 					cancel(errHidden)
 				}

@@ -1,8 +1,10 @@
 package sqlexec
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -11,6 +13,9 @@ import (
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
 )
+
+// killedMajorityTimeout is how long a completed change still waits for a majority of the stores after KILL QUERY.
+const killedMajorityTimeout = 10 * time.Second
 
 // executeDDL commits the open transaction first, as MySQL does. That also releases the session's
 // schema leases, for which the schema change would wait.
@@ -25,9 +30,14 @@ func (session *Session) executeDDL(ctx *sql.Context, statement *sqlparse.Stateme
 	if err == nil {
 		if ctx.Err() != nil {
 			// The change has completed despite KILL QUERY.
-			ctx = ctx.WithContext(session.process.parent)
+			return session.waitForStoreMajority(ctx.WithContext(session.process.parent))
 		}
-		return session.waitForStoreMajority(ctx)
+		if err = session.waitForStoreMajority(ctx); err == nil || ctx.Err() == nil {
+			return err
+		}
+		retryContext, cancel := context.WithTimeout(session.process.parent, killedMajorityTimeout)
+		defer cancel()
+		return session.waitForStoreMajority(ctx.WithContext(retryContext))
 	}
 	if _, isRolledBack := errors.AsType[*pb.JobFailure](err); !isRolledBack && ctx.Err() != nil && !errors.Is(err, ddl.ErrNotStarted) {
 		// An interrupted schema change may still complete, which an SQL error would deny.
