@@ -31,4 +31,4 @@ Lowering the scale in the stored text would have been wrong after a later `MODIF
 
 - A condition on a quotient of a `UNION ALL` view sees the rounded value. So does MySQL with `derived_condition_pushdown=off`.
 - A `CHECK` or an index of 3bddb47 with `JSON_VALUE` stays case-sensitive. Its entries hold those values, and no query uses it where that matters.
-- These stay error 1235, without effect: `DATE(MIN(d))` of a zero date, `IN` over a `UNION` of numbers and strings, and `HAVING` on an alias that is also a repeated column of a derived table.
+- These stay error 1235, without effect: `DATE(MIN(d))` of a zero date, `IN` over a `UNION` of numbers and strings, and `HAVING` on an alias that is also a repeated column of a derived table (`three_rare_queries_are_rejected`).

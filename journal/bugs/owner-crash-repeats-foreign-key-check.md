@@ -16,7 +16,7 @@ then repeated 84,183 of 120,000 rows. The lease is now left to expire if the ter
 
 **Cost.** Without any worker, the table and deletions in its parents wait for 30 s instead of 10 s.
 
-**Open.** The check starts again after an outage of all workers for more than 30 s, and after an error within it.
+**Open.** The check starts again after an outage of all workers for more than 30 s (`worker_outage_repeats_foreign_key_check` repeated 84,583 of 120,000 rows), and after an error within it.
 
 ## The table was unreadable during the check
 
