@@ -83,8 +83,25 @@ type recordOutput struct{ records block.Vector }
 func (output *recordOutput) GetRecords(int) *block.Vector { return &output.records }
 func (*recordOutput) FinishRow(int) bool                  { return false }
 
-// importSource repeats the conversion as a worker does. It calls startFault when request requestIndex reaches offset.
+type rangeOpener = func(ctx context.Context, offset, length int64) (io.ReadCloser, error)
+
+// importSource calls startFault when request requestIndex reaches offset.
 func importSource(t *testing.T, sourceURL string, requestIndex int, offset int64, startFault func()) (records []string, err error) {
+	return convertSource(t, sourceURL, func(openRange rangeOpener) rangeOpener {
+		return func(ctx context.Context, startOffset, length int64) (io.ReadCloser, error) {
+			if requestIndex == 0 && startOffset < offset {
+				return openRange(ctx, startOffset, min(length, offset-startOffset))
+			}
+			if requestIndex--; requestIndex == -1 {
+				startFault()
+			}
+			return openRange(ctx, startOffset, length)
+		}
+	})
+}
+
+// convertSource repeats the conversion as a worker does, with the requests of wrapOpener's result.
+func convertSource(t *testing.T, sourceURL string, wrapOpener func(rangeOpener) rangeOpener) (records []string, err error) {
 	table := &pb.Table{Name: "t", KeyspaceId: 1, PrimaryKey: []*pb.KeyPart{{}}}
 	for _, name := range []string{"id", "version"} {
 		column, err := rowcodec.MakeColumn(name, "int", false)
@@ -101,16 +118,7 @@ func importSource(t *testing.T, sourceURL string, requestIndex int, offset int64
 	require.NoError(t, stored.UnmarshalVT(makePages(1, fileList, files)[0].Value))
 	input, err := newJobInput(&pb.Job{Details: &pb.Job_Import{Import: details}}, stored.Files, cluster{runtime: concurrency.System})
 	require.NoError(t, err)
-	openRange := input.Files[0].OpenRange
-	input.Files[0].OpenRange = func(ctx context.Context, startOffset, length int64) (io.ReadCloser, error) {
-		if requestIndex == 0 && startOffset < offset {
-			return openRange(ctx, startOffset, min(length, offset-startOffset))
-		}
-		if requestIndex--; requestIndex == -1 {
-			startFault()
-		}
-		return openRange(ctx, startOffset, length)
-	}
+	input.Files[0].OpenRange = wrapOpener(input.Files[0].OpenRange)
 	for range 10 {
 		encoder, output := input.NewEncoder(schema), new(recordOutput)
 		_, err = encoder.EncodeRows(t.Context(), csvinput.Position{}, input.GetEnd(), output)

@@ -35,6 +35,14 @@ var s3Client struct {
 	expiry time.Time
 }
 
+// SetS3IdleTimeout replaces the idle timeout of later requests, and returns the previous one. Tests of stalls shorten it.
+func SetS3IdleTimeout(timeout time.Duration) (previous time.Duration) {
+	s3Client.Lock()
+	defer s3Client.Unlock()
+	previous, s3IdleTimeout, s3Client.client = s3IdleTimeout, timeout, nil
+	return previous
+}
+
 func getS3Client() (_ *minio.Core, err error) {
 	s3Client.Lock()
 	defer s3Client.Unlock()
