@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/go-sql-driver/mysql"
@@ -54,8 +55,8 @@ func testIdleTransactionIsRolledBack(fixture *fixture) {
 
 // testUnknownOutcomeClosesConnection kills a schema change that has taken effect, so that no SQL error would be true.
 func testUnknownOutcomeClosesConnection(fixture *fixture) {
-	const statement = "RENAME TABLE t TO after_kill"
-	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT)", "BEGIN", "INSERT INTO t VALUES (1, 1)")
+	const statement = "DROP INDEX by_v ON t"
+	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT, UNIQUE KEY by_v (v))", "BEGIN", "INSERT INTO t VALUES (1, 1)")
 	pool := fixture.openPool(0)
 	var client errgroup.Group
 	client.Go(func() error {
@@ -63,7 +64,7 @@ func testUnknownOutcomeClosesConnection(fixture *fixture) {
 		return err
 	})
 	// The statement has published its change, and waits for the open transaction.
-	waitUntil(fixture, func() bool { return fixture.query("SHOW TABLES LIKE 'after_kill'") != "" })
+	waitUntil(fixture, func() bool { return !strings.Contains(fixture.query("SHOW INDEX FROM t"), "by_v") })
 	fixture.execute("KILL QUERY " + fixture.findConnection(statement))
 	require.ErrorIs(fixture, client.Wait(), mysql.ErrInvalidConn)
 	fixture.execute("ROLLBACK")

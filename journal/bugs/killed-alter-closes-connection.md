@@ -14,4 +14,4 @@ A started index drop is irreversible, so the statement waits up to 10 s more, an
 
 **Not changed.** The connection is closed if a started drop of an index has not ended 10 s after the kill, and an error or a success would both be false. A killed `CREATE`, `TRUNCATE` or `DROP DATABASE` may close it too.
 
-**Test.** `killed_alter_closes_connection`.
+**Tests.** `killed_alter_closes_connection`. `TestGateway/unknown_outcome` killed a published rename, which now completes; it kills the blocked drop of a unique index instead.
