@@ -507,16 +507,16 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An `UPDATE` of the primary key was refused for its cascades](primary-key-update-is-refused.md)
 - [A write with `SYSDATE()`, `UUID()` or a random sample was refused for a harmless cascade](volatile-write-with-own-cascade-is-refused.md)
 - [A later window, or one over a join, sorted a repeated hour by instants](later-window-orders-by-instant.md)
-- [Two rare JSON forms have the values of another plan of MySQL (open)](four-rare-values-differ.md)
+- [Two rare JSON forms have the values of another plan of MySQL (partly open)](four-rare-values-differ.md)
 - [A parameter lost characters after `SET NAMES`](prepared-parameter-loses-characters.md)
 - [A `DELETE` with `EXISTS` ignored its own cascade](delete-with-exists-ignores-cascade.md)
 - [Hundreds of unreserved words failed as names](foreign-key-on-keyword-column.md)
 - [Index hints and `JSON_TABLE` of MySQL's dump were syntax errors](view-forms-of-dump-do-not-restore.md)
 - [A write through a join lost the update of a moved row](referenced-moved-row-loses-update.md)
 - [A transaction of large rows had one timeout, and sent 512 MB at once](large-rows-share-one-timeout.md)
-- [`DELETE ... LIMIT` with a grouped list ignores its own cascade (open)](limited-delete-ignores-cascade.md)
-- [A window beside a constant table sorted a repeated hour by local times (partly open)](constant-table-changes-window-order.md)
-- [`INSERT ... SELECT`, views and subqueries round `JSON_VALUE ... RETURNING DECIMAL` (open)](returned-decimal-is-stored-rounded.md)
+- [`DELETE ... LIMIT` with a grouped list ignored its own cascade (partly open)](limited-delete-ignores-cascade.md)
+- [A window beside a constant table sorted a repeated hour by local times](constant-table-changes-window-order.md)
+- [`INSERT ... SELECT`, views and subqueries rounded `JSON_VALUE ... RETURNING DECIMAL`](returned-decimal-is-stored-rounded.md)
 - [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)
 - [An update is lost if one statement moves a row and uses its key again](refilled-key-loses-update.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)

@@ -1,4 +1,4 @@
-# A window beside a constant table sorted a repeated hour by local times (partly open)
+# A window beside a constant table sorted a repeated hour by local times
 
 **Found by** an independent model tester: `constant_table_changes_window_order`. Its first three forms were a regression of [an earlier fix](later-window-orders-by-instant.md); 23a1ea9f fails them too.
 
@@ -10,5 +10,7 @@
 
 **Test.** The script. In 4,000 random statements on MySQL 8.4.2, the `FROM` and `WHERE` forms with a difference fell from 31 to 11, and none was new.
 
-**Open**, as `outer_join_changes_window_order`, with no code tried: a `LEFT JOIN` to a constant row; `IN (SELECT key ...)` of a column that equals a constant; and a `LATERAL (... LIMIT 1)` or an `EXISTS` with a further correlation on such a key.
-The other three of the 11 forms repeat each row, so they may differ only in the order of peers; that was not checked.
+**Later**, as `outer_join_changes_window_order`: the inner side of an outer join, and a `LATERAL` table, are constant only if the tables that they depend on are. The equality of `IN` can make a key constant, and a further correlation does not prevent that.
+Rules for the remaining forms made as many answers wrong as right: a nested outer join, a false `ON`, `STRAIGHT_JOIN`, and a derived table or a subquery in a semi join.
+So `listVaryingTables` now gives a lower and an upper bound. If only the lower one is a single table, the window is error 1235 for rows whose two orders differ.
+Of 188 forms, none has another answer than MySQL 8.4.2, and 52 get the error, 30 of which had its answer before. The tests are that script and `testdata/repeated_hour.sql` of `TestGateway`.

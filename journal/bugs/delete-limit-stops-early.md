@@ -19,5 +19,6 @@
 | `day < 18 ORDER BY id LIMIT 1000` | 4 | 4 | 56 |
 
 This server gives the first column. The second statement is the ordinary purge, so an error wherever the statistics decide would reject it.
+The error of the replay cannot be limited to the runs in which the plans differ either: those are the runs that meet a cascaded row before the `LIMIT`, as that purge does.
 
 **Test.** The script.

@@ -1,4 +1,4 @@
-# Two rare JSON forms have the values of another plan of MySQL (open)
+# Two rare JSON forms have the values of another plan of MySQL (partly open)
 
 Each has a script whose expected values, and those of its control, pass on MySQL 8.4.2. Two more of this list are fixed: [the order of a later window](later-window-orders-by-instant.md), and [a fractional string parameter](fractional-text-keeps-parameter-types.md).
 
@@ -19,8 +19,13 @@ In the select list of the table itself, MySQL always compares all digits. Follow
 
 **Failed attempt.** Replacing the call only under arithmetic failed the round trip of a stored definition, and missed casts and assignments.
 
+**Rejected.** An error for a row on which the two comparisons disagree. One stored 19.990000000000002 would fail the ordinary `= 19.99`, also through an index, where this answer is MySQL's.
+
 ## `derived_json_choice_becomes_text`
 
 **Found by** an independent model tester. The column of a derived table holds `IF(c, j->'$.a', 0.001)` as text, so the JSON string `"2.5"` has quotes and converts to 0.
 
-MySQL's answer depends on its plan (measured). If it merges the table, `x + 0` is 2.5. With `NO_MERGE`, it is 0, as here. No code was tried: the stored text does not tell a JSON string from a text with quotes.
+MySQL's answer depends on its plan (measured). If it merges the table, `x + 0` is 2.5. With `NO_MERGE`, it is 0, as here.
+
+**Fixed** by an error, as without the derived table. `NewMergedValue` marks the column of a merged table, and its conversion to a number is error 1235 for `true` and for a quoted number. JSON numbers and uses as text work as before.
+`CAST(x AS SIGNED)` of those values is rejected too, although MySQL gives 0, and `WHERE x = 'a'` no longer determines `x` for `ONLY_FULL_GROUP_BY`. The tests are the script and `testdata/typed_json_values.sql` of `TestGateway`.

@@ -1,10 +1,21 @@
-# `DELETE ... LIMIT` with a grouped list ignores its own cascade (open)
+# `DELETE ... LIMIT` with a grouped list ignored its own cascade (partly open)
 
 **Found by** an independent model tester: `limited_delete_ignores_cascade`. 23a1ea9f has it too.
 
-**Symptom.** With `IN (SELECT MAX(...) ... GROUP BY ...) LIMIT 100`, a `DELETE` removes a row that MySQL keeps, if the cascade of an earlier row has changed the list. With a grouped `NOT IN`, it keeps a row that MySQL removes. The result is that of standard SQL.
+**Symptom.** With `IN (SELECT MAX(...) ... GROUP BY ...) LIMIT 100`, a `DELETE` removed a row that MySQL keeps, if the cascade of an earlier row had changed the list. With a grouped `NOT IN`, it kept a row that MySQL removes.
 
-**Cause.** `expandReplayedList` treats each list that it cannot expand as materialized. Under `LIMIT`, MySQL evaluated the list for each row with all four settings of `optimizer_switch` that the tester tried.
-The generator of `TestWritesBesideOwnCascades` has neither form.
+**Cause.** `expandReplayedList` treats each list that it cannot expand as materialized. With `ORDER BY` or `LIMIT`, MySQL evaluates the list for each row.
 
-**No code was tried.** An error for each such list would reject a batched removal of duplicates. An exact replay evaluates the whole list again for each row, and `maxGroupedReplayCost` does not count the rows of unchanged tables that this reads.
+**Fix.** In such a statement, the replay runs a list with groups, an outer join or a subquery again after each matched row (`bindList`). Another result is error 1235.
+If those runs would read over 250,000 rows, a grouped list is checked only in its state after all cascades. A removal of duplicates by `NOT IN (SELECT MAX(...))` passes both checks.
+
+**Wrong guesses.** That MySQL repeats every list: it reads the `MIN` or `MAX` of a key once, so `NOT IN (SELECT MAX(key) ...)` got a needless error.
+That the budget covered each plan: a list that became a semi join took 19 s for 30,000 rows, so a repeated list is never converted.
+
+**Cost.** With 30,000 rows, such a statement took up to 0.4 s more. Beyond the budget, `IN (SELECT MIN(parent) ... GROUP BY ...)` gets the error even if each row only removes itself from the list.
+
+**Open**, as `large_delete_ignores_cascade`. Beyond the budget, `IN` of a key of `GROUP BY`, and a list without groups that has an outer join or a subquery, are read first.
+A row's own cascade removes it from those, so the final state would reject every ordinary purge. A list that returns to its first state also passes unnoticed there.
+With `INTERSECT` or `EXCEPT`, MySQL's result matched neither reading first nor reading for each row, and those lists are unchanged.
+
+**Tests.** The script, and `testdata/cascaded_reads.sql` of `TestGateway`.

@@ -69,6 +69,9 @@ func (binder *binder) bindAggregate(names *scope, syntax ast.Expr) sql.Expressio
 		if call.function.IsUnrounded = true; call.name == "avg" || binder.isQuotient(call.arguments[0]) {
 			binder.unroundedSlots.Add(call.output.slot)
 		}
+		if binder.hasReturnedDigits(call.arguments[0]) {
+			binder.returnedAggregates.Add(call.output.slot)
+		}
 		return call.function.ReadUnroundedResult(binder.ctx, call.output.makeField())
 	}
 	return readFunctionResult(binder.ctx, call.output)

@@ -49,6 +49,9 @@ type binder struct {
 	// pushedColumns is the same for a grouped derived table, whose digits only a pushed condition sees.
 	// It has nil for a quotient by which the table groups.
 	pushedColumns map[*column]*column
+	// returnedColumns is unroundedColumns for the digits of JSON_VALUE, and returnedAggregates are the aggregates of such values.
+	returnedColumns    map[*column]*column
+	returnedAggregates sql.ColSet
 	// mergedItems has the expressions of the computed columns of derived tables that MySQL merges.
 	mergedItems map[slot]sql.Expression
 	// conjunct is the condition of WHERE, ON or HAVING whose binding has started last.
@@ -310,8 +313,8 @@ func (binder *binder) spansTables(slots sql.ColSet) bool {
 
 func (binder *binder) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
 	checkRowOrdering(binder.ctx, names, syntax)
-	left = binder.bindRow(names, syntax.Left, anyLength)
-	return left, binder.bindRow(names, syntax.Right, len(left))
+	left = removeReturnedDigits(binder.bindRow(names, syntax.Left, anyLength))
+	return left, removeReturnedDigits(binder.bindRow(names, syntax.Right, len(left)))
 }
 
 func makeComparison(left []sql.Expression, operator string, right []sql.Expression) ast.Expr {
@@ -342,7 +345,8 @@ func (binder *binder) bindRow(names *scope, syntax ast.Expr, expectedLength int)
 		bound := binder.bindSubquery(names, node, scalarRowLimit)
 		for index := range bound.outputs {
 			bound.keepQuotientDigits(binder, index)
-			elements = append(elements, convertMemberToText(binder.ctx, bound.readQuotient(binder, index, &scalarSubquery{subqueryExpression{bound}, index})))
+			value := bound.readQuotient(binder, index, &scalarSubquery{subqueryExpression{bound}, index})
+			elements = append(elements, bound.readReturnedOutput(binder, index, convertMemberToText(binder.ctx, value)))
 		}
 	default:
 		elements = append(elements, binder.bindExpression(names, node))

@@ -6,6 +6,7 @@ package query
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -34,6 +35,8 @@ type replay struct {
 	// expandsGroups is set if a grouped list is evaluated for each row of the target. cost is then limited.
 	expandsGroups bool
 	cost          int
+	// bindsFinalState is set while the conjuncts of a list that sees all cascades are added.
+	bindsFinalState bool
 }
 
 // A replay aggregates a whole group for each row of the target. Beyond maxGroupedReplayCost it evaluates the list once, as MySQL does by materialization.
@@ -223,7 +226,7 @@ func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator s
 				return isListed
 			}
 			// EXISTS is never NULL, so the list as written decides between NULL and FALSE.
-			isUnknown := &ast.IsExpr{Operator: ast.IsNullStr, Expr: InjectExpression(binder.bindAny(names, left, operator, list, false))}
+			isUnknown := &ast.IsExpr{Operator: ast.IsNullStr, Expr: InjectExpression(binder.bindAny(names, left, operator, list, false, false))}
 			return &ast.OrExpr{Left: isListed, Right: &ast.AndExpr{Left: isUnknown, Right: &ast.NullVal{}}}
 		}
 	}
@@ -310,7 +313,10 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 	}
 	replay.visibilityCount++
 	primaryKeys, versionSlot := makePrimaryKeys(binder.ctx, table), slot(0)
-	slots := findKeySlots(primaryKeys).Union(replay.targetSlots)
+	slots, seesFinalState := findKeySlots(primaryKeys), replay.bindsFinalState
+	if !seesFinalState {
+		slots.UnionWith(replay.targetSlots)
+	}
 	if len(history.addedVersions) > 0 {
 		versionSlot = binder.addColumn(sql.Column{}).slot
 		table.addedVersions, table.slots = &versionScan{table, history.addedVersions, versionSlot}, table.slots.Union(sql.NewColSet(versionSlot))
@@ -326,6 +332,9 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 			if version = history.storedVersions[string(key)]; version == nil || err != nil {
 				return true, err
 			}
+		}
+		if seesFinalState {
+			return version.lastIndex == math.MaxInt, nil
 		}
 		encoded, err := replay.watcher.keys.encodePosition(ctx, row)
 		index, _ := replay.watcher.findRow(encoded)

@@ -46,6 +46,8 @@ type cascadeWatcher struct {
 	needsReplay        bool
 	// materializesGroups is set once a replay has exceeded maxGroupedReplayCost.
 	materializesGroups bool
+	// hasRepeatedList is set by bindList, and checksFinalLists once a replay with such a list has exceeded that cost.
+	hasRepeatedList, checksFinalLists bool
 	// clockValues maps the text of each SYSDATE to its value in all replays.
 	clockValues map[string]sql.Expression
 	memory      sqlmemory.Reservation
@@ -308,8 +310,12 @@ func (watcher *cascadeWatcher) checkReplay(ctx *sql.Context) error {
 		history.buildVersions(watcher)
 	}
 	err := watcher.compareReplay(ctx)
+	if errors.Is(err, errReplayBudgetExceeded) && watcher.hasRepeatedList {
+		watcher.checksFinalLists = true
+		err = watcher.compareReplay(ctx)
+	}
 	if errors.Is(err, errReplayBudgetExceeded) {
-		watcher.materializesGroups = true
+		watcher.materializesGroups, watcher.checksFinalLists = true, true
 		err = watcher.compareReplay(ctx)
 	}
 	return err

@@ -105,6 +105,9 @@ func (block *block) appendDependencies(dependencies []dependency, outputSlots, o
 		dependencies = append(dependencies, dependency{block.keySlots.Union(outerSlots), outputSlots})
 	}
 	for _, selected := range block.items {
+		if selected.roundedSlot != 0 {
+			dependencies = append(dependencies, dependency{sql.NewColSet(selected.roundedSlot), sql.NewColSet(selected.output.slot)})
+		}
 		if selected.value != nil && (block.isSelectProjectJoin() || !findSlots(selected.value).Empty()) {
 			dependencies = append(dependencies, dependency{findSlots(selected.value).Union(outerSlots), sql.NewColSet(selected.output.slot)})
 		}

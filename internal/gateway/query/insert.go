@@ -18,7 +18,9 @@ import (
 // target's assignments are those of ON DUPLICATE KEY UPDATE.
 type insertion struct {
 	*target
-	options sqltable.InsertOptions
+	// isBuffered is set if query reads the target, so that MySQL stores its rows first.
+	isBuffered bool
+	options    sqltable.InsertOptions
 	// query is nil for VALUES. rows has the assignments for each row of VALUES, or those for any row of query.
 	query *boundQuery
 	rows  [][]assignment
@@ -60,15 +62,14 @@ func (binder *binder) bindInsert(syntax *ast.Insert) (*boundQuery, *insertion) {
 		if body, isBlock := bound.query.body.(*block); isBlock {
 			body.ignoreGaps()
 		}
-		isBuffered := containsTable(binder.tables[1:], table)
-		if isBuffered {
+		if bound.isBuffered = containsTable(binder.tables[1:], table); bound.isBuffered {
 			// MySQL buffers the rows of a query that reads the target, which rounds their quotients.
 			binder.quotients = binder.quotients.Difference(getSlots(bound.query.outputs))
 		}
 		if body, isBlock := bound.query.body.(*block); isBlock && len(indexes) == len(bound.query.outputs) {
 			for position, index := range indexes {
 				if types.IsText(names.columns[index].Type) {
-					binder.keepValueScale(body, body.items[position], isBuffered)
+					binder.keepValueScale(body, body.items[position], bound.isBuffered)
 				}
 			}
 		}
@@ -152,7 +153,11 @@ func (row *rowBinder) bindRow(indexes []int, values ast.ValTuple) []assignment {
 		case findTemporalParameter(binder.ctx, bound.query, position) != nil:
 			row.addValue(index, binder.bindAssignedValue(row.names, bound.target, index, InjectExpression(findTemporalParameter(binder.ctx, bound.query, position))), false)
 		default:
-			row.addValue(index, binder.convertOutput(bound.query, position, func(source sql.Expression) sql.Expression {
+			var returned sql.Expression
+			if !bound.isBuffered && !types.IsText(bound.columns[index].Type) {
+				returned = binder.findReturnedValue(bound.query, position)
+			}
+			row.addValue(index, binder.convertOutput(bound.query, position, returned, func(source sql.Expression) sql.Expression {
 				return binder.bindAssignedValue(row.names, bound.target, index, InjectExpression(source))
 			}), false)
 		}

@@ -64,7 +64,7 @@ func (binder *binder) bindSubqueryComparison(names *scope, syntax *ast.Compariso
 	if expanded := binder.expandReplayedList(names, syntax.Left, operator, inner, isConjunct, isNegated); expanded != nil {
 		test = binder.bindExpression(names, expanded)
 	} else {
-		test = binder.bindAny(names, syntax.Left, operator, inner, isConjunct)
+		test = binder.bindAny(names, syntax.Left, operator, inner, isConjunct, isNegated)
 	}
 	if list, isMembership := test.(*membership); isMembership && !isConjunct {
 		list.checkNullAwareLookup(binder)
@@ -91,12 +91,17 @@ type anyComparison struct {
 	visibility []*predicate
 }
 
-func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery, isConjunct bool) sql.Expression {
+func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery, isConjunct, isNegated bool) sql.Expression {
 	binder.quantifierCount++
 	quantifierCount := binder.quantifierCount
-	test := anyComparison{left: binder.bindRow(names, left, anyLength)}
+	test := anyComparison{left: removeReturnedDigits(binder.bindRow(names, left, anyLength))}
 	isNested := binder.quantifierCount > quantifierCount
-	if test.subquery = binder.bindSubquery(names, syntax, 0); len(test.outputs) != len(test.left) {
+	if operator == ast.EqualStr || operator == ast.NotEqualStr {
+		test.subquery = binder.bindList(names, syntax, isNegated)
+	} else {
+		test.subquery = binder.bindSubquery(names, syntax, 0)
+	}
+	if len(test.outputs) != len(test.left) {
 		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", len(test.left)))
 	}
 	checkListedSeededRandom(binder.ctx, test.boundQuery)

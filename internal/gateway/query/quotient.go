@@ -77,24 +77,27 @@ func checkSubqueryScale(ctx *sql.Context, value sql.Expression) {
 			return false
 		}
 		body, isBlock := leaf.body.(*block)
-		return !isBlock || body.items[leaf.columnIndex].value != nil && !isExplicitlyRounded(body.items[leaf.columnIndex].value)
+		return !isBlock || body.items[leaf.columnIndex].value != nil && body.items[leaf.columnIndex].roundedSlot == 0 && !isExplicitlyRounded(body.items[leaf.columnIndex].value)
 	}
 	if types.IsDecimal(value.Type(ctx)) && !isExplicitlyRounded(value) && transform.InspectExpr(ctx, value, isComputedBySubquery) {
 		checkError(sqlerror.NewNotSupported("storing a DECIMAL that a subquery computes in a string column; ROUND or CAST it"))
 	}
 }
 
-// convertOutput returns a column of query in another type. It converts a quotient inside the query.
-func (layout *rowLayout) convertOutput(query *boundQuery, index int, convert func(sql.Expression) sql.Expression) sql.Expression {
-	output := query.outputs[index]
+// convertOutput returns a column of query in another type. It converts a quotient inside the query, and so returned, which is nil or the result of findReturnedValue.
+func (layout *rowLayout) convertOutput(query *boundQuery, index int, returned sql.Expression, convert func(sql.Expression) sql.Expression) sql.Expression {
+	output, unrounded := query.outputs[index], returned
 	converted := convert(output.makeField())
 	wider, isDecimal := converted.Type(layout.ctx).(sql.DecimalType)
-	if !layout.quotients.Contains(output.slot) || isDecimal && wider.Scale() == output.Type.(sql.DecimalType).Scale() {
+	if !layout.quotients.Contains(output.slot) && returned == nil || isDecimal && wider.Scale() == output.Type.(sql.DecimalType).Scale() {
 		return converted
 	}
 	body, isBlock := query.body.(*block)
 	if isBlock && !body.isDistinct && len(body.windows) == 0 && body.items[index].value != nil && !findSlots(body.items[index].value).Intersects(layout.quotients) {
-		added := &item{value: convert(body.items[index].value), stage: afterLimit}
+		unrounded = body.items[index].value
+	}
+	if unrounded != nil {
+		added := &item{value: convert(unrounded), stage: afterLimit}
 		added.output = layout.addColumnFor(output.Name, added.value)
 		body.items, query.outputs[index] = append(body.items, added), added.output
 		return added.output.makeField()
@@ -205,7 +208,10 @@ func (binder *binder) addUnroundedColumns(table *source) *source {
 	query := table.derived
 	body, isBlock := query.body.(*block)
 	if isBlock {
-		binder.recordMergedItems(body, isMerged(binder.ctx, body) && !query.isVolatile)
+		isMergedAndRepeatable := isMerged(binder.ctx, body) && !query.isVolatile
+		if binder.recordMergedItems(body, isMergedAndRepeatable); isMergedAndRepeatable {
+			binder.addReturnedColumns(table)
+		}
 	}
 	if !isBlock || !getSlots(query.outputs).Intersects(binder.quotients) || query.isVolatile || body.hasLimit && !body.hasImpliedLimit || len(body.windows) > 0 {
 		return table
@@ -298,14 +304,20 @@ func (binder *binder) readUnroundedColumn(names *scope, visible *column) sql.Exp
 		return scalar.NewConversion(binder.ctx, hidden.makeField(), visible.Type)
 	}
 	if original := binder.mergedItems[visible.slot]; original != nil {
-		return scalar.NewMergedValue(binder.ctx, visible.makeField(), original)
+		merged := scalar.NewMergedValue(binder.ctx, visible.makeField(), original)
+		// HAVING and ORDER BY read a column of a group from a temporary table.
+		if returned := binder.returnedColumns[visible]; returned != nil && (names.clause == selectClause || !names.isAfterGrouping() || !names.block.isGrouped()) {
+			binder.references.Add(returned.slot)
+			return binder.readReturnedColumn(merged, visible)
+		}
+		return merged
 	}
 	if block := names.block; binder.volatileCount == 0 && (names.clause == havingClause || names.clause == orderClause) {
 		for _, selected := range block.items {
 			// MySQL evaluates the item again unless it has stored it.
 			if selected.output == visible && selected.value != nil && !selected.hasWindow && (selected.hasAggregate || !block.isGrouped()) &&
 				!block.storesItems() && len(block.windows) == 0 {
-				if binder.quotients.Contains(visible.slot) {
+				if binder.quotients.Contains(visible.slot) || scalar.HasReturnedDigits(selected.value) {
 					return selected.value
 				}
 				return scalar.NewMergedValue(binder.ctx, visible.makeField(), selected.value)

@@ -72,6 +72,9 @@ func (binder *binder) resolveColumn(names *scope, name *ast.ColName) *column {
 			if current != names && current.block.rollup != nil && current.isAfterGrouping() {
 				checkError(sqlerror.NewNotSupported("a subquery that reads %s after WITH ROLLUP; use a derived table", formatName(name)))
 			}
+			if current != names && isStaleReference(current, names, found) {
+				current.block.staleReference = formatName(name)
+			}
 			binder.references.Add(found.slot)
 			binder.readSlots.Add(found.slot)
 			return found

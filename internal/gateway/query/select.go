@@ -48,6 +48,8 @@ type block struct {
 	// selectsArbitraryValue is set by ANY_VALUE and by hasUncheckedColumn.
 	selectsArbitraryValue bool
 	having                []*predicate
+	// staleReference is empty, or the name of a column for which isStaleReference holds.
+	staleReference string
 
 	namedWindows ast.Window
 	windows      []*windowCall
@@ -94,6 +96,8 @@ type item struct {
 	output                  *column
 	stage                   stage
 	hasAggregate, hasWindow bool
+	// roundedSlot is 0 unless this is a hidden item with the digits of JSON_VALUE. It is then the output of the visible one.
+	roundedSlot slot
 }
 
 func (block *block) isGrouped() bool { return len(block.groupKeys)+len(block.aggregates) > 0 }
@@ -220,6 +224,7 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	checkJoinedMatchings(binder.ctx, block)
 	checkSimilarKeys(binder.ctx, block)
 	checkGrouping(binder.ctx, block)
+	block.checkStaleReference()
 	block.selectsArbitraryValue = block.selectsArbitraryValue || block.hasUncheckedColumn(binder.ctx)
 	return bound
 }
@@ -260,6 +265,8 @@ func (binder *binder) bindItems(names *scope, syntax *ast.Select) (outputs []*co
 				selected.output = &column{&description, original.slot, original.fieldName}
 				if hidden := binder.unroundedColumns[original]; hidden != nil {
 					binder.unroundedColumns[selected.output] = hidden
+				} else if hidden := binder.returnedColumns[original]; hidden != nil {
+					binder.returnedColumns[selected.output] = hidden
 				}
 			} else {
 				selected.value, selected.output = value, binder.addColumnFor(selected.name, value)

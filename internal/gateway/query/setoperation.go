@@ -132,7 +132,7 @@ func (binder *binder) bindConversions(operand *setOperand, results []*column) {
 			// MySQL stores that column as a string.
 			checkError(sqlerror.NewNotSupported("a set operation that turns the derived table's column of NULLs %s into %s; CAST the NULL", operand.outputs[index].Name, result.Type))
 		}
-		value := binder.convertOutput(operand.boundQuery, index, func(source sql.Expression) sql.Expression {
+		value := binder.convertOutput(operand.boundQuery, index, binder.findReturnedValue(operand.boundQuery, index), func(source sql.Expression) sql.Expression {
 			if !types.IsTimestampType(result.Type) {
 				source = scalar.NewLocalTime(binder.ctx, source)
 			} else if sourceType := source.Type(binder.ctx); scalar.GetTimeZone(binder.ctx) != nil && !types.IsTimestampType(sourceType) && sourceType != types.Null {

@@ -32,6 +32,8 @@ type subquery struct {
 	inputSlots slotList
 	// tableCaches hold the rows of the derived tables whose cacheOwner is this subquery.
 	tableCaches []*hashLookup
+	// repeated is nil except for some lists of a replay.
+	repeated *repeatedList
 
 	// inputs is nil unless rows is the result for those values of inputSlots.
 	inputs sql.Row
@@ -85,6 +87,11 @@ func (subquery *subquery) getRoot() operator {
 
 // refreshRows runs the subquery unless its rows are those for the outer slots of row.
 func (subquery *subquery) refreshRows(ctx *sql.Context, row sql.Row) (hasRun bool, err error) {
+	if subquery.repeated != nil {
+		if err := subquery.discardStaleRows(ctx, row); err != nil {
+			return false, err
+		}
+	}
 	if subquery.inputs != nil && subquery.repeatedCallCount == 0 && slices.EqualFunc(subquery.inputSlots, subquery.inputs, func(input slot, value any) bool {
 		return reflect.DeepEqual(row[input], value)
 	}) {

@@ -54,6 +54,9 @@ func (window *window) produceRows(ctx *sql.Context, row sql.Row, emit func() err
 	for index := 0; index < len(entries) && localKeys != nil; index++ {
 		entries[index].key = localKeys[entries[index].position]
 	}
+	if err == nil && window.call.hasUncertainOrder && !slices.IsSortedFunc(entries, func(left, right sortEntry) int { return bytes.Compare(left.key, right.key) }) {
+		return sqlerror.NewNotSupported("%s over a TIMESTAMP in the hour that the time zone repeats, beside a join to a constant row; order by UNIX_TIMESTAMP of the column", strings.ToUpper(window.call.name))
+	}
 	for len(entries) > 0 && err == nil {
 		prefix := entries[0].key[:prefixLengths[entries[0].position]]
 		rowCount := slices.IndexFunc(entries, func(entry sortEntry) bool { return !bytes.HasPrefix(entry.key, prefix) })

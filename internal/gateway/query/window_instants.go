@@ -18,7 +18,9 @@ func (block *block) selectWindowKeys(ctx *sql.Context) {
 		return
 	}
 	dependencies := block.from.listJoinDependencies()
-	tables := block.from.listVaryingTables(ctx, closeDependencies(sql.ColSet{}, dependencies))
+	constantSlots := closeDependencies(sql.ColSet{}, dependencies)
+	tables := block.from.listVaryingTables(ctx, constantSlots, false)
+	isUncertain := len(block.from.listVaryingTables(ctx, constantSlots, true)) > 1
 	sortsTable := len(tables) == 1 && tables[0].table != nil && len(block.aggregates) == 0
 	if sortsTable && block.isGrouped() {
 		// MySQL omits a GROUP BY that has a unique key.
@@ -28,6 +30,8 @@ func (block *block) selectWindowKeys(ctx *sql.Context) {
 	for _, call := range block.windows {
 		if !sortsTable || call.formatSort() != firstSort {
 			call.instantKeys = nil
+		} else {
+			call.hasUncertainOrder = isUncertain
 		}
 	}
 }
@@ -62,15 +66,35 @@ func (block *block) extendsWindow(name, base ast.ColIdent) bool {
 }
 
 // listVaryingTables returns the tables of MySQL's join for group, with those of merged queries and of semi joins. It omits those whose columns are all in constantSlots.
-func (group *joinGroup) listVaryingTables(ctx *sql.Context, constantSlots sql.ColSet) (tables []*source) {
-	for _, member := range group.sources {
+// With isUpperBound, it omits none that MySQL treats as constant only in some forms: in an outer join, LATERAL, STRAIGHT_JOIN or a nested semi join.
+func (group *joinGroup) listVaryingTables(ctx *sql.Context, constantSlots sql.ColSet, isUpperBound bool) (tables []*source) {
+	var varyingSlots sql.ColSet
+	for index, member := range group.sources {
+		dependsOnVarying := member.dependencies.Intersects(varyingSlots)
+		if member.group != nil && index > 0 && !member.dependencies.Intersects(group.getSlots()) {
+			// An outer join whose ON reads no other table depends on the preceding one.
+			dependsOnVarying = group.sources[index-1].slots.Intersects(varyingSlots)
+		}
+		if member.group != nil && !isUpperBound && len(tables) > 0 && slices.ContainsFunc(member.group.conjuncts, func(conjunct *predicate) bool { return conjunct.slots.Empty() }) {
+			// MySQL removes the table if that condition is false.
+			continue
+		}
+		mayVary := isUpperBound && (member.group != nil || !member.dependencies.Empty() || group.keepsOrder)
+		var added []*source
 		switch {
+		case member.group != nil && (dependsOnVarying || mayVary):
+			if added = member.group.listVaryingTables(ctx, sql.ColSet{}, isUpperBound); len(added) == 0 {
+				added = []*source{member}
+			}
 		case member.group != nil:
-			tables = append(tables, member.group.listVaryingTables(ctx, constantSlots)...)
+			added = member.group.listVaryingTables(ctx, constantSlots, isUpperBound)
 		case member.isMerged:
-			tables = append(tables, member.derived.body.(*block).from.listVaryingTables(ctx, constantSlots)...)
-		case !getSlots(member.columns).SubsetOf(constantSlots) && !member.hasLimitOfOneRow():
-			tables = append(tables, member)
+			added = member.derived.body.(*block).from.listVaryingTables(ctx, constantSlots, isUpperBound)
+		case dependsOnVarying, mayVary, !getSlots(member.columns).SubsetOf(constantSlots) && !member.hasLimitOfOneRow():
+			added = []*source{member}
+		}
+		if tables = append(tables, added...); len(added) > 0 {
+			varyingSlots.UnionWith(member.slots)
 		}
 	}
 	for _, conjunct := range group.conjuncts {
@@ -78,14 +102,32 @@ func (group *joinGroup) listVaryingTables(ctx *sql.Context, constantSlots sql.Co
 			var innerSlots sql.ColSet
 			_, isAbsence := conjunct.Expression.(*absence)
 			_, isNegated := conjunct.Expression.(*expression.Not)
-			// No table of an anti join is constant.
-			if !isAbsence && !isNegated && body.from.getReferences().Intersection(group.getSlots()).SubsetOf(constantSlots) {
-				innerSlots = closeDependencies(innerSlots, body.from.listJoinDependencies())
+			if isUpperBound && body.from.hasNestedQuery() {
+				tables = append(tables, body.from.makeSource(semiJoin))
 			}
-			tables = append(tables, body.from.listVaryingTables(ctx, innerSlots)...)
+			// No table of an anti join is constant.
+			if !isAbsence && !isNegated {
+				innerSlots = body.findConstantSemiJoinSlots(conjunct.Expression, group.getSlots().Difference(constantSlots))
+			}
+			tables = append(tables, body.from.listVaryingTables(ctx, innerSlots, isUpperBound)...)
 		}
 	}
 	return tables
+}
+
+func (group *joinGroup) hasNestedQuery() bool {
+	return slices.ContainsFunc(group.sources, func(member *source) bool { return member.table == nil }) ||
+		slices.ContainsFunc(group.conjuncts, func(conjunct *predicate) bool { return conjunct.hasSubquery })
+}
+
+// findConstantSemiJoinSlots returns the slots of the block of test, an EXISTS or an IN, that the equalities without varyingSlots determine.
+func (block *block) findConstantSemiJoinSlots(test sql.Expression, varyingSlots sql.ColSet) sql.ColSet {
+	conjuncts := block.from.conjuncts
+	if list, isList := test.(*membership); isList {
+		conjuncts = slices.Concat(conjuncts, list.equalities)
+	}
+	conjuncts, _ = partitionSlice(conjuncts, func(conjunct *predicate) bool { return !conjunct.slots.Intersects(varyingSlots) })
+	return closeDependencies(sql.ColSet{}, (&joinGroup{sources: block.from.sources, conjuncts: conjuncts}).listJoinDependencies())
 }
 
 // listJoinDependencies is appendDependencies with IN of one element as an equality.

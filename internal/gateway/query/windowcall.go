@@ -29,8 +29,10 @@ type windowCall struct {
 	partition, order []sortKey
 	// instantKeys has both with instants, by which the rows are sorted. It is nil if no key is a local time, or after selectWindowKeys.
 	instantKeys []sortKey
-	isRange     bool
-	start, end  frameBound
+	// hasUncertainOrder is set if MySQL may sort by the local times instead.
+	hasUncertainOrder bool
+	isRange           bool
+	start, end        frameBound
 
 	// windowName is empty unless OVER has only the name of a window.
 	windowName string

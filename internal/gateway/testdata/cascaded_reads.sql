@@ -132,3 +132,27 @@ SELECT id, inviter FROM members ORDER BY id => 3,NULL | 5,NULL | 102,NULL
 INSERT INTO messages VALUES (5, 7)
 DELETE FROM members WHERE NOT (n IN (SELECT receiver FROM messages GROUP BY receiver)) OR id = 9
 SELECT id FROM members ORDER BY id => 3 | 102
+-- With ORDER BY or LIMIT, MySQL evaluates each list again for each row.
+CREATE TABLE accounts (id INT PRIMARY KEY)
+CREATE TABLE transfers (sender INT, receiver INT, FOREIGN KEY (sender) REFERENCES accounts (id) ON DELETE CASCADE)
+CREATE TABLE candidates (id INT PRIMARY KEY)
+INSERT INTO accounts VALUES (1), (2), (3), (4), (5)
+INSERT INTO candidates VALUES (1), (2), (3)
+INSERT INTO transfers VALUES (1, 2), (3, 3), (1, 1), (4, 3), (5, 3)
+DELETE FROM accounts WHERE id IN (SELECT MAX(receiver) FROM transfers WHERE sender = 1 GROUP BY sender, receiver) LIMIT 100 => error 1235
+DELETE FROM accounts WHERE id NOT IN (SELECT receiver FROM transfers WHERE receiver > 1 GROUP BY receiver) AND id > 0 ORDER BY id => error 1235
+DELETE FROM accounts WHERE id IN (SELECT MIN(receiver) FROM transfers) LIMIT 100 => error 1235
+DELETE FROM accounts WHERE id IN (SELECT id FROM candidates WHERE EXISTS (SELECT 1 FROM transfers WHERE receiver = candidates.id)) LIMIT 100 => error 1235
+DELETE FROM accounts WHERE id IN (SELECT COALESCE(receiver, 0) FROM candidates LEFT JOIN transfers ON receiver = id) LIMIT 100 => error 1235
+SELECT COUNT(*) FROM accounts => 5
+-- A removal of duplicates leaves its list unchanged, and MySQL reads the MIN of a key once.
+DELETE FROM accounts WHERE id NOT IN (SELECT MIN(sender) FROM transfers GROUP BY receiver) LIMIT 100
+SELECT id FROM accounts ORDER BY id => 1 | 3
+DELETE FROM accounts WHERE id IN (SELECT MIN(sender) FROM transfers) LIMIT 100
+SELECT id FROM accounts => 3
+-- Beyond the budget of the replay, the list's final state decides.
+INSERT INTO accounts WITH RECURSIVE numbers AS (SELECT 10 AS n UNION ALL SELECT n + 1 FROM numbers WHERE n < 809) SELECT n FROM numbers
+INSERT INTO transfers SELECT id, id + 1 FROM accounts WHERE id >= 10
+DELETE FROM accounts WHERE id IN (SELECT MAX(receiver) FROM transfers GROUP BY sender) LIMIT 1000 => error 1235
+DELETE FROM accounts WHERE id NOT IN (SELECT MAX(sender) FROM transfers GROUP BY sender DIV 10) LIMIT 1000
+SELECT COUNT(*) FROM accounts => 81

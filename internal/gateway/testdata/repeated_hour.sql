@@ -56,3 +56,10 @@ SELECT RANK() OVER (ORDER BY at) FROM (SELECT * FROM samples LIMIT 9) materializ
 SELECT RANK() OVER (ORDER BY at) FROM samples GROUP BY id ORDER BY id => 1 | 2 | 3 | 4 | 5 | 6
 SELECT RANK() OVER (ORDER BY at), COUNT(*) FROM samples GROUP BY id ORDER BY id => 1,1 | 3,1 | 5,1 | 2,1 | 3,1 | 6,1
 SELECT DISTINCT id, RANK() OVER (ORDER BY at) FROM samples ORDER BY id => 1,1 | 2,2 | 3,3 | 4,4 | 5,5 | 6,6
+-- An outer join to a constant row is a join, and a semi join on a constant key is none. Where that is uncertain, differing orders are rejected.
+CREATE TABLE sensors (id INT PRIMARY KEY)
+INSERT INTO sensors VALUES (1), (2)
+SELECT RANK() OVER (ORDER BY at) FROM samples LEFT JOIN sensors ON sensors.id = 1 ORDER BY samples.id => 1 | 3 | 5 | 2 | 3 | 6
+SELECT RANK() OVER (ORDER BY at) FROM samples WHERE 1 IN (SELECT id FROM sensors) ORDER BY id => 1 | 2 | 3 | 4 | 5 | 6
+SELECT RANK() OVER (ORDER BY at) FROM samples LEFT JOIN sensors ON FALSE => error 1235
+SELECT RANK() OVER (ORDER BY at) FROM samples LEFT JOIN sensors ON FALSE WHERE samples.id < 4 ORDER BY samples.id => 1 | 2 | 3

@@ -32,3 +32,24 @@ SELECT id FROM prices FORCE INDEX (by_price) WHERE JSON_VALUE(doc, '$.a' RETURNI
 SELECT id FROM prices FORCE INDEX (wide) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26 => 1
 SELECT id FROM prices FORCE INDEX (by_product) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26 => 1
 SELECT id FROM prices USE INDEX () WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26 => 1
+-- The digits pass through a merged view, a scalar subquery, UNION and INSERT ... SELECT, but not through a temporary table.
+CREATE VIEW extracted AS SELECT id, JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) AS price FROM prices
+SELECT price, price * 100 FROM (SELECT * FROM extracted) nested ORDER BY id => 1.26,125.50 | 1.25,124.90
+SELECT (SELECT price FROM extracted WHERE id = 1) * 100, (SELECT SUM(price) FROM extracted) * 100 => 125.50,250.40
+SELECT price FROM extracted WHERE id = 1 UNION ALL SELECT 0.001 => 1.255 | 0.001
+SELECT id FROM extracted WHERE price = (SELECT MAX(price) FROM extracted) => 1
+SELECT cents FROM (SELECT price, price * 100 AS cents FROM extracted) computed GROUP BY price ORDER BY price => 124.90 | 125.50
+SELECT price * 100 FROM (SELECT price FROM extracted GROUP BY price) grouped WHERE price > 1 ORDER BY price => 125.00 | 126.00
+CREATE TABLE stored_prices (id INT, wide DECIMAL(9,3))
+INSERT INTO stored_prices SELECT id, price FROM extracted
+INSERT INTO stored_prices SELECT DISTINCT 3, price FROM extracted
+SELECT wide FROM stored_prices ORDER BY id, wide => 1.255 | 1.249 | 1.250 | 1.260
+-- MySQL reads the element of a merged IF as a number, and the text of a materialized one.
+CREATE TABLE choices (id INT PRIMARY KEY, doc JSON)
+INSERT INTO choices VALUES (1, '{"a": 3.5}'), (2, '{"a": "2.5"}'), (3, '{"a": true}')
+CREATE VIEW chosen AS SELECT id, IF(id > 0, doc->'$.a', 0) AS element FROM choices
+SELECT element FROM chosen ORDER BY id => 3.5 | "2.5" | true
+SELECT element + 0 FROM chosen WHERE id = 1 => 3.5
+SELECT element + 0 FROM chosen WHERE id = 2 => error 1235
+SELECT IF(id, element, 1) + 0 FROM chosen WHERE id = 3 => error 1235
+SELECT element + 0 FROM (SELECT * FROM chosen LIMIT 9) materialized ORDER BY id => 3.5 | 0 | 0

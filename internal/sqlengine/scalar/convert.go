@@ -323,6 +323,8 @@ func (state *evaluation) reduceToNumber(value any, from *operand) any {
 		// MySQL uses the position of the weekday, or the branch as a number, instead of the text.
 		if nested, isCall := from.source.(*call); isCall && (nested.name == "dayname" || from.isMixedExtremum() || from.keepsScale && from.choiceKinds&(1<<kindEnum|1<<kindSet|1<<kindFloat|1<<kindJSON|temporalKinds) != 0) {
 			state.rejectValue("%s as a number; CAST it to CHAR first", nested)
+		} else if isCall && from.choosesMergedJSON() && jsonNumberPattern.MatchString(value) {
+			state.rejectValue("the value %.64s of %s, an IF or a CASE of JSON, as a number; use ->> in that branch", value, nested)
 		}
 	case float32:
 		return float64(value)

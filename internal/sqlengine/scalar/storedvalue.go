@@ -5,6 +5,8 @@ package scalar
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -82,6 +84,11 @@ func NewStoredQuotient(ctx *sql.Context, quotient, dividend sql.Expression) sql.
 // table, it evaluates original itself, and so does not convert constants to its type as to a column's.
 func NewMergedValue(ctx *sql.Context, field, original sql.Expression) sql.Expression {
 	from := describeOperand(ctx, original)
+	if from.kind == kindText && (from.keepsScale && from.choiceKinds&(1<<kindJSON) != 0 || from.choosesMergedJSON()) {
+		merged := newInternalCall(ctx, mergedJSONChoiceName, mergedValue, from.valueType, field)
+		merged.result.hasParameterBytes = from.hasParameterBytes
+		return merged
+	}
 	if !from.kind.isTemporal() && from.kind != kindHex && !from.hasParameterBytes && (!from.kind.isInteger() || from.digitCount < 19) && (from.kind != kindDecimal || !from.keepsScale) {
 		return field
 	}
@@ -89,6 +96,18 @@ func NewMergedValue(ctx *sql.Context, field, original sql.Expression) sql.Expres
 	merged.result.kind, merged.result.keepsScale, merged.operands[0].keepsScale = from.kind, from.keepsScale, from.keepsScale
 	merged.result.hasParameterBytes = from.hasParameterBytes
 	return merged
+}
+
+// mergedJSONChoiceName names the text of an IF or a CASE with a JSON branch. As a number, MySQL reads the element instead of that text.
+const mergedJSONChoiceName = "merged JSON choice"
+
+// jsonNumberPattern matches the texts of the JSON elements that are 0 as a text, and may be another number as an element.
+var jsonNumberPattern = regexp.MustCompile(`^(true$|"(\s|\\.)*[-+.\d])`)
+
+// choosesMergedJSON reports whether the operand is such a text, or an IF or a CASE with one as a branch.
+func (described operand) choosesMergedJSON() bool {
+	choice, isCall := described.source.(*call)
+	return isCall && (choice.name == mergedJSONChoiceName || described.keepsScale && slices.ContainsFunc(choice.listOperands(classAny), operand.choosesMergedJSON))
 }
 
 var mergedValue = defineFunction("x", nil, getFirstArgument).setSyntax("%s")
