@@ -72,6 +72,9 @@ type ticket struct {
 	// startUptime is when the ticket entered owner.
 	startUptime   time.Duration
 	arrivalUptime time.Duration
+	// expiredStartUptime is the admission of a statement that has outlasted its slot, if isExpired.
+	expiredStartUptime time.Duration
+	isExpired          bool
 	// result is nil if the statement was admitted at once, and otherwise receives one value.
 	result chan error
 	// hasYielded is true once the statement has waited for another client.
@@ -129,9 +132,12 @@ func (entry *ticket) releaseSlot(now time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if latency := now - entry.startUptime; entry.owner == &queue.running {
-		if queue.adjustSlotCount(now, latency); latency <= queue.targetLatency {
+		queue.recordLatency(now, latency)
+		if queue.adjustSlotCount(latency); latency <= queue.targetLatency {
 			queue.addCredits(creditsPerStatement)
 		}
+	} else if entry.isExpired && !entry.hasYielded.Load() {
+		queue.recordLatency(now, now-entry.expiredStartUptime)
 	}
 	entry.moveTo(nil, now)
 	queue.admitWaiters(now)
@@ -171,8 +177,15 @@ func (queue *admissionQueue) findFreeSlot() bool {
 	return queue.running.Len()+queue.overdue.Len() < int(queue.slotCount)
 }
 
-func (queue *admissionQueue) adjustSlotCount(now, latency time.Duration) {
-	queue.allowance.recordLatency(now, latency, queue.slotCount, queue.waiting.Len() > 0, !queue.timeouts.hasRecentAbandonment(now))
+func (queue *admissionQueue) recordLatency(now, latency time.Duration) {
+	// The slots that a long round trip justifies are no step of the allowance.
+	isTargetRaised := queue.targetLatency <= queue.allowance.allowedLatency
+	if queue.allowance.recordLatency(now, latency, queue.slotCount, queue.waiting.Len() > 0, !queue.timeouts.hasRecentAbandonment(now)) && isTargetRaised {
+		queue.slotCount = minSlotCount
+	}
+}
+
+func (queue *admissionQueue) adjustSlotCount(latency time.Duration) {
 	switch {
 	case queue.waiting.Len() == 0:
 	case latency > queue.targetLatency:
@@ -254,13 +267,15 @@ func (queue *admissionQueue) handleTick(now, roundTrip time.Duration) {
 		queue.targetLatency = min(queue.targetLatency, max(queue.getWaitLimit()/2, targetRoundTripCount*roundTrip, minWaitLimit))
 		allowedLatency = min(allowedLatency, queue.timeouts.meanAge/2)
 	}
+	slotLifetime := slotLifetimeFactor * max(queue.targetLatency, min(allowedLatency, maxSharedLatency))
 	queue.targetLatency = max(queue.targetLatency, allowedLatency)
 	for queue.running.Len() > 0 {
 		oldest := queue.running.Front().Value.(*ticket)
-		if now-oldest.startUptime < slotLifetimeFactor*queue.targetLatency {
+		if now-oldest.startUptime < slotLifetime {
 			break
 		}
-		queue.adjustSlotCount(now, now-oldest.startUptime)
+		queue.adjustSlotCount(now - oldest.startUptime)
+		oldest.isExpired, oldest.expiredStartUptime = true, oldest.startUptime
 		oldest.moveTo(&queue.overdue, now)
 	}
 	queue.addCredits(creditsPerTick)

@@ -65,6 +65,9 @@ func TestLatencyThatSlotsDoNotCauseCostsNoThroughput(t *testing.T) {
 	for name, delay := range map[string]struct{ latency, roundTrip time.Duration }{
 		"slow disks":        {300 * time.Millisecond, time.Millisecond},
 		"slower disks":      {550 * time.Millisecond, time.Millisecond},
+		"disks at the cap":  {750 * time.Millisecond, time.Millisecond},
+		"very slow disks":   {1200 * time.Millisecond, time.Millisecond},
+		"disks of 2 s":      {2 * time.Second, time.Millisecond},
 		"slow network":      {300 * time.Millisecond, 80 * time.Millisecond},
 		"very slow network": {1500 * time.Millisecond, 300 * time.Millisecond},
 	} {
@@ -99,10 +102,61 @@ func TestAllowanceNeedsUniformDelayWithoutTimeouts(t *testing.T) {
 	}
 }
 
-func TestKnownBugVerySlowDisksLeaveFewestSlots(t *testing.T) {
-	const connectionCount, latency = 500, 1200 * time.Millisecond
+// Each gateway takes the latency that the others cause for a slow cluster, so their steps must not build on each other.
+func TestStepsAboveSharedLatencyDoNotAccumulate(t *testing.T) {
+	for gatewayCount, statementsPerSecond := range map[int]time.Duration{1: 30, 4: 100, 16: 400, 48: 2000} {
+		model := clusterModel{gatewayCount, 300, time.Millisecond, func(runningCount int) time.Duration {
+			return time.Duration(runningCount) * time.Second / statementsPerSecond
+		}}
+		_, medianLatency := model.runClosedLoop(4 * time.Minute)
+		t.Logf("gateway_count=%d median_latency=%s", gatewayCount, medianLatency)
+		require.Less(t, medianLatency, model.getLatency(gatewayCount*minSlotCount)*8/5, "gateway_count=%d", gatewayCount)
+	}
+}
+
+func TestWithdrawalResetsOnlySlotsThatAllowanceAdded(t *testing.T) {
+	const slotCount, baseLatency = 500, time.Second
+	for roundTrip, expectedSlotCount := range map[time.Duration]float64{time.Millisecond: minSlotCount, 100 * time.Millisecond: slotCount} {
+		queue := newAdmissionQueue()
+		queue.slotCount, queue.allowance = slotCount, latencyAllowance{baseLatency: baseLatency, allowedLatency: baseLatency * 3 / 2}
+		queue.handleTick(0, roundTrip)
+		for range latencyWindowLength {
+			queue.recordLatency(0, 2*baseLatency)
+		}
+		require.Zero(t, queue.allowance.allowedLatency)
+		require.Equal(t, expectedSlotCount, queue.slotCount, "round_trip=%s", roundTrip)
+	}
+}
+
+func TestKnownBugAmbiguousLatencyAfterOverloadLeavesFewestSlots(t *testing.T) {
+	const connectionCount, overloadedStatementCount, latency = 500, 1000, 800 * time.Millisecond
+	statementCount := 0
+	model := clusterModel{1, connectionCount, time.Millisecond, func(runningCount int) time.Duration {
+		if statementCount++; statementCount < overloadedStatementCount {
+			return time.Duration(runningCount) * 10 * time.Millisecond
+		}
+		return latency
+	}}
+	throughput, _ := model.runClosedLoop(4 * time.Minute)
+	expectedThroughput := 0.9 * connectionCount / latency.Seconds()
+	require.Less(t, throughput, expectedThroughput, "the bug is fixed; require expectedThroughput")
+	t.Skipf("expected failure: statements_per_second=%.0f, expected at least %.0f", throughput, expectedThroughput)
+}
+
+func TestAllowanceDoesNotProlongSlotLifetime(t *testing.T) {
+	queue := newAdmissionQueue()
+	queue.allowance.allowedLatency = maxSlotLifetime
+	entry := queue.addTicket(0)
+	queue.handleTick(maxSlotLifetime-watchInterval, time.Millisecond)
+	require.Same(t, &queue.running, entry.owner)
+	queue.handleTick(maxSlotLifetime, time.Millisecond)
+	require.NotSame(t, &queue.running, entry.owner)
+}
+
+func TestKnownBugLatencyNearSlotLifetimeLeavesFewestSlots(t *testing.T) {
+	const connectionCount, latency = 500, 4 * time.Second
 	model := clusterModel{1, connectionCount, time.Millisecond, func(int) time.Duration { return latency }}
-	throughput, _ := model.runClosedLoop(time.Minute)
+	throughput, _ := model.runClosedLoop(4 * time.Minute)
 	expectedThroughput := 0.9 * connectionCount / latency.Seconds()
 	require.Less(t, throughput, expectedThroughput, "the bug is fixed; move this case to TestLatencyThatSlotsDoNotCauseCostsNoThroughput")
 	t.Skipf("expected failure: statements_per_second=%.0f, expected at least %.0f", throughput, expectedThroughput)

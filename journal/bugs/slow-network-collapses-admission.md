@@ -35,7 +35,7 @@ The final version is inside the spread of the release, which is too wide to show
 **A second regression.** Those versions also halved the target's factor to 15 round trips, for fear that a recent minimum includes the gateway's own scheduling delay. On saturated cores that minimum was mostly
 under 2 ms. An independent model tester showed that statements of 20 round trips then collapsed (`distant_gateway_collapses_admission`), so the factor is 30 again.
 
-**Limit.** A median above both 750 ms and 30 round trips still leaves 32 slots, as with very slow disks or only long statements.
+**Limit.** A median above both 750 ms and 30 round trips still left 32 slots. That has [its own fix](very-slow-disks-leave-fewest-slots.md).
 
 **Tests.** The scripts serve 1,248 writes/s and 100%. `TestLatencyThatSlotsDoNotCauseCostsNoThroughput` and `TestOverloadByManyGatewaysKeepsLatencyBounded` run the queue against a model.
 In that model, real overload by 16 gateways has a median latency of 304 ms, where 32 slots each give 256 ms. With 32 gateways it is 744 ms, where they give 512 ms.
