@@ -49,4 +49,19 @@ Each notes meta's revision at its arrival and later stores it in its key, so the
 waiter still awaits only a lower position. Exclusion depends on neither order, and the conditions of an acquisition are unchanged.
 
 The 5,300 waiters with a timeout of 12 s had returned after 15 s, on four cores that also ran another cluster. `TestOverflowingWaitersTimeOutWithoutLease` and `TestOverflowingWaitersAcquireInArrivalOrder` cover it.
-A waiter that holds another named lock or a table lock always waits in meta, because the search for deadlocks needs its edge. Thousands of those are as slow as before (`lock_holding_waiters_overrun_timeout`).
+
+**Waiters that hold locks** still waited in meta, because the search for deadlocks needs their edges, and each search listed the locks of all sessions (`lock_holding_waiters_overrun_timeout`). Two changes followed.
+
+- A search first follows up to 8 edges by single reads, and lists the graph only if they lead back to the session or go on. The edges of a deadlock do not change, so its last session still finds it; the list alone decides on error 3058.
+- Such a waiter also waits in memory, and stores only its edge. That halves its writes, and its timeout wakes no successor.
+
+The table has one run each, with a timeout of 5 s, on three cores that all nodes and the client shared.
+
+| Sessions | Before | The single reads | Both changes |
+|---|---|---|---|
+| 1,500 | 11 s | 6 s | 6 s |
+| 3,000 | Disconnected after 28 s | Disconnected after 12 s | 7 s |
+
+`TestOverflowingLockHolderWaitsInMemoryAndInWaitForGraph` covers both. The first version reported a deadlock to a statement that released a lock and took it again; review found that.
+
+**Open.** With the script's 5,300 sessions, those cores once disconnected a session at the 3,700th lock, before any had waited. The remaining cost is thus the renewal of one lease per session and second.

@@ -29,6 +29,8 @@ const (
 	keyPrefix     = "sql/named-locks/"
 	maxLockCount  = 1024
 	retryInterval = 50 * time.Millisecond
+	// maxFollowedEdgeCount bounds the single reads that can replace a list of the wait-for graph.
+	maxFollowedEdgeCount = 8
 )
 
 // Holder is the locks of one session. It is not safe for concurrent use.
@@ -116,8 +118,11 @@ func (holder *Holder) AcquireLock(ctx context.Context, name string, timeout time
 			mayBeQueued = true
 			holder.tryCommit(ctx, "", nil, metakv.PutWithLease(waiterKey, slot.arrival.encodeValue(), holder.lease.id))
 		default:
-			if err := holder.checkDeadlock(ctx, key); err != nil {
-				return false, err
+			// A lock that the running statement has released still blocks other sessions. counts includes the awaited lock.
+			if len(holder.counts) > 1 || holder.TableLockHolderID != 0 || holder.awaitsTableLock {
+				if err := holder.checkDeadlock(ctx, key); err != nil {
+					return false, err
+				}
 			}
 			watchedKey := cmp.Or(position.predecessor.Key, key)
 			isUnchanged := func(changes []metakv.Entry) bool {
@@ -158,18 +163,18 @@ func (holder *Holder) tryCommit(ctx context.Context, awaitedKey string, conditio
 
 // checkDeadlock adds edges to the wait-for graph and then reads the graph, so the last session to join a cycle finds it.
 func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKeys ...string) error {
-	// A lock that the running statement has released still blocks other sessions. counts includes an awaited named lock.
 	var operations []metakv.Operation
 	if holder.TableLockHolderID != 0 {
 		holder.hasTableLockKey = true
 		operations = append(operations, metakv.PutWithLease(makeTableLockKey(holder.TableLockHolderID), nil, holder.lease.id))
-	} else if len(holder.counts) == 1 && !holder.awaitsTableLock {
-		return nil
 	}
 	for !holder.tryCommit(ctx, strings.Join(awaitedKeys, "\n"), nil, operations...) {
 		if err := cmp.Or(ctx.Err(), holder.CheckLease()); err != nil {
 			return err
 		}
+	}
+	if mayHaveCycle, err := holder.mayHaveCycle(ctx, awaitedKeys); !mayHaveCycle {
+		return err
 	}
 	entries, _, err := holder.Store.List(ctx, keyPrefix)
 	byKey := map[string]metakv.Entry{}
@@ -190,6 +195,32 @@ func (holder *Holder) checkDeadlock(ctx context.Context, awaitedKeys ...string) 
 		}
 	}
 	return err
+}
+
+// mayHaveCycle follows the edges from awaitedKeys by single reads, because a list of the graph is as long as all sessions' locks. The
+// edges of a deadlock do not change, so it misses none that the session's own edges complete. It is false after an error.
+func (holder *Holder) mayHaveCycle(ctx context.Context, awaitedKeys []string) (bool, error) {
+	awaitedKeys = slices.Clone(awaitedKeys)
+	for index := 0; index < len(awaitedKeys); index++ {
+		if len(awaitedKeys) > maxFollowedEdgeCount {
+			return true, nil
+		}
+		owner, err := holder.Store.Get(ctx, awaitedKeys[index])
+		if err != nil || owner.Lease == holder.lease.id {
+			return err == nil, err
+		}
+		if !owner.Exists() {
+			continue
+		}
+		edges, err := holder.Store.Get(ctx, makeHolderKey(owner.Lease))
+		if err != nil {
+			return false, err
+		}
+		if len(edges.Value) > 0 {
+			awaitedKeys = append(awaitedKeys, strings.Split(string(edges.Value), "\n")...)
+		}
+	}
+	return false, nil
 }
 
 // ReleaseLock cancels one acquisition. It returns false if the session does not hold the lock.

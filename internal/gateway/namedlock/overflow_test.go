@@ -2,6 +2,8 @@ package namedlock
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -80,5 +82,65 @@ func TestOverflowingWaitersAcquireInArrivalOrder(t *testing.T) {
 		for index := range waiterCount {
 			require.Equal(t, index, <-acquisitions)
 		}
+	})
+}
+
+// listCountingStore counts the lists of the whole wait-for graph.
+type listCountingStore struct {
+	metakv.Store
+	listCount atomic.Int64
+}
+
+func (store *listCountingStore) List(ctx context.Context, prefix string) ([]metakv.Entry, int64, error) {
+	if prefix == keyPrefix {
+		store.listCount.Add(1)
+	}
+	return store.Store.List(ctx, prefix)
+}
+
+func TestOverflowingLockHolderWaitsInMemoryAndInWaitForGraph(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, limiter := &listCountingStore{Store: metakvtest.NewMemory(concurrency.System)}, new(ReadLimiter)
+		owner, last := newHolder(t, store, "job", t.Fail), newHolder(t, store, "other", t.Fail)
+		owner.ReadLimiter, last.ReadLimiter = limiter, limiter
+		var waiters, lastWaiter errgroup.Group
+		startWait := func(group *errgroup.Group, waiter *Holder, timeout time.Duration) {
+			group.Go(func() error {
+				isAcquired, err := waiter.AcquireLock(t.Context(), "job", timeout)
+				assert.False(t, isAcquired)
+				return err
+			})
+			synctest.Wait()
+		}
+		for index := range maxQueuedWaiterCount {
+			waiter := newHolder(t, store, fmt.Sprint("own_", index), t.Fail)
+			waiter.ReadLimiter = limiter
+			startWait(&waiters, waiter, 10*time.Second)
+		}
+		startWait(&lastWaiter, last, time.Second)
+		entries, _, err := store.List(t.Context(), makeLockKey("job"))
+		require.NoError(t, err)
+		require.Len(t, entries, 1+maxQueuedWaiterCount)
+		require.Zero(t, store.listCount.Load())
+
+		_, err = owner.AcquireLock(t.Context(), "other", time.Minute)
+		require.ErrorContains(t, err, "3058")
+		owner.FinishStatement()
+		require.NoError(t, lastWaiter.Wait())
+		isAcquired, err := owner.AcquireLock(t.Context(), "other", time.Second)
+		require.NoError(t, err, "the edge has outlasted its wait")
+		require.False(t, isAcquired)
+
+		require.True(t, owner.ReleaseLock("job"))
+		requireLock(t, owner, "job")
+
+		lastWaiter.Go(func() error {
+			_, err := owner.AcquireLock(t.Context(), "other", time.Second)
+			return err
+		})
+		synctest.Wait()
+		_, err = last.AcquireLock(t.Context(), "job", time.Minute)
+		require.ErrorContains(t, err, "3058")
+		require.NoError(t, errors.Join(lastWaiter.Wait(), waiters.Wait()))
 	})
 }
