@@ -17,7 +17,9 @@
   **Cost:** while a job rejects rows, each such gateway reads the job queue once per second.
 - **A started drop** of an index that can reject no row now succeeds after the timeout, once no new transaction can read the index (`index_drop_outlasts_lock_wait_timeout`).
 - **Changed.** As in MySQL, a wait for a table lock now ends with 1205 after the default of a year, not with 1213 after 2 minutes.
-- **Remains.** A writer that begins after the start of the drop of a unique or expression index delays it without a limit (`unique_drop_outlasts_lock_wait_timeout`, open).
+- **A narrower window.** Before the drop of an index that can reject a row, the wait for the open writers is repeated up to three times, until one takes under 250 ms. A writer that began during a long wait thus causes 1205 too (`unique_drop_ignores_second_writer`).
+  Beside overlapping long writers, such a drop starts up to three of their durations later. A drop by a switch would close the window. It was rejected unbuilt, because an index change must delay no statement and fail no transaction.
+- **Remains.** A writer that begins after the last such wait of the drop of a unique or expression index delays it without a limit (`unique_drop_outlasts_lock_wait_timeout`, open).
   That writer may still read the index, so others must keep it complete and unique, and success would be false. An error needs a version that makes the index public again beside two older ones, but a gateway retains only one. That was not built.
   A writer that begins after the first wait of another drop or of a lock is aborted after a TTL. The rollback of a timed-out job waits for the same writer, and later changes of the table wait for it.
 - **Tests.** The script, and `schema_change_waits_are_bounded`, which asserts no speed.

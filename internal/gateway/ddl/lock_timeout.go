@@ -18,6 +18,9 @@ import (
 const (
 	pollsPerLockTimeout    = 4
 	hiddenDropPollInterval = 250 * time.Millisecond
+	briefWaitDuration      = 250 * time.Millisecond
+	// maxWriterWaitCount keeps overlapping writers from starving a drop.
+	maxWriterWaitCount = 3
 )
 
 func (change *Change) waitForOpenWriters(ctx context.Context, tables ...catalog.Table) error {
@@ -26,6 +29,17 @@ func (change *Change) waitForOpenWriters(ctx context.Context, tables ...catalog.
 		tableIDs = append(tableIDs, table.TableId)
 	}
 	return change.Catalog.WaitForOpenWriters(ctx, tableIDs...)
+}
+
+// waitForLaterWriters repeats waitForOpenWriters until one wait is brief, since a writer may have begun during a long one.
+func (change *Change) waitForLaterWriters(ctx context.Context, table *pb.Table) error {
+	for range maxWriterWaitCount {
+		startTime := time.Now()
+		if err := change.Catalog.WaitForOpenWriters(ctx, table.TableId); err != nil || time.Since(startTime) < briefWaitDuration {
+			return err
+		}
+	}
+	return nil
 }
 
 // failBlockedJob starts the rollback of a job once it has waited LockTimeout for the same writers or table lock, and returns its failure.
@@ -113,13 +127,6 @@ func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID ui
 // awaitDrop runs drop, which submits the removal of public indexes and waits for it. That cannot be undone. If none of the indexes
 // can reject a row, the statement thus succeeds after LockTimeout or KILL QUERY, as soon as they are not public. The job continues.
 func (change *Change) awaitDrop(ctx context.Context, table *pb.Table, indexes []*pb.Index, drop func(context.Context) error) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	change.mayHaveJob = true
-	errHidden := errors.New("the indexes are no longer public")
-	waitContext, cancel := change.delayInterruption(ctx)
-	defer cancel(nil)
 	mayRejectRows := func(index *pb.Index) bool {
 		if index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC {
 			return true
@@ -127,6 +134,20 @@ func (change *Change) awaitDrop(ctx context.Context, table *pb.Table, indexes []
 		encoder, err := rowcodec.NewIndexEncoder(table, index)
 		return err != nil || encoder.MayRejectRow()
 	}
+	if slices.ContainsFunc(indexes, func(index *pb.Index) bool {
+		return index.GetState() == pb.IndexState_INDEX_STATE_PUBLIC && mayRejectRows(index)
+	}) {
+		if err := change.waitForLaterWriters(ctx, table); err != nil {
+			return err
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	change.mayHaveJob = true
+	errHidden := errors.New("the indexes are no longer public")
+	waitContext, cancel := change.delayInterruption(ctx)
+	defer cancel(nil)
 	if change.LockTimeout > 0 && !slices.ContainsFunc(indexes, mayRejectRows) {
 		go func() {
 			timeoutContext, cancelTimeout := context.WithTimeout(ctx, change.LockTimeout)
