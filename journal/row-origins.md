@@ -23,8 +23,8 @@ A written row at time t *continues* a row of the snapshot at time s in exactly t
 | Case | Evidence |
 |---|---|
 | It has the same primary key. | The ordinary write conflict. |
-| `UPDATE`, an upsert or a cascade has moved it. A `REPLACE` under an existing primary key is an update in place. | The trace below. |
-| It has that row's value of a unique index, including prefixes and expressions. NULL is no value. | The index's own encoding, at s and at t. |
+| `UPDATE`, an upsert or a cascade has moved it. A `REPLACE` under an existing primary key is an update in place, unless the statement passes a unique value of that key's row to a key that was absent. | The trace below. |
+| It has that row's value of a unique index, including prefixes and expressions. NULL is no value. | The index's own encoding, at s and at t, in each version of the table that the transaction has used since its first plain read. |
 | It was inserted since s, and that row was deleted or moved since s, by one commit or several. | The replacements of both keys. Nothing records which row a client has inserted again, so every such pair counts. |
 
 No other value is compared.
@@ -55,6 +55,7 @@ A trace follows at most 64 moves, and up to 32 requests run at once. A row with 
 - **Reads and writes in any order** (`moved_row_later_read`, `moved_row_repeated_write`). Each read, reread and write has the number of its statement. A locking read exempts a write only from the plain reads before it.
   An inserted row is compared with the reads up to its last write, and again after a further one.
 - **Rows that the client has moved itself** (`replacement_mark`). `DELETE` and `INSERT` in one transaction leave no tombstone, so they need the mark.
+  So does a key that one statement vacates and fills again. Each key that a row has left thus has a replacement, on which case 2 and the limit of 64 moves rely.
 - **Unique values** (`moved_unique_value`). A value has one row at s and one at t, which are confirmed reads, so no history is needed. A collision of two hashes only adds a conflict.
 - **Before a finalization** no version has a mark and no trace runs, because a store of 23a1ea9f would misread both. A row then counts as inserted or removed if its key is absent at s or t.
   23a1ea9f had no check at all. The same holds for the commits of a gateway that has yet to learn of the finalization.
@@ -63,6 +64,7 @@ A trace follows at most 64 moves, and up to 32 requests run at once. A row with 
 
 - Case 2 gives a needless 1213 if one client deletes a row that the transaction has read, and another inserts one that it writes, also under their former keys. The written row has then changed since the snapshot, so snapshot isolation would fail too.
 - `UPDATE` or `REPLACE` statements that keep two primary keys and exchange values without a unique index move no row. A client that regards such a value as the identity can overwrite the other's change, as in MySQL and 23a1ea9f.
+  The same holds if they pass a unique value between two existing keys, and it changes again before t.
   No rule can tell that from [two rows whose values meet by chance](bugs/replace-starves-unrelated-write.md).
 
 ## Cost

@@ -518,7 +518,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A window beside a constant table sorted a repeated hour by local times](constant-table-changes-window-order.md)
 - [`INSERT ... SELECT`, views and subqueries rounded `JSON_VALUE ... RETURNING DECIMAL`](returned-decimal-is-stored-rounded.md)
 - [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)
-- [An update is lost if one statement moves a row and uses its key again](refilled-key-loses-update.md)
+- [An update was lost if one statement moved a row and used its key again](refilled-key-loses-update.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
 - [A delay above 750 ms leaves a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)
 - [`KILL QUERY` of an `ALTER TABLE` closed its connection](killed-alter-closes-connection.md)

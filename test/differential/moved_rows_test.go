@@ -24,7 +24,7 @@ import (
 
 const movedRowCount, movedKeyCount, movedWorkerCount = 4, 6, 8
 
-var movedHistoryCount = flag.Uint64("moved-row-histories", 1600, "number of histories in TestMovedRows")
+var movedHistoryCount = flag.Uint64("moved-row-histories", 1600, "number of histories in each of TestMovedRows and TestRefilledKeys")
 
 type movedLayout struct {
 	// columns follow position and quantity in items.
@@ -88,6 +88,11 @@ type movedWorker struct {
 // TestMovedRows requires error 1213 if a transaction writes a row that has changed since a plain read of it, whatever its primary
 // key has become. It requires a commit if the transaction has read only other rows, however those have changed.
 func TestMovedRows(t *testing.T) {
+	runMovedHistories(t, (*movedWorker).changeRandomRows)
+}
+
+// runMovedHistories checks histories in which runChanges sends the statements of other.
+func runMovedHistories(t *testing.T, runChanges func(*movedWorker)) {
 	cluster := clustertest.Start(t, localcluster.Config{StoreCount: 3, WorkerCount: 1, GatewayCount: 1, BinaryPath: *serialBinary})
 	gateway, err := sqlclient.Open(cluster.GetAddresses(node.RoleGateway), cluster.CertsDirectory)
 	require.NoError(t, err)
@@ -101,7 +106,7 @@ func TestMovedRows(t *testing.T) {
 				worker.subject, worker.other = worker.openConnection(gateway), worker.openConnection(gateway)
 				worker.createTables(int(workerIndex))
 				for index := workerIndex; index < *movedHistoryCount; index += movedWorkerCount {
-					worker.checkHistory()
+					worker.checkHistory(runChanges)
 				}
 			})
 		})
@@ -325,16 +330,22 @@ func (worker *movedWorker) resetRows() {
 	worker.storeLinks()
 }
 
-func (worker *movedWorker) checkHistory() {
+func (worker *movedWorker) changeRandomRows() {
+	allowsReinsertion := worker.random.IntN(2) == 0
+	for range 1 + worker.random.IntN(3) {
+		worker.changeRows(allowsReinsertion)
+	}
+}
+
+func (worker *movedWorker) checkHistory(runChanges func(*movedWorker)) {
+	layout := worker.movedLayout
+	defer func() { worker.movedLayout = layout }()
 	worker.resetRows()
 	worker.runSubject("START TRANSACTION WITH CONSISTENT SNAPSHOT")
 	if worker.random.IntN(2) == 0 {
 		worker.readRow(worker.random.IntN(movedRowCount))
 	}
-	allowsReinsertion := worker.random.IntN(2) == 0
-	for range 1 + worker.random.IntN(3) {
-		worker.changeRows(allowsReinsertion)
-	}
+	runChanges(worker)
 	worker.storeLinks()
 	focus := worker.random.IntN(movedRowCount)
 	for remainingCount := worker.random.IntN(5); remainingCount >= 0 && !worker.hasFailed; remainingCount-- {

@@ -190,7 +190,7 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 		}
 		transaction.BeginStatement()
 	}
-	transaction.SetRowHasher(keyspaceID, table.hashUniqueValues)
+	transaction.AddRowHasher(keyspaceID, table.hashUniqueValues)
 	transaction.RecordSnapshotRow(readKey)
 	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
 

@@ -102,7 +102,7 @@ func (transaction *Transaction) checkMovedRows(ctx context.Context) error {
 // traceWrittenRows adds to movedRows the unchecked rows of a keyspace that had other keys at snapshotTimestamp, and calls checkSuccessors.
 func (transaction *Transaction) traceWrittenRows(ctx context.Context, keyspaceID uint32, snapshotTimestamp uint64) error {
 	rows := &transaction.interactive.snapshotRows
-	hasher, candidates := rows.hashers[keyspaceID], makeSuccessors()
+	hashers, candidates := rows.hashers[keyspaceID], makeSuccessors()
 	for page := range slices.Chunk(rows.uncheckedKeys[keyspaceID], tracedKeyCount) {
 		traces, err := transaction.traceRows(ctx, snapshotTimestamp, page)
 		if err != nil {
@@ -118,7 +118,7 @@ func (transaction *Transaction) traceWrittenRows(ctx context.Context, keyspaceID
 				earlierKeys[index] = trace.key
 			}
 		}
-		changes, err := transaction.readKeyChanges(ctx, hasher, snapshotTimestamp, earlierKeys, page)
+		changes, err := transaction.readKeyChanges(ctx, hashers, snapshotTimestamp, earlierKeys, page)
 		if err != nil {
 			return err
 		}

@@ -20,13 +20,13 @@ var (
 // RowHasher returns a hash for each of a row's values in a unique secondary index. The hash also depends on the index.
 type RowHasher func(ctx context.Context, rowKey, tuple []byte) ([]uint64, error)
 
-// SetRowHasher precedes the RecordSnapshotRow of a keyspace.
-func (transaction *Transaction) SetRowHasher(keyspaceID uint32, hasher RowHasher) {
+// AddRowHasher precedes the RecordSnapshotRow of a keyspace. A row has the hashes of all hashers of its keyspace.
+func (transaction *Transaction) AddRowHasher(keyspaceID uint32, hasher RowHasher) {
 	if state := transaction.interactive; state != nil {
 		if state.snapshotRows.hashers == nil {
-			state.snapshotRows.hashers = map[uint32]RowHasher{}
+			state.snapshotRows.hashers = map[uint32][]RowHasher{}
 		}
-		state.snapshotRows.hashers[keyspaceID] = hasher
+		state.snapshotRows.hashers[keyspaceID] = append(state.snapshotRows.hashers[keyspaceID], hasher)
 	}
 }
 
@@ -127,12 +127,12 @@ func (transaction *Transaction) checkSuccessors(ctx context.Context, keyspaceID 
 }
 
 // readKeyChanges reads each of earlierKeys at snapshotTimestamp, and the element of laterKeys with its index at the transaction's timestamp.
-func (transaction *Transaction) readKeyChanges(ctx context.Context, hasher RowHasher, snapshotTimestamp uint64, earlierKeys, laterKeys [][]byte) ([]keyChange, error) {
-	earlier, err := transaction.hashStoredRows(ctx, hasher, snapshotTimestamp, earlierKeys)
+func (transaction *Transaction) readKeyChanges(ctx context.Context, hashers []RowHasher, snapshotTimestamp uint64, earlierKeys, laterKeys [][]byte) ([]keyChange, error) {
+	earlier, err := transaction.hashStoredRows(ctx, hashers, snapshotTimestamp, earlierKeys)
 	if err != nil {
 		return nil, err
 	}
-	later, err := transaction.hashStoredRows(ctx, hasher, transaction.identity.timestamp, laterKeys)
+	later, err := transaction.hashStoredRows(ctx, hashers, transaction.identity.timestamp, laterKeys)
 	changes := make([]keyChange, len(laterKeys))
 	for index := range changes {
 		changes[index] = keyChange{earlier[string(earlierKeys[index])], later[string(laterKeys[index])]}
@@ -140,17 +140,23 @@ func (transaction *Transaction) readKeyChanges(ctx context.Context, hasher RowHa
 	return changes, err
 }
 
-func (transaction *Transaction) hashStoredRows(ctx context.Context, hasher RowHasher, timestamp uint64, rowKeys [][]byte) (hashesByKey map[string][]uint64, _ error) {
+func (transaction *Transaction) hashStoredRows(ctx context.Context, hashers []RowHasher, timestamp uint64, rowKeys [][]byte) (hashesByKey map[string][]uint64, _ error) {
 	hashesByKey = map[string][]uint64{}
 	for page := range slices.Chunk(sortDistinctKeys(slices.Clone(rowKeys)), comparedKeyCount) {
 		pairs, _, err := readComparison{transaction: transaction}.readRows(ctx, timestamp, page)
-		for index := 0; index < len(pairs) && err == nil; index++ {
-			var hashes []uint64
-			hashes, err = hasher(ctx, pairs[index].Key, pairs[index].Value)
-			hashesByKey[string(pairs[index].Key)] = append([]uint64{}, hashes...)
-		}
 		if err != nil {
 			return nil, convertError(err)
+		}
+		for _, pair := range pairs {
+			rowHashes := []uint64{}
+			for _, hasher := range hashers {
+				hashes, err := hasher(ctx, pair.Key, pair.Value)
+				if err != nil {
+					return nil, err
+				}
+				rowHashes = append(rowHashes, hashes...)
+			}
+			hashesByKey[string(pair.Key)] = rowHashes
 		}
 	}
 	return hashesByKey, nil

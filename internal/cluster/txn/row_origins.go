@@ -38,7 +38,7 @@ func (transaction *Transaction) GetRowOrigin(rowKey []byte) *pb.RowOrigin {
 }
 
 // SetRowOrigin follows the write of a row that has moved to rowKey. origin is the result of
-// GetRowOrigin before any write of the row's previous key.
+// GetRowOrigin before any write of the row's previous key. An empty origin marks the row as inserted.
 func (transaction *Transaction) SetRowOrigin(rowKey []byte, origin *pb.RowOrigin) {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()

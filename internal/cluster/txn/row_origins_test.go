@@ -38,7 +38,7 @@ func TestTraceOfManyMovesIsBounded(t *testing.T) {
 			subject, err := client.BeginInteractive(fixture.ctx, func(uint64) error { return nil })
 			require.NoError(t, err)
 			defer subject.Rollback()
-			subject.SetRowHasher(keys.GetKeyspaceID(readKey), func(context.Context, []byte, []byte) ([]uint64, error) { return nil, nil })
+			subject.AddRowHasher(keys.GetKeyspaceID(readKey), func(context.Context, []byte, []byte) ([]uint64, error) { return nil, nil })
 			readSnapshot := func(key []byte) error {
 				subject.BeginStatement()
 				_, _, err := subject.GetSnapshot().Get(fixture.ctx, key)

@@ -34,8 +34,8 @@ type snapshotRows struct {
 	// timestamps are those of the snapshots that have shown a row. They ascend.
 	timestamps             []uint64
 	finishedStatementCount uint32
-	// hashers has the argument of SetRowHasher by keyspace id.
-	hashers map[uint32]RowHasher
+	// hashers has the arguments of AddRowHasher by keyspace id.
+	hashers map[uint32][]RowHasher
 	// writes has the written rows that may have changed since a snapshot, by their stored keys.
 	writes map[string]rowWrite
 	// uncheckedKeys has, by keyspace id, the keys of writes without isChecked.

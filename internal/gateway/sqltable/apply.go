@@ -54,8 +54,11 @@ func (editor *editor) applyChanges(ctx *sql.Context) error {
 
 func (editor *editor) writeChanges(ctx *sql.Context) error {
 	var checks []uniqueCheck
-	started, origins := editor.statement.transaction.started, editor.findOrigins()
-	rollbacks := editor.statement.getRollbacks()
+	origins, err := editor.findOrigins(ctx)
+	if err != nil {
+		return err
+	}
+	started, rollbacks := editor.statement.transaction.started, editor.statement.getRollbacks()
 	rollbacks.refreshForGuards(ctx, editor.schema)
 	for _, change := range editor.changes {
 		previousBytes := started.GetMemoryBytes()

@@ -5,6 +5,7 @@ package sqltable
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,15 +13,51 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// findOrigins returns those of the changes that move a row. It precedes their writes, one of which may overwrite the source of another.
-// A REPLACE under an existing key has no origin, so it counts as an update of that key's row.
-func (editor *editor) findOrigins() (origins map[*rowChange]*pb.RowOrigin) {
+// findOrigins returns the origin of each change that moves a row to its key, and an empty one for each that inserts a row under a key
+// which another has left. It precedes their writes, one of which may overwrite the source of another.
+func (editor *editor) findOrigins(ctx context.Context) (origins map[*rowChange]*pb.RowOrigin, _ error) {
+	hasNewKey := false
 	for _, change := range editor.changes {
+		hasNewKey = hasNewKey || change.before == nil
 		if change.after != nil && change.sourceKey != nil && !bytes.Equal(change.sourceKey, change.rowKey) {
 			setEntry(&origins, change, editor.statement.transaction.started.GetRowOrigin(change.sourceKey))
+			if source := editor.byRowKey[string(change.sourceKey)]; source.isReinsertion() {
+				setEntry(&origins, source, &pb.RowOrigin{})
+			}
 		}
 	}
-	return origins
+	if !hasNewKey || len(editor.byUniquePrefix) == 0 {
+		return origins, nil
+	}
+	// A REPLACE under an existing key counts as an update, unless a unique value of that key's row has passed to a new key.
+	for _, change := range editor.changes {
+		if !change.isReinsertion() {
+			continue
+		}
+		err := editor.schema.visitUniquePrefixes(ctx, change.rowKey, change.before, func(_ *accesspath.Key, prefix []byte) error {
+			if owner := editor.byUniquePrefix[string(prefix)]; owner != nil && owner.before == nil {
+				setEntry(&origins, change, &pb.RowOrigin{})
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return origins, nil
+}
+
+// isReinsertion reports whether the statement has inserted a row under a key that had one before.
+func (change *rowChange) isReinsertion() bool {
+	return change.before != nil && change.after != nil && change.sourceKey == nil
+}
+
+// addRowHasher makes the unique indexes of schema identify the rows that the transaction has read. Those of earlier versions still do.
+func (transaction *Transaction) addRowHasher(reads *snapshotReads, schema *Schema) {
+	if !slices.ContainsFunc(reads.schemas, func(used *Schema) bool { return used.hasVersionOf(schema.Descriptor) }) {
+		reads.schemas = append(reads.schemas, schema)
+		transaction.started.AddRowHasher(schema.Descriptor.KeyspaceId, schema.hashUniqueValues)
+	}
 }
 
 // hashUniqueValues is a txn.RowHasher.

@@ -18,8 +18,8 @@ import (
 
 // snapshotReads is what the plain reads of an open transaction have used of one table.
 type snapshotReads struct {
-	// schema is that of the last read.
-	schema        *Schema
+	// schemas are the versions that the transaction has used since the first read.
+	schemas       []*Schema
 	columnIndexes []int
 	// hasScan is set by any read other than by primary key. It may have shown the absence of any row.
 	hasScan bool
@@ -32,10 +32,7 @@ func (reader *Reader) startSnapshotRead(ctx context.Context) error {
 		transaction.snapshotReads = map[uint64]snapshotReads{}
 	}
 	reads := transaction.snapshotReads[tableID]
-	if schema := reader.table.schema; reads.schema != schema {
-		reads.schema = schema
-		transaction.started.SetRowHasher(schema.Descriptor.KeyspaceId, schema.hashUniqueValues)
-	}
+	transaction.addRowHasher(&reads, reader.table.schema)
 	for _, index := range reader.options.ColumnIndexes {
 		if !slices.Contains(reads.columnIndexes, index) {
 			reads.columnIndexes = append(reads.columnIndexes, index)

@@ -329,6 +329,34 @@ SELECT MIN(v) FROM parts WHERE name = 'b' => 302
 UPDATE parts SET id = 7 WHERE id = 6
 COMMIT => error 1213
 
+-- A unique index identifies rows also if it was added after the plain read, or dropped before another.
+CREATE TABLE bins (id INT PRIMARY KEY, name CHAR(1), v INT)
+INSERT INTO bins VALUES (1, 'b', 0), (2, 'a', 50), (3, 'd', 0)
+BEGIN
+SELECT v FROM bins WHERE id = 2 => 50
+b> CREATE UNIQUE INDEX name ON bins (name)
+b> UPDATE bins SET name = 'c', v = 0 WHERE id = 2
+b> UPDATE bins SET name = 'a', v = 100 WHERE id = 1
+UPDATE bins SET v = 51 WHERE name = 'a'
+COMMIT => error 1213
+BEGIN
+SELECT v FROM bins WHERE id = 1 => 100
+b> REPLACE INTO bins VALUES (1, 'c', 0), (2, 'a', 200)
+b> DROP INDEX name ON bins
+SELECT v FROM bins WHERE id = 3 => 0
+UPDATE bins SET v = 101 WHERE name = 'a'
+COMMIT => error 1213
+
+-- Changes of the table cause no conflict between rows that keep their unique values.
+BEGIN
+SELECT v FROM bins WHERE id = 1 => 0
+b> ALTER TABLE bins ADD COLUMN code INT FIRST
+b> CREATE UNIQUE INDEX name ON bins (name)
+b> CREATE UNIQUE INDEX code ON bins (code)
+b> UPDATE bins SET code = id, v = v + 1
+UPDATE bins SET v = v + 1 WHERE id = 2
+COMMIT
+
 -- A cascade moves the rows of a child table, here to keys that the snapshot has too.
 CREATE TABLE shelves (id INT PRIMARY KEY)
 CREATE TABLE stock (shelf_id INT PRIMARY KEY, v INT, FOREIGN KEY (shelf_id) REFERENCES shelves (id) ON UPDATE CASCADE)

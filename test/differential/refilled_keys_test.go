@@ -1,0 +1,70 @@
+package differential
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// TestRefilledKeys is TestMovedRows for histories in which one commit moves a row and inserts another under its former key.
+func TestRefilledKeys(t *testing.T) {
+	runMovedHistories(t, (*movedWorker).refillAmongChanges)
+}
+
+// refillAmongChanges calls refillPosition between random changes. It may then clear all names, so that no unique value shows a move.
+func (worker *movedWorker) refillAmongChanges() {
+	identities := worker.random.Perm(movedRowCount)
+	usesReplace := worker.isNameUnique && worker.random.IntN(2) == 0
+	clearsNames := worker.nameExpression != "" && worker.random.IntN(2) == 0
+	// Only the names show the effect of exchangeNames.
+	worker.isNameUnique = worker.isNameUnique && !clearsNames
+	for range worker.random.IntN(2) {
+		worker.changeRows(true)
+	}
+	worker.refillPosition(identities[0], identities[1], usesReplace)
+	switch worker.random.IntN(3) {
+	case 0:
+		worker.reinsertRows(identities[:1], worker.drawFreePosition())
+	case 1:
+		worker.changeRows(true)
+	}
+	if clearsNames {
+		worker.runOther("UPDATE items SET name = NULL")
+		worker.nameExpression = ""
+		for identity := range worker.rows {
+			worker.rows[identity].isChanged = true
+		}
+	}
+}
+
+// refillPosition moves first by a REPLACE or an upsert, and inserts second at the former position of first, in one statement or in two of one commit.
+func (worker *movedWorker) refillPosition(first, second int, usesReplace bool) {
+	firstPosition, secondPosition, freePosition := worker.rows[first].position, worker.rows[second].position, worker.drawFreePosition()
+	worker.runOther(fmt.Sprint("DELETE FROM items WHERE position = ", secondPosition))
+	verb, firstInsert, suffix := "REPLACE ", worker.formatInsert(first), ""
+	if usesReplace {
+		worker.storeInsertedRow(first, freePosition)
+		firstInsert = worker.formatInsert(first)
+	} else {
+		verb, suffix = "INSERT ", fmt.Sprint(" ON DUPLICATE KEY UPDATE quantity = quantity + 1, position = ", freePosition)
+		worker.changeRow(first, freePosition)
+	}
+	worker.storeInsertedRow(second, firstPosition)
+	secondInsert := worker.formatInsert(second)
+	_, firstTuple, _ := strings.Cut(firstInsert, "VALUES ")
+	_, secondTuple, _ := strings.Cut(secondInsert, "VALUES ")
+	switch kind := worker.random.IntN(4); {
+	case kind == 0:
+		worker.runOther("BEGIN", verb+firstInsert+suffix, verb+secondInsert+suffix, "COMMIT")
+	case kind == 1 && usesReplace:
+		worker.runOther(verb + secondInsert + ", " + firstTuple)
+	default:
+		worker.runOther(verb + firstInsert + ", " + secondTuple + suffix)
+	}
+}
+
+// storeInsertedRow records in the model that a row was deleted, and inserted again at position.
+func (worker *movedWorker) storeInsertedRow(identity, position int) {
+	worker.isVacated[worker.rows[identity].position], worker.isInserted[position], worker.snapshotPositions[position] = true, true, position
+	worker.storeRow(identity, position)
+}
