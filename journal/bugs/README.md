@@ -519,6 +519,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`INSERT ... SELECT`, views and subqueries rounded `JSON_VALUE ... RETURNING DECIMAL`](returned-decimal-is-stored-rounded.md)
 - [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)
 - [An update was lost if one statement moved a row and used its key again](refilled-key-loses-update.md)
+- [`DROP INDEX` let two check-then-insert transactions both commit](dropped-index-hides-write-skew.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
 - [A delay above 750 ms leaves a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)
 - [`KILL QUERY` of an `ALTER TABLE` closed its connection](killed-alter-closes-connection.md)

@@ -29,10 +29,17 @@ func setReadTimestamps(current, next *pb.Table) {
 		}
 	}
 	for _, index := range current.GetIndexes() {
-		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(next, index.KeyspaceId) {
+		isDropping := index.State == pb.IndexState_INDEX_STATE_WRITE_ONLY && index.PublicTimestamp != 0
+		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(next, index.KeyspaceId) || isDropping && !hasWritableIndex(next, index.KeyspaceId) {
 			next.IndexDropTimestamp = next.ActivationTimestamp
 		}
 	}
+}
+
+func hasWritableIndex(table *pb.Table, keyspaceID uint32) bool {
+	return slices.ContainsFunc(table.GetIndexes(), func(index *pb.Index) bool {
+		return index.KeyspaceId == keyspaceID && index.State > pb.IndexState_INDEX_STATE_DELETE_ONLY
+	})
 }
 
 func hasPublicIndex(table *pb.Table, keyspaceID uint32) bool {

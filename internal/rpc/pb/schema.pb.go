@@ -1030,7 +1030,7 @@ type Table struct {
 	// The name and the keyspace have not changed since this timestamp, so a snapshot at or after it may
 	// read the rows. 0 = activation_timestamp.
 	ReadableTimestamp uint64 `protobuf:"varint,20,opt,name=readable_timestamp,json=readableTimestamp,proto3" json:"readable_timestamp,omitempty"`
-	// The activation of the last version in which an index ceased to be public.
+	// The activation of the last version in which an index ceased to be public, or writers ceased to add entries to such an index.
 	IndexDropTimestamp uint64             `protobuf:"varint,41,opt,name=index_drop_timestamp,json=indexDropTimestamp,proto3" json:"index_drop_timestamp,omitempty"`
 	UnverifiedIndexes  []*UnverifiedIndex `protobuf:"bytes,30,rep,name=unverified_indexes,json=unverifiedIndexes,proto3" json:"unverified_indexes,omitempty"`
 	// Unset in a descriptor from before format 4, all of whose indexes are unverified.
