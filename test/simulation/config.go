@@ -61,6 +61,8 @@ type Workload struct {
 	RunsRewrites bool
 	// AddsForeignKeys creates and constrains a child table continuously, while package sqltable writes it and its parent.
 	AddsForeignKeys bool
+	// RacesValidations replaces the random writers of those tables with runValidationRaces.
+	RacesValidations bool
 	// CommitsChildAfterParentTimestamp delays an overlapping child until the parent's deletion has its commit timestamp, instead of until its first prewrite.
 	CommitsChildAfterParentTimestamp bool
 	// MovesRows changes the primary keys of a second table's rows, beside transactions that increment them.
@@ -216,7 +218,7 @@ type Statistics struct {
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int
 	StaleEpochCount, StaleTokenCount, ZombieIngestCount, UnknownEtcdOutcomeCount      int
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
-	LockingCommitCount, DeadlockCount, ReferenceCheckCount                            int
+	LockingCommitCount, DeadlockCount, ReferenceCheckCount, ValidationRaceCount       int
 	InteractiveCommitCount, SerialCommitCount, GapCheckCount, RedoCount               int
 	ConfirmedReadCount, ConfirmedSpanCount                                            int
 	StagedCheckCount, ExpiredStagedCheckCount                                         int

@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	rareSafeguards       = []faults.Safeguard{faults.ParentRepublication, faults.ValidationRepublication, faults.ChildSearchTimestamp}
+	rareSafeguards       = []faults.Safeguard{faults.ParentRepublication, faults.ChildSearchTimestamp}
 	checksRareSafeguards = flag.Bool("rare-safeguards", false, "also remove the safeguards whose loss takes hundreds of seeds to show")
 )
 
@@ -103,7 +103,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.SignOfLoss:               "confirmation_after_disk_loss",
 		faults.EarlierSignOfLoss:        "confirmation_after_disk_loss",
 		faults.ParentRepublication:      "new_foreign_keys_with_slow_writers",
-		faults.ValidationRepublication:  "new_foreign_keys_with_slow_writers",
+		faults.ValidationRepublication:  "new_foreign_keys_with_late_deletions",
 		faults.ParentLeaseWait:          "new_foreign_keys_with_slow_writers",
 		faults.UnvalidatedForeignKey:    "new_foreign_keys_with_slow_writers",
 		faults.ChildSearchTimestamp:     "new_foreign_keys_with_slow_writers",

@@ -92,6 +92,14 @@ var scenarios = map[string]scenario{
 		getCounts: getForeignKeyCounts,
 	},
 	"new_foreign_keys_with_slow_writers": {faults: Faults{ChurnInterval: 300 * time.Millisecond}, adjust: makeForeignKeyAdjustment(0.4), getCounts: getForeignKeyCounts},
+	"new_foreign_keys_with_late_deletions": {
+		faults: Faults{ChurnInterval: 300 * time.Millisecond},
+		adjust: func(config *Config) {
+			makeForeignKeyAdjustment(0)(config)
+			config.RacesValidations = true
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ValidationRaceCount, total.RewriteRollbackCount} },
+	},
 	"sliced_validations": {
 		faults: Faults{ChurnInterval: 300 * time.Millisecond, FaultInterval: 2 * time.Second, StoreWeight: 1, LostResolveProbability: 0.3},
 		adjust: func(config *Config) {

@@ -247,6 +247,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.AddsForeignKeys {
 		world.startClient(checker.cycleChildTables)
 	}
+	if world.config.RacesValidations {
+		world.startClient(checker.runValidationRaces)
+	}
 	if world.config.ScansSlices {
 		world.startClient(checker.runSlicedScans)
 	}

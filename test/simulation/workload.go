@@ -31,7 +31,7 @@ func (world *world) runGateway(gatewayIndex int, node *nodeProcess) {
 	if world.config.RunsRewrites {
 		gateway.startRewriteSessions(gatewayIndex)
 	}
-	if world.config.AddsForeignKeys {
+	if world.config.AddsForeignKeys && !world.config.RacesValidations {
 		gateway.startRelatedSessions()
 	}
 	for range world.config.SessionCount {
