@@ -37,41 +37,56 @@ const (
 var valuesByType = map[string]string{
 	"tinyint": integerValues, "int": integerValues, "bigint": integerValues, "tinyint unsigned": integerValues, "bigint unsigned": integerValues,
 	"year": "0|1901|2024", "bit(9)": "0|1|65|300", "float": numberValues, "double": numberValues, "decimal(4,2)": numberValues, "decimal(6,2)": numberValues, "decimal(30,3)": numberValues,
-	"float(8,2)": numberValues, "double(8,2)": numberValues, "double(9,1)": numberValues, "double unsigned": numberValues, "set('2','1','99')": "'1'|'2,99'",
-	"char(4) collate latin1_swedish_ci": textValues, "char(4)": textValues, "varchar(3)": textValues, "varchar(30)": textValues, "text": textValues, "varchar(30) collate latin1_swedish_ci": textValues,
+	"char(4)": textValues, "varchar(3)": textValues, "varchar(30)": textValues, "text": textValues, "varchar(30) collate latin1_swedish_ci": textValues,
 	"varchar(30) collate utf8mb4_bin": textValues, "binary(4)": textValues, "varbinary(3)": textValues, "blob": textValues + "|x'ff'",
 	"date": timeValues, "datetime": timeValues, "datetime(6)": timeValues, "timestamp(3)": timeValues, "time(6)": "'10:20:30'|'-100:00:00.5'|'00:00:01'",
 	"enum('a','b')": "'a'|'b'", "enum('b','1','a')": "'b'|'1'|'a'", "set('a','b')": "''|'a'|'a,b'", "set('b','a','c')": "'b'|'a,b'|'c'", "json": `'1'|'1.5'|'"a"'|'null'|'true'|'{"k": [1]}'|'"2024-02-29"'`,
+}
+
+// The conversions without HasCurrentRules differ from MySQL for laterValuesByType and laterLiterals, so a gateway refuses them if they depend on that field.
+var (
+	laterValuesByType = map[string]string{
+		"float(8,2)": numberValues, "double(8,2)": numberValues, "double(9,1)": numberValues, "double unsigned": numberValues, "set('2','1','99')": "'1'|'2,99'",
+		"char(4) collate latin1_swedish_ci": textValues,
+	}
+	laterLiterals = []string{"-0.25", "-0.5"}
+)
+
+type typePair struct{ sourceType, targetType string }
+
+// sampleTypePairs samples valuesByType by itself too, so that a later type displaces none of its pairs.
+func sampleTypePairs() (pairs []typePair) {
+	for _, typeNames := range [][]string{slices.Collect(maps.Keys(valuesByType)), slices.AppendSeq(slices.Collect(maps.Keys(valuesByType)), maps.Keys(laterValuesByType))} {
+		slices.Sort(typeNames)
+		for index := 0; index < len(typeNames)*len(typeNames); index += *typePairStep {
+			if pair := (typePair{typeNames[index/len(typeNames)], typeNames[index%len(typeNames)]}); !slices.Contains(pairs, pair) {
+				pairs = append(pairs, pair)
+			}
+		}
+	}
+	// No step of the default sample reaches a change that MySQL makes in place.
+	for _, pair := range []typePair{{"float", "float(8,2)"}, {"double", "double(8,2)"}, {"double(9,1)", "double(8,2)"}} {
+		if !slices.Contains(pairs, pair) {
+			pairs = append(pairs, pair)
+		}
+	}
+	return pairs
 }
 
 // checkTypeChanges compares rowcodec.Conversion with MySQL's MODIFY, one value at a time.
 func checkTypeChanges(t *testing.T, reference *sql.DB) {
 	_, err := reference.ExecContext(t.Context(), "CREATE DATABASE type_changes")
 	require.NoError(t, err)
-	typeNames := slices.Sorted(maps.Keys(valuesByType))
 	var group errgroup.Group
 	var equalCount, rejectedCount atomic.Int64
 	group.SetLimit(*workerCount)
-	for pair := 0; pair < len(typeNames)*len(typeNames); pair += *typePairStep {
-		sourceType, targetType := typeNames[pair/len(typeNames)], typeNames[pair%len(typeNames)]
+	for pairIndex, pair := range sampleTypePairs() {
 		group.Go(func() error {
-			var differences []string
-			for literal := range strings.SplitSeq(valuesByType[sourceType], "|") {
-				switch expected, isAdmitted, err := modifyInReference(t.Context(), reference, fmt.Sprint("type_changes.t", pair), sourceType, targetType, literal); {
-				case err != nil:
+			for literal := range strings.SplitSeq(cmp.Or(valuesByType[pair.sourceType], laterValuesByType[pair.sourceType]), "|") {
+				change := typeChange{typePair: pair, literal: literal, reference: reference, table: fmt.Sprint("type_changes.t", pairIndex)}
+				if err := change.compareOutcomes(t, &equalCount, &rejectedCount); err != nil {
 					return err
-				case isAdmitted:
-					if actual := convertLiteral(t, sourceType, targetType, literal); actual == expected || strings.TrimSuffix(targetType, " unsigned") == "double" && isSameDouble(actual, expected) {
-						equalCount.Add(1)
-					} else if actual == "error 1235" || isStricter(sourceType, targetType, literal, actual, expected) {
-						rejectedCount.Add(1)
-					} else {
-						differences = append(differences, fmt.Sprintf("%s gives %s, expected %s", literal, actual, expected))
-					}
 				}
-			}
-			if len(differences) > 0 {
-				t.Errorf("%s to %s: %s", sourceType, targetType, strings.Join(differences, "; "))
 			}
 			return nil
 		})
@@ -79,6 +94,46 @@ func checkTypeChanges(t *testing.T, reference *sql.DB) {
 	require.NoError(t, group.Wait())
 	t.Logf("type changes: equal_count=%d rejected_count=%d", equalCount.Load(), rejectedCount.Load())
 	require.Greater(t, equalCount.Load(), 2*rejectedCount.Load())
+}
+
+// typeChange is the conversion of one value. table is a name in reference.
+type typeChange struct {
+	typePair
+	literal, table string
+	reference      *sql.DB
+}
+
+// compareOutcomes checks the conversion with and without HasCurrentRules, and with ALGORITHM=COPY if MySQL may otherwise keep a value outside the new type.
+func (change typeChange) compareOutcomes(t *testing.T, equalCount, rejectedCount *atomic.Int64) error {
+	expected, isAdmitted, err := change.modifyInReference(t.Context(), "DEFAULT")
+	if !isAdmitted {
+		return err
+	}
+	var expectedOfCopy string
+	if inPlacePattern.MatchString(change.sourceType + " to " + change.targetType) {
+		if expectedOfCopy, _, err = change.modifyInReference(t.Context(), "COPY"); err != nil {
+			return err
+		}
+		if actual := convertLiteral(t, change.makeTable(t, &pb.TableChange{HasCurrentRules: true, IsCopy: true})); actual != expectedOfCopy {
+			t.Errorf("%s to %s with ALGORITHM=COPY: %s gives %s, expected %s", change.sourceType, change.targetType, change.literal, actual, expectedOfCopy)
+		}
+	}
+	isLater := laterValuesByType[change.sourceType]+laterValuesByType[change.targetType] != "" || slices.Contains(laterLiterals, change.literal)
+	for _, hasCurrentRules := range []bool{true, false} {
+		table := change.makeTable(t, &pb.TableChange{HasCurrentRules: hasCurrentRules})
+		if dependsOnRules, err := rowcodec.DependsOnRules(table); !hasCurrentRules && isLater && (dependsOnRules || err != nil) {
+			continue
+		}
+		switch actual := convertLiteral(t, table); {
+		case actual == expected, strings.TrimSuffix(change.targetType, " unsigned") == "double" && isSameDouble(actual, expected):
+			equalCount.Add(1)
+		case actual == "error 1235", actual == "error 1264" && actual == expectedOfCopy, isStricter(change.sourceType, change.targetType, change.literal, actual, expected):
+			rejectedCount.Add(1)
+		default:
+			t.Errorf("%s to %s with has_current_rules=%t: %s gives %s, expected %s", change.sourceType, change.targetType, hasCurrentRules, change.literal, actual, expected)
+		}
+	}
+	return nil
 }
 
 // isSameDouble compares two quoted values, since MySQL's CONCAT uses an exponent for shorter numbers than a result does.
@@ -97,8 +152,9 @@ func isStricter(sourceType, targetType, literal, actual, expected string) bool {
 }
 
 var (
+	inPlacePattern     = regexp.MustCompile(`^(float.* to float|double.* to double)\(|^char\(4\) collate latin1.* to binary`)
 	numberErrorPattern = regexp.MustCompile(`^error (1264|1265|1292|1366|3156)$`)
-	silentLossPattern  = regexp.MustCompile(`^(text|blob) to decimal.*: '(12x|.*[-:].*)'$|^(float.* to float|double.* to double)\(.*: ([\d.]{8,}|1e\d0)$|^float to bigint: 1e30$|to enum.*: 0$|to varchar\(3\): 'ab +'$`)
+	silentLossPattern  = regexp.MustCompile(`^(text|blob) to decimal.*: '(12x|.*[-:].*)'$|^float to bigint: 1e30$|to enum.*: 0$|to varchar\(3\): 'ab +'$`)
 )
 
 func formatOutcome(value any, err error) string {
@@ -108,23 +164,25 @@ func formatOutcome(value any, err error) string {
 	return fmt.Sprintf("%q", value)
 }
 
-func modifyInReference(ctx context.Context, reference *sql.DB, table, sourceType, targetType, literal string) (outcome string, isAdmitted bool, err error) {
-	for _, text := range []string{"DROP TABLE IF EXISTS " + table, "CREATE TABLE " + table + " (v " + sourceType + ")"} {
+func (change typeChange) modifyInReference(ctx context.Context, algorithm string) (outcome string, isAdmitted bool, err error) {
+	reference, table := change.reference, change.table
+	for _, text := range []string{"DROP TABLE IF EXISTS " + table, "CREATE TABLE " + table + " (v " + change.sourceType + ")"} {
 		if _, err := reference.ExecContext(ctx, text); err != nil {
 			return "", false, err
 		}
 	}
-	if _, insertErr := reference.ExecContext(ctx, "INSERT INTO "+table+" VALUES ("+literal+")"); sqlclient.GetErrorNumber(insertErr) != 0 {
+	if _, insertErr := reference.ExecContext(ctx, "INSERT INTO "+table+" VALUES ("+change.literal+")"); sqlclient.GetErrorNumber(insertErr) != 0 {
 		return "", false, nil
 	}
 	var value []byte
-	if _, err = reference.ExecContext(ctx, "ALTER TABLE "+table+" MODIFY v "+targetType); err == nil {
+	if _, err = reference.ExecContext(ctx, "ALTER TABLE "+table+" MODIFY v "+change.targetType+", ALGORITHM="+algorithm); err == nil {
 		err = reference.QueryRowContext(ctx, "SELECT CONCAT(v) FROM "+table).Scan(&value)
 	}
 	return formatOutcome(value, err), true, nil
 }
 
-func convertLiteral(t *testing.T, sourceType, targetType, literal string) string {
+// makeTable completes tableChange, and returns a table with it whose only column generates the literal.
+func (change typeChange) makeTable(t *testing.T, tableChange *pb.TableChange) *pb.Table {
 	makeTable := func(sqlType string) *pb.Table {
 		if !strings.Contains(sqlType, "collate") && regexp.MustCompile("char|text|enum|set").MatchString(sqlType) {
 			sqlType += " collate utf8mb4_0900_ai_ci"
@@ -133,9 +191,13 @@ func convertLiteral(t *testing.T, sourceType, targetType, literal string) string
 		require.NoError(t, err)
 		return &pb.Table{Columns: []*pb.Column{column}}
 	}
-	table := makeTable(sourceType)
-	table.KeyspaceId = 1
-	table.Columns[0].GenerationExpression, table.Change = literal, &pb.TableChange{Target: makeTable(targetType), Origins: []*pb.ColumnOrigin{{}}, HasCurrentRules: true}
+	table := makeTable(change.sourceType)
+	tableChange.Target, tableChange.Origins = makeTable(change.targetType), []*pb.ColumnOrigin{{}}
+	table.KeyspaceId, table.Columns[0].GenerationExpression, table.Change = 1, change.literal, tableChange
+	return table
+}
+
+func convertLiteral(t *testing.T, table *pb.Table) string {
 	conversion, err := rowcodec.NewConversion(table)
 	fields := make([][]byte, 1)
 	if err == nil {
@@ -150,9 +212,6 @@ func convertLiteral(t *testing.T, sourceType, targetType, literal string) string
 	column := conversion.Target.Columns[0]
 	value, err := column.DecodeField(fields[0])
 	require.NoError(t, err)
-	if modifiers := scalar.GetModifiers(column.Type); modifiers.DigitCount > 0 {
-		return formatOutcome(fmt.Sprintf("%.*f", modifiers.FractionDigitCount, value), nil)
-	}
-	text, err := scalar.FormatResult(engine.NewEmptyContext(), column.Type, nil, value)
+	text, err := scalar.FormatResult(engine.NewEmptyContext(), scalar.GetValueType(column.Type), nil, value)
 	return formatOutcome(text.Raw(), err)
 }
