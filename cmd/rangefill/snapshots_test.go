@@ -31,7 +31,7 @@ var snapshotSeed = flag.Uint64("snapshot-seed", 1, "seed that orders the operati
 // failoverPrefix precedes "meta" for its leader, or the name of another node.
 const failoverPrefix = "failover of "
 
-const createChild = "CREATE TABLE child (id INT PRIMARY KEY, code INT, KEY (code))"
+const createChild, dropChild = "CREATE TABLE child (id INT PRIMARY KEY, code INT, KEY (code))", "DROP TABLE child"
 
 // snapshotOperations are sequences that leave the definitions as they were. The rows violate each constraint until just before it is added.
 var snapshotOperations = [][]string{
@@ -44,7 +44,7 @@ var snapshotOperations = [][]string{
 	{"UPDATE parent SET amount = amount + 0.25; ALTER TABLE parent MODIFY amount DECIMAL(8,0)"},
 	{"ALTER TABLE parent ADD note INT DEFAULT 7", "ALTER TABLE parent DROP note"},
 	{"TRUNCATE child"},
-	{"DROP TABLE child", createChild},
+	{dropChild, createChild},
 	{failoverPrefix + "meta"},
 	{failoverPrefix + "gateway-1"},
 	{failoverPrefix + "store-1", failoverPrefix + "worker-1"},
@@ -140,12 +140,20 @@ func hasErrorNumber(err error, numbers ...uint16) bool {
 	return isFailure && slices.Contains(numbers, failure.Number)
 }
 
-// readBothTables omits a table that does not exist.
+// readCurrentTables requires the child table to exist exactly if hasChild is set.
+func (fixture backupFixture) readCurrentTables(hasChild bool) map[string][]string {
+	rowsByTable := fixture.readBothTables("")
+	_, isChildFound := rowsByTable["child"]
+	require.Equal(fixture.t, hasChild, isChildFound, "whether the table child exists")
+	return rowsByTable
+}
+
+// readBothTables omits the child table if it does not exist.
 func (fixture backupFixture) readBothTables(suffix string) map[string][]string {
 	rowsByTable := map[string][]string{}
 	for _, name := range []string{"parent", "child"} {
 		rows, err := fixture.database.Query("SELECT * FROM " + name + suffix + " ORDER BY id")
-		if hasErrorNumber(err, 1146) {
+		if name == "child" && hasErrorNumber(err, 1146) {
 			continue
 		}
 		require.NoError(fixture.t, err, name+suffix)
@@ -179,7 +187,7 @@ func (fixture backupFixture) startSnapshots(database *sql.DB, url string) (compa
 		require.NoError(t, backup.checkConstraints(), "backup %s", description)
 		dump, err := readDump(t.Context(), connection)
 		_, _ = connection.ExecContext(t.Context(), "ROLLBACK")
-		hasLostTable := strings.HasSuffix(description, "DROP TABLE child") && hasErrorNumber(err, 1146)
+		hasLostTable := strings.HasSuffix(description, dropChild) && hasErrorNumber(err, 1146)
 		hasLostGateway := description == "before "+failoverPrefix+"gateway-1" && (errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn))
 		if hasErrorNumber(err, 1412, 1213) || hasLostTable || hasLostGateway {
 			return false
@@ -259,13 +267,13 @@ func TestSnapshotsAgreeAcrossOperations(t *testing.T) {
 		fixture.execute("REPLACE INTO parent VALUES (1, 10, -1.5), (2, 20, 2), (3, 20, 3)", "REPLACE INTO child VALUES (1, 10), (2, 99)")
 		for _, operation := range snapshotOperations[sequenceIndex] {
 			statements := strings.Split(operation, "; ")
-			before, compareBefore := fixture.readBothTables(""), fixture.startSnapshots(database, url)
+			before, compareBefore := fixture.readCurrentTables(operation != createChild), fixture.startSnapshots(database, url)
 			fixture.execute(statements[:len(statements)-1]...)
-			prepared, finishOperation := fixture.readBothTables(""), func() { fixture.execute("DELETE FROM child WHERE id = 9") }
+			prepared, finishOperation := fixture.readCurrentTables(operation != createChild), func() { fixture.execute("DELETE FROM child WHERE id = 9") }
 			nodeName, isFailover := strings.CutPrefix(operation, failoverPrefix)
 			if isFailover {
 				fixture.restartNode(nodeName)
-				prepared = fixture.readBothTables("")
+				prepared = fixture.readCurrentTables(true)
 			} else {
 				finishOperation = fixture.startOperation(database, statements[len(statements)-1])
 			}
@@ -273,7 +281,7 @@ func TestSnapshotsAgreeAcrossOperations(t *testing.T) {
 			finishOperation()
 			expectedWithin := []map[string][]string{prepared}
 			if !isFailover {
-				expectedWithin = append(expectedWithin, fixture.readBothTables(""))
+				expectedWithin = append(expectedWithin, fixture.readCurrentTables(operation != dropChild))
 			}
 			for _, isDumped := range []bool{compareBefore("before "+operation, before), compareWithin("within "+operation, expectedWithin...)} {
 				if isDumped {
@@ -282,7 +290,7 @@ func TestSnapshotsAgreeAcrossOperations(t *testing.T) {
 			}
 		}
 	}
-	require.True(t, fixture.startSnapshots(database, url)("after all operations", fixture.readBothTables("")))
+	require.True(t, fixture.startSnapshots(database, url)("after all operations", fixture.readCurrentTables(true)))
 	require.Positive(t, dumpCount)
 	t.Logf("dump_count=%d", dumpCount)
 }

@@ -258,7 +258,10 @@ func testManyLargeValues(fixture *fixture) {
 func testOversizedRowIsNotEncoded(fixture *fixture) {
 	fixture.execute("CREATE TABLE t (id INT PRIMARY KEY, a LONGBLOB, b LONGBLOB, c LONGBLOB)", "INSERT INTO t (id) VALUES (1)")
 	for _, template := range []string{"INSERT INTO t VALUES (2, #, #, #)", "UPDATE t SET a = #, b = #, c = #"} {
-		_, err := fixture.getSession("a").ExecContext(fixture.Context(), strings.ReplaceAll(template, "#", "REPEAT('a', 35000000)"))
-		assert.Regexp(fixture, `^Error 1118 .* 700000\d\d bytes`, err, template)
+		// A row of up to 64 MiB is copied whole, because IGNORE or an upsert may discard it.
+		for valueBytes, copiedCount := range map[int]int{10_000_000: 3, 35_000_000: 2} {
+			_, err := fixture.getSession("a").ExecContext(fixture.Context(), strings.ReplaceAll(template, "#", fmt.Sprintf("REPEAT('a', %d)", valueBytes)))
+			assert.Regexp(fixture, fmt.Sprintf(`^Error 1118 .* %d\d\d bytes`, copiedCount*valueBytes/100), err, template)
+		}
 	}
 }

@@ -100,6 +100,15 @@ func TestPauseAdaptsToOverlappingWriters(t *testing.T) {
 	}
 }
 
+func TestFirstAttemptDelaysLongWritersOnlyForItsPause(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		stopWriters := fixture.startOverlappingWriters(time.Minute)
+		err := fixture.switchToSameDefinition(fixture.ctx, fixture.prepareOrders(), new(Pause))
+		require.LessOrEqual(t, stopWriters(), minPauseTimeout+time.Millisecond)
+		require.ErrorIs(t, err, ErrConflict)
+	})
+}
+
 func TestCancelledSwitchEndsItsPause(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, fixture *fixture) {
 		manager, _ := fixture.startGateway(false)

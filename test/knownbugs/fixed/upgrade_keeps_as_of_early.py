@@ -37,6 +37,7 @@ def reproduce_bug(cluster, is_control):
     yield check_count(cluster.open_connection(), second_time, 2, "while 23a1ea9f leads")
     root = upgrade_stopped_cluster(cluster, variable_name=RELEASE)
     yield check_count(root, second_time, 2, "after the upgrade")
+    yield check_count(root, first_time, 1, "long before the failover")
     root.run_sql("INSERT INTO t VALUES (3)")
     time.sleep(0.01)
     result = count_rows(root, get_server_time(root))
