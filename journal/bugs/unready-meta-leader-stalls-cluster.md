@@ -12,4 +12,8 @@ Found by an independent model tester: `unready_meta_leader_stalls_cluster`. 23a1
 
 **Limit.** A member's first start still waits for the proposal.
 
+**A regression.** A snapshot does not advance the index by which etcd limits its unapplied proposals. A member that was ready after one rejected writes until the next entry, which an idle leader never sends.
+The read now counts only within that limit. A new leader applies an entry at once, so it is not delayed, and a follower waits for the oracle's next write.
+`TestMemberAcceptsWritesAfterSnapshotReplacesFullDatabase` failed without that in 1 of 12 runs on a tmpfs.
+
 **Test.** The script, which depends on timing.

@@ -39,7 +39,9 @@ func hasCaughtUp(ctx context.Context, server *etcdserver.EtcdServer) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*promotionInterval)
 	defer cancel()
-	return server.LinearizableReadNotify(ctx) == nil
+	// etcd rejects proposals while its applied index lags by more, and a snapshot does not advance that index.
+	const maxUnappliedCount = 5000
+	return server.LinearizableReadNotify(ctx) == nil && server.CommittedIndex() <= server.AppliedIndex()+maxUnappliedCount
 }
 
 // announcePromotion reports whether the disk says that this member is a voter, and a peer has recorded that sequence.
