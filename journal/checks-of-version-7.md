@@ -67,4 +67,4 @@ With one seed, `test/chaos -full` passed. Of the scripts, three controls failed,
 |---|---|---|
 | `upgrade_keeps_invalid_rows` | Its `ALTER TABLE` now needs a finalized upgrade. | It runs under 23a1ea9f, and then writes the rounded value. An independent reader rejected a first version that omitted it. |
 | `dropped_table_keeps_rewritten_copies`, also in 3 of 21 further runs | By reading, a segment that is dropped before a sweep has seen it in use stays for 30 s, as in 23a1ea9f. That is the script's timeout too. | It waits 5 s before the drop. The timeout is unchanged. |
-| `snapshot_exceeds_full_disk` | Not shown. Four further runs passed. Its 20 MB of writes beside 28 MiB of free space may reach the open `backlog_exceeds_full_disk`. | None |
+| `snapshot_exceeds_full_disk` | [The write-ahead log outgrew its limit](bugs/wal-growth-exhausts-full-disk.md), and left too little space for the missed writes. | A full store truncates it. The script is unchanged. |

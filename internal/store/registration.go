@@ -28,8 +28,8 @@ func (store *storeNode) registerDisk(ctx context.Context) (err error) {
 		Runtime: store.runtime, ProcessID: store.Meta.GetProcessID(), Register: store.registerUntilAdmitted, MapSyncRecord: store.Host.MapSyncRecord,
 		IsDiskConfirmed: store.Host.TakeDiskConfirmation(), Gate: store.Meta.Gate, FlushSyncRecord: flushSyncRecord,
 		WAL: raftlog.WALConfig{
-			SyncDB: store.Host.SyncDatabase,
-			FS:     store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime, MaxFileBytes: store.WALFileBytes,
+			SyncDB: store.Host.SyncDatabase, IsDiskFull: store.diskSpace.isFull.Load,
+			FS: store.diskSpace, Directory: store.FS.PathJoin(store.directory, walDirectoryName), DB: store.db, Random: store.runtime, MaxFileBytes: store.WALFileBytes,
 		},
 	})
 	if err != nil {

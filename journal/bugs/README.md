@@ -160,6 +160,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Waiting meta members resumed the cluster from before a recovery](waiting-members-resume-abandoned-meta.md)
 - [A wrong index stayed in use after an upgrade or an accepted loss](wrong-index-stays-in-use.md)
 - [A peer's outage used up the last bytes of a full disk](peer-outage-exhausts-full-disk.md)
+- [A write-ahead log above its size limit kept a full follower out of the quorum](wal-growth-exhausts-full-disk.md)
 - [`range recover` ignored a former member with the only copy](range-recover-ignores-former-member.md)
 - [Rows that an UPDATE had shrunk kept their space](shrunken-rows-keep-space.md)
 - [A removal waited for the snapshot of a split's child](removal-waits-for-split-child.md)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,6 +43,8 @@ type WALConfig struct {
 	SyncDB func(*pebble.DB) error
 	// MaxFileBytes is the size from which the active file is retired, once a spare exists. 0 = 16 MiB.
 	MaxFileBytes int
+	// IsDiskFull, if set and true, makes RecycleFile free the part of a file beyond MaxFileBytes.
+	IsDiskFull func() bool
 	// ObserveSync, if set, is called after every sync, before that sync returns. The calls do not
 	// overlap, their counts never decrease, and they must not block.
 	ObserveSync func(SyncCounts)
@@ -372,10 +375,21 @@ func (wal *WAL) RecycleFile() error {
 		return err
 	}
 	spare, err := wal.prepareFile(retired, sequence)
+	if err == nil && wal.config.IsDiskFull != nil && wal.config.IsDiskFull() {
+		spare.trimSpare(files.AlignUp(wal.config.MaxFileBytes))
+	}
 	wal.mutex.Lock()
 	defer wal.mutex.Unlock()
 	wal.spare = spare
 	return err
+}
+
+// trimSpare frees the space that large frames or a late RecycleFile have added. A spare holds only discarded frames, so a failure is harmless.
+func (file *walFile) trimSpare(maxBytes int) {
+	if information, err := file.Stat(); err == nil && information.Size() > int64(maxBytes) && file.Fd() != vfs.InvalidFd {
+		file.overwritableBytes = min(file.overwritableBytes, maxBytes)
+		_ = syscall.Ftruncate(int(file.Fd()), int64(maxBytes))
+	}
 }
 
 // Close releases the files of a started WAL without a sync. SyncDatabase stays usable.
