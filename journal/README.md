@@ -154,7 +154,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [lock-probes](lock-probes.md): why the lock sweep compares start sequences.
 - [separate-machines](separate-machines.md): weak scaling from 6 to 54 stores, wide rows and repair, with real round trips.
 - [where-the-time-goes](where-the-time-goes.md): the build of 12 billion rows beside its hardware's limit, by phase, tail and wait.
-- [undetected-safeguard-removals](undetected-safeguard-removals.md): three removals of a safeguard that no test noticed.
+- [undetected-safeguard-removals](undetected-safeguard-removals.md): removals of a safeguard that no test noticed.
 - [edited-fault-tests](edited-fault-tests.md): whether each edit of a fault test kept it as strict.
 - [admitted-bugs](admitted-bugs.md): the state of each bug that the records of 23a1ea9f admitted.
 - [operations-checks](operations-checks.md): the accuracy of the ETA and of estimates, and the documented commands.

@@ -5,12 +5,12 @@ It also compared the scripts in `test/knownbugs` with the testers' originals. Re
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestPauseAdaptsToOverlappingWriters/1m0s` | It required the starved switch, and writers' waits of at most 750 ms. It now requires success, and that bound for readers. | **The writers' limit is looser: 60.1 s.** Not restored: a switch needs a moment without writers, which overlapping ones leave only if new ones wait. |
+| `TestPauseAdaptsToOverlappingWriters/1m0s` | It required the starved switch, and writers' waits of at most 750 ms. It now requires success, and that bound for readers. | **The writers' limit is looser: 60.1 s.** Not restored: a switch needs a moment without writers, which overlapping ones leave only if new ones wait. `TestFirstAttemptDelaysLongWritersOnlyForItsPause` keeps the 750 ms for the first attempt. |
 | Simulation, `foreign_keys` | The child commits before the parent's first prewrite, instead of after its commit timestamp. | **Weaker, restored** as `foreign_keys_with_late_children`. Before a finalization, that order shows an orphan without `common_exclusive_timestamp` (seed 29). It passes 160 seeds with it. |
 | `TestRowOutlivesItsGatewayAndIndex` | `shop.orders` could no longer lose its quorum beside the index. | **Weaker, restored.** It passes. |
 | `TestPreviousReleaseWorksUntilFinalization` | It waits for the nodes' registration before the refused finalization. | **Weaker, restored:** the command must also be refused at once. Only the list of names needs the wait. It passes. |
 | `serial_order.sql` | A write by `name` that must commit became one by `id`. Other edits fail earlier, or add a level. | **Weaker, restored.** It passes. |
-| `upgrade_keeps_as_of_early` | A time long before a failover is read only with `as_of_accepts_estimates`. | Weaker, with the product: [no conversion exists](bugs/as-of-lacks-anchors.md#the-time-under-23a1ea9f). |
+| `upgrade_keeps_as_of_early` | A time long before a failover is read only with `as_of_accepts_estimates`. | Weaker, with the product: [no conversion exists](bugs/as-of-lacks-anchors.md#the-time-under-23a1ea9f). Without the variable, that read must again be right, or else refused. |
 | `connectors_support.py` | It omits MySQL's clients if they are not installed. | Weaker only on such a host; `make` installs them. |
 | `TestBackupAndPastSnapshotOutlastForcedCommit` | It expected the first backup to fail. `shop.orders` now keeps its quorum, which a backup needs. | Stricter. |
 | `TestOwnerFailoverWithHundredsOfSubtasksInFlight`, `TestConcurrentInsertsOfOneValueDuringUniqueBuild` | The earlier case remains beside a second one. The pause is asserted. | Stricter. |
@@ -34,5 +34,13 @@ It read these edits on their branches, and did not run them:
 | Test | Change | Verdict |
 |---|---|---|
 | `serial_order.sql`, `TestMovedRows`, the scenario `moved_rows` | Rows that `REPLACE` exchanges must conflict only with a unique index. Rows that are deleted and inserted again may conflict more often. | **Weaker, with the product,** whose earlier rule no release has. That rule starved unrelated writes, so it is not restored. |
-| `TestMemberAcceptsWritesAfterSnapshotReplacesFullDatabase` | The leader writes once before the follower must. | As strict for the quota. It no longer shows that a ready follower of an idle leader accepts writes; a real leader is never idle. |
+| `TestMemberAcceptsWritesAfterSnapshotReplacesFullDatabase` | The leader writes once before the follower must. | **Weaker, restored,** with [a fix](bugs/unready-meta-leader-stalls-cluster.md): a ready follower of an idle leader must accept writes. The leader writes only if the follower is not ready after 15 s, where the test of 23a1ea9f would hang. |
 | `export_misreads_recreated_table` | It requires a refusal instead of any message. | Stricter. |
+
+A later reading found three more:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTableChanges/types` | It excused any error for long values of the `(M,D)` types and formatted those itself, omitted the conversions of 23a1ea9f, and sampled other pairs. | **Weaker, restored.** It compares both sets of rules, on the earlier sample and the new one. Error 1264 for a value that MySQL keeps is excused only if MySQL gives it with `ALGORITHM=COPY`, which is compared too. It passes. |
+| `TestDocumentedLimits/oversized_row` | The early refusal is tested at 64 MiB instead of 17 MiB. | Weaker, [with the product](bugs/large-row-blocks-changes.md). The smaller row is a case again, and must be refused at its full size. |
+| `TestSnapshotsAgreeAcrossOperations` | Error 1146 counted as an absent table everywhere, so a lost table could agree with its snapshots. | **Weaker, restored.** Only the child may be absent, and a current read must miss it exactly while it is dropped. |
