@@ -34,7 +34,7 @@ Order the transactions by serial timestamp; one without records has c. No clock 
 - **The reads hold at the serial timestamp p**, in terms of commit timestamps. For p = s that is the common timestamp. For p = c it is the comparison (`commit_validation`), which is a confirmed read at c: a commit below c has its lock or version
   in place, or is refused by the timestamp cache. Buffered keys have no other commit from p to c.
 - **The comparison waits for no lock**, since two transactions that scan each other's rows would wait in a cycle. It reads once with the pending writes and, if there are any, once without them (`pending_write_check`).
-  A lock that the first read has not met commits above c. For one that it has met, the first read covers a commit, and the second either outcome that has been applied, or else a rollback. Keys are independent. [The other order](bugs/second-pending-write-hides-commit.md) is wrong.
+  A lock that the first read has not met commits above c. For one that it has met, the first read covers a commit, and the second either outcome that has been applied, or else a rollback. Keys are independent. [The other order](bugs/second-pending-write-hides-commit.md) is wrong (`pending_write_order`).
 - **A writer that is not backdated** is therefore seen exactly by the readers after it.
 - **A backdated writer** with s and c is misplaced only for a reader with s < p < c. The reader's prefix is a prefix of the written key, so both send a command for the same marker to one range, and one applies first.
   If the reader's does, the writer finds R ≥ p > s (`read_marker_check`). Otherwise the reader finds W ≥ c > p (`backdated_marker_check`). One command tests both timestamps before it advances either, so that also holds for a transaction in both roles.
@@ -44,7 +44,7 @@ Order the transactions by serial timestamp; one without records has c. No clock 
   A transaction that writes the table is not backdated to before that. An autocommit statement reads after it anyway. A truncation or a rename fails the transaction.
 - **An accepted loss** can lose a marker together with acknowledged commits.
 
-The scenario `serial_order` fails without each of the four named safeguards.
+The scenario `replaced_locks` fails without `pending_write_order`, and `serial_order` without each of the four other named safeguards.
 
 The common timestamp had two gaps of its own, which I found by reading. A transaction could be backdated past the deletion that freed its unique value, or past that of its parent's last child. Both searches are now compared too.
 

@@ -7,4 +7,5 @@
 - **Safety.** The first read is a confirmed read at c, so a later lock commits above c, and ignoring it is right. If the lock of the first read commits up to c, that read has seen its value. Otherwise the second read sees the version at c. No clock, retry or resolver changes either.
 - **Cost.** None.
 - **Test.** `TestLaterLockHidesNoCommitFromValidation`, whose case `gap` covers the same two reads in check-then-insert, and the script, which orders its steps by pauses and so runs only with the slow ones.
-  The scenario `serial_order` runs this code, but did not notice the old order in 100 s: its rows never return to an earlier value.
+  The scenario `replaced_locks` directs the same steps, and shows the write skew in its first seed without `pending_write_order`.
+  `serial_order` did not notice the old order in 100 s: its rows never return to an earlier value.

@@ -65,6 +65,8 @@ type Workload struct {
 	RacesValidations bool
 	// CommitsChildAfterParentTimestamp delays an overlapping child until the parent's deletion has its commit timestamp, instead of until its first prewrite.
 	CommitsChildAfterParentTimestamp bool
+	// ReplacesLocks runs runLockReplacements. It requires SessionCount = 0.
+	ReplacesLocks bool
 	// MovesRows changes the primary keys of a second table's rows, beside transactions that increment them.
 	MovesRows bool
 	// WritesBeforePlainRead makes those transactions also write a moved row before they record their plain read.
@@ -221,7 +223,7 @@ type Statistics struct {
 	LockingCommitCount, DeadlockCount, ReferenceCheckCount, ValidationRaceCount       int
 	InteractiveCommitCount, SerialCommitCount, GapCheckCount, RedoCount               int
 	ConfirmedReadCount, ConfirmedSpanCount                                            int
-	StagedCheckCount, ExpiredStagedCheckCount                                         int
+	StagedCheckCount, ExpiredStagedCheckCount, ReplacedLockCount                      int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int
 	TruncatedFileCount                                                                int

@@ -87,6 +87,9 @@ var errStoreUnreachable = errors.New("the store does not accept connections")
 // SendKV implements kvclient.Transport.
 func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, request *pb.KVRequest) (*pb.KVResponse, error) {
 	client, world := transport.client, transport.client.world
+	if world.beforeRequest != nil {
+		world.beforeRequest(request)
+	}
 	if delayPrewrite := world.beforePrewrite[request.GetPrewrite().GetStartTimestamp()]; delayPrewrite != nil {
 		delete(world.beforePrewrite, request.GetPrewrite().StartTimestamp)
 		delayPrewrite()

@@ -74,6 +74,7 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.CommonTimestamp:          "interactive_transactions",
 		faults.CommitValidation:         "serial_order",
 		faults.PendingWriteCheck:        "serial_order",
+		faults.PendingWriteOrder:        "replaced_locks",
 		faults.ReadMarkerCheck:          "serial_order",
 		faults.BackdatedMarkerCheck:     "serial_order",
 		faults.MovedRowCheck:            "moved_rows",

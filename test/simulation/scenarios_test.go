@@ -264,6 +264,11 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.SerialCommitCount} },
 	},
+	"replaced_locks": {
+		faults:    Faults{ChurnInterval: 300 * time.Millisecond, DuplicateProbability: 0.02},
+		adjust:    func(config *Config) { config.ReplacesLocks, config.SessionCount, config.RowCount = true, 0, 4 },
+		getCounts: func(total Statistics) []int { return []int{total.ReplacedLockCount} },
+	},
 	"moved_rows": {
 		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
 		adjust: func(config *Config) {

@@ -73,6 +73,8 @@ type world struct {
 	orphanGateways     map[uint64]*kvTransport
 	// beforePrewrite has, by start timestamp, the functions that delay the first prewrite of a transaction.
 	beforePrewrite map[uint64]func()
+	// beforeRequest, if set, may delay any request to a store.
+	beforeRequest func(*pb.KVRequest)
 
 	areFaultsActive, isSequenceActive, isReadOnly bool
 	// faultEndTimers heal the faults.
@@ -249,6 +251,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	}
 	if world.config.RacesValidations {
 		world.startClient(checker.runValidationRaces)
+	}
+	if world.config.ReplacesLocks {
+		world.startClient(checker.runLockReplacements)
 	}
 	if world.config.ScansSlices {
 		world.startClient(checker.runSlicedScans)

@@ -68,7 +68,7 @@ func getReadSpan(span, remainingSpan *pb.Span) *pb.Span {
 // the pending writes, and the second ignores them: a lock that only the second one meets commits later, and must not hide a version.
 func (comparison readComparison) passLocks() readComparison {
 	comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_INCLUDE
-	if faults.IsDisabled(faults.PendingWriteCheck) {
+	if faults.IsDisabled(faults.PendingWriteCheck) || faults.IsDisabled(faults.PendingWriteOrder) {
 		comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_IGNORE
 	}
 	return comparison
@@ -76,11 +76,17 @@ func (comparison readComparison) passLocks() readComparison {
 
 // hasIncludedLock reports whether a comparison has counted a lock as committed, and so must be repeated without it.
 func (comparison readComparison) hasIncludedLock(hasPendingWrite bool) bool {
+	if faults.IsDisabled(faults.PendingWriteOrder) {
+		return hasPendingWrite && comparison.pendingWrites == pb.PendingWrites_PENDING_WRITES_IGNORE
+	}
 	return hasPendingWrite && comparison.pendingWrites == pb.PendingWrites_PENDING_WRITES_INCLUDE
 }
 
 func (comparison readComparison) ignoreLocks() readComparison {
 	comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_IGNORE
+	if faults.IsDisabled(faults.PendingWriteOrder) {
+		comparison.pendingWrites = pb.PendingWrites_PENDING_WRITES_INCLUDE
+	}
 	return comparison
 }
 

@@ -165,6 +165,8 @@ const (
 	CommitValidation Safeguard = "commit_validation"
 	// Without PendingWriteCheck, that validation ignores the writes that are still locks.
 	PendingWriteCheck Safeguard = "pending_write_check"
+	// Without PendingWriteOrder, it includes them in its second read instead of its first.
+	PendingWriteOrder Safeguard = "pending_write_order"
 	// Without ReadMarkerCheck, a transaction is backdated past another one's read of its keys.
 	ReadMarkerCheck Safeguard = "read_marker_check"
 	// Without BackdatedMarkerCheck, a transaction commits although it has missed a write that was backdated to before its reads.
