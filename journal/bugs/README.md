@@ -521,6 +521,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)
 - [An update was lost if one statement moved a row and used its key again](refilled-key-loses-update.md)
 - [`DROP INDEX` let two check-then-insert transactions both commit](dropped-index-hides-write-skew.md)
+- [A row that was only locked counts as changed](locked-row-counts-as-changed.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
 - [A delay above 750 ms leaves a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)
 - [`KILL QUERY` of an `ALTER TABLE` closed its connection](killed-alter-closes-connection.md)
