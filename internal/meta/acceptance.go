@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -55,7 +56,32 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 			response.AlteredTables = append(response.AlteredTables, table.GetQualifiedName())
 		}
 	}
-	return response, leader.registry.AcceptOldDisk(request.Name)
+	return leader.admitOldDisk(request.Name, response)
+}
+
+// acceptanceRetention is how long a leader answers a repeated AcceptOldDisk whose response may have been lost.
+const acceptanceRetention = time.Minute
+
+// diskAcceptance is the result of an AcceptOldDisk that has admitted its store.
+type diskAcceptance struct {
+	response *pb.AcceptOldDiskResponse
+	uptime   time.Duration
+}
+
+// admitOldDisk completes response from a recent request for the same store, after which its keyspaces are already orphaned.
+func (leader *leader) admitOldDisk(name string, response *pb.AcceptOldDiskResponse) (*pb.AcceptOldDiskResponse, error) {
+	err := leader.registry.AcceptOldDisk(name)
+	if value, isKnown := leader.diskAcceptances.Load(name); isKnown && leader.runtime.GetUptime()-value.(diskAcceptance).uptime < acceptanceRetention {
+		previous := value.(diskAcceptance).response
+		if status.Code(err) == codes.FailedPrecondition {
+			return previous, nil
+		}
+		response.RewrittenTables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.RewrittenTables, previous.RewrittenTables))))
+	}
+	if err == nil {
+		leader.diskAcceptances.Store(name, diskAcceptance{response, leader.runtime.GetUptime()})
+	}
+	return response, err
 }
 
 // AcceptOldMeta first makes sure that nothing issued after the copy was taken is issued again.

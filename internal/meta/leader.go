@@ -68,8 +68,10 @@ type leader struct {
 	rewrittenReportUptimes sync.Map
 	// incompleteTableNames maps a table id to its qualified name before renameIncompleteTable.
 	incompleteTableNames sync.Map
-	initialKeyspaces     initialKeyspaces
-	replacedTables       atomic.Pointer[replacedTables]
+	// diskAcceptances maps the name of a store to its last diskAcceptance.
+	diskAcceptances  sync.Map
+	initialKeyspaces initialKeyspaces
+	replacedTables   atomic.Pointer[replacedTables]
 }
 
 // followLeadership runs the leader's duties whenever this node's etcd member leads.

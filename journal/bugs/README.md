@@ -405,6 +405,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A healthy meta node exited as damaged after a snapshot](snapshot-marks-meta-as-damaged.md)
 - [`range split` failed just after the death of a store](split-fails-after-store-death.md)
 - [`accept-old-disk` waited for clients, and then omitted tables](old-disk-acceptance-waits-for-clients.md)
+- [`accept-old-disk` failed after a lost response](old-disk-acceptance-loses-response.md)
 - [An open transaction read a half-filled table under its former name](open-transaction-reads-incomplete-table.md)
 - [A meta node led for 7 s without serving](unready-meta-leader-stalls-cluster.md)
 - [`export-keyspace` shifted the columns of a rewritten table](export-misreads-recreated-table.md)
