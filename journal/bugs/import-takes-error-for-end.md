@@ -12,4 +12,4 @@ Independent model testers showed two ways to exit status 0 without some rows, an
 `TestEscapedAsteriskIsNoWildcard`, `broken_s3_response_truncates_zstd_import`, `unreadable_directory_truncates_import` and `escaped_asterisk_matches_other_backups`.
 
 **Stalls.** `TestStalledImportReadsOneWholeVersionOrFails` stalls a response around the end of each frame, for each codec and both kinds of URL. The response then continues, or the client's idle timeout ends it,
-with or without a change of the source. It found no bug. An S3 server of the test withholds the bytes; the read of a file, which has no timeout, pauses between two reads of one descriptor.
+with or without a change of the source. It found no bug. Without the check of a file's version 66 cases fail, and without the idle timeout the test hangs. An S3 server of the test withholds the bytes; the read of a file, which has no timeout, pauses between two reads of one descriptor.
