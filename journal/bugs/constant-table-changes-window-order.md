@@ -13,4 +13,5 @@
 **Later**, as `outer_join_changes_window_order`: the inner side of an outer join, and a `LATERAL` table, are constant only if the tables that they depend on are. The equality of `IN` can make a key constant, and a further correlation does not prevent that.
 Rules for the remaining forms made as many answers wrong as right: a nested outer join, a false `ON`, `STRAIGHT_JOIN`, and a derived table or a subquery in a semi join.
 So `listVaryingTables` now gives a lower and an upper bound. If only the lower one is a single table, the window is error 1235 for rows whose two orders differ.
-Of 188 forms, none has another answer than MySQL 8.4.2, and 52 get the error, 30 of which had its answer before. The tests are that script and `testdata/repeated_hour.sql` of `TestGateway`.
+A tester's `more_constant_keys_change_window_order` added `BETWEEN 1 AND 1`, `IN` of one row, and a prepared `LIMIT ?`, which prevents a semi join. `ListEqualities` has those, and `<=>`.
+Of the first 188 forms, none has another answer than MySQL 8.4.2, and 52 get the error, 30 of which had its answer before. The tests are that script and `testdata/repeated_hour.sql` of `TestGateway`.

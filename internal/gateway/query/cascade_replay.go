@@ -37,6 +37,8 @@ type replay struct {
 	cost          int
 	// bindsFinalState is set while the conjuncts of a list that sees all cascades are added.
 	bindsFinalState bool
+	// assignedPosition is nil except during the assignments of a row, which may change its keys. It is the position before those.
+	assignedPosition *position
 }
 
 // A replay aggregates a whole group for each row of the target. Beyond maxGroupedReplayCost it evaluates the list once, as MySQL does by materialization.
@@ -73,13 +75,23 @@ func (replay *replay) produceMatches(ctx *sql.Context, plan *Plan, visit func(po
 		var values sql.Row
 		if err == nil && changed.mayAssignCascadedValue() {
 			copy(assigned, plan.row)
+			replay.assignedPosition = &encoded
 			values, err = changed.assignColumns(ctx, assigned, true)
+			replay.assignedPosition = nil
 		}
 		if err != nil {
 			return err
 		}
 		return visit(encoded, values)
 	})
+}
+
+// findPosition returns the position of the target's row.
+func (replay *replay) findPosition(ctx *sql.Context, row sql.Row) (position, error) {
+	if replay.assignedPosition != nil {
+		return *replay.assignedPosition, nil
+	}
+	return replay.watcher.keys.encodePosition(ctx, row)
 }
 
 // setTarget precedes the binding of SET and WHERE. replay may be nil.
@@ -336,7 +348,7 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 		if seesFinalState {
 			return version.lastIndex == math.MaxInt, nil
 		}
-		encoded, err := replay.watcher.keys.encodePosition(ctx, row)
+		encoded, err := replay.findPosition(ctx, row)
 		index, _ := replay.watcher.findRow(encoded)
 		return version.firstIndex <= index && index <= version.lastIndex, err
 	}))

@@ -58,6 +58,8 @@ type block struct {
 	order         []sortKey
 	offset, limit int64
 	hasLimit      bool
+	// hasPreparedLimit is set if the count of LIMIT is a parameter of a prepared statement.
+	hasPreparedLimit bool
 	// hasImpliedLimit is set if hasLimit only keeps the query of a view with ALGORITHM=TEMPTABLE from being merged.
 	hasImpliedLimit bool
 	// countsRows is SQL_CALC_FOUND_ROWS.
@@ -201,6 +203,10 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 	}
 	if block.limit, block.hasLimit = noLimit, syntax.Limit != nil; block.hasLimit {
 		block.offset, block.limit = binder.bindCount(syntax.Limit.Offset, "OFFSET"), binder.bindCount(syntax.Limit.Rowcount, "LIMIT")
+		if count, isLiteral := syntax.Limit.Rowcount.(*ast.SQLVal); isLiteral && count.Type == ast.ValArg {
+			parameter, isParameter := binder.resolveNode(nil, count).(*scalar.Parameter)
+			block.hasPreparedLimit = isParameter && !parameter.IsLiteral
+		}
 	}
 	if block.selectWindowKeys(binder.ctx); binder.volatileCount > 0 {
 		checkSeededRandom(binder.ctx, block)

@@ -17,7 +17,7 @@ func (block *block) selectWindowKeys(ctx *sql.Context) {
 	if !slices.ContainsFunc(block.windows, func(call *windowCall) bool { return call.instantKeys != nil }) {
 		return
 	}
-	dependencies := block.from.listJoinDependencies()
+	dependencies := block.from.listJoinDependencies(ctx)
 	constantSlots := closeDependencies(sql.ColSet{}, dependencies)
 	tables := block.from.listVaryingTables(ctx, constantSlots, false)
 	isUncertain := len(block.from.listVaryingTables(ctx, constantSlots, true)) > 1
@@ -107,7 +107,7 @@ func (group *joinGroup) listVaryingTables(ctx *sql.Context, constantSlots sql.Co
 			}
 			// No table of an anti join is constant.
 			if !isAbsence && !isNegated {
-				innerSlots = body.findConstantSemiJoinSlots(conjunct.Expression, group.getSlots().Difference(constantSlots))
+				innerSlots = body.findConstantSemiJoinSlots(ctx, conjunct.Expression, group.getSlots().Difference(constantSlots))
 			}
 			tables = append(tables, body.from.listVaryingTables(ctx, innerSlots, isUpperBound)...)
 		}
@@ -121,29 +121,32 @@ func (group *joinGroup) hasNestedQuery() bool {
 }
 
 // findConstantSemiJoinSlots returns the slots of the block of test, an EXISTS or an IN, that the equalities without varyingSlots determine.
-func (block *block) findConstantSemiJoinSlots(test sql.Expression, varyingSlots sql.ColSet) sql.ColSet {
+func (block *block) findConstantSemiJoinSlots(ctx *sql.Context, test sql.Expression, varyingSlots sql.ColSet) sql.ColSet {
 	conjuncts := block.from.conjuncts
 	if list, isList := test.(*membership); isList {
 		conjuncts = slices.Concat(conjuncts, list.equalities)
 	}
 	conjuncts, _ = partitionSlice(conjuncts, func(conjunct *predicate) bool { return !conjunct.slots.Intersects(varyingSlots) })
-	return closeDependencies(sql.ColSet{}, (&joinGroup{sources: block.from.sources, conjuncts: conjuncts}).listJoinDependencies())
+	return closeDependencies(sql.ColSet{}, (&joinGroup{sources: block.from.sources, conjuncts: conjuncts}).listJoinDependencies(ctx))
 }
 
-// listJoinDependencies is appendDependencies with IN of one element as an equality.
-func (group *joinGroup) listJoinDependencies() []dependency {
+// listJoinDependencies is appendDependencies with the conjuncts of scalar.ListEqualities.
+func (group *joinGroup) listJoinDependencies(ctx *sql.Context) []dependency {
 	extended := joinGroup{sources: group.sources, conjuncts: slices.Clone(group.conjuncts)}
 	for _, conjunct := range group.conjuncts {
-		if conjunct.operands == nil && scalar.IsEquality(conjunct.Expression) {
-			extended.conjuncts = append(extended.conjuncts, &predicate{operands: conjunct.Children(), isEquality: true, isVolatile: conjunct.isVolatile})
+		if conjunct.operands != nil {
+			continue
+		}
+		for _, operands := range scalar.ListEqualities(ctx, conjunct.Expression) {
+			extended.conjuncts = append(extended.conjuncts, &predicate{operands: operands, isEquality: true, isVolatile: conjunct.isVolatile})
 		}
 	}
 	return extended.appendDependencies(nil, sql.ColSet{})
 }
 
-// maySemiJoin reports whether MySQL can join the block of IN or EXISTS. It first removes DISTINCT, a GROUP BY without aggregates, and a LIMIT that leaves the first row.
+// maySemiJoin reports whether MySQL can join the block of IN or EXISTS. It first removes DISTINCT, a GROUP BY without aggregates, and a literal LIMIT that leaves the first row.
 func (block *block) maySemiJoin() bool {
-	return len(block.aggregates)+len(block.having)+len(block.windows) == 0 && block.rollup == nil && (!block.hasLimit || block.offset == 0 && block.limit > 0)
+	return len(block.aggregates)+len(block.having)+len(block.windows) == 0 && block.rollup == nil && (!block.hasLimit || block.offset == 0 && block.limit > 0 && !block.hasPreparedLimit)
 }
 
 func (table *source) hasLimitOfOneRow() bool {

@@ -156,3 +156,11 @@ INSERT INTO transfers SELECT id, id + 1 FROM accounts WHERE id >= 10
 DELETE FROM accounts WHERE id IN (SELECT MAX(receiver) FROM transfers GROUP BY sender) LIMIT 1000 => error 1235
 DELETE FROM accounts WHERE id NOT IN (SELECT MAX(sender) FROM transfers GROUP BY sender DIV 10) LIMIT 1000
 SELECT COUNT(*) FROM accounts => 81
+-- A subquery after the assignment of the primary key sees the cascades of the rows before the old key.
+CREATE TABLE owners (id INT PRIMARY KEY, n INT)
+CREATE TABLE pets (owner INT, FOREIGN KEY (owner) REFERENCES owners (id) ON UPDATE CASCADE)
+INSERT INTO owners VALUES (101, 0), (102, 0), (103, 0)
+INSERT INTO pets VALUES (101), (101), (102), (103)
+UPDATE owners SET id = id - 100, n = (SELECT COUNT(*) FROM pets WHERE owner < owners.id) => error 1235
+UPDATE owners SET id = id + 1000, n = (SELECT COUNT(*) FROM pets WHERE owner = owners.id - 1000)
+SELECT id, n FROM owners ORDER BY id => 1101,2 | 1102,1 | 1103,1

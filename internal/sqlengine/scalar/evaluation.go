@@ -56,6 +56,8 @@ type evaluation struct {
 	err error
 	// isQuiet drops warnings.
 	isQuiet bool
+	// hasLongNumber is set if an operand with defersLongNumber is such a number.
+	hasLongNumber bool
 	// heldBytes is this evaluation's part of valueLimit.heldBytes.
 	heldBytes int
 }

@@ -119,6 +119,8 @@ func extractElements(in *invocation) any {
 	switch {
 	case len(matches) == 0:
 		return nil
+	case in.hasLongNumber:
+		return in.rejectLongNumber(in.getDocument(0))
 	case isMultiple:
 		return in.makeDocument(matches)
 	}
@@ -174,6 +176,7 @@ func (in *invocation) tryParseDocument() (types.JSONDocument, error) {
 		// An index on this call holds the value for a valid document.
 		in.rejectValue("%s of text with an unpaired surrogate escape; remove that escape", strings.ToUpper(in.name))
 	}
+	in.hasLongNumber = parser.hasLongNumber
 	return document, parser.err
 }
 
@@ -183,7 +186,9 @@ func (in *invocation) extractElement() any {
 	if err != nil {
 		return in.addWarning(codeInvalidJSONText, "%v", err)
 	}
-	if matches := in.parsePath(in.getText(1), false).appendMatches(nil, document.Val); len(matches) > 0 {
+	if matches := in.parsePath(in.getText(1), false).appendMatches(nil, document.Val); len(matches) > 0 && in.hasLongNumber {
+		return in.rejectLongNumber(in.values[0])
+	} else if len(matches) > 0 {
 		return matches[0]
 	}
 	return nil

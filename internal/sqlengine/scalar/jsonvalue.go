@@ -298,9 +298,15 @@ func (state *evaluation) convertToDocument(value any, from *operand) any {
 	}
 	// MySQL's parser returns a neighbour of the nearest DOUBLE for some long numbers.
 	if _, isDouble := document.Val.(float64); isDouble && parseDecimal(strings.Trim(text, whitespace)).NumDigits() > 17 {
-		return state.rejectValue("the JSON number %.64q, which has more than 17 digits; CAST the number itself to JSON", text)
+		if state.hasLongNumber = true; !from.defersLongNumber {
+			return state.rejectLongNumber(text)
+		}
 	}
 	return document
+}
+
+func (state *evaluation) rejectLongNumber(number any) any {
+	return state.rejectValue("the JSON number %.64q, which has more than 17 digits; CAST the number itself to JSON", fmt.Sprint(number))
 }
 
 // convertToJSONValue returns the element for an SQL value.

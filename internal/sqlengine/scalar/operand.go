@@ -121,6 +121,8 @@ type operand struct {
 	isChosen, keepsScale bool
 	// hasReturnedDigits is set for a DECIMAL that is computed from a JSON_VALUE with RETURNING DECIMAL. A comparison rounds it to its scale, as an index does.
 	hasReturnedDigits bool
+	// defersLongNumber is set for JSON text whose call rejects a number of over 17 digits only if it returns that number.
+	defersLongNumber bool
 	// choiceKinds has a bit for the kind of each operand from which such a result may come.
 	choiceKinds uint32
 }
