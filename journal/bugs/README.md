@@ -529,3 +529,4 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A rename after one that had timed out aborted an open writer](repeated-rename-aborts-writer.md)
 - [An assigned primary key misled the replay of cascades](assigned-key-misleads-cascade-replay.md)
 - [One text of 20 digits failed a query with `JSON_VALID`](json-valid-fails-on-long-digits.md)
+- [A `CHECK` on two nullable `TIMESTAMP` columns could be added only in UTC](nullable-order-check-needs-utc.md)

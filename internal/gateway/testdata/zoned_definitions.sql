@@ -66,3 +66,17 @@ INSERT INTO shifts (owner_id, at) VALUES (2, '2024-01-02 03:00:00')
 UPDATE owners SET id = 3 WHERE id = 1
 UPDATE owners SET id = 4 WHERE id = 2 => error 1235
 DELETE FROM owners WHERE id = 2
+-- Comparisons of TIMESTAMP columns have the results of UTC in a zone that repeats no hour.
+CREATE TABLE events (id INT PRIMARY KEY, starts TIMESTAMP NULL, ends TIMESTAMP NULL, due DATETIME, hour INT AS (HOUR(starts)), seats INT)
+INSERT INTO events (id, starts, ends, seats) VALUES (1, '2024-01-02 03:00:00', NULL, 1), (2, '2024-01-02 03:00:00', '2024-01-02 06:00:00', 1)
+ALTER TABLE events ADD CHECK (ends IS NULL OR ends >= starts), ADD CHECK (NOT (starts > ends) AND seats > 0)
+ALTER TABLE events ADD CHECK (ends IS NULL OR ends < starts) => error 3819
+UPDATE events SET ends = '2024-01-02 02:00:00' => error 3819
+ALTER TABLE events ADD CHECK (ends >= starts OR HOUR(ends) > 1) => error 1235
+ALTER TABLE events ADD CHECK (ends >= starts OR hour > 1) => error 1235
+ALTER TABLE events ADD CHECK (ends IS NULL OR ends >= due) => error 1235
+ALTER TABLE events ADD CHECK (ends BETWEEN starts AND '2030-01-01') => error 1235
+SET time_zone = 'Asia/Tokyo'
+ALTER TABLE events ADD CHECK (ends IS NULL OR starts BETWEEN starts AND ends)
+SET time_zone = 'Europe/Berlin'
+ALTER TABLE events ADD CHECK (ends IS NULL OR ends > starts) => error 1235

@@ -2,8 +2,10 @@ package scalar
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -25,18 +27,40 @@ func isTimestampColumn(column *pb.Column) bool {
 // ListZonedColumns returns the names of the generated columns of table whose values may depend on the time zone.
 func ListZonedColumns(table *pb.Table) (names []string) {
 	for _, column := range table.Columns {
-		if column.IsGenerated() && (isTimestampColumn(column) || dependsOnZone(table, names, column.GenerationExpression)) {
+		if column.IsGenerated() && (isTimestampColumn(column) || dependsOnZone(table, names, column.GenerationExpression, false)) {
 			names = append(names, column.Name)
 		}
 	}
 	return names
 }
 
+var orderOperators = []string{ast.EqualStr, ast.NotEqualStr, ast.NullSafeEqualStr, ast.LessThanStr, ast.LessEqualStr, ast.GreaterThanStr, ast.GreaterEqualStr}
+
+// preservesOrder reports whether zone repeats no local time in the range of TIMESTAMP, so that local times compare as their instants do.
+func preservesOrder(zone *time.Location) bool {
+	for instant := time.Unix(0, 0).In(zone); ; {
+		_, next := instant.ZoneBounds()
+		if next.IsZero() || next.Unix() > math.MaxInt32 {
+			return true
+		}
+		_, offset := instant.Zone()
+		if _, nextOffset := next.Zone(); nextOffset < offset || !next.After(instant) {
+			return false
+		}
+		instant = next
+	}
+}
+
 // dependsOnZone is false only if a stored expression of table has the same value in every time zone. zonedNames is the result of ListZonedColumns.
-func dependsOnZone(table *pb.Table, zonedNames []string, text string) (mayDepend bool) {
+// With keepsOrder, it considers only the zones for which preservesOrder is true.
+func dependsOnZone(table *pb.Table, zonedNames []string, text string, keepsOrder bool) (mayDepend bool) {
 	tree, err := sqlparse.ParseStoredExpression(text)
 	_ = sqlparse.Walk(func(node ast.SQLNode) (bool, error) {
 		switch node := node.(type) {
+		case *ast.ComparisonExpr:
+			return !keepsOrder || !slices.Contains(orderOperators, node.Operator) || !isTimestampName(table, node.Left) || !isTimestampName(table, node.Right), nil
+		case *ast.RangeCond:
+			return !keepsOrder || !isTimestampName(table, node.Left) || !isTimestampName(table, node.From) || !isTimestampName(table, node.To), nil
 		case *ast.IsExpr:
 			return !isTimestampName(table, node.Expr), nil
 		case *ast.FuncExpr:
@@ -66,6 +90,9 @@ func CheckZonedAdditions(ctx *sql.Context, source, target *pb.Table, origins []*
 		existing = append(existing, definition.formatIdentity(source, nil))
 	}
 	for _, added := range ListZonedDefinitions(target) {
+		if added.IsCheck && !dependsOnZone(target, ListZonedColumns(target), added.Text, preservesOrder(GetTimeZone(ctx))) {
+			continue
+		}
 		if !slices.Contains(existing, added.formatIdentity(target, origins)) && !added.IsInstantKey && !added.checksOrder(target) {
 			return sqlerror.NewNotSupported("adding or changing %s outside UTC, because it depends on the time zone; SET time_zone = '+00:00'", added.Description)
 		}
@@ -183,7 +210,9 @@ func ListZonedDefinitions(table *pb.Table) (definitions []ZonedDefinition) {
 			}
 		}
 	}
-	return slices.DeleteFunc(definitions, func(definition ZonedDefinition) bool { return !dependsOnZone(table, zonedNames, definition.Text) })
+	return slices.DeleteFunc(definitions, func(definition ZonedDefinition) bool {
+		return !dependsOnZone(table, zonedNames, definition.Text, false)
+	})
 }
 
 // ListZonedInputs maps the index of each column that a result of ListZonedDefinitions reads, also through generated columns, to its Description.
