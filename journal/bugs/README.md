@@ -530,3 +530,4 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [An assigned primary key misled the replay of cascades](assigned-key-misleads-cascade-replay.md)
 - [One text of 20 digits failed a query with `JSON_VALID`](json-valid-fails-on-long-digits.md)
 - [A `CHECK` on two nullable `TIMESTAMP` columns could be added only in UTC](nullable-order-check-needs-utc.md)
+- [Definitions of Rails and Knex were syntax errors](framework-ddl-is-syntax-error.md)

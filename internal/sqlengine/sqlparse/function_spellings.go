@@ -8,14 +8,18 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// parseWithOtherSpellings parses statement.Text. After a syntax error, it applies rewriteFunctionSpellings and
-// parseWithQuotedKeywords, and replaces statement.Text with their result.
+// parseWithOtherSpellings parses statement.Text. After a syntax error, it applies rewriteTableElements, rewriteFunctionSpellings
+// and parseWithQuotedKeywords, and replaces statement.Text with their result.
 func parseWithOtherSpellings(ctx context.Context, statement *Statement) (ast.Statement, error) {
 	tree, err := ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
 	if err == nil || errors.Is(err, ErrEmpty) {
 		return tree, err
 	}
 	source, _ := scanFirstStatement(statement.Text, statement.ParserOptions)
+	if source.matchesAt(0, "CREATE|ALTER", "TABLE") {
+		rewriteTableElements(source)
+		source, _ = scanFirstStatement(source.applyEdits(), statement.ParserOptions)
+	}
 	rewriteFunctionSpellings(source)
 	tree, err = source.parseWithQuotedKeywords(ctx, statement.ParserOptions)
 	statement.Text, statement.spellingSource = source.applyEdits(), source
