@@ -531,3 +531,4 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [One text of 20 digits failed a query with `JSON_VALID`](json-valid-fails-on-long-digits.md)
 - [A `CHECK` on two nullable `TIMESTAMP` columns could be added only in UTC](nullable-order-check-needs-utc.md)
 - [Definitions of Rails and Knex were syntax errors](framework-ddl-is-syntax-error.md)
+- [Unquoted names with `$` or outside ASCII were syntax errors](unquoted-names-are-syntax-errors.md)

@@ -35,3 +35,11 @@ revoked> SELECT COUNT(*) FROM missing_syntax.t => 2
 REVOKE ALL PRIVILEGES ON missing_syntax.* FROM revoked
 revoked> SELECT COUNT(*) FROM missing_syntax.t ~> error (1044|1142)
 REVOKE IF EXISTS ALL PRIVILEGES ON missing_syntax.* FROM revoked
+CREATE TABLE locked (id INT PRIMARY KEY)
+LOCK TABLES locked reader READ LOCAL, missing_syntax.locked `a writer` WRITE, locked WRITE
+INSERT INTO locked VALUES (1)
+SELECT id FROM locked reader => 1
+UNLOCK TABLES
+LOCK TABLES locked READ WRITE => error 1064
+INSERT INTO locked SET id = 1 AS new ON DUPLICATE KEY UPDATE id = new.id => error 1235
+SELECT 1 MEMBER OF ('[1]') => error 1235

@@ -8,8 +8,8 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// parseWithOtherSpellings parses statement.Text. After a syntax error, it applies rewriteTableElements, rewriteFunctionSpellings
-// and parseWithQuotedKeywords, and replaces statement.Text with their result.
+// parseWithOtherSpellings parses statement.Text. After a syntax error, it applies rewriteTableElements, rewriteFunctionSpellings,
+// quoteExtendedNames and parseWithQuotedKeywords, and replaces statement.Text with their result.
 func parseWithOtherSpellings(ctx context.Context, statement *Statement) (ast.Statement, error) {
 	tree, err := ast.ParseWithOptions(ctx, statement.Text, statement.ParserOptions)
 	if err == nil || errors.Is(err, ErrEmpty) {
@@ -21,6 +21,7 @@ func parseWithOtherSpellings(ctx context.Context, statement *Statement) (ast.Sta
 		source, _ = scanFirstStatement(source.applyEdits(), statement.ParserOptions)
 	}
 	rewriteFunctionSpellings(source)
+	source.quoteExtendedNames()
 	tree, err = source.parseWithQuotedKeywords(ctx, statement.ParserOptions)
 	statement.Text, statement.spellingSource = source.applyEdits(), source
 	return tree, err

@@ -1,7 +1,6 @@
 package sqlparse
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -76,7 +75,13 @@ func checkComplexity(ctx context.Context, text string, options ast.ParserOptions
 	outermost, tokenCount, isValid := measureNesting(text, options)
 	if !isValid {
 		// This covers the tokens of scanFirstStatement.
-		return cmp.Or(sqlmemory.ChargeContext(ctx, int64(len(text))*tokenBytes/8), errInvalidToken)
+		if err := sqlmemory.ChargeContext(ctx, int64(len(text))*tokenBytes/8); err != nil {
+			return err
+		}
+		// The parser stops at the same token of text, and parseWithOtherSpellings then quotes the names.
+		if outermost, tokenCount, isValid = measureNesting(formatWithQuotedNames(text, options), options); !isValid {
+			return errInvalidToken
+		}
 	}
 	if outermost.getDepth() > maxTreeDepth {
 		return sqlerror.StatementTooDeep.New("The statement nests or chains more than %d operators, tables or queries; use IN lists or several statements", maxTreeDepth)
@@ -92,7 +97,10 @@ func MeasureDepth(text string) int {
 	if len(text) > maxTokenizerDepth && estimateTokenizerDepth(text) > maxTokenizerDepth {
 		return len(text)
 	}
-	outermost, _, _ := measureNesting(text, ast.ParserOptions{})
+	outermost, _, isValid := measureNesting(text, ast.ParserOptions{})
+	if !isValid {
+		outermost, _, _ = measureNesting(formatWithQuotedNames(text, ast.ParserOptions{}), ast.ParserOptions{})
+	}
 	return outermost.getDepth() + outermost.commonTableDepth
 }
 

@@ -109,6 +109,26 @@ func parseAliasedDelete(ctx context.Context, statement *Statement) ast.Statement
 	return tree
 }
 
+// hasAliasAfterSet reports whether an INSERT has AS after its SET clause, outside parentheses.
+func (source *source) hasAliasAfterSet() bool {
+	outerTokens := source.listOuterTokens(0)
+	position := slices.IndexFunc(outerTokens, func(index int) bool { return source.matchesAt(index, "SET") })
+	return position >= 0 && slices.ContainsFunc(outerTokens[position:], func(index int) bool { return source.matchesAt(index, "AS") })
+}
+
+// addLockAliasKeywords adds the optional AS before each alias in LOCK TABLES.
+func addLockAliasKeywords(source *source) {
+	for start := range source.splitList(2) {
+		alias := start + 1
+		if source.getToken(alias) == "." {
+			alias += 2
+		}
+		if source.isName(alias) && !source.matchesAt(alias, "AS|READ|WRITE|LOW_PRIORITY") && source.matchesAt(alias+1, "READ|WRITE|LOW_PRIORITY") {
+			source.replaceTokens(alias, 1, " AS "+source.getToken(alias))
+		}
+	}
+}
+
 // convertSyntaxError returns error 1235 or 1436 if the parser's error is caused by valid syntax, and otherwise 1064.
 func convertSyntaxError(source *source, cause error) error {
 	message := strings.TrimPrefix(cause.Error(), "Code: INVALID_ARGUMENT\n")
@@ -119,6 +139,12 @@ func convertSyntaxError(source *source, cause error) error {
 		return sqlerror.NewNotSupported("DELETE IGNORE; omit IGNORE")
 	case source.countMatches("JSON_VALUE") > 0 && source.countMatches("ON", "EMPTY|ERROR") > 0:
 		return sqlerror.NewNotSupported("ON EMPTY and ON ERROR in JSON_VALUE; use COALESCE")
+	case source.hasExtendedVariable():
+		return sqlerror.NewNotSupported("$ or a character outside ASCII after @; rename the variable, or quote the host")
+	case source.countMatches("MEMBER", "OF", "(") > 0:
+		return sqlerror.NewNotSupported("MEMBER OF; use JSON_CONTAINS")
+	case keyword == "INSERT" && source.hasAliasAfterSet():
+		return sqlerror.NewNotSupported("a row alias in INSERT ... SET; use INSERT ... VALUES")
 	case source.matchesAt(0, "DO") && len(source.tokens) > 1:
 		return sqlerror.NewNotSupported("DO; use SELECT")
 	case strings.HasSuffix(message, "near ':='") && source.hasOperator("@"):

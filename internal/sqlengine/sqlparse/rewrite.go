@@ -70,6 +70,8 @@ func rewriteSource(ctx context.Context, source *source, statement *Statement) (o
 		wrapKeyExpressions(source, 2)
 		separateUniqueKeys(source)
 		removeIgnoredReferences(source)
+	case source.matchesAt(0, "LOCK", "TABLE|TABLES"):
+		addLockAliasKeywords(source)
 	case source.matchesAt(0, "SHOW", "SCHEMAS", "LIKE|WHERE"):
 		source.replaceTokens(1, 1, "DATABASES")
 	}

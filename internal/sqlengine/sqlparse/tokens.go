@@ -164,7 +164,8 @@ func (source *source) matchesAt(index int, patterns ...string) bool {
 	for offset, pattern := range patterns {
 		text, isMatched := source.getToken(index+offset), false
 		for alternative := range strings.SplitSeq(pattern, "|") {
-			isMatched = isMatched || strings.EqualFold(text, alternative)
+			// EqualFold alone takes the name ſet for the keyword SET.
+			isMatched = isMatched || len(text) == len(alternative) && strings.EqualFold(text, alternative)
 		}
 		if !isMatched {
 			return false
