@@ -21,6 +21,8 @@ import (
 
 var protocolTests = map[string]func(*fixture){
 	"killed_migration":      testDisconnectDuringBuildReleasesNamedLock,
+	"past_subqueries":       testPastSubqueriesAreDistinct,
+	"past_zones":            testPastTimeWithZone,
 	"isolation_levels":      testMixedIsolationLevels,
 	"serializable_inserts":  testConcurrentSerializableInserts,
 	"index_usage":           testIndexSizesAndReadTimes,

@@ -408,13 +408,27 @@ func (binder *binder) makeSignature(names *scope, syntax ast.Expr) string {
 			return
 		case *ast.Subquery:
 			// Its names belong to another scope.
-			buffer.WriteString(ast.String(node))
+			buffer.WriteString(binder.makeSubquerySignature(names, node))
 			return
 		}
-		node.Format(buffer)
+		sqlparse.WriteQueryNode(buffer, node)
 	})
 	buffer.Myprintf("%v", syntax)
 	return buffer.String()
+}
+
+// makeSubquerySignature adds what sqlparse.WriteQueryNode omits: the options of each table, and its expression after AS OF.
+func (binder *binder) makeSubquerySignature(names *scope, subquery *ast.Subquery) string {
+	return ast.NewTrackedBuffer(func(buffer *ast.TrackedBuffer, node ast.SQLNode) {
+		sqlparse.WriteQueryNode(buffer, node)
+		if table, isTable := node.(*ast.AliasedTableExpr); isTable && table.AsOf != nil {
+			buffer.Myprintf(" %v", table.AsOf)
+			if pastTime := sqlparse.GetAsOfExpression(table); pastTime != nil {
+				// The operator gives a bare variable a signature too.
+				buffer.WriteString(binder.makeSignature(names, &ast.NotExpr{Expr: pastTime}))
+			}
+		}
+	}).WriteNode(subquery).String()
 }
 
 // bindCount returns the value of a literal or a parameter that counts rows, at most noLimit. syntax may be nil.

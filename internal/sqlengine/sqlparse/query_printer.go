@@ -17,7 +17,7 @@ func FormatQuery(ctx context.Context, tree ast.SelectStatement) (string, error) 
 	if err := Walk(clearOmittedNames, tree); err != nil {
 		return "", err
 	}
-	text := ast.NewTrackedBuffer(writeQueryNode).WriteNode(tree).String()
+	text := ast.NewTrackedBuffer(WriteQueryNode).WriteNode(tree).String()
 	parsed, remainder, err := Parse(ctx, text, ast.ParserOptions{})
 	if err != nil && !sqlerror.Syntax.Matches(err) {
 		return "", err
@@ -28,8 +28,8 @@ func FormatQuery(ctx context.Context, tree ast.SelectStatement) (string, error) 
 	return text, nil
 }
 
-// writeQueryNode undoes the rewrites of Parse, and replaces the Format methods that omit quotes, escapes or clauses.
-func writeQueryNode(buffer *ast.TrackedBuffer, node ast.SQLNode) {
+// WriteQueryNode undoes the rewrites of Parse, and replaces the Format methods that omit quotes, escapes or clauses.
+func WriteQueryNode(buffer *ast.TrackedBuffer, node ast.SQLNode) {
 	switch node := node.(type) {
 	case ast.ColIdent:
 		buffer.WriteString(QuoteIdentifier(node.String()))
