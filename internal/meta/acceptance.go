@@ -44,6 +44,17 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 		service.server.logger.Warn("an old disk has only a part of a table", "rename", outcome)
 		response.IncompleteTables = append(response.IncompleteTables, outcome)
 	}
+	// AS OF still reads the rows of a table that has been dropped, truncated or rewritten since.
+	outcomes, err := leader.catalog.RenameIncompleteHistory(ctx, slices.DeleteFunc(slices.Clone(unsealedKeyspaceIDs), func(keyspaceID uint32) bool {
+		return slices.ContainsFunc(tables, func(table catalog.Table) bool { return table.KeyspaceId == keyspaceID })
+	}))
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	for _, outcome := range outcomes {
+		service.server.logger.Warn("an old disk has only a part of a former version of a table", "rename", outcome)
+		response.IncompleteTables = append(response.IncompleteTables, outcome+" (only under AS OF)")
+	}
 	// This follows all waits, since a repeated request would not find these keyspaces.
 	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs, knownByID)
 	if err != nil {

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"rangefill/internal/cluster/metakv"
@@ -57,13 +60,45 @@ func (catalog *Catalog) RenameHistory(ctx context.Context, table Table) error {
 		if err != nil || former.Table.KeyspaceId != table.KeyspaceId || IsSameTable(former.Table.GetTableName(), table.GetTableName()) {
 			continue
 		}
-		key := makeHistoryKey(former.Table)
-		former.Table.Database, former.Table.Name = table.Database, table.Name
-		value, _ := former.MarshalVT() // A FormerTable always encodes.
-		// If the condition fails, the record has been pruned, or an earlier attempt has written it.
-		_, _, err = catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, former.revision)}, metakv.Put(key, value))
+		err = catalog.renameFormerTable(ctx, former, table.Database, table.Name)
 	}
 	return err
+}
+
+// renameFormerTable has no effect if the record has been pruned or written since it was read.
+func (catalog *Catalog) renameFormerTable(ctx context.Context, former formerTable, database, name string) error {
+	key := makeHistoryKey(former.Table)
+	former.Table.Database, former.Table.Name = database, name
+	value, _ := former.MarshalVT() // A FormerTable always encodes.
+	_, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, former.revision)}, metakv.Put(key, value))
+	return err
+}
+
+// RenameIncompleteHistory gives MakeIncompleteName to the former versions whose rows are in one of keyspaceIDs.
+// It returns the former and the new name of each such table, or only the new one after an earlier call.
+func (catalog *Catalog) RenameIncompleteHistory(ctx context.Context, keyspaceIDs []uint32) (outcomes []string, _ error) {
+	outcomeByID := map[uint64]string{}
+	// The last iteration confirms that every rename had an effect.
+	for hasRenamed := len(keyspaceIDs) > 0; hasRenamed; {
+		history, err := catalog.listHistory(ctx)
+		if hasRenamed = false; err != nil {
+			return nil, err
+		}
+		for _, former := range history {
+			table, name := Table{Table: former.Table}, MakeIncompleteName(former.Table.TableId)
+			switch {
+			case !slices.Contains(keyspaceIDs, table.KeyspaceId):
+			case table.HasNamePrefix(name):
+				outcomeByID[table.TableId] = cmp.Or(outcomeByID[table.TableId], table.GetQualifiedName())
+			default:
+				outcomeByID[table.TableId], hasRenamed = fmt.Sprint(table.GetQualifiedName(), " to ", name), true
+				if err := catalog.renameFormerTable(ctx, former, table.Database, name); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return slices.Sorted(maps.Values(outcomeByID)), nil
 }
 
 // MakeIncompleteName returns the start of the name that a table gets once it has lost the rows of the job that filled it.
