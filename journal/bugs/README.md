@@ -532,3 +532,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A `CHECK` on two nullable `TIMESTAMP` columns could be added only in UTC](nullable-order-check-needs-utc.md)
 - [Definitions of Rails and Knex were syntax errors](framework-ddl-is-syntax-error.md)
 - [Unquoted names with `$` or outside ASCII were syntax errors](unquoted-names-are-syntax-errors.md)
+- [`ORDER BY` and `GROUP BY` took a subquery `AS OF` another time](past-subqueries-share-signature.md)
+- [`AS OF` ignored a zone after the time](past-time-ignores-zone-suffix.md)
+- [`AS OF` read the half-filled rows of a dropped table](old-disk-serves-half-filled-past-table.md)
+- [A view with new syntax passed the version gate](new-view-passes-version-gate.md)

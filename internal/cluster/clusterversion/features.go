@@ -107,6 +107,9 @@ var ForeignKeys = Feature{Name: "a foreign key", MinVersion: 6}
 // TypedJSONValues is a stored expression with which a table would be unusable under version 6.
 var TypedJSONValues = Feature{Name: "JSON_VALUE with RETURNING in a table definition", MinVersion: 7}
 
+// LaterViewSyntax is a view that would be unreadable under version 6.
+var LaterViewSyntax = Feature{Name: "a view", MinVersion: 7}
+
 // JSONRanges and UnicodeClassDefaults are stored expressions with which a table would be unwritable under version 5.
 var (
 	JSONRanges           = Feature{Name: "BETWEEN on JSON in an index, a CHECK or a default", MinVersion: 6}

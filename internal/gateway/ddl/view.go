@@ -83,6 +83,9 @@ func (change *Change) defineView(ctx *sql.Context, definition *sqlparse.ViewDefi
 	if err := change.BindView(ctx, view); err != nil {
 		return err
 	}
+	if err := change.checkViewEnabled(ctx, view); err != nil {
+		return err
+	}
 	return change.Catalog.WriteView(ctx, replaced, view)
 }
 

@@ -86,6 +86,12 @@ func listAmbiguousGroups(tree *syntax.Regexp, isRepeated bool) (groups []int) {
 	return groups
 }
 
+// MayMatchEmptyString is false for an invalid regular expression.
+func MayMatchEmptyString(source string) bool {
+	pattern, err := compileRegexp(translateRegexp(source))
+	return err == nil && pattern.hasEmptyMatch
+}
+
 // hasEmptyMatch assumes that every assertion, such as \b, holds.
 func hasEmptyMatch(tree *syntax.Regexp) bool {
 	switch tree.Op {
