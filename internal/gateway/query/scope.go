@@ -178,6 +178,15 @@ func (names tableNames) findCandidates(name *ast.ColName) (candidates []*column)
 	return candidates
 }
 
+// hasUniqueColumn reports whether only one column of the tables has name. Both columns of USING count, so an alias takes precedence over them in GROUP BY.
+func (names tableNames) hasUniqueColumn(name *ast.ColName) bool {
+	var all tableNames
+	for _, table := range names.tables {
+		all.columns = append(all.columns, table.getVisibleColumns()...)
+	}
+	return len(names.findCandidates(name)) == 1 && len(all.findCandidates(name)) <= 1
+}
+
 // selectUnambiguous returns nil if there is no candidate.
 func selectUnambiguous(candidates []*column, name *ast.ColName, location clause) *column {
 	if len(candidates) > 1 {

@@ -329,7 +329,7 @@ func findKeyItem(names *scope, key ast.Expr) *item {
 		return items[position-1]
 	case *ast.ColName:
 		switch index := slices.IndexFunc(items, func(selected *item) bool { return key.Name.EqualString(selected.name) }); {
-		case index < 0 || sqlparse.IsVariable(key) || !key.Qualifier.IsEmpty() || names.clause != orderClause && len(names.findCandidates(key)) == 1:
+		case index < 0 || sqlparse.IsVariable(key) || !key.Qualifier.IsEmpty() || names.clause != orderClause && names.hasUniqueColumn(key):
 		case names.clause == selectClause:
 			// The items are not bound yet, so an ambiguity is found later.
 			return items[index]

@@ -276,7 +276,7 @@ func (qualifier *qualifier) qualifyGroupKeys(names *qualifiedScope, keys ast.Gro
 	block := names.block
 	for index, key := range keys {
 		name, isName := removeParentheses(key).(*ast.ColName)
-		if !isName || len(block.findItems(name)) == 0 || len(names.findCandidates(name)) == 1 {
+		if !isName || len(block.findItems(name)) == 0 || names.groupsByColumn(name) {
 			qualifier.qualifyExpression(names, key)
 		} else if named := block.findItems(name); len(named) == 1 {
 			keys[index] = makeIntegerLiteral(slices.Index(block.items, named[0]) + 1)
@@ -291,6 +291,22 @@ func (qualifier *qualifier) qualifyGroupKeys(names *qualifiedScope, keys ast.Gro
 		}
 		block.keys = append(block.keys, resolved)
 	}
+}
+
+// groupsByColumn corresponds to hasUniqueColumn. It is also true for a column of USING that each item with its name selects.
+func (names *qualifiedScope) groupsByColumn(name *ast.ColName) bool {
+	candidates := names.findCandidates(name)
+	return len(candidates) == 1 && (len(names.findAllCandidates(name)) <= 1 ||
+		!slices.ContainsFunc(names.block.findItems(name), func(selected *item) bool { return !candidates[0].isNamedBy(selected.syntax) }))
+}
+
+// findAllCandidates is findCandidates with both columns of USING, which ON leaves visible.
+func (names *qualifiedScope) findAllCandidates(name *ast.ColName) []qualifiedColumn {
+	var all qualifiedNames
+	for _, table := range names.tables {
+		all.columns = append(all.columns, table.columns...)
+	}
+	return all.findCandidates(name)
 }
 
 func (qualifier *qualifier) qualifyOrder(names *qualifiedScope, order ast.OrderBy) {
@@ -397,14 +413,9 @@ func (names *qualifiedScope) selectHavingCandidates(name *ast.ColName, candidate
 	if keys := selectElements(candidates, isKey); len(keys) > 0 {
 		return keys
 	}
-	// ON, unlike USING, leaves both columns visible.
-	var all qualifiedNames
-	for _, table := range names.tables {
-		all.columns = append(all.columns, table.columns...)
-	}
 	if len(items) == 0 {
 		items = names.block.items
-	} else if candidates = all.findCandidates(name); slices.ContainsFunc(items, func(selected *item) bool {
+	} else if candidates = names.findAllCandidates(name); slices.ContainsFunc(items, func(selected *item) bool {
 		return !slices.ContainsFunc(candidates, func(column qualifiedColumn) bool { return column.isNamedBy(selected.syntax) })
 	}) {
 		if slices.ContainsFunc(candidates, isKey) {
