@@ -526,6 +526,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
 - [A delay above 750 ms leaves a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)
 - [`KILL QUERY` of an `ALTER TABLE` closed its connection](killed-alter-closes-connection.md)
+- [A killed index replacement succeeded while the unique key still rejected rows](killed-index-replacement-keeps-unique-key.md)
 - [A rename after one that had timed out aborted an open writer](repeated-rename-aborts-writer.md)
 - [An assigned primary key misled the replay of cascades](assigned-key-misleads-cascade-replay.md)
 - [One text of 20 digits failed a query with `JSON_VALID`](json-valid-fails-on-long-digits.md)

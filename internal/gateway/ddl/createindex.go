@@ -152,7 +152,14 @@ func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clau
 	if err != nil {
 		return err
 	}
-	return change.awaitOwnJob(ctx, table.TableId, jobID)
+	err = change.awaitOwnJob(ctx, table.TableId, jobID)
+	if err != nil || ctx.Err() == nil || !slices.ContainsFunc(replaced, func(index *pb.Index) bool { return mayIndexRejectRows(current.Table, index) }) {
+		return err
+	}
+	// The kill came too late for the build, and the statement succeeds only once the replaced indexes reject no row.
+	waitContext, cancel := change.delayInterruption(ctx)
+	defer cancel(nil)
+	return change.awaitJob(func() error { return change.Jobs.Wait(waitContext, jobID) })
 }
 
 // awaitOwnJob returns the outcome of the statement's job, which KILL cancels.

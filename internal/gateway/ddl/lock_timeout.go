@@ -124,16 +124,18 @@ func (change *Change) waitForUnblockedJob(ctx context.Context, tableID, jobID ui
 	return err
 }
 
+func mayIndexRejectRows(table *pb.Table, index *pb.Index) bool {
+	if index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC {
+		return true
+	}
+	encoder, err := rowcodec.NewIndexEncoder(table, index)
+	return err != nil || encoder.MayRejectRow()
+}
+
 // awaitDrop runs drop, which submits the removal of public indexes and waits for it. That cannot be undone. If none of the indexes
 // can reject a row, the statement thus succeeds after LockTimeout or KILL QUERY, as soon as they are not public. The job continues.
 func (change *Change) awaitDrop(ctx context.Context, table *pb.Table, indexes []*pb.Index, drop func(context.Context) error) error {
-	mayRejectRows := func(index *pb.Index) bool {
-		if index.GetState() != pb.IndexState_INDEX_STATE_PUBLIC {
-			return true
-		}
-		encoder, err := rowcodec.NewIndexEncoder(table, index)
-		return err != nil || encoder.MayRejectRow()
-	}
+	mayRejectRows := func(index *pb.Index) bool { return mayIndexRejectRows(table, index) }
 	if slices.ContainsFunc(indexes, func(index *pb.Index) bool {
 		return index.GetState() == pb.IndexState_INDEX_STATE_PUBLIC && mayRejectRows(index)
 	}) {
