@@ -12,6 +12,7 @@ an empty match in `REGEXP_REPLACE`, and a subquery in `HAVING` on an outer colum
 **Wrong guess.** Reading the changes gave only the first four forms. Creating about 330 views from the queries of 27 scripts in `testdata`, and reading them with 23a1ea9f, gave the others. All 319 that the gate still accepts are readable.
 `EXISTS` as an operand, keywords as names and index hints need no gate, since the stored query has parentheses, quotes and one hint.
 
-**Limit.** A format or a pattern that is not a literal passes. 23a1ea9f then fails only for such a value, as it does in a view of its own.
+**Open.** An independent model tester found two misjudged forms (`view_gate_misjudges_two_forms`); no fix was tried. A format or a pattern that is not a literal passes, and 23a1ea9f then fails only for such a value, as it does in a view of its own.
+A correlated subquery inside an aggregate of `HAVING` is refused, although 23a1ea9f reads it.
 
 **Test.** The script, which also checks that the neighbouring forms are accepted.
