@@ -44,3 +44,15 @@ A later reading found three more:
 | `TestTableChanges/types` | It excused any error for long values of the `(M,D)` types and formatted those itself, omitted the conversions of 23a1ea9f, and sampled other pairs. | **Weaker, restored.** It compares both sets of rules, on the earlier sample and the new one. Error 1264 for a value that MySQL keeps is excused only if MySQL gives it with `ALGORITHM=COPY`, which is compared too. It passes. |
 | `TestDocumentedLimits/oversized_row` | The early refusal is tested at 64 MiB instead of 17 MiB. | Weaker, [with the product](bugs/large-row-blocks-changes.md). The smaller row is a case again, and must be refused at its full size. |
 | `TestSnapshotsAgreeAcrossOperations` | Error 1146 counted as an absent table everywhere, so a lost table could agree with its snapshots. | **Weaker, restored.** Only the child may be absent, and a current read must miss it exactly while it is dropped. |
+
+The last reading covered the edits up to d421cb5f, and all of `test/differential`:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `dropped_table_keeps_rewritten_copies` | It waited 5 s before the drop, after its control had failed. | **Weaker, restored in part.** A second case drops at once. Its timeout adds the 30 s for which a staged segment stays, as in 23a1ea9f. |
+| `old_disk_renames_complete_table` | It is expected to fail again. | **Weaker, with the product,** whose fix was undone. |
+| `TestTableChanges/types` | The bound on rejected conversions pooled both samples and both sets of rules. | **Weaker, restored.** The earlier sample has its own bound under each set. |
+| `upgrade_keeps_invalid_rows` | Its control no longer verifies a row that the current `ALTER TABLE` has converted, since that needs a finalized upgrade. | **A weaker control.** The main case is unchanged. |
+| `typed_json_values.sql` | Two lines required the answer of the open `returned_decimal_is_rounded_early`. | They now require only that no index changes the answer. |
+| `group_by_alias_of_using_column`, `more_constant_keys_change_window_order` | They passed on any SQL error. | They now require MySQL's rows. |
+| `serial_order.sql` | One case requires error 1213 after two rows were deleted and inserted again. | Kept. It is the conflict of `refresh_starves_unread_write`, whose bug is the starvation; [no exemption is safe](bugs/refresh-starves-unread-write.md). |

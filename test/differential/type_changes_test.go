@@ -55,8 +55,9 @@ var (
 type typePair struct{ sourceType, targetType string }
 
 // sampleTypePairs samples valuesByType by itself too, so that a later type displaces none of its pairs.
-func sampleTypePairs() (pairs []typePair) {
+func sampleTypePairs() (pairs []typePair, earlierPairCount int) {
 	for _, typeNames := range [][]string{slices.Collect(maps.Keys(valuesByType)), slices.AppendSeq(slices.Collect(maps.Keys(valuesByType)), maps.Keys(laterValuesByType))} {
+		earlierPairCount = len(pairs)
 		slices.Sort(typeNames)
 		for index := 0; index < len(typeNames)*len(typeNames); index += *typePairStep {
 			if pair := (typePair{typeNames[index/len(typeNames)], typeNames[index%len(typeNames)]}); !slices.Contains(pairs, pair) {
@@ -70,7 +71,7 @@ func sampleTypePairs() (pairs []typePair) {
 			pairs = append(pairs, pair)
 		}
 	}
-	return pairs
+	return pairs, earlierPairCount
 }
 
 // checkTypeChanges compares rowcodec.Conversion with MySQL's MODIFY, one value at a time.
@@ -78,13 +79,14 @@ func checkTypeChanges(t *testing.T, reference *sql.DB) {
 	_, err := reference.ExecContext(t.Context(), "CREATE DATABASE type_changes")
 	require.NoError(t, err)
 	var group errgroup.Group
-	var equalCount, rejectedCount atomic.Int64
+	var counts conversionCounts
+	pairs, earlierPairCount := sampleTypePairs()
 	group.SetLimit(*workerCount)
-	for pairIndex, pair := range sampleTypePairs() {
+	for pairIndex, pair := range pairs {
 		group.Go(func() error {
 			for literal := range strings.SplitSeq(cmp.Or(valuesByType[pair.sourceType], laterValuesByType[pair.sourceType]), "|") {
-				change := typeChange{typePair: pair, literal: literal, reference: reference, table: fmt.Sprint("type_changes.t", pairIndex)}
-				if err := change.compareOutcomes(t, &equalCount, &rejectedCount); err != nil {
+				change := typeChange{typePair: pair, isInEarlierSample: pairIndex < earlierPairCount, literal: literal, reference: reference, table: fmt.Sprint("type_changes.t", pairIndex)}
+				if err := change.compareOutcomes(t, &counts); err != nil {
 					return err
 				}
 			}
@@ -92,19 +94,26 @@ func checkTypeChanges(t *testing.T, reference *sql.DB) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("type changes: equal_count=%d rejected_count=%d", equalCount.Load(), rejectedCount.Load())
-	require.Greater(t, equalCount.Load(), 2*rejectedCount.Load())
+	for index := range counts {
+		equalCount, rejectedCount := counts[index].equal.Load(), counts[index].rejected.Load()
+		t.Logf("type changes: group=%d equal_count=%d rejected_count=%d", index, equalCount, rejectedCount)
+		require.Greater(t, equalCount, 2*rejectedCount)
+	}
 }
+
+// conversionCounts has the outcomes of the sample of valuesByType with and without HasCurrentRules, and then all others.
+type conversionCounts [3]struct{ equal, rejected atomic.Int64 }
 
 // typeChange is the conversion of one value. table is a name in reference.
 type typeChange struct {
 	typePair
-	literal, table string
-	reference      *sql.DB
+	isInEarlierSample bool
+	literal, table    string
+	reference         *sql.DB
 }
 
 // compareOutcomes checks the conversion with and without HasCurrentRules, and with ALGORITHM=COPY if MySQL may otherwise keep a value outside the new type.
-func (change typeChange) compareOutcomes(t *testing.T, equalCount, rejectedCount *atomic.Int64) error {
+func (change typeChange) compareOutcomes(t *testing.T, counts *conversionCounts) error {
 	expected, isAdmitted, err := change.modifyInReference(t.Context(), "DEFAULT")
 	if !isAdmitted {
 		return err
@@ -119,16 +128,19 @@ func (change typeChange) compareOutcomes(t *testing.T, equalCount, rejectedCount
 		}
 	}
 	isLater := laterValuesByType[change.sourceType]+laterValuesByType[change.targetType] != "" || slices.Contains(laterLiterals, change.literal)
-	for _, hasCurrentRules := range []bool{true, false} {
+	for groupIndex, hasCurrentRules := range []bool{true, false} {
+		if isLater || !change.isInEarlierSample {
+			groupIndex = len(counts) - 1
+		}
 		table := change.makeTable(t, &pb.TableChange{HasCurrentRules: hasCurrentRules})
 		if dependsOnRules, err := rowcodec.DependsOnRules(table); !hasCurrentRules && isLater && (dependsOnRules || err != nil) {
 			continue
 		}
 		switch actual := convertLiteral(t, table); {
 		case actual == expected, strings.TrimSuffix(change.targetType, " unsigned") == "double" && isSameDouble(actual, expected):
-			equalCount.Add(1)
+			counts[groupIndex].equal.Add(1)
 		case actual == "error 1235", actual == "error 1264" && actual == expectedOfCopy, isStricter(change.sourceType, change.targetType, change.literal, actual, expected):
-			rejectedCount.Add(1)
+			counts[groupIndex].rejected.Add(1)
 		default:
 			t.Errorf("%s to %s with has_current_rules=%t: %s gives %s, expected %s", change.sourceType, change.targetType, hasCurrentRules, change.literal, actual, expected)
 		}

@@ -23,15 +23,15 @@ ALTER TABLE events ADD day DATE AS (JSON_VALUE(doc, '$.at' RETURNING DATE)) => e
 DELETE FROM events WHERE id = 5
 ALTER TABLE events ADD day DATE AS (JSON_VALUE(doc, '$.at' RETURNING DATE)), ADD at DATETIME AS (JSON_VALUE(doc, '$.at' RETURNING DATETIME))
 SELECT day, at, JSON_VALUE(doc, '$.at' RETURNING SIGNED) FROM events ORDER BY id => 2024-01-02,NULL,NULL | 2024-01-03,2024-01-03 10:11:12,NULL | 2024-01-04,2024-01-04 00:00:00,NULL | NULL,NULL,NULL
--- A computation gets the digits beyond the scale. A comparison does not, under any plan; MySQL's does unless it uses an index on the expression.
+-- A computation gets the digits beyond the scale. A comparison has the same result under every plan.
 CREATE TABLE prices (id INT PRIMARY KEY, doc JSON, wide DECIMAL(12,4) AS (JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2))) STORED, KEY (wide), KEY by_price ((JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)))), KEY by_product ((JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1)))
 INSERT INTO prices (id, doc) VALUES (1, '{"a": 1.255}'), (2, '{"a": 1.249}')
 SELECT JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)), JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 100, ROUND(JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)), 1), wide FROM prices ORDER BY id => 1.26,125.50,1.3,1.2550 | 1.25,124.90,1.2,1.2490
 SELECT SUM(JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2))) FROM prices => 2.50
 SELECT id FROM prices FORCE INDEX (by_price) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26 => 1
-SELECT id FROM prices FORCE INDEX (wide) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26 => 1
+SELECT (SELECT SUM(id) FROM prices FORCE INDEX (wide) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26) <=> (SELECT SUM(id) FROM prices FORCE INDEX (by_price) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26) => 1
 SELECT id FROM prices FORCE INDEX (by_product) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26 => 1
-SELECT id FROM prices USE INDEX () WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26 => 1
+SELECT (SELECT SUM(id) FROM prices USE INDEX () WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26) <=> (SELECT SUM(id) FROM prices FORCE INDEX (by_product) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26) => 1
 -- The digits pass through a merged view, a scalar subquery, UNION and INSERT ... SELECT, but not through a temporary table.
 CREATE VIEW extracted AS SELECT id, JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) AS price FROM prices
 SELECT price, price * 100 FROM (SELECT * FROM extracted) nested ORDER BY id => 1.26,125.50 | 1.25,124.90

@@ -7,6 +7,8 @@ from harness import wait_until
 from reproduction import run_reproduction
 
 DELETION_TIMEOUT_SECONDS = 30
+# A segment that no sweep has seen in use counts as staged, and stays for this long.
+STAGING_SECONDS = 30
 
 
 def measure_segment_mebibytes(cluster):
@@ -19,16 +21,17 @@ def measure_segment_mebibytes(cluster):
 
 def reproduce_bug(cluster, is_control):
     root = cluster.start_with_database()
-    root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, note TEXT)")
     path = cluster.temporary_directory / "rows.csv"
     path.write_text("id,note\n" + "".join(f"{row_id},{os.urandom(60).hex()}\n" for row_id in range(200_000)))
-    cluster.run_command("import", "--table", "d.t", str(path))
-    if not is_control:
-        root.run_sql("ALTER TABLE t FORCE", "ALTER TABLE t FORCE")
-    time.sleep(5)  # A segment that no sweep has seen in use counts as staged, and stays for 30 s.
-    root.run_sql("DROP TABLE t")
-    is_deleted = wait_until(lambda: measure_segment_mebibytes(cluster) == 0, DELETION_TIMEOUT_SECONDS)
-    yield f"no segments {DELETION_TIMEOUT_SECONDS} s after DROP TABLE", f"{measure_segment_mebibytes(cluster)} MiB", not is_deleted
+    for delay_seconds, timeout_seconds in ((0, STAGING_SECONDS + DELETION_TIMEOUT_SECONDS), (5, DELETION_TIMEOUT_SECONDS)):
+        root.run_sql("CREATE TABLE t (id INT PRIMARY KEY, note TEXT)")
+        cluster.run_command("import", "--table", "d.t", str(path))
+        if not is_control:
+            root.run_sql("ALTER TABLE t FORCE", "ALTER TABLE t FORCE")
+        time.sleep(delay_seconds)
+        root.run_sql("DROP TABLE t")
+        is_deleted = wait_until(lambda: measure_segment_mebibytes(cluster) == 0, timeout_seconds)
+        yield f"no segments {timeout_seconds} s after DROP TABLE at delay_seconds={delay_seconds}", f"{measure_segment_mebibytes(cluster)} MiB", not is_deleted
 
 
 run_reproduction(reproduce_bug)

@@ -10,9 +10,9 @@ def reproduce_bug(cluster, is_control):
                  "INSERT INTO sales VALUES ('2024-01-01', 1), ('2024-01-02', 2), ('2024-02-01', 3)")
     join = "JOIN sales ON sales.day = visits.day" if is_control else "JOIN sales USING (day)"
     query = f"SELECT DATE_FORMAT(visits.day, '%Y-%m') AS day, SUM(hits) hits, SUM(total) total FROM visits {join} GROUP BY day"
-    yield compare_result(root, f"{query} ORDER BY 1, 2", "2024-01,30,3 | 2024-02,30,3")
+    yield compare_result(root, f"{query} ORDER BY 1, 2", "2024-01,30,3 | 2024-02,30,3", accepts_error=False)
     root.run_sql(f"CREATE VIEW months AS {query}")
-    yield compare_result(root, "SELECT * FROM months ORDER BY 1, 2", "2024-01,30,3 | 2024-02,30,3")
+    yield compare_result(root, "SELECT * FROM months ORDER BY 1, 2", "2024-01,30,3 | 2024-02,30,3", accepts_error=False)
 
 
 run_reproduction(reproduce_bug)

@@ -10,9 +10,9 @@ def reproduce_bug(cluster, is_control):
                  f"SET time_zone = '{'+00:00' if is_control else 'Europe/Berlin'}'")
     prefix, expected = "SELECT events.id, ROW_NUMBER() OVER (ORDER BY at) FROM events", "1,1 | 2,2 | 3,3"
     for condition in ("users.id BETWEEN 1 AND 1", "(users.id, n) IN ((1, 0))"):
-        yield compare_result(root, f"{prefix} JOIN users ON users.id = user_id WHERE {condition} ORDER BY 1", expected)
+        yield compare_result(root, f"{prefix} JOIN users ON users.id = user_id WHERE {condition} ORDER BY 1", expected, accepts_error=False)
     result = root.try_statement(f"{prefix} WHERE EXISTS (SELECT 1 FROM users WHERE users.id = user_id LIMIT ?) ORDER BY 1", [1])
-    yield f"{expected} for EXISTS (... LIMIT ?)", str(result), str(result) != expected and not result.is_sql_error()
+    yield f"{expected} for EXISTS (... LIMIT ?)", str(result), str(result) != expected
 
 
 run_reproduction(reproduce_bug)
