@@ -34,6 +34,9 @@ The key precedes the end of the older leases, and so the admission of the disk. 
 
 **Tests.** Both scripts, and `TestForcedRenameFailsOlderReadersWithoutRequest`.
 
+**A replaced keyspace.** An independent model tester showed that only a table's current keyspace got the key, so a reader from before a second rewrite still got the partial rows (`reader_of_replaced_table_gets_partial_rows`).
+The [rename of a former version](old-disk-serves-half-filled-past-table.md) now writes the key too, in the same etcd transaction. No current table has that keyspace, so no other reader fails.
+
 **Open.** A gateway whose watch has not delivered the key still reads the partial rows (`isolated_gateway_reads_incomplete_table`, found while checking this fix). The first fix had that gap too, unless an earlier change had superseded the lease.
 Such a gateway cannot tell a partition from an outage of meta, so asking meta after the lease's end would make every open reader wait during an outage. The runbook's stop of all nodes ends its transactions.
 Examined by reading, and not built: a store listens only after its admission, so a gateway could ask meta only if it has opened a connection to a store since its last answer from meta.

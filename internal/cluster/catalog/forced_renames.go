@@ -11,7 +11,7 @@ import (
 	"rangefill/internal/cluster/metakv"
 )
 
-// incompletePrefix maps a keyspace of rows to the name that ForceRename gave its table. The key outlives the table, as readers may.
+// incompletePrefix maps a keyspace of rows to the name that ForceRename or RenameIncompleteHistory gave its table. The key outlives the table, as readers may.
 const incompletePrefix = catalogPrefix + "incomplete-keyspaces/"
 
 func makeIncompleteKey(keyspaceID uint32) string {
@@ -66,15 +66,15 @@ func (catalog *Catalog) RenameHistory(ctx context.Context, table Table) error {
 }
 
 // renameFormerTable has no effect if the record has been pruned or written since it was read.
-func (catalog *Catalog) renameFormerTable(ctx context.Context, former formerTable, database, name string) error {
+func (catalog *Catalog) renameFormerTable(ctx context.Context, former formerTable, database, name string, operations ...metakv.Operation) error {
 	key := makeHistoryKey(former.Table)
 	former.Table.Database, former.Table.Name = database, name
 	value, _ := former.MarshalVT() // A FormerTable always encodes.
-	_, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, former.revision)}, metakv.Put(key, value))
+	_, _, err := catalog.commitOperations(ctx, []metakv.Condition{metakv.RequireModifiedAt(key, former.revision)}, append(operations, metakv.Put(key, value))...)
 	return err
 }
 
-// RenameIncompleteHistory gives MakeIncompleteName to the former versions whose rows are in one of keyspaceIDs.
+// RenameIncompleteHistory gives MakeIncompleteName to the former versions whose rows are in one of keyspaceIDs, and fails their open readers.
 // It returns the former and the new name of each such table, or only the new one after an earlier call.
 func (catalog *Catalog) RenameIncompleteHistory(ctx context.Context, keyspaceIDs []uint32) (outcomes []string, _ error) {
 	outcomeByID := map[uint64]string{}
@@ -92,7 +92,7 @@ func (catalog *Catalog) RenameIncompleteHistory(ctx context.Context, keyspaceIDs
 				outcomeByID[table.TableId] = cmp.Or(outcomeByID[table.TableId], table.GetQualifiedName())
 			default:
 				outcomeByID[table.TableId], hasRenamed = fmt.Sprint(table.GetQualifiedName(), " to ", name), true
-				if err := catalog.renameFormerTable(ctx, former, table.Database, name); err != nil {
+				if err := catalog.renameFormerTable(ctx, former, table.Database, name, metakv.Put(makeIncompleteKey(table.KeyspaceId), []byte(name))); err != nil {
 					return nil, err
 				}
 			}
@@ -110,7 +110,7 @@ func (table Table) HasNamePrefix(prefix string) bool {
 }
 
 // CheckCompleteness precedes and follows reads, since a transaction keeps its version after the end of the lease. It fails with
-// ErrSchemaChanged if ForceRename has marked the rows since that version. It makes no request, so it lags as the watch does.
+// ErrSchemaChanged if the rows have been marked as incomplete since that version. It makes no request, so it lags as the watch does.
 func (lease *Lease) CheckCompleteness() error {
 	manager, held := lease.manager, lease.Table
 	if !manager.HasIncompleteKeyspaces() {
