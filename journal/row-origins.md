@@ -23,7 +23,7 @@ A written row at time t *continues* a row of the snapshot at time s in exactly t
 | Case | Evidence |
 |---|---|
 | It has the same primary key. | The ordinary write conflict. |
-| `UPDATE`, an upsert or a cascade has moved it. A `REPLACE` under an existing primary key is an update in place, unless the statement passes a unique value of that key's row to a key that was absent. | The trace below. |
+| `UPDATE`, an upsert or a cascade has moved it. A `REPLACE` under an existing primary key is an update in place, unless the statement passes a unique value of that key's row to a key that was absent, or to one that this exception covers. A row that the statement overwrites again counts too. | The trace below. |
 | It has that row's value of a unique index, including prefixes and expressions. NULL is no value. | The index's own encoding, at s and at t, in each version of the table that the transaction has used since its first plain read. |
 | It was inserted since s, and that row was deleted or moved since s, by one commit or several. | The replacements of both keys. Nothing records which row a client has inserted again, so every such pair counts. |
 
@@ -64,7 +64,7 @@ A trace follows at most 64 moves, and up to 32 requests run at once. A row with 
 
 - Case 2 gives a needless 1213 if one client deletes a row that the transaction has read, and another inserts one that it writes, also under their former keys. The written row has then changed since the snapshot, so snapshot isolation would fail too.
 - `UPDATE` or `REPLACE` statements that keep two primary keys and exchange values without a unique index move no row. A client that regards such a value as the identity can overwrite the other's change, as in MySQL and 23a1ea9f.
-  The same holds if they pass a unique value between two existing keys, and it changes again before t.
+  The same holds if they pass a unique value between two existing keys, and [it changes again before t](bugs/shifting-replace-loses-update.md#open).
   No rule can tell that from [two rows whose values meet by chance](bugs/replace-starves-unrelated-write.md).
 
 ## Cost

@@ -8,7 +8,7 @@
   Each version of the table that the transaction uses adds a hasher, so a dropped index still identifies rows. That can fail one attempt, and not its retry.
 - **Safety.** A mark makes the key count as removed and its row as inserted, as two statements would. No mark or hash of the previous code is omitted.
 - **Failed fix.** 180f694d marked both keys whenever a `REPLACE` passed a unique value, also between existing keys. A rotation of ranks then starved unrelated writes, and the commit [was undone](one-commit-reinsertion-loses-updates.md).
-  Now each new key of a `REPLACE` marks at most one other for each unique index.
+  Now a `REPLACE` marks keys only if it has a new one, from which it [follows the values](shifting-replace-loses-update.md).
 - **Cost.** A `REPLACE` of both new and existing keys encodes the unique values of the replaced rows once more (not measured).
 - **Test.** The script, `TestGateway/serial_order` for the hashers, and `TestRefilledKeys`. Of that test's 1,600 histories, dc2fe9bf loses an update in 104 (measured).
   The simulation does not run `sqltable`; its scenario for `replacement_mark` covers the use of the mark.

@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -21,7 +22,11 @@ func (worker *movedWorker) refillAmongChanges() {
 	for range worker.random.IntN(2) {
 		worker.changeRows(true)
 	}
-	worker.refillPosition(identities[0], identities[1], usesReplace)
+	if usesReplace && worker.random.IntN(2) == 0 {
+		worker.shiftRows(identities[:2+worker.random.IntN(movedRowCount-1)])
+	} else {
+		worker.refillPosition(identities[0], identities[1], usesReplace)
+	}
 	switch worker.random.IntN(3) {
 	case 0:
 		worker.reinsertRows(identities[:1], worker.drawFreePosition())
@@ -61,6 +66,27 @@ func (worker *movedWorker) refillPosition(first, second int, usesReplace bool) {
 	default:
 		worker.runOther(verb + firstInsert + ", " + secondTuple + suffix)
 	}
+}
+
+// shiftRows runs one REPLACE that moves the first of identities to a free position, and each other one to the former position of its predecessor.
+// The last is deleted beforehand, so it is a new row. The statement may then replace the first row again, without its name, which an UPDATE restores.
+func (worker *movedWorker) shiftRows(identities []int) {
+	worker.runOther(fmt.Sprint("DELETE FROM items WHERE position = ", worker.rows[identities[len(identities)-1]].position))
+	position := worker.drawFreePosition()
+	for _, identity := range identities {
+		formerPosition := worker.rows[identity].position
+		worker.storeInsertedRow(identity, position)
+		position = formerPosition
+	}
+	first, order := identities[0], slices.Clone(identities)
+	worker.random.Shuffle(len(order), func(left, right int) { order[left], order[right] = order[right], order[left] })
+	text, row := "REPLACE "+worker.formatInsert(order...), worker.rows[first]
+	if worker.random.IntN(2) == 0 {
+		worker.runOther(text)
+		return
+	}
+	worker.runOther(fmt.Sprintf("%s, (%d, %d, NULL)", text, row.position, row.quantity),
+		fmt.Sprintf("UPDATE items SET name = %s WHERE position = %d", worker.formatName(first), row.position))
 }
 
 // storeInsertedRow records in the model that a row was deleted, and inserted again at position.

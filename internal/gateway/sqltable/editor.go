@@ -27,6 +27,8 @@ type rowChange struct {
 	before, after [][]byte
 	// sourceKey is the key that the row of after had before the statement, or nil if the statement has inserted it.
 	sourceKey []byte
+	// overwrittenRows are the rows that the statement has inserted under rowKey, and then replaced or updated.
+	overwrittenRows [][][]byte
 	// isChecked is set if after is known to violate neither a declared primary key nor a public index.
 	isChecked bool
 	// isGenerated is set if the statement generated the AUTO_INCREMENT value of after.
@@ -90,7 +92,9 @@ func (editor *editor) recordChange(ctx *sql.Context, oldKey []byte, before, afte
 			if err := editor.setUniquePrefixes(ctx, change, nil); err != nil {
 				return nil, err
 			}
-			sourceKey = change.sourceKey
+			if sourceKey = change.sourceKey; sourceKey == nil && change.after != nil {
+				change.overwrittenRows = append(change.overwrittenRows, change.after)
+			}
 			change.after, change.isChecked, change.isGenerated, change.isCascaded = nil, false, false, false
 		case change.before != nil && after != nil:
 			return nil, sqlerror.NewNotSupported("updating one row through two references to table %s, or through one and a foreign key", editor.schema.Descriptor.Name)

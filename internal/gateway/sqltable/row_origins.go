@@ -29,22 +29,47 @@ func (editor *editor) findOrigins(ctx context.Context) (origins map[*rowChange]*
 	if !hasNewKey || len(editor.byUniquePrefix) == 0 {
 		return origins, nil
 	}
-	// A REPLACE under an existing key counts as an update, unless a unique value of that key's row has passed to a new key.
+	refilled, err := editor.findRefilledKeys(ctx)
+	for _, change := range refilled {
+		setEntry(&origins, change, &pb.RowOrigin{})
+	}
+	return origins, err
+}
+
+// findRefilledKeys returns the reinsertions whose former row has passed a unique value to a new key, or to the key of another result.
+// Any other REPLACE under an existing key counts as an update.
+func (editor *editor) findRefilledKeys(ctx context.Context) (refilled []*rowChange, _ error) {
+	var formerOwners map[string]*rowChange
+	var receivers []*rowChange
 	for _, change := range editor.changes {
-		if !change.isReinsertion() {
-			continue
-		}
-		err := editor.schema.visitUniquePrefixes(ctx, change.rowKey, change.before, func(_ *accesspath.Key, prefix []byte) error {
-			if owner := editor.byUniquePrefix[string(prefix)]; owner != nil && owner.before == nil {
-				setEntry(&origins, change, &pb.RowOrigin{})
+		if change.before == nil {
+			receivers = append(receivers, change)
+		} else if change.isReinsertion() {
+			err := editor.schema.visitUniquePrefixes(ctx, change.rowKey, change.before, func(_ *accesspath.Key, prefix []byte) error {
+				setEntry(&formerOwners, string(prefix), change)
+				return nil
+			})
+			if err != nil {
+				return nil, err
 			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
 		}
 	}
-	return origins, nil
+	isRefilled := map[*rowChange]bool{}
+	for index := 0; index < len(receivers) && len(formerOwners) > 0; index++ {
+		receiver := receivers[index]
+		for _, fields := range append(slices.Clip(receiver.overwrittenRows), receiver.after) {
+			err := editor.schema.visitUniquePrefixes(ctx, receiver.rowKey, fields, func(_ *accesspath.Key, prefix []byte) error {
+				if owner := formerOwners[string(prefix)]; owner != nil && !isRefilled[owner] {
+					isRefilled[owner], refilled, receivers = true, append(refilled, owner), append(receivers, owner)
+				}
+				return nil
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return refilled, nil
 }
 
 // isReinsertion reports whether the statement has inserted a row under a key that had one before.
