@@ -22,7 +22,7 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 	if err != nil {
 		return nil, err
 	}
-	keyspaceIDs, unsealedKeyspaceIDs, replacedTables := leader.registry.DescribeOldDisk(request.Name)
+	keyspaceIDs, unsealedKeyspaceIDs, replacedTables, diskSequence := leader.registry.DescribeOldDisk(request.Name)
 	tables, err := leader.catalog.ListTables(ctx, "")
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -67,7 +67,7 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 			response.AlteredTables = append(response.AlteredTables, table.GetQualifiedName())
 		}
 	}
-	return leader.admitOldDisk(request.Name, response)
+	return leader.admitOldDisk(request.Name, diskSequence, response)
 }
 
 // acceptanceRetention is how long a leader answers a repeated AcceptOldDisk whose response may have been lost.
@@ -77,20 +77,24 @@ const acceptanceRetention = time.Minute
 type diskAcceptance struct {
 	response *pb.AcceptOldDiskResponse
 	uptime   time.Duration
+	// diskSequence distinguishes the copies of one store's disk.
+	diskSequence uint64
 }
 
-// admitOldDisk completes response from a recent request for the same store, after which its keyspaces are already orphaned.
-func (leader *leader) admitOldDisk(name string, response *pb.AcceptOldDiskResponse) (*pb.AcceptOldDiskResponse, error) {
+// admitOldDisk completes response from a recent request for the same store and diskSequence, after which its keyspaces are already orphaned.
+func (leader *leader) admitOldDisk(name string, diskSequence uint64, response *pb.AcceptOldDiskResponse) (*pb.AcceptOldDiskResponse, error) {
 	err := leader.registry.AcceptOldDisk(name)
 	if value, isKnown := leader.diskAcceptances.Load(name); isKnown && leader.runtime.GetUptime()-value.(diskAcceptance).uptime < acceptanceRetention {
 		previous := value.(diskAcceptance).response
 		if status.Code(err) == codes.FailedPrecondition {
 			return previous, nil
 		}
-		response.RewrittenTables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.RewrittenTables, previous.RewrittenTables))))
+		if value.(diskAcceptance).diskSequence == diskSequence {
+			response.RewrittenTables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.RewrittenTables, previous.RewrittenTables))))
+		}
 	}
 	if err == nil {
-		leader.diskAcceptances.Store(name, diskAcceptance{response, leader.runtime.GetUptime()})
+		leader.diskAcceptances.Store(name, diskAcceptance{response, leader.runtime.GetUptime(), diskSequence})
 	}
 	return response, err
 }

@@ -283,13 +283,13 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 }
 
 // DescribeOldDisk returns nothing unless the store with the name is being refused for an old disk.
-func (registry *Registry) DescribeOldDisk(name string) (keyspaceIDs, unsealedKeyspaceIDs []uint32, replacedTables *pb.ReplacedTables) {
+func (registry *Registry) DescribeOldDisk(name string) (keyspaceIDs, unsealedKeyspaceIDs []uint32, replacedTables *pb.ReplacedTables, diskSequence uint64) {
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
 	if refused := registry.refusals[name]; refused.isOldDisk && registry.isCurrent(refused) {
-		return refused.keyspaceIDs, refused.unsealedKeyspaceIDs, refused.replacedTables
+		return refused.keyspaceIDs, refused.unsealedKeyspaceIDs, refused.replacedTables, refused.diskSequence
 	}
-	return nil, nil, nil
+	return nil, nil, nil, 0
 }
 
 // AcceptOldDisk lets the store with the name register with the old disk for which it is being refused.
