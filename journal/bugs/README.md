@@ -521,6 +521,11 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`INSERT ... SELECT`, views and subqueries rounded `JSON_VALUE ... RETURNING DECIMAL`](returned-decimal-is-stored-rounded.md)
 - [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)
 - [An update was lost if one statement moved a row and used its key again](refilled-key-loses-update.md)
+- [An update was lost after a `REPLACE` that shifted rows](shifting-replace-loses-update.md)
+- [A `REPLACE` that archives unique values starves the write of an unread row](archiving-replace-starves-unread-write.md)
+- [`CREATE UNIQUE INDEX` fails the write of an unread row](unique-build-fails-unrelated-write.md)
+- [A killed rename aborts an open writer](killed-rename-aborts-writer.md)
+- [A second `accept-old-disk` advised the drop of an intact table](second-acceptance-names-intact-table.md)
 - [`DROP INDEX` let two check-then-insert transactions both commit](dropped-index-hides-write-skew.md)
 - [A row that was only locked counts as changed](locked-row-counts-as-changed.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
