@@ -535,6 +535,9 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A rename after one that had timed out aborted an open writer](repeated-rename-aborts-writer.md)
 - [An assigned primary key misled the replay of cascades](assigned-key-misleads-cascade-replay.md)
 - [One text of 20 digits failed a query with `JSON_VALID`](json-valid-fails-on-long-digits.md)
+- [An index changed `JSON_VALID` of a long number](index-changes-json-valid.md)
+- [Windows and grouped joins read digits of a view that MySQL has rounded](joined-view-keeps-returned-digits.md)
+- [`RETURNING DECIMAL` is padded in JSON and in a string column](returned-decimal-is-padded.md)
 - [A `CHECK` on two nullable `TIMESTAMP` columns could be added only in UTC](nullable-order-check-needs-utc.md)
 - [Definitions of Rails and Knex were syntax errors](framework-ddl-is-syntax-error.md)
 - [Unquoted names with `$` or outside ASCII were syntax errors](unquoted-names-are-syntax-errors.md)

@@ -4,6 +4,8 @@ package query
 // The slot of an item holds the rounded value, so the enclosing query reads the digits from an added item. No form is rejected.
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -64,6 +66,51 @@ func (binder *binder) readReturnedColumn(rounded sql.Expression, visible *column
 		return scalar.NewReturnedValue(binder.ctx, rounded, hidden.makeField())
 	}
 	return rounded
+}
+
+// roundBufferedColumns removes such digits from each column that is an operand beside a window function, or a key of GROUP BY beside an aggregate.
+// MySQL stores the largest subexpressions without such a function in a temporary table.
+func (binder *binder) roundBufferedColumns(body *block) {
+	if len(binder.returnedColumns) == 0 {
+		return
+	}
+	var resultSlots sql.ColSet
+	for _, call := range body.windows {
+		resultSlots.Add(call.output.slot)
+	}
+	// An equality with a constant may leave one group, which MySQL does not store.
+	if body.aggregatesInTemporaryTable() && !slices.ContainsFunc(body.from.conjuncts, func(conjunct *predicate) bool {
+		own, _ := conjunct.splitEquality(body.from.getSlots())
+		return getFieldSlot(own) != 0
+	}) {
+		for _, call := range body.aggregates {
+			resultSlots.Add(call.output.slot)
+		}
+	}
+	for _, selected := range body.items {
+		if selected.value == nil || !selected.hasWindow && !selected.hasAggregate {
+			continue
+		}
+		bufferedSlots := body.keySlots
+		if selected.hasWindow {
+			bufferedSlots = body.from.getSlots()
+		}
+		value, _, err := transform.Expr(binder.ctx, selected.value, func(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			operands, identity := slices.Clone(node.Children()), transform.SameTree
+			for index, operand := range operands {
+				if rounded := scalar.RemoveReturnedDigits(operand); scalar.HasReturnedDigits(operand) && rounded != operand && bufferedSlots.Contains(getFieldSlot(rounded)) {
+					operands[index], identity = rounded, transform.NewTree
+				}
+			}
+			if identity == transform.SameTree || !findSlots(node).Intersects(resultSlots) {
+				return node, transform.SameTree, nil
+			}
+			changed, err := node.WithChildren(ctx, operands...)
+			return changed, identity, err
+		})
+		checkError(err)
+		selected.value = value
+	}
 }
 
 // readReturnedOutput returns rounded, which reads the output of a scalar subquery at index, with such digits.

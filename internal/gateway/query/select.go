@@ -224,6 +224,7 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate or a window; CAST the column to CHAR or add 0"))
 	}
 	checkStoredItems(binder.ctx, block, syntax != binder.syntax)
+	binder.roundBufferedColumns(block)
 	if block.roundAggregates(); syntax == binder.syntax {
 		binder.roundResultItems(block, syntax.Into != nil)
 	}

@@ -40,6 +40,22 @@ SELECT price FROM extracted WHERE id = 1 UNION ALL SELECT 0.001 => 1.255 | 0.001
 SELECT id FROM extracted WHERE price = (SELECT MAX(price) FROM extracted) => 1
 SELECT cents FROM (SELECT price, price * 100 AS cents FROM extracted) computed GROUP BY price ORDER BY price => 124.90 | 125.50
 SELECT price * 100 FROM (SELECT price FROM extracted GROUP BY price) grouped WHERE price > 1 ORDER BY price => 125.00 | 126.00
+-- A column that is an operand beside a window function is rounded, as is a key of GROUP BY beside an aggregate. A larger subexpression is not.
+SELECT price * COUNT(*) OVER () * 100, price * 100 + COUNT(*) OVER () FROM extracted ORDER BY id => 252.00,127.50 | 250.00,126.90
+SELECT price * SUM(100) FROM extracted GROUP BY id, price ORDER BY id => 126.00 | 125.00
+SELECT price * SUM(100) FROM extracted GROUP BY id ORDER BY id => 125.50 | 124.90
+SELECT price * SUM(100) FROM extracted WHERE id = 1 GROUP BY id => 125.50
+-- JSON gets no padding.
+SELECT JSON_ARRAY(JSON_VALUE('2.2', '$' RETURNING DECIMAL(6,2))), CONCAT(JSON_VALUE('2.2', '$' RETURNING DECIMAL(6,2))) => [2.2],2.20
+CREATE TABLE labels (doc JSON, assigned VARCHAR(9))
+INSERT INTO labels VALUES ('2.2', JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2)))
+SELECT assigned FROM labels => 2.2
+-- An index holds 0 for JSON_VALID of a long number, so it serves only an expression that does not depend on that.
+CREATE TABLE texts (id INT PRIMARY KEY, body VARCHAR(99), KEY by_validity ((JSON_VALID(body))), KEY by_if ((IF(JSON_VALID(body), body->>'$.a', NULL))), KEY by_case ((CASE WHEN JSON_VALID(body) THEN body->>'$.a' END)))
+INSERT INTO texts VALUES (1, '89014103211118510720'), (2, '{"a": 1}'), (3, 'x')
+SELECT id FROM texts FORCE INDEX (by_validity) WHERE JSON_VALID(body) = 1 ORDER BY id => 1 | 2
+EXPLAIN SELECT id FROM texts FORCE INDEX (by_if) WHERE IF(JSON_VALID(body), body->>'$.a', NULL) = '1' ~> 1 key spans
+EXPLAIN SELECT id FROM texts FORCE INDEX (by_case) WHERE CASE WHEN JSON_VALID(body) THEN body->>'$.a' END = '1' ~> 1 key spans
 CREATE TABLE stored_prices (id INT, wide DECIMAL(9,3))
 INSERT INTO stored_prices SELECT id, price FROM extracted
 INSERT INTO stored_prices SELECT DISTINCT 3, price FROM extracted

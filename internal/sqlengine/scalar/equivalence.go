@@ -13,7 +13,38 @@ import (
 // IsSameExpression reports whether two expressions over one table have the same value for every row. Sessions
 // with different collations may have bound them, so the collation of the result itself may differ. left belongs to a table definition.
 func IsSameExpression(ctx *sql.Context, left, right sql.Expression) bool {
-	return isSameTree(ctx, left, right) && !transform.InspectExpr(ctx, right, readsRoundingPadding)
+	return isSameTree(ctx, left, right) && !transform.InspectExpr(ctx, right, readsRoundingPadding) && !readsLongNumberValidity(right)
+}
+
+// readsLongNumberValidity reports whether the value of root may depend on a statement's JSON_VALID of text,
+// which is 1 for a number of over 17 digits, and 0 in a table definition.
+func readsLongNumberValidity(root sql.Expression) bool {
+	if bound, isCall := root.(*call); isCall && bound.name == "json_valid" && bound.operands[0].defersLongNumber && bound.operands[0].kind != kindJSON {
+		return true
+	} else if isCall && bound.isGuardedExtraction() {
+		return false
+	}
+	return slices.ContainsFunc(root.Children(), readsLongNumberValidity)
+}
+
+// isGuardedExtraction reports whether bound is IF(JSON_VALID(column), an element of column, NULL), or such a CASE. Neither branch returns such a number.
+func (bound *call) isGuardedExtraction() bool {
+	if bound.name != "if" && bound.name != "case" || len(bound.operands) != 3 {
+		return false
+	}
+	guard, element, fallback := bound.operands[0], bound.operands[1], bound.operands[2]
+	if bound.name == "case" {
+		fallback, guard, element = guard, element, fallback
+	}
+	if element.isCallOf("json_unquote") {
+		element = element.source.(*call).operands[0]
+	}
+	if fallback.kind != kindNull || !guard.isCallOf("json_valid") || !element.isCallOf("json_extract") && !element.isCallOf("json_value") {
+		return false
+	}
+	checked, isField := guard.source.Children()[0].(*expression.GetField)
+	arguments := element.source.Children()
+	return isField && isSameNode(nil, checked, arguments[0]) && !slices.ContainsFunc(arguments, readsLongNumberValidity)
 }
 
 func isSameTree(ctx *sql.Context, left, right sql.Expression) bool {

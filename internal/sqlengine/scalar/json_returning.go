@@ -122,9 +122,9 @@ func extractNumber(in *invocation) any {
 			// MySQL returns a value outside the type.
 			return in.rejectValue("JSON_VALUE with RETURNING %s of %s; use a wider type", in.result.valueType, number)
 		}
-		if -int(number.Exponent) > in.result.scale {
-			// As for a quotient, an enclosing expression or a column gets the digits beyond the scale.
-			fitted = roundDecimal(number, min(-int(number.Exponent), maxScale), apd.RoundHalfUp)
+		if -int(number.Exponent) > in.result.scale || !in.operands[0].isInTable && in.ctx.Value(unpaddedDifferenceKey{}) != nil {
+			// As for a quotient, an enclosing expression or a column gets the digits beyond the scale. A statement stores it in JSON or a string without padding.
+			fitted = roundDecimal(number, min(max(-int(number.Exponent), 0), maxScale), apd.RoundHalfUp)
 		}
 		return selectValue[any](isInRange, fitted, nil)
 	case kindUnsigned:
