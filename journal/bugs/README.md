@@ -447,6 +447,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [The stores accepted a survivor of meta that had forgotten a drop](recovered-meta-forgets-drop.md)
 - [`recover-meta` issued range ids again](recovered-meta-reissues-range-ids.md)
 - [`recover-meta` issued the `AUTO_INCREMENT` value of a deleted row again](recovered-meta-reissues-deleted-id.md)
+- [Inserts that waited for their `AUTO_INCREMENT` counter blocked other tables](waiting-counter-blocks-other-tables.md)
 - [A restore of large definitions never ended](restore-of-large-definitions-never-ends.md)
 - [A restore reported 100% while its index job was paused](restore-reports-completion-before-indexes.md)
 - [A retried transaction starved beside small writers](retried-transaction-starves.md)

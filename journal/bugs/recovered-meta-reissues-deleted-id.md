@@ -39,6 +39,6 @@ It ends after a minute with error 1205, also for the statements that are queued 
 | A recovery that waits for all stores | It would wait for each dead store, and the removal of the only one with the counter would repeat the values anyway. |
 
 **Cost.** While no majority of the stores can sync a position, a table whose ranges are available takes inserts only up to the margin, and none through a gateway that has not used it yet. Before, they waited about 3 s.
-Other inserts into that table through the gateway, and its `SHOW CREATE TABLE`, queue behind a waiting one. Each wait also reads one key of meta.
+Other inserts into that table through the gateway queue behind a waiting one, and [nothing else does](waiting-counter-blocks-other-tables.md). Each wait also reads one key of meta.
 
 **Test.** The script.

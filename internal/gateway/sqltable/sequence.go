@@ -38,6 +38,8 @@ const (
 	returnTimeout     = 5 * time.Second
 	// persistTimeout bounds the wait for a majority of the stores, as a transaction bounds that for a range.
 	persistTimeout = time.Minute
+	// A shorter wait than stallDelay results from load, so the statements behind it keep their admission slots.
+	stallDelay = 400 * time.Millisecond
 	// maxPeekAttemptCount bounds the reads of a counter whose table changes during each of them.
 	maxPeekAttemptCount = 20
 )
@@ -64,6 +66,8 @@ type sequence struct {
 	writeCount atomic.Uint64
 	// timeoutCount counts the timeouts of persistCounter. Each also fails the calls that wait for lock and need a block.
 	timeoutCount atomic.Uint64
+	// stalled is closed while the holder of lock has waited in persistCounter for more than stallDelay.
+	stalled atomic.Pointer[chan struct{}]
 
 	// lock is a mutex that a killed statement can stop waiting for. It guards the fields below.
 	lock chan struct{}
@@ -112,20 +116,39 @@ func (cluster *Cluster) getSequence(schema *Schema, columnIndex int) *sequence {
 	id := makeSequenceID(schema.Descriptor, columnIndex != schema.generatedColumn)
 	value, isPresent := cluster.sequences.Load(id)
 	if !isPresent {
-		value, _ = cluster.sequences.LoadOrStore(id, &sequence{cluster: cluster, id: id, lock: make(chan struct{}, 1)})
+		created := &sequence{cluster: cluster, id: id, lock: make(chan struct{}, 1)}
+		created.resetStall()
+		value, _ = cluster.sequences.LoadOrStore(id, created)
 	}
 	return value.(*sequence)
 }
 
-// runLocked calls use while it holds lock.
+func (sequence *sequence) resetStall() {
+	stalled := make(chan struct{})
+	sequence.stalled.Store(&stalled)
+}
+
+// runLocked calls use while it holds lock. A statement that waits behind a stalled holder yields its admission slot.
 func (sequence *sequence) runLocked(ctx context.Context, schema *Schema, use func() error) error {
+	isStalled, err := sequence.runUnlessStalled(ctx, *sequence.stalled.Load(), schema, use)
+	if isStalled {
+		defer concurrency.BeginWait(ctx)()
+		_, err = sequence.runUnlessStalled(ctx, nil, schema, use)
+	}
+	return err
+}
+
+// runUnlessStalled calls use while it holds lock, unless stalled is closed first.
+func (sequence *sequence) runUnlessStalled(ctx context.Context, stalled <-chan struct{}, schema *Schema, use func() error) (isStalled bool, _ error) {
 	select {
 	case sequence.lock <- struct{}{}:
 		defer func() { <-sequence.lock }()
 		sequence.schema = cmp.Or(schema, sequence.schema)
-		return use()
+		return false, use()
+	case <-stalled:
+		return true, nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return false, ctx.Err()
 	}
 }
 
@@ -254,6 +277,14 @@ func (sequence *sequence) persistCounter(ctx context.Context, counter uint64) er
 	if counter <= sequence.recoveredCounter || sequence.id.isRowID {
 		return nil
 	}
+	defer concurrency.BeginWait(ctx)()
+	stalled := *sequence.stalled.Load()
+	stallTimer := time.AfterFunc(stallDelay, func() { close(stalled) })
+	defer func() {
+		if !stallTimer.Stop() {
+			sequence.resetStall()
+		}
+	}()
 	waitContext, cancel := context.WithTimeout(ctx, persistTimeout)
 	defer cancel()
 	for sequence.cluster.Catalog.PersistOnMajority(waitContext) != nil {
@@ -372,14 +403,18 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 
 // peekNextValue returns the next AUTO_INCREMENT value of schema without reserving it.
 func (cluster *Cluster) peekNextValue(ctx context.Context, schema *Schema) (value uint64, err error) {
-	sequence := cluster.getSequence(schema, schema.generatedColumn)
-	err = sequence.runLocked(ctx, schema, func() (err error) {
+	shared := cluster.getSequence(schema, schema.generatedColumn)
+	isStalled, err := shared.runUnlessStalled(ctx, *shared.stalled.Load(), schema, func() (err error) {
 		// A dump needs a value above those of all gateways.
-		if _, value, err = sequence.readCounter(ctx); value == sequence.end {
-			value = sequence.next
+		if _, value, err = shared.readCounter(ctx); value == shared.end {
+			value = shared.next
 		}
 		return err
 	})
+	if isStalled {
+		// This is the result on a gateway without a block.
+		_, value, err = (&sequence{cluster: cluster, id: shared.id, schema: schema}).readCounter(ctx)
+	}
 	return value, err
 }
 
