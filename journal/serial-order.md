@@ -41,7 +41,8 @@ Order the transactions by serial timestamp; one without records has c. No clock 
 - **Retries and lost replies.** A repeated command finds its own timestamps, which it ignores; no other transaction has them. The marker of an aborted or delayed command only adds conflicts. All commands succeed before the primary key commits.
 - **Leader changes, splits, merges and snapshots** carry markers as they do share markers. Row locks play no part. A replica deletes a marker below the safe point, and rejects a command whose serial timestamp is below it, so all decide alike.
 - **A dropped index** keeps the markers of its readers, which a writer without its entries does not test. The first version without them is published after those readers have ended, and its activation is the `IndexDropTimestamp`.
-  A transaction that writes the table is not backdated to before that. An autocommit statement reads after it anyway. A truncation or a rename fails the transaction.
+  A transaction that changes rows of the table, also by a cascade, is not backdated to before that. One that only reads it tests no marker as a writer, and is not backdated to before an index that it has read was complete.
+  An autocommit statement reads after it anyway. A truncation or a rename fails the transaction.
 - **An accepted loss** can lose a marker together with acknowledged commits.
 
 The scenario `replaced_locks` fails without `pending_write_order`, and `serial_order` without each of the four other named safeguards.

@@ -528,6 +528,7 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A killed rename aborts an open writer](killed-rename-aborts-writer.md)
 - [A second `accept-old-disk` advised the drop of an intact table](second-acceptance-names-intact-table.md)
 - [`DROP INDEX` let two check-then-insert transactions both commit](dropped-index-hides-write-skew.md)
+- [`DROP INDEX` fails a transaction that must be backdated](index-drop-fails-backdated-writer.md)
 - [A row that was only locked counts as changed](locked-row-counts-as-changed.md)
 - [`DELETE` and `INSERT` of one key starve the write of an unread row](refresh-starves-unread-write.md)
 - [A delay above 750 ms leaves a gateway 32 slots](very-slow-disks-leave-fewest-slots.md)

@@ -6,5 +6,5 @@
 - **Fix.** A transaction that writes a table is not backdated to before its `IndexDropTimestamp`, which now advances again when writers cease to add the index's entries.
 - **Failed attempts.** The former `IndexDropTimestamp` is too early: the drop then still waits for readers of the index, as in the script's last case.
   The activation of the written version is too late: after any past drop, `CREATE INDEX` failed a transaction of `TestGateway/index_changes_in_transactions`.
-- **Cost.** A transaction that is open across a drop, then writes that table, and whose earlier reads have changed, gets 1213 once. A backup or a dump whose snapshot lies within a drop treats it as a later one.
+- **Cost.** A transaction that is open across a drop, then writes that table, and whose earlier reads have changed, [gets 1213 once](index-drop-fails-backdated-writer.md). A backup or a dump whose snapshot lies within a drop treats it as a later one.
 - **Test.** The script. The simulation does not run `sqltable`.

@@ -45,10 +45,10 @@ func (transaction *Transaction) findCommonTimestamp(ctx context.Context, writes 
 	if state := transaction.interactive; state != nil && state.minSerialTimestamp > firstTimestamp {
 		return checkLast()
 	}
-	if slices.ContainsFunc(records, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
+	allRecords := slices.Concat(records, slices.DeleteFunc(reads.listRecords(ValidateIfEarlier), func(record *ReadRecord) bool { return record.timestamp < firstTimestamp }))
+	if slices.ContainsFunc(allRecords, func(record *ReadRecord) bool { return record.MinTimestamp > firstTimestamp }) {
 		return checkLast()
 	}
-	allRecords := slices.Concat(records, slices.DeleteFunc(reads.listRecords(ValidateIfEarlier), func(record *ReadRecord) bool { return record.timestamp < firstTimestamp }))
 	var laterKeys, laterSharedKeys [][]byte
 	writes.Ascend(func(buffered write) bool {
 		if buffered.isShared && buffered.readTimestamp > firstTimestamp {

@@ -87,24 +87,14 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 		return nil, err
 	}
 	if access.IsPinning && !access.IsRetryable {
-		isWrite := transaction.statement != nil && transaction.statement.IsWrite
-		if err := transaction.started.RequireMinTimestamp(getMinSerialTimestamp(table.schema.Descriptor, isWrite)); err != nil {
+		// The row locks and share markers of older writers are in the keyspace that a rewrite has replaced.
+		if err := transaction.started.RequireMinTimestamp(table.schema.Descriptor.SwitchTimestamp); err != nil {
 			return nil, err
 		}
 		// access has only a lower bound, and the statement may have taken its timestamp before this lease.
 		return table.schema, table.reference.CheckTimestampContext(ctx, transaction.started.GetStartTimestamp())
 	}
 	return table.schema, nil
-}
-
-// getMinSerialTimestamp returns the earliest position in the serial order for a transaction that pins table.
-func getMinSerialTimestamp(table *pb.Table, isWrite bool) uint64 {
-	if isWrite {
-		// A write tests no prefix marker of a dropped index.
-		return max(table.SwitchTimestamp, table.IndexDropTimestamp)
-	}
-	// The row locks and share markers of older writers are in the keyspace that a rewrite has replaced.
-	return table.SwitchTimestamp
 }
 
 // followSwitch adapts what the transaction knows about a table to its version current. previous is nil before the first use.

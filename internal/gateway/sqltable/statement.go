@@ -167,6 +167,15 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 			return err
 		}
 	}
+	for _, editor := range statement.editors {
+		if len(editor.changes) == 0 {
+			continue
+		}
+		// A write tests no prefix marker of a dropped index.
+		if err := started.RequireMinTimestamp(editor.schema.Descriptor.IndexDropTimestamp); err != nil {
+			return err
+		}
+	}
 	if err := statement.lockMatchedRows(ctx); err != nil {
 		return err
 	}
