@@ -518,6 +518,8 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A write through a join lost the update of a moved row](referenced-moved-row-loses-update.md)
 - [A transaction of large rows had one timeout, and sent 512 MB at once](large-rows-share-one-timeout.md)
 - [`DELETE ... LIMIT` with a grouped list ignored its own cascade (partly open)](limited-delete-ignores-cascade.md)
+- [A large `DELETE ... LIMIT` with a grouped list was rejected](batched-delete-of-group-keys-is-rejected.md)
+- [An `UPDATE` with `IN` or `EXISTS` read the key that it had assigned (partly open)](update-with-subquery-reads-new-key.md)
 - [A window beside a constant table sorted a repeated hour by local times](constant-table-changes-window-order.md)
 - [`INSERT ... SELECT`, views and subqueries rounded `JSON_VALUE ... RETURNING DECIMAL`](returned-decimal-is-stored-rounded.md)
 - [Taking a reinsertion for an update lost updates](one-commit-reinsertion-loses-updates.md)

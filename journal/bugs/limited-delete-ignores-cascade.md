@@ -12,7 +12,7 @@ If those runs would read over 250,000 rows, a grouped list is checked only in it
 **Wrong guesses.** That MySQL repeats every list: it reads the `MIN` or `MAX` of a key once, so `NOT IN (SELECT MAX(key) ...)` got a needless error.
 That the budget covered each plan: a list that became a semi join took 19 s for 30,000 rows, so a repeated list is never converted.
 
-**Cost.** With 30,000 rows, such a statement took up to 0.4 s more. Beyond the budget, `IN (SELECT MIN(parent) ... GROUP BY ...)` gets the error even if each row only removes itself from the list.
+**Cost.** With 30,000 rows, such a statement took up to 0.4 s more. Beyond the budget, [harmless statements got the error](batched-delete-of-group-keys-is-rejected.md) at first.
 
 **Open**, as `large_delete_ignores_cascade`. Beyond the budget, `IN` of a key of `GROUP BY`, and a list without groups that has an outer join or a subquery, are read first.
 A row's own cascade removes it from those, so the final state would reject every ordinary purge. A list that returns to its first state also passes unnoticed there.

@@ -38,6 +38,8 @@ type binder struct {
 	derivedTableDepth int
 	// clockCount counts the calls of SYSDATE in a replay, which volatileCount omits.
 	clockCount int
+	// hasJoinableSubquery is set by an IN or an EXISTS of the statement's own block.
+	hasJoinableSubquery bool
 	// quantifierCount counts the comparisons with IN, ANY or ALL of a subquery.
 	quantifierCount int
 	views           viewStack

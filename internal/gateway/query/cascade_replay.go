@@ -28,7 +28,7 @@ type replay struct {
 	targetSlots sql.ColSet
 	// isInRepeatedQuery is set within a subquery that MySQL can evaluate again for each row of the target.
 	isInRepeatedQuery bool
-	// omitsConjunct is set if WHERE has a volatile conjunct, whose results cannot be repeated.
+	// omitsConjunct is set if WHERE has a volatile conjunct, whose results cannot be repeated, and for checkAddedMatches, which omits LIMIT.
 	omitsConjunct bool
 	// visibilityCount counts the references to tables that see cascades.
 	visibilityCount int
@@ -126,6 +126,8 @@ func (binder *binder) completeReplay(matches *block) {
 		if replay.histories != nil && replay.visibilityCount > 0 && replay.readsCascadedValue(conjunct) {
 			checkError(errCascadeChangesResult)
 		}
+	}
+	if len(volatile) > 0 || replay.watcher.groupCheck == checkAddedMatches {
 		replay.omitsConjunct, matches.limit, matches.hasLimit = true, noLimit, false
 	}
 	matches.from.conjuncts = slices.Concat(matches.from.conjuncts, hoisted, []*predicate{newReplayPredicate(replay.targetSlots, func(ctx *sql.Context, row sql.Row) (bool, error) {

@@ -24,9 +24,9 @@ type repeatedList struct {
 }
 
 // bindList binds the subquery of IN, which sees the cascades if it is such a list.
-// With checksFinalLists, it has its final state for each row, so that the statement fails if that changes its matches.
+// With checksFinalLists, it has its final state for each row, so that the statement fails if that changes its matches, unless recheckGroups accepts it.
 // This does not apply to the lists of IN from which a row's own cascade normally removes it: a join, and a key of GROUP BY.
-func (binder *binder) bindList(names *scope, syntax *ast.Subquery, isNegated bool) *subquery {
+func (binder *binder) bindList(names *scope, test *anyComparison, syntax *ast.Subquery, isConjunct, isNegated bool) *subquery {
 	list, replay := binder.bindSubquery(names, syntax, 0), binder.replay
 	if binder.subqueryDepth > 0 || !binder.isReplaying(0) || names.clause != whereClause || !list.outerSlots.Empty() ||
 		!replay.watcher.matches.hasLimit && len(replay.watcher.matches.order) == 0 {
@@ -38,6 +38,9 @@ func (binder *binder) bindList(names *scope, syntax *ast.Subquery, isNegated boo
 	}
 	if replay.watcher.checksFinalLists {
 		if !body.isSelectProjectJoin() && (isNegated || !selectsGroupKey(syntax.Select)) {
+			if isConjunct && binder.selectUnchangedGroups(names, test, list, body) {
+				return list
+			}
 			replay.bindsFinalState = true
 			binder.addQueryVisibility(list.boundQuery)
 			replay.bindsFinalState = false

@@ -48,6 +48,8 @@ type cascadeWatcher struct {
 	materializesGroups bool
 	// hasRepeatedList is set by bindList, and checksFinalLists once a replay with such a list has exceeded that cost.
 	hasRepeatedList, checksFinalLists bool
+	// groupCheck is the pass of recheckGroups.
+	groupCheck groupCheck
 	// clockValues maps the text of each SYSDATE to its value in all replays.
 	clockValues map[string]sql.Expression
 	memory      sqlmemory.Reservation
@@ -318,6 +320,9 @@ func (watcher *cascadeWatcher) checkReplay(ctx *sql.Context) error {
 		watcher.materializesGroups, watcher.checksFinalLists = true, true
 		err = watcher.compareReplay(ctx)
 	}
+	if errors.Is(err, errCascadeChangesResult) && watcher.checksFinalLists {
+		err = watcher.recheckGroups(ctx)
+	}
 	return err
 }
 
@@ -347,7 +352,7 @@ func (watcher *cascadeWatcher) compareReplay(ctx *sql.Context) error {
 			return nil
 		})
 	}
-	if err == nil && (len(addedKeys) > 0 || slices.Contains(isMatched, false)) {
+	if err == nil && (len(addedKeys) > 0 || watcher.groupCheck != checkAddedMatches && slices.Contains(isMatched, false)) {
 		err = errCascadeChangesResult
 	}
 	if errors.Is(err, errCascadeChangesResult) && len(watcher.clockValues) > 0 {
@@ -397,5 +402,8 @@ func (watcher *cascadeWatcher) findRow(encoded position) (index int, isRecorded 
 // mayAddRow reports whether MySQL evaluates WHERE between its writes for a row at encoded that the statement has not matched.
 func (watcher *cascadeWatcher) mayAddRow(encoded position) bool {
 	hasReachedLimit := watcher.matches.hasLimit && int64(len(watcher.rows)) >= watcher.matches.limit
+	if hasReachedLimit && watcher.groupCheck == checkAddedMatches && len(watcher.matches.order) == 0 && !watcher.keys.isSorted {
+		return bytes.Compare(encoded.primary, watcher.rows[len(watcher.rows)-1].primary) < 0
+	}
 	return !watcher.keys.isSorted && (!hasReachedLimit || bytes.Compare(encoded.order, watcher.rows[len(watcher.rows)-1].order) < 0)
 }

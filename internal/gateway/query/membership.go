@@ -96,8 +96,9 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 	quantifierCount := binder.quantifierCount
 	test := anyComparison{left: removeReturnedDigits(binder.bindRow(names, left, anyLength))}
 	isNested := binder.quantifierCount > quantifierCount
+	binder.recordJoinableSubquery(operator == ast.EqualStr)
 	if operator == ast.EqualStr || operator == ast.NotEqualStr {
-		test.subquery = binder.bindList(names, syntax, isNegated)
+		test.subquery = binder.bindList(names, &test, syntax, isConjunct && operator == ast.EqualStr, isNegated)
 	} else {
 		test.subquery = binder.bindSubquery(names, syntax, 0)
 	}

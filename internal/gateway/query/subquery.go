@@ -44,6 +44,7 @@ type subquery struct {
 func (binder *binder) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
 	firstTableIndex, tableCount := len(binder.correlatedVolatileTables), len(binder.tables)
 	created := &subquery{planner: binder.planner, rowLimit: rowLimit}
+	binder.recordJoinableSubquery(rowLimit == existenceRowLimit)
 	binder.subqueryDepth++
 	created.boundQuery = binder.bindRepeatedQuery(func() *boundQuery { return binder.bindNestedQuery(names, names.commonTable, syntax.Select) })
 	binder.subqueryDepth--

@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -299,7 +301,8 @@ type update struct {
 func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 	names := binder.bindWrittenTables(syntax.With, syntax.TableExprs)
 	bound := &update{isJoin: len(names.tables) > 1}
-	var assignedSlots sql.ColSet
+	// rereadSlots are the columns that an assignment reads after an earlier one has set them.
+	var assignedSlots, rereadSlots sql.ColSet
 	for _, current := range syntax.Exprs {
 		table, columnIndex := names.findAssignedColumn(current.Name)
 		index := slices.IndexFunc(bound.targets, func(changed *target) bool { return changed.source == table })
@@ -311,7 +314,7 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 		volatileCount := binder.volatileCount + binder.clockCount
 		added := binder.bindAssignment(names.enterClause(setClause), bound.targets[index], columnIndex, current.Expr)
 		added.cascadedSubqueries, added.isVolatile = listCascadedSubqueries(added.value), binder.volatileCount+binder.clockCount > volatileCount
-		if bound.isJoin && findSlots(added.value).Intersects(assignedSlots) {
+		if rereadSlots.UnionWith(findSlots(added.value).Intersection(assignedSlots)); bound.isJoin && !rereadSlots.Empty() {
 			// MySQL's join order decides whether it reads the old or the new value.
 			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that", formatName(current.Name)))
 		}
@@ -322,7 +325,30 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 		binder.bindZoneChecks(changed, func(index int) bool { return slices.Contains(changed.assignedColumns, index) })
 	}
 	binder.replay.finishAssignments()
-	return binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit}), bound
+	matches := binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit})
+	if !rereadSlots.Empty() && binder.hasJoinableSubquery && binder.replay == nil && len(syntax.OrderBy) == 0 && syntax.Limit == nil &&
+		changesScannedKey(binder.ctx, names.block, bound.targets[0].source, assignedSlots, rereadSlots) {
+		// MySQL runs this as an UPDATE of a join, which computes all values from the old row if it changes the key that it scans.
+		checkError(sqlerror.NewNotSupported("an UPDATE with IN or EXISTS that changes a key, and whose assignment reads a column that an earlier one sets; move it before that"))
+	}
+	return matches, bound
+}
+
+func (binder *binder) recordJoinableSubquery(isJoinable bool) {
+	if isJoinable && binder.subqueryDepth == 0 && binder.derivedTableDepth == 0 {
+		binder.hasJoinableSubquery = true
+	}
+}
+
+// changesScannedKey reports whether an UPDATE of possibly several rows assigns the primary key, or rereads a column of a key whose first column WHERE reads.
+func changesScannedKey(ctx *sql.Context, matches *block, table *source, assignedSlots, rereadSlots sql.ColSet) bool {
+	if matchesOneRow(matches, table) {
+		return false
+	}
+	return findKeySlots(makePrimaryKeys(ctx, table)).Intersects(assignedSlots) || slices.ContainsFunc(table.table.GetSchema().GetDeclaredKeys(), func(key *accesspath.Key) bool {
+		return matches.from.getReferences().Contains(table.getPartSlot(key.Parts[0])) &&
+			slices.ContainsFunc(key.Parts, func(part *rowcodec.KeyPart) bool { return rereadSlots.Contains(table.getPartSlot(part)) })
+	})
 }
 
 func (update *update) getFirstTarget() *target { return update.targets[0] }

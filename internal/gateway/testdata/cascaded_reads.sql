@@ -164,3 +164,24 @@ INSERT INTO pets VALUES (101), (101), (102), (103)
 UPDATE owners SET id = id - 100, n = (SELECT COUNT(*) FROM pets WHERE owner < owners.id) => error 1235
 UPDATE owners SET id = id + 1000, n = (SELECT COUNT(*) FROM pets WHERE owner = owners.id - 1000)
 SELECT id, n FROM owners ORDER BY id => 1101,2 | 1102,1 | 1103,1
+-- Beyond the budget of the replay, a row's own cascade may remove it from a grouped list.
+CREATE TABLE buyers (id INT PRIMARY KEY)
+CREATE TABLE purchases (id INT PRIMARY KEY, buyer INT, batch INT, FOREIGN KEY (buyer) REFERENCES buyers (id) ON DELETE CASCADE)
+INSERT INTO buyers WITH RECURSIVE numbers AS (SELECT 0 AS n UNION ALL SELECT n + 1 FROM numbers WHERE n < 899) SELECT n FROM numbers
+INSERT INTO purchases SELECT id, id, id DIV 3 FROM buyers
+DELETE FROM buyers WHERE id IN (SELECT MIN(buyer) FROM purchases GROUP BY batch) LIMIT 250 => error 1235
+DELETE FROM buyers WHERE id IN (SELECT MAX(buyer) FROM purchases GROUP BY batch) ORDER BY id DESC LIMIT 250 => error 1235
+DELETE FROM buyers WHERE id IN (SELECT MAX(buyer) FROM purchases GROUP BY batch HAVING COUNT(*) > 1) ORDER BY id LIMIT 1000
+SELECT COUNT(*), SUM(id % 3 = 2) FROM buyers => 600,0
+DELETE FROM buyers WHERE id IN (SELECT MIN(buyer) FROM purchases GROUP BY batch HAVING COUNT(*) > 1) LIMIT 1000
+SELECT COUNT(*), SUM(id % 3 = 1) FROM buyers => 300,300
+-- With IN or EXISTS, MySQL computes all values from the old row if an UPDATE of several rows changes the key that it scans.
+CREATE TABLE renumbered (id INT PRIMARY KEY, k INT, n INT, KEY (k))
+INSERT INTO renumbered VALUES (1, 1, 0), (4, 4, 0)
+UPDATE renumbered SET id = id + 100, n = id WHERE id IN (SELECT id FROM buyers) => error 1235
+UPDATE renumbered SET k = k + 100, n = k IN (SELECT id FROM buyers) WHERE k > 1 => error 1235
+UPDATE renumbered SET id = id + 100, n = id WHERE id = 1 AND id IN (SELECT id FROM buyers)
+UPDATE renumbered SET id = id + 100, n = id WHERE id IN (SELECT id FROM buyers) LIMIT 5
+SELECT id, n FROM renumbered ORDER BY id => 101,101 | 104,104
+UPDATE renumbered SET n = id, id = id + 100 WHERE k IN (SELECT id FROM buyers)
+SELECT id, n FROM renumbered ORDER BY id => 201,101 | 204,104

@@ -1,0 +1,16 @@
+# An `UPDATE` with `IN` or `EXISTS` read the key that it had assigned (partly open)
+
+**Found by** an independent model tester: `update_with_subquery_reads_new_key` and `update_with_cascade_reads_new_key`. 23a1ea9f has it too.
+
+**Symptom.** `SET id = id + 100, previous_id = id WHERE id IN (SELECT ...)` stored the new id. MySQL 8.4 stores the old one.
+
+**Cause.** Without `ORDER BY` and `LIMIT`, MySQL runs an `UPDATE` with `IN` or `EXISTS` in its own block as one of a join. If it must buffer the rows, it computes all values from the old row.
+
+**Fix.** An assignment that reads an earlier one's column is then error 1235 if the statement assigns the primary key, or if that column is in a key whose first column `WHERE` reads. A statement for one row of a unique key is exempt, as in MySQL.
+
+**Cost.** Of 103 statements compared with MySQL 8.4.2, 26 get the error. Three of those had MySQL's answer, because its plan wrote directly.
+
+**Open**, as `update_with_subquery_reads_new_value`. MySQL also buffers if its join starts with the subquery's table, which depends on its statistics. Five of the 103 differ so.
+An error there would reject each ordinary `SET a = a + 1, b = a` beside a subquery, although this answer is that of MySQL's manual and of its other plan.
+
+**Tests.** The scripts, and `testdata/cascaded_reads.sql` of `TestGateway`.
