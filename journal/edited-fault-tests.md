@@ -56,3 +56,5 @@ The last reading covered the edits up to d421cb5f, and all of `test/differential
 | `typed_json_values.sql` | Two lines required the answer of the open `returned_decimal_is_rounded_early`. | They now require only that no index changes the answer. |
 | `group_by_alias_of_using_column`, `more_constant_keys_change_window_order` | They passed on any SQL error. | They now require MySQL's rows. |
 | `serial_order.sql` | One case requires error 1213 after two rows were deleted and inserted again. | Kept. It is the conflict of `refresh_starves_unread_write`, whose bug is the starvation; [no exemption is safe](bugs/refresh-starves-unread-write.md). |
+
+The control of `replace_rotation_starves_unread_write` then failed in `make chaos`. It deleted and inserted the rows, which is the trigger of the open `refresh_starves_unread_write`, and passed only under a fix that was undone. It now replaces the rows with unchanged ranks. The main case is unchanged.

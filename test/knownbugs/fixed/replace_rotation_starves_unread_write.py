@@ -1,6 +1,6 @@
 """Beside a multi-row REPLACE that keeps every primary key and reassigns unique ranks, a transaction that reads one row and increments another gets 1213 in every attempt.
 
-The written row is never read, and takes no value of the read row. --control assigns the same ranks by DELETE and INSERT in one commit.
+The written row is never read, and takes no value of the read row. --control keeps the ranks.
 """
 from reproduction import run_reproduction
 
@@ -18,7 +18,7 @@ def reproduce_bug(cluster, is_control):
     conflict_count = 0
     for attempt in range(1, ATTEMPT_COUNT + 1):
         first.run_sql("BEGIN", "SELECT ranking FROM players WHERE id = 1")
-        second.run_sql(*(["BEGIN", "DELETE FROM players", "INSERT " + format_rows(attempt), "COMMIT"] if is_control else ["REPLACE " + format_rows(attempt)]))
+        second.run_sql("REPLACE " + format_rows(0 if is_control else attempt))
         first.run_sql(f"UPDATE players SET view_count = view_count + 1 WHERE id = {WRITTEN_ID}")
         result = first.try_statement("COMMIT")
         if result.error_code not in (None, 1213):
