@@ -48,7 +48,7 @@ Three alternating runs on one machine. Every statement was served, and every ind
 | Write p99 during the build, ms | 9.5, 11.4, (160) | 12.5, 11.8, (14.1) |
 | Runs in which the guard held | 2 of 2 (and 0 of 1) | 2 of 2 (and 1 of 1) |
 
-In one later run of 5774c08a, the write p99 during the build was 1,046 ms. The load generator's own send delay had a p99 of 938 ms then, so the whole machine probably stalled; that is not shown.
+Later `live` runs on a noisy host took 5.38, 4.65 and 8.53 s on 23a1ea9f, and 4.54, 8.24 and 7.08 s on 5774c08a. In one of the latter, the write p99 during the build was 1,046 ms. The load generator's own send delay had a p99 of 938 ms then, so the whole machine probably stalled; that is not shown.
 
 ## The scripts of earlier releases' bugs
 

@@ -6,11 +6,12 @@
 
 **Cause.** Without `ORDER BY` and `LIMIT`, MySQL runs an `UPDATE` with `IN` or `EXISTS` in its own block as one of a join. If it must buffer the rows, it computes all values from the old row.
 
-**Fix.** An assignment that reads an earlier one's column is then error 1235 if the statement assigns the primary key, or if that column is in a key whose first column `WHERE` reads. A statement for one row of a unique key is exempt, as in MySQL.
+**Fix.** An assignment that reads an earlier one's column is then error 1235 if the statement assigns the primary key, or if that column is in a key whose first column `WHERE` equates with a constant. A statement for one row of a unique key is exempt, as in MySQL.
 
-**Cost.** Of 103 statements compared with MySQL 8.4.2, 26 get the error. Three of those had MySQL's answer, because its plan wrote directly.
+**What failed.** The first version rejected every key whose first column `WHERE` read. An independent model tester showed that this broke `SET qty = qty - 1, total = qty * price WHERE qty > 0 AND id IN (...)`, which 23a1ea9f answers as MySQL does (`stock_update_with_subquery_is_rejected`).
+Of that tester's 83 statements, the rule rejected 18 right answers and 4 wrong ones, and all 4 had an equality.
 
-**Open**, as `update_with_subquery_reads_new_value`. MySQL also buffers if its join starts with the subquery's table, which depends on its statistics. Five of the 103 differ so.
+**Open**, as `update_with_subquery_reads_new_value`. MySQL also buffers if its join starts with the subquery's table, which depends on its statistics. Five of 103 compared statements differ so. It buffers too if it chooses to scan a range of the changed key.
 An error there would reject each ordinary `SET a = a + 1, b = a` beside a subquery, although this answer is that of MySQL's manual and of its other plan.
 
 **Tests.** The scripts, and `testdata/cascaded_reads.sql` of `TestGateway`.

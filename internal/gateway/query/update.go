@@ -340,13 +340,13 @@ func (binder *binder) recordJoinableSubquery(isJoinable bool) {
 	}
 }
 
-// changesScannedKey reports whether an UPDATE of possibly several rows assigns the primary key, or rereads a column of a key whose first column WHERE reads.
+// changesScannedKey reports whether an UPDATE of possibly several rows assigns the primary key, or rereads a column of a key whose first column WHERE equates with a constant.
 func changesScannedKey(ctx *sql.Context, matches *block, table *source, assignedSlots, rereadSlots sql.ColSet) bool {
 	if matchesOneRow(matches, table) {
 		return false
 	}
 	return findKeySlots(makePrimaryKeys(ctx, table)).Intersects(assignedSlots) || slices.ContainsFunc(table.table.GetSchema().GetDeclaredKeys(), func(key *accesspath.Key) bool {
-		return matches.from.getReferences().Contains(table.getPartSlot(key.Parts[0])) &&
+		return findConstantSlots(matches, table).Contains(table.getPartSlot(key.Parts[0])) &&
 			slices.ContainsFunc(key.Parts, func(part *rowcodec.KeyPart) bool { return rereadSlots.Contains(table.getPartSlot(part)) })
 	})
 }

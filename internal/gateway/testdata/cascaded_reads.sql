@@ -179,7 +179,7 @@ SELECT COUNT(*), SUM(id % 3 = 1) FROM buyers => 300,300
 CREATE TABLE renumbered (id INT PRIMARY KEY, k INT, n INT, KEY (k))
 INSERT INTO renumbered VALUES (1, 1, 0), (4, 4, 0)
 UPDATE renumbered SET id = id + 100, n = id WHERE id IN (SELECT id FROM buyers) => error 1235
-UPDATE renumbered SET k = k + 100, n = k IN (SELECT id FROM buyers) WHERE k > 1 => error 1235
+UPDATE renumbered SET k = k + 100, n = k IN (SELECT id FROM buyers) WHERE k = 2 => error 1235
 UPDATE renumbered SET id = id + 100, n = id WHERE id = 1 AND id IN (SELECT id FROM buyers)
 UPDATE renumbered SET id = id + 100, n = id WHERE id IN (SELECT id FROM buyers) LIMIT 5
 SELECT id, n FROM renumbered ORDER BY id => 101,101 | 104,104
