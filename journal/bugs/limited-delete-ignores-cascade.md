@@ -19,3 +19,5 @@ A row's own cascade removes it from those, so the final state would reject every
 With `INTERSECT` or `EXCEPT`, MySQL's result matched neither reading first nor reading for each row, and those lists are unchanged.
 
 **Tests.** The script, and `testdata/cascaded_reads.sql` of `TestGateway`.
+
+An independent model tester reproduced a match that a cascade adds to a large `MAX` list with `HAVING` (`delete_of_group_maximum_misses_added_match`). 23a1ea9f deletes the same wrong row; ecf02864 rejected it, with the harmless statements that 33ce5836 accepts again.
