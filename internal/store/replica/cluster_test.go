@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -388,11 +389,23 @@ func (cluster *testCluster) changeRange(key []byte, call adminCall) {
 	cluster.waitUntil("a range change succeeds", func() error { return cluster.tryChange(key, call) })
 }
 
+// makeSplit returns a call that also succeeds if an earlier attempt, whose outcome was unknown, has created the ranges.
 func (cluster *testCluster) makeSplit(splitKeys ...[]byte) adminCall {
+	var requestedIDs sync.Map
+	isMissing := func(splitKey []byte) bool {
+		created := cluster.findRange(splitKey)
+		_, isRequested := requestedIDs.Load(created.GetRangeId())
+		return !isRequested || !bytes.Equal(created.Span.StartKey, splitKey)
+	}
 	return func(server AdminServer, descriptor *pb.RangeDescriptor) (*pb.AdminResponse, error) {
+		if len(splitKeys) > 0 && !slices.ContainsFunc(splitKeys, isMissing) {
+			return &pb.AdminResponse{}, nil
+		}
 		request := &pb.SplitRequest{Header: descriptor.MakeHeader(), SplitKeys: splitKeys}
 		for range max(len(splitKeys), 1) {
-			request.NewRangeIds = append(request.NewRangeIds, cluster.lastRangeID.Add(1))
+			rangeID := cluster.lastRangeID.Add(1)
+			requestedIDs.Store(rangeID, true)
+			request.NewRangeIds = append(request.NewRangeIds, rangeID)
 		}
 		return server.Split(cluster.t.Context(), request)
 	}
