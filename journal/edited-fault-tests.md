@@ -57,7 +57,7 @@ The last reading covered the edits up to d421cb5f, and all of `test/differential
 | `group_by_alias_of_using_column`, `more_constant_keys_change_window_order` | They passed on any SQL error. | They now require MySQL's rows. |
 | `serial_order.sql` | One case requires error 1213 after two rows were deleted and inserted again. | Kept. It is the conflict of `refresh_starves_unread_write`, whose bug is the starvation; [no exemption is safe](bugs/refresh-starves-unread-write.md). |
 
-The control of `replace_rotation_starves_unread_write` then failed in `make chaos`. It deleted and inserted the rows, which is the trigger of the open `refresh_starves_unread_write`, and passed only under a fix that was undone. It now replaces the rows with unchanged ranks. The main case is unchanged.
+The control of `replace_rotation_starves_unread_write` then failed in `make chaos`. It deleted and inserted the rows, which is the trigger of the open `refresh_starves_unread_write`, and passed only under a fix that was undone. It now replaces the rows with unchanged ranks. The main case is unchanged, and an independent reader found it as strict.
 
 `TestSurvivorThatMissedSplitRecoversOnlyLostParts` failed once in `make test`. The ranges that it printed had the requested split and term 6, so the split had taken effect without a reply, and `changeRange` repeated it until the timeout, each time with a key outside the range.
 `makeSplit` now succeeds if every split key starts a range whose id that call has requested. No assertion, timeout or fault is changed.

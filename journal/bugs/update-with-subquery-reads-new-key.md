@@ -9,7 +9,7 @@
 **Fix.** An assignment that reads an earlier one's column is then error 1235 if the statement assigns the primary key, or if that column is in a key whose first column `WHERE` equates with a constant. A statement for one row of a unique key is exempt, as in MySQL.
 
 **What failed.** The first version rejected every key whose first column `WHERE` read. An independent model tester showed that this broke `SET qty = qty - 1, total = qty * price WHERE qty > 0 AND id IN (...)`, which 23a1ea9f answers as MySQL does (`stock_update_with_subquery_is_rejected`).
-Of that tester's 83 statements, the rule rejected 18 right answers and 4 wrong ones, and all 4 had an equality.
+Of that tester's 101 statements, the rule for secondary keys rejected 23 right answers and 16 wrong ones. Those with a range differ silently again, as in 23a1ea9f: MySQL read the old value for `qty > 5`, and the new one for `qty > 0`.
 
 **Open**, as `update_with_subquery_reads_new_value`. MySQL also buffers if its join starts with the subquery's table, which depends on its statistics. Five of 103 compared statements differ so. It buffers too if it chooses to scan a range of the changed key.
 An error there would reject each ordinary `SET a = a + 1, b = a` beside a subquery, although this answer is that of MySQL's manual and of its other plan.

@@ -316,7 +316,7 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 		added.cascadedSubqueries, added.isVolatile = listCascadedSubqueries(added.value), binder.volatileCount+binder.clockCount > volatileCount
 		if rereadSlots.UnionWith(findSlots(added.value).Intersection(assignedSlots)); bound.isJoin && !rereadSlots.Empty() {
 			// MySQL's join order decides whether it reads the old or the new value.
-			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that", formatName(current.Name)))
+			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that one, and repeat that expression if it needs the new value", formatName(current.Name)))
 		}
 		bound.targets[index].addAssignment(columnIndex, added)
 		assignedSlots.Add(added.slot)
@@ -329,7 +329,7 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 	if !rereadSlots.Empty() && binder.hasJoinableSubquery && binder.replay == nil && len(syntax.OrderBy) == 0 && syntax.Limit == nil &&
 		changesScannedKey(binder.ctx, names.block, bound.targets[0].source, assignedSlots, rereadSlots) {
 		// MySQL runs this as an UPDATE of a join, which computes all values from the old row if it changes the key that it scans.
-		checkError(sqlerror.NewNotSupported("an UPDATE with IN or EXISTS that changes a key, and whose assignment reads a column that an earlier one sets; move it before that"))
+		checkError(sqlerror.NewNotSupported("an UPDATE with IN or EXISTS that changes a key, and whose assignment reads a column that an earlier one sets; move it before that one, and repeat that expression if it needs the new value"))
 	}
 	return matches, bound
 }
