@@ -68,3 +68,27 @@ With one seed, `test/chaos -full` passed. Of the scripts, three controls failed,
 | `upgrade_keeps_invalid_rows` | Its `ALTER TABLE` now needs a finalized upgrade. | It runs under 23a1ea9f, and then writes the rounded value. An independent reader rejected a first version that omitted it. |
 | `dropped_table_keeps_rewritten_copies`, also in 3 of 21 further runs | By reading, a segment that is dropped before a sweep has seen it in use stays for 30 s, as in 23a1ea9f. That is the script's timeout too. | It waits 5 s before the drop. The timeout is unchanged. |
 | `snapshot_exceeds_full_disk` | [The write-ahead log outgrew its limit](bugs/wal-growth-exhausts-full-disk.md), and left too little space for the missed writes. | A full store truncates it. The script is unchanged. |
+
+## The checks after the last fixes
+
+The virtual CPUs waited for the host for up to 60% of the time, and the load average was 30 to 150. The product differs between e82a596e and 14ad4642 only in one check of `UPDATE` and two error messages.
+
+| Check | Commit | Result |
+|---|---|---|
+| A recorded history with moving keys, under 56 power losses, kills, pauses, partitions and clock jumps | 14ad4642 | No violation in 54 checks |
+| `test/chaos -full`, one seed, in two halves | e82a596e | Passed |
+| The removals of rare safeguards, and the full rolling upgrade | 14ad4642 | Passed |
+| `test/knownbugs -full`, only the 144 scripts that had changed since db6cdb0f | 14ad4642 | Two failed, as below, and pass after their correction. |
+| The scripts of 23a1ea9f's bugs in schemas, backups, guards and recovery | 14ad4642 | All 99 passed. |
+| Those of progress | 85ea1407 | 26 of 27 passed. |
+
+`make chaos` has therefore not passed as one command on one commit.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `old_disk_trusts_previous_release_store` | It read the environment variable of another release than it requires. | It reads the right one. |
+| The control of `old_disk_trusts_store_that_missed_rewrite` | It was the trigger of the open `old_disk_renames_complete_table`. | It copies the store after the rewrite. The main case is unchanged. |
+| `lock_holding_waiters_overrun_timeout`, in an abandoned run at a load of 116 | Its setup got error 1205 at the 4,853rd lock. In the later run, its bug did not show. | None |
+| `resumed_watches_delay_meta_failover`, in its original form | Not shown. Its setup lost a connection on 85ea1407, and an insert took 2.2 s against a limit of 2 s on 14ad4642, both at a load of 60 to 100. | None |
+
+No independent reader has checked those two changes, or that of `makeSplit`.

@@ -17,7 +17,7 @@ ROW_COUNT = 3000
 
 
 def reproduce_bug(cluster, is_control):
-    root = start_previous_release(cluster)
+    root = start_previous_release(cluster, variable_name="RANGEFILL_RELEASED_BINARY")
     root.run_sql("CREATE TABLE t (id INT PRIMARY KEY)")
     insert_rows(root, "t", ROW_COUNT, str)
     upgrade_nodes(cluster, "meta-1", "meta-2", "meta-3", "store-1", "store-2", *["store-3"] if is_control else [])
@@ -36,7 +36,7 @@ def reproduce_bug(cluster, is_control):
     shutil.rmtree(directory)
     copy.rename(directory)
     time.sleep(4)
-    with contextlib.nullcontext() if is_control else use_binary(cluster, "RANGEFILL_PREVIOUS_BINARY"):
+    with contextlib.nullcontext() if is_control else use_binary(cluster, "RANGEFILL_RELEASED_BINARY"):
         start_thread(cluster.try_restart_nodes, "store-3")
         require_condition(lambda: cluster.get_pid("store-3"), "a process of store-3")
     start_thread(cluster.try_restart_nodes, "store-1")

@@ -1,6 +1,6 @@
 """accept-old-disk must rename a table if the only serving store has also missed the end of its rewrite.
 
-store-1 is copied during the rewrite, store-3 is down from then until after it, and store-2 is dead at the command. --control keeps store-3 running.
+store-1 is copied during the rewrite, store-3 is down from then until after it, and store-2 is dead at the command. --control copies after the rewrite, and keeps store-3 running.
 """
 # requires: slow
 import shutil
@@ -18,8 +18,11 @@ def reproduce_bug(cluster, is_control):
     root = cluster.start_with_database()
     root.run_sql("CREATE TABLE t (id INT PRIMARY KEY)")
     insert_rows(root, "t", ROW_COUNT, str)
-    set_row_limit(cluster, 300)
-    start_thread(root.try_statement, "ALTER TABLE t FORCE")
+    if is_control:
+        root.run_sql("ALTER TABLE t FORCE")
+    else:
+        set_row_limit(cluster, 300)
+        start_thread(root.try_statement, "ALTER TABLE t FORCE")
     time.sleep(3)
     directory, copy = cluster.get_data_directory("store-1"), cluster.temporary_directory / "store-1"
     cluster.run_command("cluster", "stop-node", "store-1")
