@@ -91,4 +91,4 @@ The virtual CPUs waited for the host for up to 60% of the time, and the load ave
 | `lock_holding_waiters_overrun_timeout`, in an abandoned run at a load of 116 | Its setup got error 1205 at the 4,853rd lock. In the later run, its bug did not show. | None |
 | `resumed_watches_delay_meta_failover`, in its original form | Not shown. Its setup lost a connection on 85ea1407, and an insert took 2.2 s against a limit of 2 s on 14ad4642, both at a load of 60 to 100. | None |
 
-No independent reader has checked those two changes, or that of `makeSplit`.
+An independent reader has [checked the edits](edited-fault-tests.md).

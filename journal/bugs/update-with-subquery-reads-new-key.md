@@ -12,6 +12,7 @@
 Of that tester's 101 statements, the rule for secondary keys rejected 23 right answers and 16 wrong ones. Those with a range differ silently again, as in 23a1ea9f: MySQL read the old value for `qty > 5`, and the new one for `qty > 0`.
 
 **Open**, as `update_with_subquery_reads_new_value`. MySQL also buffers if its join starts with the subquery's table, which depends on its statistics. Five of 103 compared statements differ so. It buffers too if it chooses to scan a range of the changed key.
+By an independent reading, so it does for `k IN (2)`, `k <=> 2` and `k IS NULL`, which the check takes for no equality, and if another column than the key's is read again.
 An error there would reject each ordinary `SET a = a + 1, b = a` beside a subquery, although this answer is that of MySQL's manual and of its other plan.
 
 **Tests.** The scripts, and `testdata/cascaded_reads.sql` of `TestGateway`.
