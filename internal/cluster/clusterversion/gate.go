@@ -21,7 +21,7 @@ const (
 	// Oldest is the oldest version that a running cluster can have. An upgraded cluster keeps its version until it is finalized.
 	Oldest Version = 5
 	// Current is the newest version that this binary understands. A new cluster starts with it.
-	Current Version = 7
+	Current Version = 8
 )
 
 // Feature is something that nodes of an earlier version would reject or misread.
