@@ -149,6 +149,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [scale](scale.md): what failed at 400,000 ranges and 300 stores.
 - [thousand-stores](thousand-stores.md): the directory, repair, routes, watches, the shuffle and the cost of a range, at 2 million ranges.
 - [copysets](copysets.md): 16 peers per store instead of 667.
+- [control-traffic](control-traffic.md): changes instead of lists, group commits, and no timestamp request per scanned range.
 - [scan-confirmations](scan-confirmations.md): scans without a read index round per range.
 - [independent-reading](independent-reading.md): orphans from staged commits, and the other rules that a second reader has checked.
 - [lock-probes](lock-probes.md): why the lock sweep compares start sequences.

@@ -109,6 +109,9 @@ type Workload struct {
 
 // Faults is a mix of faults. The zero value has none.
 type Faults struct {
+	// FollowerScanProbability lets scanBeforeCommit overtake a prewrite that has its commit timestamp.
+	FollowerScanProbability float64
+
 	// The mean intervals between range changes, and between faults. 0 = never.
 	ChurnInterval, FaultInterval time.Duration
 	// IsChurnOnlyMoves replaces the splits and merges by moves.
@@ -222,7 +225,7 @@ type Statistics struct {
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
 	LockingCommitCount, DeadlockCount, ReferenceCheckCount, ValidationRaceCount       int
 	InteractiveCommitCount, SerialCommitCount, GapCheckCount, RedoCount               int
-	ConfirmedReadCount, ConfirmedSpanCount                                            int
+	ConfirmedReadCount, ConfirmedSpanCount, FollowerScanCount                         int
 	StagedCheckCount, ExpiredStagedCheckCount, ReplacedLockCount                      int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int

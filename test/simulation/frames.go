@@ -105,6 +105,9 @@ func (transport *kvTransport) SendKV(ctx context.Context, storeID uint64, reques
 			_ = client.sleep(ctx, 180*time.Millisecond)
 		}
 	}
+	if prewrite := request.GetPrewrite(); prewrite.GetCommitTimestamp() != 0 && world.config.FollowerScanProbability > 0 && world.drawFault(world.config.FollowerScanProbability) {
+		defer client.scanBeforeCommit(ctx, prewrite, storeID)()
+	}
 	if world.isIsolatedRequest(request) {
 		return &pb.KVResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_REQUEST, "injected")}, nil
 	}

@@ -69,6 +69,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.ScanConfirmation:         "confirmed_scans",
 		faults.ConfirmedScanIndex:       "confirmed_scans",
 		faults.ConfirmedScanRead:        "confirmed_scans",
+		faults.FollowerReadTimestamp:    "follower_scans",
+		faults.EarlierRoundTimestamps:   "follower_scans",
 		faults.StatementTimestamp:       "interactive_transactions",
 		faults.ConflictTimestamp:        "interactive_transactions",
 		faults.CommonTimestamp:          "interactive_transactions",

@@ -248,6 +248,14 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ConfirmedSpanCount} },
 	},
+	"follower_scans": {
+		faults: Faults{FaultInterval: 3 * time.Second, DeposedLeaderWeight: 1, StoreWeight: 1, ChurnInterval: time.Second, LossProbability: 0.05, FollowerScanProbability: 0.3},
+		adjust: func(config *Config) {
+			config.StoreCount, config.RowCount, config.ShardCount, config.SessionCount = 3, 27, 0, 2
+			config.LargeTransactionProbability, config.StallProbability, config.FaultDuration = 0, 0, 10*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.FollowerScanCount} },
+	},
 	"interactive_transactions": {
 		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
 		adjust: func(config *Config) {

@@ -45,6 +45,10 @@ const (
 	SnapshotRowConflict   Safeguard = "snapshot_row_conflict"
 	GapValidation         Safeguard = "gap_validation"
 	IndexOverlay          Safeguard = "index_overlay"
+	// Without FollowerReadTimestamp, a leader ignores the timestamp in a follower's request for a read index.
+	FollowerReadTimestamp Safeguard = "follower_read_timestamp"
+	// Without EarlierRoundTimestamps, that request covers only the reads of its own round.
+	EarlierRoundTimestamps Safeguard = "earlier_round_timestamps"
 	// Without CommitApproval, a home commits a forwarded statement without waiting for its sender.
 	CommitApproval Safeguard = "commit_approval"
 	// Without ApprovedCommitRollback, a sender only reads the state of the commit that it has approved.

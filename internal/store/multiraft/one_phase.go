@@ -21,7 +21,7 @@ func (queue *requestQueue) recordRead(term uint64, scope timestampcache.Scope) (
 		return 0
 	}
 	minIndex = queue.timestampCache.RecordRead(scope)
-	// Otherwise the next commit would be refused, however long after a follower's scan it arrived.
+	// Otherwise the next commit would be refused, however long after a read of UnknownScope it arrived.
 	queue.requestLowWaterMark()
 	return minIndex
 }
