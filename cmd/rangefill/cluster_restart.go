@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
@@ -50,6 +51,9 @@ Until 'rangefill cluster finalize-upgrade', the same command goes back to the pr
 		var stoppedNodes, runningNodes []localcluster.Node
 		for _, member := range cluster.GetNodes() {
 			switch {
+			case node.RequiresFullStop(member.DataDirectory):
+				return fmt.Errorf("no node was restarted: the data of %s is older than cluster_version=%d; run `rangefill cluster stop`, "+
+					"and then `rangefill cluster start` with the new binary", member.Name, clusterversion.Oldest)
 			case zone != "" && member.Zone != zone:
 			case cluster.GetPID(member.Name) == 0:
 				stoppedNodes = append(stoppedNodes, member)

@@ -29,7 +29,7 @@ func (cluster *fakeCluster) countRuns(jobID uint64) (fineCount, coarseCount int)
 func TestRunsAreCoarseOnlyInAFinalizedCluster(t *testing.T) {
 	const rowCount = 20_000
 	options := sizing.Options{CheckpointRowLimit: 500, SubtaskRowCount: 1500, MaxMergeWidth: 16}
-	previous, current := clusterversion.NewGate(clusterversion.Oldest), clusterversion.NewGate(clusterversion.Current)
+	previous, current := clusterversion.NewGate(clusterversion.CoarseRuns.MinVersion-1), clusterversion.NewGate(clusterversion.Current)
 	for name, gates := range map[string][2]*clusterversion.Gate{
 		"never finalized": {previous, previous}, "finalized during the scan": {previous, current}, "finalized": {current, current},
 	} {

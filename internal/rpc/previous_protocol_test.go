@@ -3,6 +3,7 @@ package rpc
 import (
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -22,12 +23,11 @@ func TestRefusalClosesOnlyConnectionsOfPreviousRelease(t *testing.T) {
 		return credentials
 	}
 	server, currentClient, previousClient := loadCredentials(), loadCredentials(), loadCredentials()
-	certificate, _, err := issueCertificate(&x509.Certificate{Subject: pkix.Name{CommonName: "rangefill protocol 4"}}, nil, nil)
+	previousVersions := VersionInterval{OldestProtocolVersion - 2, OldestProtocolVersion}
+	subject := pkix.Name{CommonName: fmt.Sprintf(versionSubjectFormat, previousVersions.Min, previousVersions.Max)}
+	certificate, _, err := issueCertificate(&x509.Certificate{Subject: subject}, nil, nil)
 	require.NoError(t, err)
-	previousClient.versions.accepted, previousClient.versions.chain[1] = VersionInterval{4, 4}, certificate.Raw
-	certificate, _, err = issueCertificate(&x509.Certificate{Subject: pkix.Name{CommonName: "rangefill protocol 4 to 5"}}, nil, nil)
-	require.NoError(t, err)
-	currentClient.versions.accepted, currentClient.versions.chain[1] = VersionInterval{4, 5}, certificate.Raw
+	previousClient.versions.accepted, previousClient.versions.chain[1] = previousVersions, certificate.Raw
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -53,7 +53,7 @@ func TestRefusalClosesOnlyConnectionsOfPreviousRelease(t *testing.T) {
 	defer runtime.KeepAlive(serverEnd)
 
 	runtime.GC()
-	require.NoError(t, server.RefuseProtocolsBelow(5))
+	require.NoError(t, server.RefuseProtocolsBelow(ProtocolVersion))
 	_, err = previousEnd.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	_, err = serverEnd.Write([]byte{1})
@@ -61,10 +61,6 @@ func TestRefusalClosesOnlyConnectionsOfPreviousRelease(t *testing.T) {
 	_, err = currentEnd.Read(make([]byte, 1))
 	require.NoError(t, err)
 	_, serverEnd, err = connectClient(previousClient)
-	require.Equal(t, &VersionError{ClientVersions: VersionInterval{4, 4}, ServerVersions: VersionInterval{5, ProtocolVersion}}, err)
+	require.Equal(t, &VersionError{ClientVersions: previousVersions, ServerVersions: VersionInterval{ProtocolVersion, ProtocolVersion}}, err)
 	require.Nil(t, serverEnd)
-
-	require.NoError(t, server.RefuseProtocolsBelow(6))
-	_, err = currentEnd.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
 }

@@ -24,9 +24,9 @@ import (
 
 const (
 	// ProtocolVersion is raised by every release whose messages or replicated commands an earlier one could misread.
-	ProtocolVersion = 6
+	ProtocolVersion = 7
 	// OldestProtocolVersion is the lowest version that is accepted, until RefuseProtocolsBelow.
-	OldestProtocolVersion = 4
+	OldestProtocolVersion = 6
 	// implicitProtocolVersion is that of a peer without a version certificate.
 	implicitProtocolVersion = 2
 	// Versions 3 and 4 write and read only the first number of versionSubjectFormat.

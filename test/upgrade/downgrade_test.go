@@ -12,10 +12,10 @@ import (
 	"rangefill/internal/operator/localcluster/clustertest"
 )
 
-// Each release reads and changes what the other has created under cluster version 6.
-func TestFeaturesOf23a1ea9fSurviveGoingBack(t *testing.T) {
+// Each release reads and changes what the other has created under cluster version 7.
+func TestFeaturesOfPreviousReleaseSurviveGoingBack(t *testing.T) {
 	t.Parallel()
-	previous := startVersion(t, "", clustertest.BuildRelease(t, "23a1ea9f"))
+	previous := startVersion(t, "", clustertest.BuildPreviousRelease(t))
 	current := startVersion(t, previous.Directory, clustertest.BuildBinary(t))
 	previous.requireSuccess(t, "workload init --rows 60")
 	runSQL := func(cluster versionedCluster, round int, statements string) string {
@@ -46,6 +46,6 @@ func TestFeaturesOf23a1ea9fSurviveGoingBack(t *testing.T) {
 			expectedAnswers = runSQL(cluster, round, queries)
 		}
 	}
-	require.Contains(t, previous.requireSuccess(t, "cluster status --json"), `"cluster_version": 6`)
+	require.Contains(t, previous.requireSuccess(t, "cluster status --json"), `"cluster_version": 7`)
 	previous.requireSuccess(t, "range check")
 }

@@ -85,26 +85,6 @@ func (cluster versionedCluster) runRound(t *testing.T, round int) {
 	cluster.requireSuccess(t, "range check")
 }
 
-func (cluster versionedCluster) createGatedObjects(t *testing.T) (results []error) {
-	for _, statement := range []string{
-		"CREATE TABLE app.sharded (id INT PRIMARY KEY) PARTITION BY KEY () PARTITIONS 2",
-		`CREATE INDEX sharded ON app.items (amount) SECONDARY_ENGINE_ATTRIBUTE '{"shards": 2}'`,
-		"CREATE VIEW app.amounts AS SELECT amount FROM app.items", "CREATE TABLE app.prices (price FLOAT(8,2))",
-		"CREATE TABLE app.tree (id INT PRIMARY KEY, parent_id INT, FOREIGN KEY (parent_id) REFERENCES app.tree (id))",
-		"CREATE TABLE app.doubled (id INT PRIMARY KEY, twice INT AS (2 * id))",
-		"ALTER TABLE imports.earlier ADD COLUMN note INT",
-		"ALTER TABLE app.items DROP INDEX by_amount, ADD INDEX by_amount (amount, id)",
-		"CREATE TABLE app.graded (document JSON, CHECK (document->'$.grade' BETWEEN 'a' AND 'c'))",
-		"CREATE TABLE app.typed (document JSON, CHECK (JSON_VALUE(document, '$.n' RETURNING SIGNED) > 0))",
-		`CREATE TABLE app.spaced (name VARCHAR(9) DEFAULT (REGEXP_REPLACE('é 1', '\\s', '')))`,
-		"SELECT * FROM app.items WHERE id = 1 FOR UPDATE NOWAIT",
-	} {
-		_, err := clustertest.OpenDatabase(t, cluster.Cluster).ExecContext(t.Context(), statement)
-		results = append(results, err)
-	}
-	return results
-}
-
 func queryNumber(t *testing.T, connection *sql.Conn, query string) (number int) {
 	require.NoError(t, connection.QueryRowContext(t.Context(), query).Scan(&number), query)
 	return number
@@ -113,7 +93,7 @@ func queryNumber(t *testing.T, connection *sql.Conn, query string) (number int) 
 func TestNewClusterStartsAtCurrentVersion(t *testing.T) {
 	t.Parallel()
 	cluster := startVersion(t, "", clustertest.BuildBinary(t))
-	require.Contains(t, cluster.requireSuccess(t, "cluster status --json"), `"cluster_version": 7`)
+	require.Contains(t, cluster.requireSuccess(t, "cluster status --json"), `"cluster_version": 8`)
 }
 
 func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
@@ -131,33 +111,28 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 	restartNodes(previous, "")
 	restartNodes(current, "meta-1 store-1 gateway-1")
 	restartNodes(current, "meta-2 meta-3 store-2 store-3 worker-1")
-	require.Contains(t, current.requireSuccess(t, "cluster status"), "not finalized: cluster_version=5")
+	require.Contains(t, current.requireSuccess(t, "cluster status"), "not finalized: cluster_version=7")
 	csvPath := filepath.Join(t.TempDir(), "rows.csv")
 	require.NoError(t, os.WriteFile(csvPath, []byte("1\n"), 0o600))
 	for _, statement := range []string{"CREATE DATABASE imports", "CREATE TABLE imports.earlier (id INT)", "CREATE TABLE imports.later (id INT)"} {
 		_, err := clustertest.OpenDatabase(t, current.Cluster).ExecContext(t.Context(), statement)
 		require.NoError(t, err, statement)
 	}
-	current.requireFailure(t, "import --table imports.earlier "+csvPath, "finalize-upgrade")
 	previous.requireSuccess(t, "import --table imports.earlier "+csvPath)
 
 	require.NoError(t, current.KillAll())
 	require.NoError(t, previous.StartAll(t.Context()))
 	restartNodes(previous, "")
 	restartNodes(current, "meta-1 meta-2 meta-3 store-1 store-2 worker-1")
-	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: ")
+	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=8: ")
 	// A node registers after it is ready, which a change of the meta leader can delay by seconds.
 	meta := clustertest.ConnectMeta(t, current.Cluster)
 	require.Eventually(t, func() bool {
 		records, _ := node.ListRecords(t.Context(), meta.KV)
 		return len(slices.DeleteFunc(records, func(record node.Record) bool { return record.MaxClusterVersion != clusterversion.Current })) >= 6
 	}, progressTimeout, pollInterval, "the restarted nodes have not registered")
-	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: gateway-1, store-3;")
+	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=8: gateway-1, store-3;")
 	restartNodes(current, "store-3 gateway-1")
-	for index, err := range current.createGatedObjects(t) {
-		assert.ErrorContains(t, err, "finalize-upgrade", "statement_index=%d", index)
-	}
-	current.requireFailure(t, "backup create --to file://"+t.TempDir(), "finalize-upgrade")
 
 	// This command has open connections when the upgrade is finalized.
 	churn := previous.makeCommand(t, "churn --rate 5")
@@ -170,21 +145,35 @@ func TestPreviousReleaseWorksUntilFinalization(t *testing.T) {
 		ranges, err := current.makeCommand(t, "range list --json").Output()
 		return err == nil && string(ranges) != initialRanges
 	}, progressTimeout, pollInterval)
-	require.Contains(t, current.requireSuccess(t, "cluster finalize-upgrade"), "version is 7")
-	require.NoError(t, errors.Join(current.createGatedObjects(t)...))
+	require.Contains(t, current.requireSuccess(t, "cluster finalize-upgrade"), "version is 8")
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		assert.Contains(collector, readFile(t, churnLog.Name()), "incompatible rangefill versions")
 	}, progressTimeout, pollInterval)
 
 	require.NoError(t, current.KillAll())
 	for _, member := range current.GetNodes(node.RoleMeta, node.RoleStore) {
-		require.ErrorContains(t, previous.RestartNode(t.Context(), member.Name), "format_version=7")
+		require.ErrorContains(t, previous.RestartNode(t.Context(), member.Name), "format_version=8")
 	}
 	require.NoError(t, current.StartAll(t.Context()))
 	previous.requireFailure(t, "job list --connect-timeout 2s", "incompatible rangefill versions")
 	require.NotContains(t, current.requireSuccess(t, "cluster status"), "not finalized")
 	current.requireSuccess(t, "import --table imports.later "+csvPath)
 	restartNodes(current, "")
+}
+
+func TestOlderReleaseRequiresFullStop(t *testing.T) {
+	t.Parallel()
+	older := startVersion(t, "", clustertest.BuildRelease(t, "23a1ea9f"))
+	older.runRound(t, 1)
+	current := versionedCluster{older.Cluster, clustertest.BuildBinary(t)}
+	current.requireFailure(t, "cluster upgrade --binary "+current.binaryPath, "cluster stop")
+	current.requireSuccess(t, "cluster stop")
+	current.requireSuccess(t, "cluster start")
+	current.runRound(t, 2)
+	backupCommand := "backup create --to file://" + t.TempDir()
+	current.requireFailure(t, backupCommand, "finalize-upgrade")
+	current.requireSuccess(t, "cluster finalize-upgrade")
+	current.requireSuccess(t, backupCommand)
 }
 
 func createLogFile(t *testing.T) *os.File {

@@ -96,21 +96,13 @@ func (upgrade *recordedUpgrade) waitForBuild(t *testing.T, index string, isSatis
 }
 
 func TestRollingUpgradeKeepsTheGuaranteesDuringABuild(t *testing.T) {
-	checkRollingUpgrade(t, "3983302")
-}
-
-func TestRollingUpgradeFrom23a1ea9fKeepsTheGuarantees(t *testing.T) {
-	checkRollingUpgrade(t, "23a1ea9f")
-}
-
-func checkRollingUpgrade(t *testing.T, release string) {
 	rowCount, rangeCount, downgradeCount := 50_000, 8, 1
 	if *isFull {
 		rowCount, rangeCount, downgradeCount = 1_000_000, 64, 2
 	} else {
 		t.Parallel()
 	}
-	ctx, previousPath := t.Context(), clustertest.BuildRelease(t, release)
+	ctx, previousPath := t.Context(), clustertest.BuildPreviousRelease(t)
 	previous := versionedCluster{clustertest.Start(t, localcluster.Config{BinaryPath: previousPath, GatewayCount: 2, ZoneCount: 3}), previousPath}
 	current := startVersion(t, previous.Directory, clustertest.BuildBinary(t))
 	current.requireFailure(t, "cluster upgrade", "--binary is required")
@@ -153,7 +145,7 @@ func checkRollingUpgrade(t *testing.T, release string) {
 	}
 	upgrade.replaceBinary(t, current, "zone-1", 4)
 	upgrade.replaceBinary(t, current, "zone-2", 8)
-	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=7: meta-3, store-3;")
+	current.requireFailure(t, "cluster finalize-upgrade", "without cluster_version=8: meta-3, store-3;")
 	upgrade.replaceBinary(t, current, "zone-3", nodeCount)
 	current.requireSuccess(t, "cluster finalize-upgrade")
 	requireProgress()

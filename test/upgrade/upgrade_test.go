@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/admin"
 	"rangefill/internal/operator/localcluster"
@@ -241,7 +242,14 @@ func TestDirectoriesOfRelease3bddb47(t *testing.T) {
 func TestDirectoriesOfRelease3983302(t *testing.T) { checkUpgrade(t, "3983302", 5) }
 
 func TestDirectoriesOfRelease23a1ea9f(t *testing.T) {
-	cluster := checkUpgrade(t, "23a1ea9f", 6)
+	checkUpgrade(t, "23a1ea9f", 6).checkFormat6Features(t)
+}
+
+func TestDirectoriesOfReleaseD859ed1e(t *testing.T) {
+	checkUpgrade(t, "d859ed1e", 7).checkFormat6Features(t)
+}
+
+func (cluster upgradedCluster) checkFormat6Features(t *testing.T) {
 	require.Equal(t, []string{"51\t9"}, cluster.queryRows(t, "SELECT COUNT(*), MAX(amount) FROM features.interrupted"), "the rewrite has made amount a string")
 	database := clustertest.OpenDatabase(t, cluster.Cluster)
 	for statement, expectedError := range map[string]string{
@@ -267,11 +275,12 @@ func TestDirectoriesOfRelease23a1ea9f(t *testing.T) {
 
 func checkUpgrade(t *testing.T, release string, formatVersion int) upgradedCluster {
 	cluster, removedWorkers := startFromArchive(t, filepath.Join("testdata", release+".tar.zst"), formatVersion)
-	// From format 5 on, a directory keeps its stamp until the finalization, and its indexes need no verification.
+	for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
+		hasOldStamp := strings.Contains(readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion))
+		require.Equal(t, formatVersion == int(clusterversion.Oldest), hasOldStamp, "whether %s still opens %s", release, member.Name)
+	}
+	// From format 5 on, indexes need no verification.
 	if formatVersion < 5 {
-		for _, member := range cluster.GetNodes(node.RoleMeta, node.RoleStore) {
-			require.NotContains(t, readFile(t, member.DataDirectory, "node.json"), fmt.Sprintf(`"format_version":%d,`, formatVersion), "%s would still open %s", release, member.Name)
-		}
 		t.Run("answers before the verification", cluster.checkAnswersBeforeVerification)
 	}
 	for _, worker := range removedWorkers {

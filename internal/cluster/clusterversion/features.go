@@ -43,12 +43,6 @@ var ParallelCommits = Feature{Name: "parallel commits", MinVersion: 6}
 // RetainedSnapshots covers pb.Protection, the history of the catalog and the retention of a table.
 var RetainedSnapshots = Feature{Name: "AS OF or a table's retention", MinVersion: 6}
 
-// Backups is pb.JobKind_JOB_KIND_BACKUP and the kinds of a restore.
-var Backups = Feature{Name: "a backup or a restore", MinVersion: 6}
-
-// ImportChecksums is pb.ImportDetails.HasChecksums. An earlier worker would take an extent of the survey for a piece.
-var ImportChecksums = Feature{Name: "the checksums of an import's local files", MinVersion: 7}
-
 // ImportJob is pb.JobKind_JOB_KIND_IMPORT.
 var ImportJob = Feature{Name: "an import", MinVersion: 6}
 

@@ -4,7 +4,7 @@
 //   - The cluster version never decreases.
 //   - A version becomes active only after every registered node has adopted it: the node's data directory
 //     and its connections then refuse older binaries.
-//   - A Gate never reports a version above the cluster's, but it may lag behind it.
+//   - A Gate never reports a version above both Oldest and the cluster's, but it may lag behind the cluster's.
 //   - A gate guards only the creation of data: a proposal, a request, a record or a file. Reading and applying
 //     never consult it, so replicas whose gates differ still reach the same state.
 package clusterversion
@@ -18,8 +18,11 @@ import (
 type Version uint32
 
 const (
-	// Oldest is the oldest version that a running cluster can have. An upgraded cluster keeps its version until it is finalized.
-	Oldest Version = 5
+	// Oldest is the version of the only earlier release whose nodes can run beside this binary's. Its features are always enabled.
+	// A cluster with a lower stored version is upgraded with a full stop, and keeps that stored version until it is finalized.
+	Oldest Version = 7
+	// implicit is the stored version of a cluster that has no record of one.
+	implicit Version = 5
 	// Current is the newest version that this binary understands. A new cluster starts with it.
 	Current Version = 8
 )

@@ -10,7 +10,7 @@ import (
 	"rangefill/internal/platform/concurrency"
 )
 
-// The values are decimal versions. A missing key means Oldest.
+// The values are decimal versions. A missing key means implicit.
 const (
 	recordPrefix = "cluster-version/"
 	// targetKey holds the version that nodes must adopt.
@@ -27,7 +27,7 @@ func putVersion(key string, version Version) metakv.Operation {
 
 func decodeVersion(entry metakv.Entry) (Version, error) {
 	number, err := metakv.DecodeNumber(entry)
-	return max(Version(number), Oldest), err
+	return max(Version(number), implicit), err
 }
 
 // PutInitialVersion returns the operations that start a new cluster at Current.
@@ -35,7 +35,7 @@ func PutInitialVersion() []metakv.Operation {
 	return []metakv.Operation{putVersion(targetKey, Current), putVersion(activeKey, Current)}
 }
 
-// ReadVersion returns the active version.
+// ReadVersion returns the active version, which is below Oldest until the upgrade of such a cluster is finalized.
 func ReadVersion(ctx context.Context, store metakv.Store) (Version, error) {
 	entry, err := store.Get(ctx, activeKey)
 	if err != nil {
@@ -95,8 +95,8 @@ type Follower struct {
 	Store    metakv.Store
 	Gate     *Gate
 	NodeName string
-	// AdoptVersion durably makes the node refuse binaries that lack version. It is called with ascending versions, also
-	// with those that an earlier process has adopted, and is repeated until it succeeds.
+	// AdoptVersion durably makes the node refuse binaries that lack version. It is also called if an earlier
+	// process has adopted that version, and is repeated until it succeeds.
 	AdoptVersion func(ctx context.Context, version Version) error
 }
 
@@ -108,35 +108,21 @@ func (follower Follower) Run(ctx context.Context) {
 	defer cancel()
 	mirror := metakv.NewMirror(follower.Runtime, follower.Store, recordPrefix, nil)
 	tasks.Go(func() { mirror.Run(ctx) })
-	for version := Oldest + 1; version <= Current; version++ {
-		if follower.followVersion(ctx, mirror, version) != nil {
-			return
-		}
+	isRequested := func(entries map[string]metakv.Entry) bool { return hasVersion(entries[targetKey], Current) }
+	isActive := func(entries map[string]metakv.Entry) bool { return hasVersion(entries[activeKey], Current) }
+	// The nodes of a cluster below Oldest would misread this binary's data, so they are refused without a request.
+	isAdoptionDue := func(entries map[string]metakv.Entry) bool {
+		return isRequested(entries) || !hasVersion(entries[activeKey], Oldest)
 	}
-}
-
-// followVersion adopts version once it is requested, and returns when it is active or a later supported version is requested.
-func (follower Follower) followVersion(ctx context.Context, mirror *metakv.Mirror, version Version) error {
-	if err := mirror.WaitUntil(ctx, func(entries map[string]metakv.Entry) bool { return hasVersion(entries[targetKey], version) }); err != nil {
-		return err
+	if mirror.WaitUntil(ctx, isAdoptionDue) != nil || follower.retryAdoption(ctx, Current) != nil || mirror.WaitUntil(ctx, isRequested) != nil {
+		return
 	}
-	if err := follower.retryAdoption(ctx, version); err != nil {
-		return err
+	if !hasVersion(mirror.Get(activeKey), Current) && raiseVersion(ctx, follower.Runtime, follower.Store, adoptionPrefix+follower.NodeName, Current) != nil {
+		return
 	}
-	if !hasVersion(mirror.Get(activeKey), version) {
-		if err := raiseVersion(ctx, follower.Runtime, follower.Store, adoptionPrefix+follower.NodeName, version); err != nil {
-			return err
-		}
+	if mirror.WaitUntil(ctx, isActive) == nil {
+		follower.Gate.AdvanceVersion(Current)
 	}
-	isActive := false
-	err := mirror.WaitUntil(ctx, func(entries map[string]metakv.Entry) bool {
-		isActive = hasVersion(entries[activeKey], version)
-		return isActive || version < Current && hasVersion(entries[targetKey], version+1)
-	})
-	if isActive {
-		follower.Gate.AdvanceVersion(version)
-	}
-	return err
 }
 
 func hasVersion(entry metakv.Entry, minVersion Version) bool {

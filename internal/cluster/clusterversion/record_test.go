@@ -11,32 +11,31 @@ import (
 	"rangefill/internal/platform/concurrency"
 )
 
-func TestFollowerAdoptsOnlyRequestedVersions(t *testing.T) {
-	for name, targets := range map[string][]Version{"one version at a time": {6, 7}, "two versions at once": {7}} {
+func TestFollowerAdoptsOnRequestOrInClusterBelowOldest(t *testing.T) {
+	for name, versions := range map[string]struct{ stored, adoptedBeforeRequest Version }{
+		"previous release": {Oldest, Oldest}, "older release": {Oldest - 1, Current},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				ctx, store, gate := t.Context(), metakvtest.NewMemory(concurrency.System), NewGate(Oldest)
-				adopted := NewGate(Oldest)
+				ctx, store, gate, adopted := t.Context(), metakvtest.NewMemory(concurrency.System), NewGate(Oldest), NewGate(Oldest)
+				_, err := store.Commit(ctx, nil, putVersion(targetKey, versions.stored), putVersion(activeKey, versions.stored))
+				require.NoError(t, err)
 				go Follower{Runtime: concurrency.System, Store: store, Gate: gate, NodeName: "store-1", AdoptVersion: func(_ context.Context, version Version) error {
 					adopted.AdvanceVersion(version)
 					return nil
 				}}.Run(ctx)
-				active := Oldest
-				for _, target := range targets {
-					require.NoError(t, raiseVersion(ctx, concurrency.System, store, targetKey, target))
+				requireState := func(expectedAdopted, expectedGate Version, expectedAdoptions map[string]bool) {
+					t.Helper()
 					synctest.Wait()
-					require.Equal(t, target, adopted.GetVersion())
-					require.Equal(t, active, gate.GetVersion())
 					hasAdopted, err := ListAdoptions(ctx, store)
 					require.NoError(t, err)
-					require.Equal(t, map[string]bool{"store-1": target == Current}, hasAdopted)
-
-					require.NoError(t, raiseVersion(ctx, concurrency.System, store, activeKey, target))
-					synctest.Wait()
-					active = target
-					require.Equal(t, target, adopted.GetVersion())
-					require.Equal(t, target, gate.GetVersion())
+					require.Equal(t, []any{expectedAdopted, expectedGate, expectedAdoptions}, []any{adopted.GetVersion(), gate.GetVersion(), hasAdopted})
 				}
+				requireState(versions.adoptedBeforeRequest, Oldest, map[string]bool{})
+				require.NoError(t, RequestAdoption(ctx, concurrency.System, store))
+				requireState(Current, Oldest, map[string]bool{"store-1": true})
+				require.NoError(t, ActivateVersion(ctx, concurrency.System, store))
+				requireState(Current, Current, map[string]bool{})
 			})
 		})
 	}

@@ -135,6 +135,12 @@ func readStamp(path string) (value stamp, err error) {
 	return value, nil
 }
 
+// RequiresFullStop reports whether dataDirectory is from before clusterversion.Oldest, so that no older node can run beside this binary's.
+func RequiresFullStop(dataDirectory string) bool {
+	existing, err := readStamp(filepath.Join(dataDirectory, stampFileName))
+	return err == nil && existing.FormatVersion < clusterversion.Oldest
+}
+
 func writeStamp(path string, value stamp) error {
 	contents, err := json.Marshal(value)
 	if err != nil {
@@ -143,14 +149,14 @@ func writeStamp(path string, value stamp) error {
 	return WriteFileAtomically(path, append(contents, '\n'))
 }
 
-// migrateDirectory converts an older directory to clusterversion.Oldest before its role opens it. Every record and
-// file of versions 2 to 4 is valid in version 5, so the conversion is the atomic replacement of the stamp,
-// which keeps older binaries out from then on. A crash leaves a complete directory of either version.
+// migrateDirectory converts a directory from before clusterversion.Oldest before its role opens it. Every record and file of those
+// versions is valid in the current one, so the conversion is the atomic replacement of the stamp, which keeps all older
+// binaries out of the directory and off the node's connections. A crash leaves a complete directory of either version.
 func migrateDirectory(stampPath string, existing stamp) error {
 	if existing.FormatVersion >= clusterversion.Oldest {
 		return nil
 	}
-	slog.Info("converting the data directory", "directory", filepath.Dir(stampPath), "old_format_version", existing.FormatVersion, "format_version", clusterversion.Oldest)
-	existing.FormatVersion = clusterversion.Oldest
+	slog.Info("converting the data directory", "directory", filepath.Dir(stampPath), "old_format_version", existing.FormatVersion, "format_version", clusterversion.Current)
+	existing.FormatVersion, existing.AdoptedVersion = clusterversion.Current, clusterversion.Current
 	return writeStamp(stampPath, existing)
 }

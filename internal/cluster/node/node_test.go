@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/clusterversion"
+
 	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/platform/concurrency"
 )
@@ -54,13 +56,13 @@ func TestDataDirectoryBelongsToOneNode(t *testing.T) {
 func TestOpenedDirectoryExcludesBinariesWithoutKeyDigest(t *testing.T) {
 	config := Config{Role: RoleMeta, DataDirectory: t.TempDir()}
 	path := filepath.Join(config.DataDirectory, stampFileName)
-	require.NoError(t, writeStamp(path, stamp{FormatVersion: 4, Role: RoleMeta}))
+	require.NoError(t, writeStamp(path, stamp{FormatVersion: clusterversion.Oldest - 1, Role: RoleMeta}))
 	require.NoError(t, checkStamp(&config))
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var converted stamp
 	require.NoError(t, json.Unmarshal(contents, &converted))
-	require.EqualValues(t, 5, converted.FormatVersion)
+	require.Equal(t, stamp{FormatVersion: clusterversion.Current, Role: RoleMeta, AdoptedVersion: clusterversion.Current}, converted)
 }
 
 func TestInvalidConfigNamesTheFlag(t *testing.T) {

@@ -37,7 +37,7 @@ func testSuspectedOwner(t *testing.T, fixture *fixture) {
 		return len(pendingLocks) == 0
 	}
 	require.False(t, isLockResolved(ownerTag+1, clusterversion.Current))
-	require.False(t, isLockResolved(ownerTag, clusterversion.Oldest))
+	require.False(t, isLockResolved(ownerTag, clusterversion.EarlyLockExpiry.MinVersion-1))
 	require.True(t, isLockResolved(ownerTag, clusterversion.Current))
 	require.Zero(t, fixture.readValue("a"))
 }

@@ -70,7 +70,7 @@ func testShareBesideLaggingGate(t *testing.T, fixture *fixture) {
 	ctx, childKey, parentKey := fixture.ctx, fixture.makeKey("b"), fixture.makeKey("d")
 	require.NoError(t, fixture.beginWriting(1, "d").Commit(ctx, nil))
 	kv := kvclient.Connect(fixture.meta)
-	kv.Gate = clusterversion.NewGate(clusterversion.Oldest)
+	kv.Gate = clusterversion.NewGate(clusterversion.ShareMarkers.MinVersion - 1)
 	remover, err := startClient(t, fixture.meta, kv).BeginInteractive(ctx, acceptTimestamp)
 	require.NoError(t, err)
 	record := new(txn.ReadRecord)

@@ -35,7 +35,7 @@ type Kind struct {
 	plans  queue.JobCache[*pb.BackupManifest]
 }
 
-// MakeJob returns a job for queue.Client.SubmitJob, which requires clusterversion.Backups.
+// MakeJob returns a job for queue.Client.SubmitJob.
 func MakeJob(url string, isIncremental bool) *pb.Job {
 	return &pb.Job{Kind: pb.JobKind_JOB_KIND_BACKUP, TableName: "*.*", Details: &pb.Job_Backup{Backup: &pb.BackupDetails{Url: url, IsIncremental: isIncremental}}}
 }

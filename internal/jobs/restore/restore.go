@@ -32,7 +32,7 @@ type Kind struct {
 	selections queue.JobCache[*pb.BackupManifest]
 }
 
-// MakeJob returns a job for queue.Client.SubmitJob, which requires clusterversion.Backups.
+// MakeJob returns a job for queue.Client.SubmitJob.
 func MakeJob(details *pb.RestoreDetails) *pb.Job {
 	target := cmp.Or(details.TargetTable, details.SourceTable, &pb.TableName{Database: "*", Name: "*"})
 	return &pb.Job{Kind: pb.JobKind_JOB_KIND_RESTORE, TableName: target.Database + "." + target.Name, Details: &pb.Job_Restore{Restore: details}}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/jobs/csvinput"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
@@ -39,12 +38,8 @@ func startSurvey(ctx context.Context, driver *owner.Driver) error {
 	if err != nil {
 		return err
 	}
-	version, err := clusterversion.ReadVersion(ctx, driver.Metadata)
-	if err != nil {
-		return err
-	}
 	job := driver.Job.CloneVT()
-	job.GetImport().HasChecksums = version >= clusterversion.ImportChecksums.MinVersion
+	job.GetImport().HasChecksums = true
 	input, err := newJobInput(job, files, cluster{runtime: driver.Runtime})
 	if err != nil {
 		return err

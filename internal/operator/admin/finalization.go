@@ -20,7 +20,8 @@ const adoptionPollInterval = 50 * time.Millisecond
 // or runs an older binary. After any other error, such binaries may already be refused, and the call can be repeated.
 func (client *Client) FinalizeUpgrade(ctx context.Context) error {
 	meta := client.Meta
-	if err := meta.LoadVersion(ctx); err != nil || meta.Gate.GetVersion() >= clusterversion.Current {
+	version, err := clusterversion.ReadVersion(ctx, meta.KV)
+	if meta.Gate.AdvanceVersion(version); err != nil || version >= clusterversion.Current {
 		return err
 	}
 	records, err := client.listParticipants(ctx)
@@ -39,9 +40,11 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) error {
 	if err := client.waitForAdoption(ctx); err != nil {
 		return err
 	}
-	// No node of an earlier release can write any more. The request precedes the activation, after which a repeated call does nothing.
-	if err := rowverify.RequestAllTables(ctx, meta); err != nil {
-		return err
+	// The request precedes the activation, after which a repeated call does nothing.
+	if version <= faultyAlterVersion {
+		if err := rowverify.RequestAllTables(ctx, meta); err != nil {
+			return err
+		}
 	}
 	if err := clusterversion.ActivateVersion(ctx, meta.Runtime, meta.KV); err != nil {
 		return err

@@ -42,6 +42,7 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 			_, err := store.Commit(t.Context(), nil, metakv.Put(key, []byte(value)))
 			require.NoError(t, err)
 		}
+		putKey("cluster-version/active", fmt.Sprint(clusterversion.Oldest))
 		connectClient := func() *Client {
 			meta := metaclient.New(t.Context(), concurrency.System, store, oneStoreMeta{})
 			meta.Gate = clusterversion.NewGate(clusterversion.Oldest)
@@ -77,7 +78,7 @@ func TestNoGateOpensBeforeEveryNodeHasAdoptedTheVersion(t *testing.T) {
 		require.Zero(t, attemptCount.Load())
 
 		putKey("nodes/live/store-1", "")
-		require.ErrorContains(t, finalizeUpgrade(), "have not adopted cluster_version=7: store-1;")
+		require.ErrorContains(t, finalizeUpgrade(), "have not adopted cluster_version=8: store-1;")
 		require.False(t, gate.IsEnabled(feature))
 		require.ErrorAs(t, command.Meta.RequireFeature(t.Context(), feature), new(clusterversion.DisabledFeatureError))
 

@@ -15,7 +15,7 @@ import (
 func TestInsertFindsCompactedRandomKeysWithAndWithoutFilter(t *testing.T) {
 	const rowCount = 300
 	var fileSizes []uint64
-	for _, gate := range []*clusterversion.Gate{clusterversion.NewGate(clusterversion.Oldest), clusterversion.NewGate(clusterversion.Current)} {
+	for _, gate := range []*clusterversion.Gate{clusterversion.NewGate(clusterversion.KeyFilters.MinVersion - 1), clusterversion.NewGate(clusterversion.Current)} {
 		store, state, random := openTestStore(t, vfs.NewMem(), ""), rangestate.Seal(makeState()), rand.New(rand.NewPCG(1, 0))
 		store.engine.Gate = gate
 		var inserts []*pb.Mutation

@@ -47,7 +47,8 @@ def reproduce_bug(cluster, is_control):
     root.run_sql(*SETUP, *([] if is_control else DAMAGE))
     if not is_control:
         cluster.binary = new_binary
-        cluster.run_command("cluster", "upgrade", "--binary", new_binary)
+        cluster.stop_nodes()
+        cluster.start_nodes()
         root = cluster.open_connection()
         result = root.try_statement("SELECT * FROM scaled")
         yield "an error that names the column product", str(result), "product" not in result.error_message

@@ -24,7 +24,8 @@ def reproduce_bug(cluster, is_control):
     cluster.start_with_database().run_sql(*SETUP)
     if not is_control:
         cluster.binary = new_binary
-        cluster.run_command("cluster", "upgrade", "--binary", new_binary)
+        cluster.stop_nodes()
+        cluster.start_nodes()
     root, dump = cluster.open_connection(), dump_database(cluster, "d")
     dump.check_returncode()
     error = restore_dump(cluster, dump.stdout, "copied")

@@ -1,10 +1,10 @@
-"""AS OF a time just after a meta failover under 23a1ea9f misses an acknowledged commit, during or after an upgrade. --control kills a meta follower."""
+"""AS OF a time just after a meta failover under 23a1ea9f misses an acknowledged commit, after an upgrade. --control kills a meta follower."""
 # requires: 23a1ea9f
 import time
 
 from backups_support import get_server_time
 from reproduction import run_reproduction
-from upgrades_support import start_previous_release, upgrade_nodes, upgrade_stopped_cluster, use_binary
+from upgrades_support import start_previous_release, upgrade_stopped_cluster, use_binary
 
 RELEASE = "RANGEFILL_RELEASED_BINARY"
 
@@ -33,8 +33,6 @@ def reproduce_bug(cluster, is_control):
         root.run_sql("INSERT INTO t VALUES (2)")
         second_time = get_server_time(root)
         cluster.run_command("cluster", "restart-node", name)
-    upgrade_nodes(cluster, *(node["name"] for node in cluster.get_nodes("gateway")))
-    yield check_count(cluster.open_connection(), second_time, 2, "while 23a1ea9f leads")
     root = upgrade_stopped_cluster(cluster, variable_name=RELEASE)
     yield check_count(root, second_time, 2, "after the upgrade")
     yield check_count(root, first_time, 1, "long before the failover")

@@ -19,7 +19,8 @@ def reproduce_bug(cluster, is_control):
     cluster.start_with_database().run_sql(*SETUP)
     if cluster.binary != new_binary:
         cluster.binary = new_binary
-        cluster.run_command("cluster", "upgrade", "--binary", new_binary)
+        cluster.stop_nodes()
+        cluster.start_nodes()
     root = cluster.open_connection()
     for statement in STATEMENTS:
         result = root.try_statement(statement)

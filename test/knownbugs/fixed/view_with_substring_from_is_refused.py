@@ -11,7 +11,8 @@ def reproduce_bug(cluster, is_control):
     root = cluster.start_with_database()
     root.run_sql("CREATE TABLE t (code VARCHAR(9) PRIMARY KEY)", "INSERT INTO t VALUES ('abcdef')", f"CREATE VIEW earlier AS {query}", "SHOW CREATE VIEW earlier")
     cluster.binary = new_binary
-    cluster.run_command("cluster", "upgrade", "--binary", new_binary)
+    cluster.stop_nodes()
+    cluster.start_nodes()
     root = cluster.open_connection()
     for statement in ("SHOW CREATE VIEW earlier", "SHOW CREATE TABLE earlier", f"CREATE VIEW later AS {query}"):
         result = root.try_statement(statement)

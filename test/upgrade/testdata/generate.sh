@@ -48,7 +48,7 @@ RANGEFILL_GC_RETENTION=1s RANGEFILL_SUBTASK_ROWS=300 RANGEFILL_CHECKPOINT_ROWS=1
 [[ $release != 3bddb47 ]] || run_sql 'CREATE TABLE app.staged (id INT PRIMARY KEY, amount INT, KEY by_amount (amount)); INSERT INTO app.staged VALUES (1, 1)'
 for id in {1..200}; do echo "$id,item $((id % 7)),$id.25,2021-03-$((10 + id % 19)),0.$id,$(printf "%0300d" "$id")"; done >"$work_directory/rows.csv"
 query_files=(queries.sql)
-if [[ $release == 23a1ea9f ]]; then
+if [[ $release == 23a1ea9f || $release == d859ed1e ]]; then
   "$binary" sql <format_6_schema.sql
   "$binary" backup retain --table features.altered --for 720h
   query_files+=(format_6_queries.sql)
@@ -73,7 +73,7 @@ run_sql 'CREATE INDEX interrupted_in_scan ON shop.orders (amount_cents, padding_
 wait_for_pause worker-1 worker.scan.before_checkpoint
 
 # A rewrite has published its target, which a later write has maintained.
-if [[ $release == 23a1ea9f ]]; then
+if [[ $release == 23a1ea9f || $release == d859ed1e ]]; then
   run_sql 'ALTER TABLE features.interrupted MODIFY amount VARCHAR(20)' 2>/dev/null &
   until run_sql "SELECT phase FROM rangefill.jobs WHERE kind = 'table_change' AND state = 'running'" | grep -q scan; do sleep 0.1; done
   run_sql 'INSERT INTO features.interrupted VALUES (0, 77)'

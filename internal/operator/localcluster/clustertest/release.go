@@ -10,7 +10,7 @@ import (
 )
 
 // previousRelease is the commit of the release that has clusterversion.Oldest.
-const previousRelease = "3983302"
+const previousRelease = "d859ed1e"
 
 // BuildPreviousRelease is BuildRelease for previousRelease.
 func BuildPreviousRelease(t testing.TB, tags ...string) string {
