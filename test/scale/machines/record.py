@@ -1,19 +1,19 @@
 #!/usr/bin/env python3
 """Prints one JSON line per second with this machine's counters, its nodes' metrics and where their goroutines wait.
 
-Usage: record.py ROLE HTTP_ADDRESS... > timeline.jsonl. RANGEFILL_CERTS_DIR names the credentials.
+Usage: record.py MACHINE_ROLE NODE_ROLE:HTTP_PORT... > timeline.jsonl. RANGEFILL_CERTS_DIR names the credentials.
 A line omits the metrics that have not changed. report.py reads the files of all machines.
 """
 
 import collections
-import http.client
 import json
 import os
 import pathlib
 import re
-import ssl
 import sys
 import time
+
+from pages import connect_node, fetch_page
 
 METRIC_PATTERN = re.compile(
     r"^(?:rangefill_)?((?:process_cpu|process_resident|worker_|owner_is|store_b|store_admission|meta_build|meta_is|meta_timestamp_batch|meta_scheduler_op"
@@ -40,17 +40,7 @@ def read_machine_counters() -> dict[str, int]:
     return counters
 
 
-def fetch_page(connection: http.client.HTTPSConnection, path: str) -> str:
-    """Returns an empty text while the node is dead or paused."""
-    try:
-        connection.request("GET", path)
-        return connection.getresponse().read().decode()
-    except (OSError, http.client.HTTPException):
-        connection.close()
-        return ""
-
-
-def count_stacks(profile: str) -> dict[str, int]:
+def count_stacks(profile: str) -> collections.Counter[str]:
     """Counts the working goroutines of a goroutine profile by their innermost functions outside internal/platform."""
     counts: collections.Counter[str] = collections.Counter()
     for stack in filter(WORK_PATTERN.search, profile.split("\n\n")):
@@ -59,28 +49,24 @@ def count_stacks(profile: str) -> dict[str, int]:
     return counts
 
 
-def create_tls_context() -> ssl.SSLContext:
-    certs_directory = pathlib.Path(os.environ["RANGEFILL_CERTS_DIR"])
-    context = ssl.create_default_context(cafile=certs_directory / "ca.crt")
-    # All nodes share one certificate, which names no host.
-    context.check_hostname = False
-    context.load_cert_chain(certs_directory / "node.crt", certs_directory / "node.key")
-    return context
+def read_metrics(page: str, node_role: str) -> dict[str, float]:
+    """Names the process's own metrics after its role, since a machine's nodes are added up."""
+    return {name.replace("process_", f"{node_role}_process_"): round(float(value), 2) for name, value in METRIC_PATTERN.findall(page)}
 
 
-def record_timeline(role: str, addresses: list[str]) -> None:
-    context = create_tls_context()
-    connections = {address: http.client.HTTPSConnection(address, context=context, timeout=1) for address in addresses}
-    previous_metrics: dict[str, dict[str, float]] = {address: {} for address in addresses}
+def record_timeline(machine_role: str, nodes: list[str]) -> None:
+    connections = {node: connect_node(int(node.split(":")[1]), timeout_seconds=1) for node in nodes}
+    previous_metrics: dict[str, dict[str, float]] = {node: {} for node in nodes}
     while True:
         time.sleep(1 - time.time() % 1)
-        record = {"second": int(time.time()), "role": role, "machine": read_machine_counters(), "metrics": {}}
-        for address, connection in connections.items():
-            metrics = {name: round(float(value), 3) for name, value in METRIC_PATTERN.findall(fetch_page(connection, "/metrics"))}
-            record["metrics"][address] = dict(metrics.items() - previous_metrics[address].items())
-            previous_metrics[address].update(metrics)
-            if role in ("worker", "gateway") and record["second"] % STACK_INTERVAL_SECONDS == 0:
-                record["stacks"] = count_stacks(fetch_page(connection, "/debug/pprof/goroutine?debug=1"))
+        record = {"second": int(time.time()), "role": machine_role, "core_count": os.cpu_count(), "machine": read_machine_counters(), "metrics": {}}
+        for node, connection in connections.items():
+            node_role = node.split(":")[0]
+            metrics = read_metrics(fetch_page(connection, "/metrics").decode(), node_role)
+            record["metrics"][node] = dict(metrics.items() - previous_metrics[node].items())
+            previous_metrics[node].update(metrics)
+            if metrics and node_role in ("worker", "gateway") and record["second"] % STACK_INTERVAL_SECONDS == 0:
+                record.setdefault("stacks", collections.Counter()).update(count_stacks(fetch_page(connection, "/debug/pprof/goroutine?debug=1").decode()))
         print(json.dumps(record, sort_keys=True), flush=True)
 
 
