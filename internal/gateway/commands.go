@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/sqlengine/scalar"
@@ -171,14 +170,7 @@ func (connection *connection) executeStatement(statement *sqlparse.Statement, bi
 	if err == nil {
 		err = connection.session.Execute(connection.ctx, statement, bindings, writer)
 	}
-	duration := time.Since(startTime)
-	durationMetric.Observe(duration.Seconds())
-	switch durationMetric {
-	case readSeconds:
-		connection.server.latencies[pacing.ClassRead].RecordLatency(duration)
-	case writeSeconds:
-		connection.server.latencies[pacing.ClassWrite].RecordLatency(duration)
-	}
+	durationMetric.Observe(time.Since(startTime).Seconds())
 	if err == nil {
 		if writer.finishResult(); resolved.ReleasesConnection {
 			defer connection.close()

@@ -28,7 +28,6 @@ import (
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/gateway/statementstats"
-	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 )
 
@@ -86,9 +85,6 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	connections := newServer(executor, options, environment.Credentials.MakeTLSConfig().Certificates)
 	background.Go(func() { connections.watchConnections(executorContext, environment.Meta.GetRecentRoundTrip) })
 	background.Go(func() { adjustThreadCount(executorContext) })
-	background.Go(func() {
-		connections.latencies.Run(executorContext, concurrency.System, environment.Meta.ReportLatencies)
-	})
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", environment.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for SQL on %s: %w", environment.Config.ListenAddress, err)

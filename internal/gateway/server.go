@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/gateway/sqlexec"
 	"rangefill/internal/gateway/wire"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -35,7 +34,6 @@ type server struct {
 	readQueue, writeQueue *admissionQueue
 	logins                loginQueue
 	isDraining            atomic.Bool
-	latencies             pacing.Reporter
 }
 
 func newServer(executor *sqlexec.Executor, options Options, certificates []tls.Certificate) *server {

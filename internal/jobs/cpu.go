@@ -1,27 +1,37 @@
 package jobs
 
 import (
+	"context"
 	"math"
 	"runtime"
+
+	"rangefill/internal/platform/bulklimit"
+	"rangefill/internal/platform/concurrency"
 )
 
 // workerNiceness gives a worker about a tenth of the CPU weight of a store or gateway on its host:
 // little enough not to delay them, and enough to renew its lease.
 const workerNiceness = 10
 
-// cpuLimiter paces the whole process, so that decoding, TLS and garbage collection are covered too.
+// cpuLimiter limits the whole process, so that decoding, TLS and garbage collection are covered too.
 type cpuLimiter struct {
-	maxThreadCount int
-	priority       priorityController
+	limits   *bulklimit.Limits
+	priority priorityController
 }
 
-// limitCores implements worker.Config.LimitCPU.
-func (limiter *cpuLimiter) limitCores(share float64) (computeCount int) {
-	threadCount := max(int(math.Ceil(share*float64(limiter.maxThreadCount))), 1)
+// followTraffic limits the worker while a store on its cores has traffic, until ctx ends.
+func (limiter *cpuLimiter) followTraffic(ctx context.Context) {
+	for err := error(nil); err == nil; err = concurrency.SleepUntilTick(ctx, concurrency.System, bulklimit.UpdateInterval) {
+		limiter.limitCores(limiter.limits.UpdateTraffic(false))
+	}
+}
+
+func (limiter *cpuLimiter) limitCores(coreShare float64, hasTraffic bool) {
+	threadCount := int(math.Ceil(coreShare * float64(limiter.limits.GetThreadCount())))
 	if threadCount != runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(threadCount)
 	}
-	limiter.priority.updatePolicy(share < 1)
+	limiter.priority.updatePolicy(hasTraffic)
 	// A quarter of the threads is left for decoding and for the network.
-	return threadCount - threadCount/4
+	limiter.limits.Cores.SetSlotCount(float64(threadCount - threadCount/4))
 }

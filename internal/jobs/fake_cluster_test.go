@@ -25,7 +25,6 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
@@ -125,7 +124,6 @@ func (cluster *fakeCluster) startNamedWorker(name string, transport kvclient.Tra
 			Runtime: concurrency.System, Metadata: cluster.metadata, KV: client, Cluster: cluster,
 			Logger: slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})), Kinds: kinds, LeaseTTL: 30 * time.Second,
 			Registration: &pb.WorkerRegistration{Name: name, SlotCount: slotCount, SlotBytes: 32 << 20, IsSlotCountFixed: true},
-			LimitCPU:     func(float64) int { return 2 },
 		})
 	})
 	stopWorker = func() {
@@ -204,13 +202,6 @@ func (cluster *fakeCluster) ListStores(context.Context) ([]*pb.StoreStatus, erro
 	cluster.Lock()
 	defer cluster.Unlock()
 	return slices.Clone(cluster.stores), nil
-}
-
-func (*fakeCluster) PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
-	if known.Budget == float64(pacing.Unlimited) {
-		<-ctx.Done()
-	}
-	return &pb.PacingBudget{Budget: float64(pacing.Unlimited)}, nil
 }
 
 func (*fakeCluster) LookupRanges(_ context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {

@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/jobs/runcopies"
 	"rangefill/internal/jobs/takeover"
 	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -19,25 +20,19 @@ import (
 // revokeTimeout limits a graceful stop. If the revocation fails, the lease expires instead.
 const revokeTimeout = 2 * time.Second
 
-// Cluster is the meta leader as a worker node uses it.
-type Cluster interface {
-	owner.Cluster
-	PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error)
-}
-
 // NodeConfig holds everything that a worker node needs, so that a simulation can run one.
 type NodeConfig struct {
 	Runtime        concurrency.Runtime
 	Metadata       metakv.Store
 	KV             *kvclient.Client
-	Cluster        Cluster
+	Cluster        owner.Cluster
 	Logger         *slog.Logger
 	Registration   *pb.WorkerRegistration
 	Kinds          map[pb.JobKind]Kind
 	LeaseTTL       time.Duration
 	ForwardingMode worker.ForwardingMode
-	// LimitCPU is worker.Config.LimitCPU.
-	LimitCPU func(share float64) (computeCount int)
+	// BulkLimits is as in worker.Config.
+	BulkLimits *bulklimit.Limits
 	// OnReady, if set, is called whenever the worker has registered under a new lease.
 	OnReady func()
 }
@@ -92,7 +87,7 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, mi
 		return worker.Run(ctx, worker.Config{
 			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
 			Stores: config.Cluster, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
-			LimitCPU: config.LimitCPU, PollBudget: config.Cluster.PollBudget, Kinds: workerKinds, ForwardingMode: config.ForwardingMode,
+			BulkLimits: config.BulkLimits, Kinds: workerKinds, ForwardingMode: config.ForwardingMode,
 		}, session.GetLease())
 	})
 	group.Go(func() error {

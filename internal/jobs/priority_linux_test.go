@@ -6,10 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"rangefill/internal/platform/bulklimit"
+	"rangefill/internal/platform/concurrency"
 )
 
 func TestLiftingTheCPULimitRestoresThreadsAndPolicy(t *testing.T) {
-	limiter := &cpuLimiter{maxThreadCount: runtime.GOMAXPROCS(0)}
+	limiter := &cpuLimiter{limits: bulklimit.NewPrivate(concurrency.System)}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	require.NoError(t, limiter.priority.lowerPriority())
 	requirePolicy := func(expectedPolicy uint32) {
 		t.Helper()
@@ -18,14 +22,14 @@ func TestLiftingTheCPULimitRestoresThreadsAndPolicy(t *testing.T) {
 		require.Equal(t, expectedPolicy, attributes.Policy)
 	}
 
-	require.Equal(t, 1, limiter.limitCores(0))
+	limiter.limitCores(0.01, true)
 	require.Equal(t, 1, runtime.GOMAXPROCS(0))
 	if limiter.priority.isIdle {
 		requirePolicy(unix.SCHED_IDLE)
 	}
 
-	limiter.limitCores(1)
-	require.Equal(t, limiter.maxThreadCount, runtime.GOMAXPROCS(0))
+	limiter.limitCores(1, false)
+	require.Equal(t, limiter.limits.GetThreadCount(), runtime.GOMAXPROCS(0))
 	requirePolicy(unix.SCHED_NORMAL)
 }
 

@@ -111,10 +111,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}
-	cpu := &cpuLimiter{maxThreadCount: runtime.GOMAXPROCS(0)}
+	cpu := &cpuLimiter{limits: environment.StartBulkLimits(ctx)}
 	if err := cpu.priority.lowerPriority(); err != nil {
 		environment.Logger.Warn("the worker runs at normal CPU priority", "error", err)
 	}
+	go cpu.followTraffic(ctx)
 	listener, err := net.Listen("tcp", environment.Config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen=%q: %w", environment.Config.ListenAddress, err)
@@ -131,7 +132,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	RunNode(ctx, NodeConfig{
 		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
-		LimitCPU: cpu.limitCores, ForwardingMode: worker.ForwardingMode(options.ForwardingMode),
+		BulkLimits: cpu.limits, ForwardingMode: worker.ForwardingMode(options.ForwardingMode),
 		Kinds: MakeKinds(sizing.Options{
 			CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth, RunCopyCount: options.RunCopyCount,
 		}),

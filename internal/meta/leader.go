@@ -11,7 +11,6 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
@@ -43,7 +42,6 @@ type leader struct {
 	directoryID uint64
 	reportQueue *concurrency.Queue[reportPage]
 	scheduler   *scheduler.Scheduler
-	pacing      *pacing.Controller
 	catalog     *catalog.Catalog
 	keyspaces   *metakv.Mirror
 	safePoints  atomic.Pointer[pb.SafePoints]
@@ -119,7 +117,6 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		}()
 		server.logger.Info("leading")
 		runTask(leader.monitorHealth)
-		runTask(leader.pacing.Run)
 		group.Go(func() error { return leader.recordEvents(ctx, server.name) })
 		runTask(func(ctx context.Context) { leader.registry.InheritConfirmation(ctx, server.meta.HasConfirmedReplica) })
 		if err := leader.registry.ConfirmHistory(ctx); err != nil {
@@ -169,7 +166,6 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	}
 	leader.catalog = catalog.New(server.runtime, server.meta.KV, catalog.AcceptingCluster{Cluster: server.meta})
 	leader.replacedTables.Store(&replacedTables{})
-	leader.pacing = pacing.NewController(leader.runtime)
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
 	leader.jobQueueFeed = metaclient.NewChangeFeed(server.runtime, server.meta.KV, metakv.JobQueuePrefix)
 	leader.scheduler = scheduler.New(scheduler.Config{
@@ -178,7 +174,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 			MergeDelay: cmp.Or(server.options.RangeMergeDelay, DefaultRangeMergeDelay),
 		},
 		Runtime: server.runtime, Directory: leader.directory, Registry: leader.registry, Admin: rangeadmin.New(server.meta),
-		Store: server.meta.KV, ListKeyspaces: leader.listAdoptedKeyspaces, GetBudget: leader.pacing.GetBudget, Logger: server.logger,
+		Store: server.meta.KV, ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,
 	})
 	return leader, nil
 }

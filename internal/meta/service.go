@@ -158,23 +158,6 @@ func (service service) PollStores(_ context.Context, request *pb.PollStoresReque
 	return response, nil
 }
 
-func (service service) ReportLatencies(_ context.Context, report *pb.LatencyReport) (*pb.Empty, error) {
-	leader, err := service.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	leader.pacing.AddLatencies(report)
-	return &pb.Empty{}, nil
-}
-
-func (service service) PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
-	leader, err := service.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	return leader.pacing.PollBudget(ctx, known), nil
-}
-
 func (service service) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {
 	leader, err := service.getLeader()
 	if err != nil {

@@ -75,7 +75,6 @@ func TestStoreStartsAndRunsWithUnopenableTablesOfDelta(t *testing.T) {
 	defer cancel()
 	service, err := dataservice.New(dataservice.Config{
 		Runtime: concurrency.System, DB: db, FS: fileSystem, Directory: "files", Logger: logger,
-		PollBudget: func(context.Context, *pb.PacingBudget) (*pb.PacingBudget, error) { return nil, errors.ErrUnsupported },
 	})
 	require.NoError(t, err)
 	var hasFailedRead atomic.Bool

@@ -19,7 +19,6 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/platform/disklock"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/platform/poller"
 	"rangefill/internal/rpc"
@@ -59,12 +58,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 	config := Config{
 		Options: options, Node: environment.Config, Logger: environment.Logger, Meta: environment.Meta, KV: kvclient.Connect(environment.Meta),
-		FS: faults.WrapFS(vfs.Default), Host: host,
-	}
-	if diskLock, err := disklock.Open(environment.Config.DataDirectory); err != nil {
-		environment.Logger.Info("the disk's lock is unavailable; bulk work ignores other stores on the same disk", slog.Any("error", err))
-	} else {
-		config.DiskLock = diskLock
+		FS: faults.WrapFS(vfs.Default), Host: host, Limits: environment.StartBulkLimits(ctx),
 	}
 	return Serve(ctx, config)
 }

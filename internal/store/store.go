@@ -22,9 +22,9 @@ import (
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/store/admission"
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/identity"
@@ -62,8 +62,8 @@ type Config struct {
 	KV     *kvclient.Client
 	FS     vfs.FS
 	Host   Host
-	// DiskLock is as in dataservice.Config.
-	DiskLock admission.DiskLock
+	// Limits is as in dataservice.Config.
+	Limits *bulklimit.Limits
 	// OmitsDeletionFlushes is for the simulation, which cannot order Pebble's background flushes.
 	OmitsDeletionFlushes bool
 }
@@ -221,7 +221,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 	store.damage.isFatal.Store(true)
 	store.service, err = dataservice.New(dataservice.Config{
 		Runtime: store.runtime, DB: store.db, FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
-		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, PollBudget: store.Meta.PollBudget, DiskLock: store.DiskLock,
+		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, Limits: store.Limits,
 		Gate:        store.Meta.Gate,
 		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, Logger: store.Logger,
 	})
@@ -239,7 +239,6 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes, GetDiskUsage: store.diskSpace.lastUsage.Load,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
 		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
-		RecordSyncDelay: store.service.RecordSyncDelay, RecordQueueDelay: store.service.RecordQueueDelay,
 		LocateStores: store.locateStores, LookupRanges: store.lookupRanges, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,
 	})
 	if err != nil {

@@ -93,8 +93,6 @@ type Workload struct {
 	ForbidsBlockedMerges bool
 	// ForwardProbability applies to each update of a hot row whose home is another gateway.
 	ForwardProbability float64
-	// ReportsLatency lets the transactions pace the builds.
-	ReportsLatency bool
 	// Each gateway has SessionCount sessions, which wait for a mean of StatementInterval between transactions.
 	SessionCount      int
 	StatementInterval time.Duration
@@ -189,7 +187,7 @@ func NewConfig(seed uint64) Config {
 		},
 		Workload: Workload{
 			RowCount: chooseCount(0, 4, 30, 30, 60, 60, 100), MaxPayloadBytes: chooseCount(0, 0, 0, 300, 4000), IsBulkLoaded: random.IntN(2) == 0,
-			SessionCount: chooseCount(2, 4), StatementInterval: chooseMilliseconds(100, 300), ReportsLatency: random.IntN(2) == 0,
+			SessionCount: chooseCount(2, 4), StatementInterval: chooseMilliseconds(100, 300),
 			HotRowProbability: chooseProbability(0, 0.1, 0.4), LargeTransactionProbability: chooseProbability(0, 0.05), StallProbability: chooseProbability(0, 0.05),
 			InteractiveProbability:   0.1,
 			DuplicateCodeProbability: chooseProbability(0, 0, 0.01, 0.05),

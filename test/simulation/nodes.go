@@ -134,7 +134,7 @@ func (world *world) runWorker(index int, node *nodeProcess) {
 	}
 	jobs.RunNode(node.context, jobs.NodeConfig{
 		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta}, ForwardingMode: forwardingMode,
-		Logger: node.logger, Kinds: jobs.MakeKinds(config.Sizing), LeaseTTL: leaseTTL, LimitCPU: func(float64) int { return 1 },
+		Logger: node.logger, Kinds: jobs.MakeKinds(config.Sizing), LeaseTTL: leaseTTL,
 		Registration: &pb.WorkerRegistration{Name: node.name, SlotCount: config.SlotCount, SlotBytes: config.SlotBytes},
 	})
 }

@@ -38,7 +38,7 @@ func useSlowTransactions(config *Config) {
 
 func useIndexCycles(config *Config) {
 	config.CyclesIndexes, config.BuildCount, config.SpanningProbability, config.LongWriterProbability, config.FaultDuration = true, 0, 0.4, 0.15, 12*time.Second
-	config.RowCount, config.SessionCount, config.StallProbability, config.LargeTransactionProbability, config.ReportsLatency = 20, 4, 0, 0, false
+	config.RowCount, config.SessionCount, config.StallProbability, config.LargeTransactionProbability = 20, 4, 0, 0
 }
 
 // useLongWriters leaves out the other writers, with which most long ones would conflict.

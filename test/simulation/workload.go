@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/concurrency"
 )
@@ -24,10 +23,6 @@ var errStatementFailed = errors.New("the statement fails after its read")
 func (world *world) runGateway(gatewayIndex int, node *nodeProcess) {
 	gateway := world.startGateway(node)
 	gateway.tasks.Go(gateway.serveForwarding)
-	latencies := new(pacing.Reporter)
-	if world.config.ReportsLatency {
-		gateway.tasks.Go(func() { latencies.Run(node.context, node, node.meta.ReportLatencies) })
-	}
 	if world.config.RunsRewrites {
 		gateway.startRewriteSessions(gatewayIndex)
 	}
@@ -37,9 +32,7 @@ func (world *world) runGateway(gatewayIndex int, node *nodeProcess) {
 	for range world.config.SessionCount {
 		gateway.tasks.Go(func() {
 			for node.sleep(node.context, world.drawDuration(0, 2*world.getStatementInterval())) == nil {
-				beginTime := world.now
 				gateway.runRandomTransaction(node.context)
-				latencies[pacing.ClassWrite].RecordLatency(world.now - beginTime)
 			}
 		})
 	}

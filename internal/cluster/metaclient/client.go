@@ -189,17 +189,6 @@ func (client *Client) ListStores(ctx context.Context) (*pb.ListStoresResponse, e
 	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.ListStores, &pb.Empty{})
 }
 
-// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
-func (client *Client) ReportLatencies(ctx context.Context, report *pb.LatencyReport) error {
-	_, err := callLeader(ctx, client, attemptTimeout, pb.MetaClient.ReportLatencies, report)
-	return err
-}
-
-// PollBudget returns the budget for bulk work once it differs from known, or after a short time.
-func (client *Client) PollBudget(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
-	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.PollBudget, known)
-}
-
 // RemoveStore drains the live store with the name, or accepts the loss of a dead one. The caller
 // repeats it until the response has IsLost. An unknown name fails with codes.NotFound.
 func (client *Client) RemoveStore(ctx context.Context, request *pb.RemoveStoreRequest) (*pb.RemoveStoreResponse, error) {

@@ -18,7 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
-	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/histogram"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -106,7 +106,7 @@ type entry struct {
 	lastSeenNanoseconds, nextTrialNanoseconds              atomic.Int64
 	totalLatency, maxLatency                               atomic.Int64
 	rowsExamined, rowsReturned, rowsAffected, eligibleRows atomic.Uint64
-	latencies                                              pacing.CumulativeRecorder
+	latencies                                              histogram.CumulativeRecorder
 
 	mutex sync.Mutex
 	// variant lacks the counters above. Its Candidates have the rows saved in the trials, which examined trialRows.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/histogram"
 )
 
 // Account names the account that has run a statement.
@@ -47,7 +47,7 @@ type Counters struct {
 	ExecutionCount, ErrorCount               uint64
 	RowsExamined, RowsReturned, RowsAffected uint64
 	TotalLatency, MaxLatency                 time.Duration
-	Latencies                                pacing.BucketCounts
+	Latencies                                histogram.BucketCounts
 	// ErrorCounts is keyed by MySQL's error code.
 	ErrorCounts         map[int]uint64
 	FirstSeen, LastSeen time.Time

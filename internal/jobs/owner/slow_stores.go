@@ -5,14 +5,22 @@ import (
 	"strings"
 
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/rpc/pb"
 )
 
+// maxLimitedBuildShare is the pb.StoreStatistics.BuildShare below which a store counts as limiting a job.
+const maxLimitedBuildShare = 0.5
+
 // describeSlowStores names the stores that most likely slow a job, or returns "".
 func describeSlowStores(stores []*pb.StoreStatus) string {
-	return cmp.Or(describeStoreFaults(stores), describeStores(stores, "pacing for foreground latency", func(status *pb.StoreStatus) bool {
-		return status.Statistics != nil && status.Statistics.BuildShare < 1
-	}))
+	var limitedResources []string
+	for resource := range bulklimit.ResourceCount {
+		limitedResources = append(limitedResources, describeStores(stores, "limit of the "+resource.String(), func(status *pb.StoreStatus) bool {
+			return status.Statistics.GetLimitingResource() == resource.String() && status.Statistics.BuildShare < maxLimitedBuildShare
+		}))
+	}
+	return cmp.Or(describeStoreFaults(stores), queue.JoinWaitReasons(limitedResources...))
 }
 
 func describeStoreFaults(stores []*pb.StoreStatus) string {

@@ -94,7 +94,7 @@ func (merge *merge) commitNextEntries(ctx context.Context) (err error) {
 	if merge.window.isStreaming || merge.IsRowLimited() {
 		err = fill()
 	} else {
-		err = merge.Limits.Compute.RunLimited(ctx, fill)
+		err = merge.Limits.Cores.RunUnit(ctx, fill)
 	}
 	if errors.Is(err, worker.ErrDefect) && !bytes.Equal(span.StartKey, merge.window.span.StartKey) {
 		// The wrong entries may be among the committed ones, which another execution would not read again.

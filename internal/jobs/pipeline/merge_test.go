@@ -92,11 +92,7 @@ func mergeUntilError(t *testing.T, slice []byte, expected sortrun.Digest, checkp
 	go mirror.Run(ctx)
 	require.NoError(t, worker.Run(ctx, worker.Config{
 		Runtime: runtime, Metadata: store, Mirror: mirror, Stores: emptyStoreList{}, Logger: slog.Default(), Kinds: map[pb.JobKind]worker.Kind{job.Kind: kindFunction(runMerge)},
-		Registration: &pb.WorkerRegistration{Name: "worker", SlotCount: 1, SlotBytes: 1 << 20}, LimitCPU: func(float64) int { return 1 },
-		PollBudget: func(ctx context.Context, _ *pb.PacingBudget) (*pb.PacingBudget, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		},
+		Registration: &pb.WorkerRegistration{Name: "worker", SlotCount: 1, SlotBytes: 1 << 20},
 	}, lease))
 	return nextKey, mergeErr
 }

@@ -123,7 +123,7 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 	var digest sortrun.Digest
 	checker := task.target.NewChecker()
 	buffers.builder.OnSorted = checker.AddRecords
-	err := task.Limits.Compute.RunLimited(ctx, func() error {
+	err := task.Limits.Cores.RunUnit(ctx, func() error {
 		buffers.file, digest = buffers.builder.EncodeRun(buffers.file, selectSliceBoundaries(task.Plan, part), &buffers.merger)
 		return nil
 	})

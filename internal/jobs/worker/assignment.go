@@ -2,7 +2,6 @@ package worker
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -35,8 +34,6 @@ const (
 type clusterLoad struct {
 	workers  []*pb.WorkerRegistration
 	rowLimit uint64
-	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
-	pacedShare float64
 	// slotBytes is the most memory that a claimed or claimable subtask asks for.
 	slotBytes      uint64
 	subtaskCount   int
@@ -60,9 +57,6 @@ func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind 
 		return int(slotCount)
 	}
 	workerCount := uint64(max(len(load.workers), 1))
-	if load.pacedShare > 0 {
-		slotCount = min(uint64(math.Ceil(load.pacedShare*float64(registration.SlotCount))), slotCount)
-	}
 	if scheduling := queue.GetScheduling(kind); load.rowLimit > 0 && scheduling.IsRowLimited && !scheduling.KeepsSlots {
 		slotCount = min(load.rowLimit/workerCount/rowsPerSecondPerSlot+1, slotCount)
 	}
@@ -75,7 +69,7 @@ func (load *clusterLoad) getCheckpointInterval() time.Duration {
 
 // updateLoad recomputes the load and this worker's share of the row limit.
 func (worker *worker) updateLoad(state *queue.State) {
-	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, pacedShare: worker.pacedShare, claimsByWorker: map[string]int{}}
+	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, claimsByWorker: map[string]int{}}
 	ownClaimCounts, claimCounts := map[pb.SubtaskKind]int{}, map[pb.SubtaskKind]int{}
 	for _, job := range state.ListJobs() {
 		if job.Record.State != pb.JobState_JOB_STATE_RUNNING || job.Record.SubtaskCount == 0 {

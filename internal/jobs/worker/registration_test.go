@@ -22,7 +22,7 @@ func TestRegistrationOutlivesDelayedOneOfEarlierProcess(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(2 * time.Hour) })
 		config := Config{
 			Runtime: runtime, Metadata: store, Mirror: queue.NewMirror(runtime, store, logger), Logger: logger,
-			Registration: &pb.WorkerRegistration{Name: "worker-1", SlotCount: 1}, LimitCPU: func(float64) int { return 1 },
+			Registration: &pb.WorkerRegistration{Name: "worker-1", SlotCount: 1},
 		}
 		go config.Mirror.Run(ctx)
 		earlierLease, err := store.GrantLease(ctx, time.Minute)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -24,7 +25,10 @@ const (
 type StageLimit struct{ *concurrency.Semaphore }
 
 // StageLimits limits a worker's subtasks that fetch their input, that compute, and that write their output.
-type StageLimits struct{ Fetch, Compute, Write StageLimit }
+type StageLimits struct {
+	Fetch, Write StageLimit
+	Cores        *bulklimit.SlotLimit
+}
 
 func newStageLimit(runtime concurrency.Runtime, maxCount int) StageLimit {
 	return StageLimit{concurrency.NewSemaphore(runtime, maxCount)}
@@ -43,16 +47,7 @@ func (task *Execution) resizeTransferLimits(ctx context.Context) {
 	task.Limits.Write.SetSlotCount(transferCount)
 }
 
-// RunLimited calls run once fewer than the limit are running.
-func (limit StageLimit) RunLimited(ctx context.Context, run func() error) error {
-	if err := limit.Acquire(ctx); err != nil {
-		return err
-	}
-	defer limit.Release()
-	return run()
-}
-
-// RunTransfer is RunLimited for work that waits for stores. It holds its permit for at most
+// RunTransfer calls transfer once fewer than the limit are running. It holds its permit for at most
 // maxTransferPermitDuration, so that a slow or unreachable store does not block the other subtasks.
 func (limit StageLimit) RunTransfer(ctx context.Context, runtime concurrency.Runtime, transfer func() error) error {
 	if err := limit.Acquire(ctx); err != nil {

@@ -1,4 +1,4 @@
-// Package worker claims subtasks, paces them and commits their checkpoints. A Kind does their work.
+// Package worker claims subtasks and commits their checkpoints. A Kind does their work.
 //
 // Invariants:
 //   - A worker keeps no durable state, and executes only claims that the queue shows under its lease.
@@ -16,9 +16,9 @@ import (
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/takeover"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -54,11 +54,9 @@ type Config struct {
 	Stores         StoreLister
 	Logger         *slog.Logger
 	Registration   *pb.WorkerRegistration
-	PollBudget     pacing.PollFunction
 	ForwardingMode ForwardingMode
-	// LimitCPU restricts the process to a share of its cores, from 0 to 1, but at least to one. It
-	// returns how many subtasks may sort or merge at once, at least 1. Calls are not concurrent.
-	LimitCPU func(share float64) (computeCount int)
+	// BulkLimits may be nil, for limits that this worker shares with no other process.
+	BulkLimits *bulklimit.Limits
 	// OnRegistered, if set, is called once the owner can plan with this worker.
 	OnRegistered func()
 }
@@ -80,10 +78,8 @@ type worker struct {
 	blockedJobs  takeover.BlockedJobs
 	// isChanged is set when the fields above need another scheduling pass.
 	isChanged bool
-	// pacedShare is the share of its slots that a worker may use. 0 = no limit.
-	pacedShare float64
-	load       clusterLoad
-	limiters   map[pb.SubtaskKind]*rateLimiter
+	load      clusterLoad
+	limiters  map[pb.SubtaskKind]*rateLimiter
 }
 
 type subtaskID struct{ jobID, subtaskID uint64 }
@@ -91,11 +87,15 @@ type subtaskID struct{ jobID, subtaskID uint64 }
 // Run registers a worker under lease and executes subtasks until ctx ends. The claims end when the
 // caller revokes the lease.
 func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
+	if config.BulkLimits == nil {
+		config.BulkLimits = bulklimit.NewPrivate(config.Runtime)
+		config.BulkLimits.Cores.SetSlotCount(1)
+	}
 	transferCount := countTransfers(config.Registration.SlotCount, 0, 1)
 	worker := &worker{
 		Config: config, lease: lease, jobs: queue.NewClient(config.Runtime, config.Metadata),
 		limits: StageLimits{
-			Fetch: newStageLimit(config.Runtime, transferCount), Compute: newStageLimit(config.Runtime, config.LimitCPU(0)), Write: newStageLimit(config.Runtime, transferCount),
+			Fetch: newStageLimit(config.Runtime, transferCount), Cores: config.BulkLimits.Cores, Write: newStageLimit(config.Runtime, transferCount),
 		},
 		limiters:        makeLimiters(),
 		requestedClaims: map[subtaskID]bool{}, blockedJobs: takeover.BlockedJobs{}, isChanged: true,
@@ -109,7 +109,6 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 	}
 	group, ctx := concurrency.NewGroup(ctx, config.Runtime, 0)
 	group.Go(func() error { return worker.maintainRegistration(ctx, revision) })
-	group.Go(func() error { worker.followBudget(ctx); return nil })
 	worker.scheduleUntilDone(ctx, group)
 	return group.Wait()
 }

@@ -94,7 +94,7 @@ func (planner *planner) planMerges(entries []*directory.Entry) {
 			continue
 		}
 		store := planner.stores[left.GetRange().Replicas[0].StoreId]
-		if store.pendingCount >= maxRunningPerStore {
+		if store.pendingCount >= maxRunningPerIdleStore {
 			continue
 		}
 		store.pendingCount++

@@ -1,28 +1,25 @@
 package scheduler
 
-import (
-	"math"
-	"time"
+import "time"
 
-	"rangefill/internal/cluster/pacing"
-)
-
+// The bytes of a move pass the stores' limits of bulk work. These limits cover its elections and Raft entries.
 const (
-	// maxRunningPerStore operations run without traffic, and otherwise the budget's share of that number.
-	maxRunningPerStore = 4
+	maxRunningPerIdleStore, maxRunningPerBusyStore = 4, 2
 	// maxPause bounds the time for which a balancing move delays a repair that is queued behind it.
 	maxPause = 5 * time.Second
 )
 
-func getSlotCount(budget pacing.Budget) int {
-	return max(int(math.Round(maxRunningPerStore*budget.GetShare())), 1)
+func getSlotCount(hasTraffic bool) int {
+	if hasTraffic {
+		return maxRunningPerBusyStore
+	}
+	return maxRunningPerIdleStore
 }
 
-// computePause returns for how long an operation keeps its slot after it ran for duration. Only moves
-// that restore nothing pause, so that they also use the budget's share of the time.
-func (operation *operation) computePause(duration time.Duration, budget pacing.Budget) time.Duration {
-	if operation.reason != reasonBalanceReplica {
+// computePause returns for how long an operation keeps its slot after it ran for duration. Only moves that restore nothing pause.
+func (operation *operation) computePause(duration time.Duration, hasTraffic bool) time.Duration {
+	if operation.reason != reasonBalanceReplica || !hasTraffic {
 		return 0
 	}
-	return min(time.Duration(float64(duration)/budget.GetShare())-duration, maxPause)
+	return min(duration, maxPause)
 }

@@ -5,18 +5,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rangefill/internal/cluster/pacing"
 )
 
 func TestMovesYieldToStatementsButRepairsNeverStop(t *testing.T) {
 	repair, balancing := &operation{reason: reasonRepair}, &operation{reason: reasonBalanceReplica}
-	require.Equal(t, maxRunningPerStore, getSlotCount(pacing.Unlimited))
-	require.Zero(t, balancing.computePause(time.Second, pacing.Unlimited))
-	require.Equal(t, 1, getSlotCount(pacing.MinBudget))
-	require.Zero(t, repair.computePause(time.Second, pacing.MinBudget))
-	require.Equal(t, time.Second, balancing.computePause(time.Second, 1))
-	require.Equal(t, maxPause, balancing.computePause(time.Second, pacing.MinBudget))
+	require.Equal(t, maxRunningPerIdleStore, getSlotCount(false))
+	require.Zero(t, balancing.computePause(time.Second, false))
+	require.Equal(t, maxRunningPerBusyStore, getSlotCount(true))
+	require.Zero(t, repair.computePause(time.Second, true))
+	require.Equal(t, time.Second, balancing.computePause(time.Second, true))
+	require.Equal(t, maxPause, balancing.computePause(time.Minute, true))
 }
 
 func TestAllStoresShareTheRepairOfALostStore(t *testing.T) {

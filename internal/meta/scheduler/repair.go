@@ -159,5 +159,5 @@ func (planner *planner) planRepair(descriptor *pb.RangeDescriptor) *operation {
 // compareQueueLengths prefers the store that can start a move sooner. By replica counts alone, an empty store would receive
 // every replica of a lost one, at the speed of one disk. Balancing fills it once redundancy has returned.
 func compareQueueLengths(left, right *plannedStore) int {
-	return cmp.Or(left.pendingCount/maxRunningPerStore-right.pendingCount/maxRunningPerStore, compareReplicaCounts(left, right))
+	return cmp.Or(left.pendingCount/maxRunningPerIdleStore-right.pendingCount/maxRunningPerIdleStore, compareReplicaCounts(left, right))
 }

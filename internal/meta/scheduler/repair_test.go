@@ -41,7 +41,7 @@ func TestEmptyStoreReceivesNoMoreRepairsThanTheOthers(t *testing.T) {
 	}
 	require.Len(t, repairCounts, 10)
 	for storeID, count := range repairCounts {
-		require.InDelta(t, 10, count, maxRunningPerStore, "store_id=%d", storeID)
+		require.InDelta(t, 10, count, maxRunningPerIdleStore, "store_id=%d", storeID)
 	}
 }
 

@@ -23,7 +23,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
@@ -82,9 +81,7 @@ type Config struct {
 	Admin     *rangeadmin.Admin
 	// ListKeyspaces returns the keyspaces that are in use, and so must be in the directory.
 	ListKeyspaces func() []uint32
-	// GetBudget is pacing.Controller.GetBudget.
-	GetBudget func() pacing.Budget
-	Logger    *slog.Logger
+	Logger        *slog.Logger
 }
 
 // Scheduler is safe for concurrent use.
@@ -93,6 +90,8 @@ type Scheduler struct {
 	mergeLimits     *metakv.Mirror
 	shardCounts     atomic.Pointer[map[uint32]uint32]
 	requestedSplits *concurrency.Queue[*operation]
+	// hasTraffic is true if a store had foreground requests at the last pass.
+	hasTraffic atomic.Bool
 
 	// removalMutex makes the check and the change of one removal step atomic.
 	removalMutex concurrency.Mutex
@@ -162,6 +161,9 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 		if shardCounts := scheduler.shardCounts.Load(); shardCounts != nil {
 			pass.shardCounts, pass.shouldBalance = *shardCounts, concurrency.GetElapsedTime(scheduler.config.Runtime, lastFillTime) > warmUpDuration
 		}
+		scheduler.hasTraffic.Store(slices.ContainsFunc(stores, func(store registry.Store) bool {
+			return store.IsAlive && store.Statistics.GetForegroundP99Microseconds() > 0
+		}))
 		pass.planOperations(scheduler.config.Directory, stores)
 		passSeconds.Observe(concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime).Seconds())
 		interval = min(max(minPassInterval, passDutyDivisor*concurrency.GetElapsedTime(scheduler.config.Runtime, lastPassTime)), maxPassInterval)
@@ -176,14 +178,14 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 }
 
 func (scheduler *Scheduler) makeStoreQueues(ctx context.Context, tasks *concurrency.WaitGroup) (queues *storeQueues) {
-	runtime, getBudget := scheduler.config.Runtime, scheduler.config.GetBudget
-	return newStoreQueues(tasks, func() int { return getSlotCount(getBudget()) }, func(operation *operation) {
+	runtime := scheduler.config.Runtime
+	return newStoreQueues(tasks, func() int { return getSlotCount(scheduler.hasTraffic.Load()) }, func(operation *operation) {
 		if ctx.Err() != nil {
 			return
 		}
 		startUptime := runtime.GetUptime()
 		err := scheduler.executeOperation(ctx, operation)
-		if pause := operation.computePause(runtime.GetUptime()-startUptime, getBudget()); pause > 0 && !queues.hasUrgentOperation(operation.storeID) {
+		if pause := operation.computePause(runtime.GetUptime()-startUptime, scheduler.hasTraffic.Load()); pause > 0 && !queues.hasUrgentOperation(operation.storeID) {
 			_ = concurrency.Sleep(ctx, runtime, pause)
 		}
 		tasks.Go(func() { scheduler.finishOperation(ctx, operation, err) })

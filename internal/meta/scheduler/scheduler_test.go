@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/platform/concurrency"
@@ -50,7 +49,7 @@ func TestOversizedReportStartsSplitWithoutPass(t *testing.T) {
 		// Without the range in its directory, the split ends before it needs a store, and stays pending for retryDelay.
 		scheduler := New(Config{
 			Options: Options{RangeMaxBytes: testRangeMaxBytes}, Runtime: concurrency.System, Directory: directory.New(),
-			GetBudget: pacing.NewController(concurrency.System).GetBudget, Logger: slog.New(slog.DiscardHandler),
+			Logger: slog.New(slog.DiscardHandler),
 		})
 		go scheduler.runRequestedSplits(t.Context())
 		model := newModel(3, 1)

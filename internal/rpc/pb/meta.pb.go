@@ -162,190 +162,6 @@ func (x *MetaAddresses) GetAddresses() []string {
 	return nil
 }
 
-// LatencyReport counts statements by latency bucket.
-type LatencyReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadCounts    []uint32               `protobuf:"varint,1,rep,packed,name=read_counts,json=readCounts,proto3" json:"read_counts,omitempty"`
-	WriteCounts   []uint32               `protobuf:"varint,2,rep,packed,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LatencyReport) Reset() {
-	*x = LatencyReport{}
-	mi := &file_meta_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LatencyReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LatencyReport) ProtoMessage() {}
-
-func (x *LatencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
-func (*LatencyReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *LatencyReport) GetReadCounts() []uint32 {
-	if x != nil {
-		return x.ReadCounts
-	}
-	return nil
-}
-
-func (x *LatencyReport) GetWriteCounts() []uint32 {
-	if x != nil {
-		return x.WriteCounts
-	}
-	return nil
-}
-
-type PacingBudget struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Budget float64                `protobuf:"fixed64,1,opt,name=budget,proto3" json:"budget,omitempty"`
-	// Pollers return it unchanged, which passes it to the next meta leader.
-	State         *PacingState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PacingBudget) Reset() {
-	*x = PacingBudget{}
-	mi := &file_meta_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PacingBudget) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PacingBudget) ProtoMessage() {}
-
-func (x *PacingBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PacingBudget.ProtoReflect.Descriptor instead.
-func (*PacingBudget) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *PacingBudget) GetBudget() float64 {
-	if x != nil {
-		return x.Budget
-	}
-	return 0
-}
-
-func (x *PacingBudget) GetState() *PacingState {
-	if x != nil {
-		return x.State
-	}
-	return nil
-}
-
-// PacingState is what a controller has learned about the traffic. It affects only speed.
-type PacingState struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Budget              float64                `protobuf:"fixed64,1,opt,name=budget,proto3" json:"budget,omitempty"`
-	StatementsPerWindow float64                `protobuf:"fixed64,2,opt,name=statements_per_window,json=statementsPerWindow,proto3" json:"statements_per_window,omitempty"`
-	Concurrency         float64                `protobuf:"fixed64,3,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
-	// These are indexed by the class of statements.
-	BaselineP90Seconds []float64 `protobuf:"fixed64,4,rep,packed,name=baseline_p90_seconds,json=baselineP90Seconds,proto3" json:"baseline_p90_seconds,omitempty"`
-	BaselineP99Seconds []float64 `protobuf:"fixed64,5,rep,packed,name=baseline_p99_seconds,json=baselineP99Seconds,proto3" json:"baseline_p99_seconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *PacingState) Reset() {
-	*x = PacingState{}
-	mi := &file_meta_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PacingState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PacingState) ProtoMessage() {}
-
-func (x *PacingState) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PacingState.ProtoReflect.Descriptor instead.
-func (*PacingState) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *PacingState) GetBudget() float64 {
-	if x != nil {
-		return x.Budget
-	}
-	return 0
-}
-
-func (x *PacingState) GetStatementsPerWindow() float64 {
-	if x != nil {
-		return x.StatementsPerWindow
-	}
-	return 0
-}
-
-func (x *PacingState) GetConcurrency() float64 {
-	if x != nil {
-		return x.Concurrency
-	}
-	return 0
-}
-
-func (x *PacingState) GetBaselineP90Seconds() []float64 {
-	if x != nil {
-		return x.BaselineP90Seconds
-	}
-	return nil
-}
-
-func (x *PacingState) GetBaselineP99Seconds() []float64 {
-	if x != nil {
-		return x.BaselineP99Seconds
-	}
-	return nil
-}
-
 // TimestampRequest is a frame of the protocol rangefill.Timestamp.
 type TimestampRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -359,7 +175,7 @@ type TimestampRequest struct {
 
 func (x *TimestampRequest) Reset() {
 	*x = TimestampRequest{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +187,7 @@ func (x *TimestampRequest) String() string {
 func (*TimestampRequest) ProtoMessage() {}
 
 func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +200,7 @@ func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
 func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimestampRequest) GetCount() uint32 {
@@ -426,7 +242,7 @@ type TimestampResponse struct {
 
 func (x *TimestampResponse) Reset() {
 	*x = TimestampResponse{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +254,7 @@ func (x *TimestampResponse) String() string {
 func (*TimestampResponse) ProtoMessage() {}
 
 func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +267,7 @@ func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
 func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TimestampResponse) GetFirstTimestamp() uint64 {
@@ -510,7 +326,7 @@ type LeaderProbeResponse struct {
 
 func (x *LeaderProbeResponse) Reset() {
 	*x = LeaderProbeResponse{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +338,7 @@ func (x *LeaderProbeResponse) String() string {
 func (*LeaderProbeResponse) ProtoMessage() {}
 
 func (x *LeaderProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +351,7 @@ func (x *LeaderProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderProbeResponse.ProtoReflect.Descriptor instead.
 func (*LeaderProbeResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaderProbeResponse) GetMemberId() uint64 {
@@ -604,7 +420,7 @@ type RegisterStoreRequest struct {
 
 func (x *RegisterStoreRequest) Reset() {
 	*x = RegisterStoreRequest{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +432,7 @@ func (x *RegisterStoreRequest) String() string {
 func (*RegisterStoreRequest) ProtoMessage() {}
 
 func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +445,7 @@ func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegisterStoreRequest) GetStoreId() uint64 {
@@ -771,7 +587,7 @@ type Takeovers struct {
 
 func (x *Takeovers) Reset() {
 	*x = Takeovers{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +599,7 @@ func (x *Takeovers) String() string {
 func (*Takeovers) ProtoMessage() {}
 
 func (x *Takeovers) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +612,7 @@ func (x *Takeovers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeovers.ProtoReflect.Descriptor instead.
 func (*Takeovers) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Takeovers) GetProcessIds() []uint64 {
@@ -834,7 +650,7 @@ type PersistPositionRequest struct {
 
 func (x *PersistPositionRequest) Reset() {
 	*x = PersistPositionRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +662,7 @@ func (x *PersistPositionRequest) String() string {
 func (*PersistPositionRequest) ProtoMessage() {}
 
 func (x *PersistPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +675,7 @@ func (x *PersistPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistPositionRequest.ProtoReflect.Descriptor instead.
 func (*PersistPositionRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PersistPositionRequest) GetRevision() int64 {
@@ -893,7 +709,7 @@ type PersistPositionResponse struct {
 
 func (x *PersistPositionResponse) Reset() {
 	*x = PersistPositionResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +721,7 @@ func (x *PersistPositionResponse) String() string {
 func (*PersistPositionResponse) ProtoMessage() {}
 
 func (x *PersistPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +734,7 @@ func (x *PersistPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistPositionResponse.ProtoReflect.Descriptor instead.
 func (*PersistPositionResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PersistPositionResponse) GetRevision() int64 {
@@ -942,7 +758,7 @@ type AcceptOldDiskResponse struct {
 
 func (x *AcceptOldDiskResponse) Reset() {
 	*x = AcceptOldDiskResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +770,7 @@ func (x *AcceptOldDiskResponse) String() string {
 func (*AcceptOldDiskResponse) ProtoMessage() {}
 
 func (x *AcceptOldDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +783,7 @@ func (x *AcceptOldDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldDiskResponse.ProtoReflect.Descriptor instead.
 func (*AcceptOldDiskResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptOldDiskResponse) GetRewrittenTables() []string {
@@ -1003,7 +819,7 @@ type AcceptOldMetaRequest struct {
 
 func (x *AcceptOldMetaRequest) Reset() {
 	*x = AcceptOldMetaRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +831,7 @@ func (x *AcceptOldMetaRequest) String() string {
 func (*AcceptOldMetaRequest) ProtoMessage() {}
 
 func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +844,7 @@ func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaRequest.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptOldMetaRequest) GetIsCheckOnly() bool {
@@ -1075,7 +891,7 @@ type AcceptOldMetaResponse struct {
 
 func (x *AcceptOldMetaResponse) Reset() {
 	*x = AcceptOldMetaResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +903,7 @@ func (x *AcceptOldMetaResponse) String() string {
 func (*AcceptOldMetaResponse) ProtoMessage() {}
 
 func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +916,7 @@ func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaResponse.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcceptOldMetaResponse) GetUnlistedKeyspaceIds() []uint32 {
@@ -1193,7 +1009,7 @@ type ReplacedTables struct {
 
 func (x *ReplacedTables) Reset() {
 	*x = ReplacedTables{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1021,7 @@ func (x *ReplacedTables) String() string {
 func (*ReplacedTables) ProtoMessage() {}
 
 func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1034,7 @@ func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTables.ProtoReflect.Descriptor instead.
 func (*ReplacedTables) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplacedTables) GetTimestamp() uint64 {
@@ -1257,7 +1073,7 @@ type ReplacedTable struct {
 
 func (x *ReplacedTable) Reset() {
 	*x = ReplacedTable{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1085,7 @@ func (x *ReplacedTable) String() string {
 func (*ReplacedTable) ProtoMessage() {}
 
 func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1098,7 @@ func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
 func (*ReplacedTable) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplacedTable) GetTableId() uint64 {
@@ -1360,7 +1176,7 @@ type ReplacedIndex struct {
 
 func (x *ReplacedIndex) Reset() {
 	*x = ReplacedIndex{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1188,7 @@ func (x *ReplacedIndex) String() string {
 func (*ReplacedIndex) ProtoMessage() {}
 
 func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1201,7 @@ func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedIndex.ProtoReflect.Descriptor instead.
 func (*ReplacedIndex) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplacedIndex) GetDefinitionHash() uint64 {
@@ -1419,7 +1235,7 @@ type DeleteOrphanedKeyspacesRequest struct {
 
 func (x *DeleteOrphanedKeyspacesRequest) Reset() {
 	*x = DeleteOrphanedKeyspacesRequest{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1247,7 @@ func (x *DeleteOrphanedKeyspacesRequest) String() string {
 func (*DeleteOrphanedKeyspacesRequest) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1260,7 @@ func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteOrphanedKeyspacesRequest) GetIsDataLossAccepted() bool {
@@ -1463,7 +1279,7 @@ type DeleteOrphanedKeyspacesResponse struct {
 
 func (x *DeleteOrphanedKeyspacesResponse) Reset() {
 	*x = DeleteOrphanedKeyspacesResponse{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1291,7 @@ func (x *DeleteOrphanedKeyspacesResponse) String() string {
 func (*DeleteOrphanedKeyspacesResponse) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1304,7 @@ func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteOrphanedKeyspacesResponse) GetKeyspaceIds() []uint32 {
@@ -1527,7 +1343,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1355,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1368,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -1652,7 +1468,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1480,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1493,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -1718,8 +1534,9 @@ type StoreStatistics struct {
 	IsDiskFull     bool                   `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// Syncs take many times as long as on most other stores.
 	IsDiskSlow bool `protobuf:"varint,25,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
-	// The share of the full budget that bulk work may use, from 0 to 1. It is 1 without such work.
+	// The share of the last second in which no bulk work waited for limiting_resource, from 0 to 1.
 	BuildShare                float64 `protobuf:"fixed64,7,opt,name=build_share,json=buildShare,proto3" json:"build_share,omitempty"`
+	LimitingResource          string  `protobuf:"bytes,70,opt,name=limiting_resource,json=limitingResource,proto3" json:"limiting_resource,omitempty"`
 	ForegroundP99Microseconds uint64  `protobuf:"varint,8,opt,name=foreground_p99_microseconds,json=foregroundP99Microseconds,proto3" json:"foreground_p99_microseconds,omitempty"`
 	// Stores on one host with the same device share their available bytes.
 	DeviceId string `protobuf:"bytes,15,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
@@ -1750,7 +1567,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1579,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1592,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -1832,6 +1649,13 @@ func (x *StoreStatistics) GetBuildShare() float64 {
 		return x.BuildShare
 	}
 	return 0
+}
+
+func (x *StoreStatistics) GetLimitingResource() string {
+	if x != nil {
+		return x.LimitingResource
+	}
+	return ""
 }
 
 func (x *StoreStatistics) GetForegroundP99Microseconds() uint64 {
@@ -1935,7 +1759,7 @@ type LaggingVoter struct {
 
 func (x *LaggingVoter) Reset() {
 	*x = LaggingVoter{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +1771,7 @@ func (x *LaggingVoter) String() string {
 func (*LaggingVoter) ProtoMessage() {}
 
 func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +1784,7 @@ func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
 func (*LaggingVoter) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LaggingVoter) GetRangeId() uint64 {
@@ -1992,7 +1816,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +1828,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +1841,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -2084,7 +1908,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +1920,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +1933,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -2233,7 +2057,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2069,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2082,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -2364,7 +2188,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2200,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2213,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -2428,7 +2252,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2264,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2277,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -2505,7 +2329,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2341,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2354,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -2567,7 +2391,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2403,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2416,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -2640,7 +2464,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2476,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2489,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -2720,7 +2544,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2556,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2569,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -2777,7 +2601,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2613,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2626,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2852,7 +2676,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2688,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2701,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2915,7 +2739,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +2751,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +2764,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2973,7 +2797,7 @@ type WatchJobQueueRequest struct {
 
 func (x *WatchJobQueueRequest) Reset() {
 	*x = WatchJobQueueRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +2809,7 @@ func (x *WatchJobQueueRequest) String() string {
 func (*WatchJobQueueRequest) ProtoMessage() {}
 
 func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +2822,7 @@ func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobQueueRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobQueueRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchJobQueueRequest) GetAfterRevision() int64 {
@@ -3020,7 +2844,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +2856,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +2869,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeBatch) GetRevision() int64 {
@@ -3071,7 +2895,7 @@ type KeyChanges struct {
 
 func (x *KeyChanges) Reset() {
 	*x = KeyChanges{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +2907,7 @@ func (x *KeyChanges) String() string {
 func (*KeyChanges) ProtoMessage() {}
 
 func (x *KeyChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +2920,7 @@ func (x *KeyChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChanges.ProtoReflect.Descriptor instead.
 func (*KeyChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyChanges) GetChanges() []*KeyChange {
@@ -3120,7 +2944,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +2956,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +2969,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyChange) GetKey() []byte {
@@ -3192,7 +3016,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3028,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3041,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -3239,7 +3063,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3075,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3088,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -3298,7 +3122,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3134,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3147,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StoreName) GetName() string {
@@ -3349,7 +3173,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3185,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3198,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -3416,7 +3240,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3252,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3265,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -3468,20 +3292,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"-\n" +
 	"\rMetaAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"S\n" +
-	"\rLatencyReport\x12\x1f\n" +
-	"\vread_counts\x18\x01 \x03(\rR\n" +
-	"readCounts\x12!\n" +
-	"\fwrite_counts\x18\x02 \x03(\rR\vwriteCounts\"T\n" +
-	"\fPacingBudget\x12\x16\n" +
-	"\x06budget\x18\x01 \x01(\x01R\x06budget\x12,\n" +
-	"\x05state\x18\x02 \x01(\v2\x16.rangefill.PacingStateR\x05state\"\xdf\x01\n" +
-	"\vPacingState\x12\x16\n" +
-	"\x06budget\x18\x01 \x01(\x01R\x06budget\x122\n" +
-	"\x15statements_per_window\x18\x02 \x01(\x01R\x13statementsPerWindow\x12 \n" +
-	"\vconcurrency\x18\x03 \x01(\x01R\vconcurrency\x120\n" +
-	"\x14baseline_p90_seconds\x18\x04 \x03(\x01R\x12baselineP90Seconds\x120\n" +
-	"\x14baseline_p99_seconds\x18\x05 \x03(\x01R\x12baselineP99Seconds\"n\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"n\n" +
 	"\x10TimestampRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
@@ -3606,7 +3417,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xd3\a\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x80\b\n" +
 	"\x0fStoreStatistics\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -3618,7 +3429,8 @@ const file_meta_proto_rawDesc = "" +
 	"\fis_disk_slow\x18\x19 \x01(\bR\n" +
 	"isDiskSlow\x12\x1f\n" +
 	"\vbuild_share\x18\a \x01(\x01R\n" +
-	"buildShare\x12>\n" +
+	"buildShare\x12+\n" +
+	"\x11limiting_resource\x18F \x01(\tR\x10limitingResource\x12>\n" +
 	"\x1bforeground_p99_microseconds\x18\b \x01(\x04R\x19foregroundP99Microseconds\x12\x1b\n" +
 	"\tdevice_id\x18\x0f \x01(\tR\bdeviceId\x125\n" +
 	"\vrange_loads\x18\x0e \x03(\v2\x14.rangefill.RangeLoadR\n" +
@@ -3762,8 +3574,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x8f\n" +
-	"\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x90\t\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
@@ -3775,10 +3586,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"PollStores\x12\x1c.rangefill.PollStoresRequest\x1a\x1d.rangefill.PollStoresResponse\x12@\n" +
 	"\fPollPosition\x12\x17.rangefill.MetaPosition\x1a\x17.rangefill.MetaPosition\x12X\n" +
-	"\x0fPersistPosition\x12!.rangefill.PersistPositionRequest\x1a\".rangefill.PersistPositionResponse\x12=\n" +
-	"\x0fReportLatencies\x12\x18.rangefill.LatencyReport\x1a\x10.rangefill.Empty\x12>\n" +
-	"\n" +
-	"PollBudget\x12\x17.rangefill.PacingBudget\x1a\x17.rangefill.PacingBudget\x12J\n" +
+	"\x0fPersistPosition\x12!.rangefill.PersistPositionRequest\x1a\".rangefill.PersistPositionResponse\x12J\n" +
 	"\rWatchJobQueue\x12\x1f.rangefill.WatchJobQueueRequest\x1a\x16.rangefill.ChangeBatch0\x01\x12L\n" +
 	"\vRemoveStore\x12\x1d.rangefill.RemoveStoreRequest\x1a\x1e.rangefill.RemoveStoreResponse\x12G\n" +
 	"\rAcceptOldDisk\x12\x14.rangefill.StoreName\x1a .rangefill.AcceptOldDiskResponse\x12R\n" +
@@ -3803,147 +3611,139 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*ListMetaAddressesRequest)(nil),        // 1: rangefill.ListMetaAddressesRequest
 	(*MetaAddresses)(nil),                   // 2: rangefill.MetaAddresses
-	(*LatencyReport)(nil),                   // 3: rangefill.LatencyReport
-	(*PacingBudget)(nil),                    // 4: rangefill.PacingBudget
-	(*PacingState)(nil),                     // 5: rangefill.PacingState
-	(*TimestampRequest)(nil),                // 6: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),               // 7: rangefill.TimestampResponse
-	(*LeaderProbeResponse)(nil),             // 8: rangefill.LeaderProbeResponse
-	(*RegisterStoreRequest)(nil),            // 9: rangefill.RegisterStoreRequest
-	(*Takeovers)(nil),                       // 10: rangefill.Takeovers
-	(*PersistPositionRequest)(nil),          // 11: rangefill.PersistPositionRequest
-	(*PersistPositionResponse)(nil),         // 12: rangefill.PersistPositionResponse
-	(*AcceptOldDiskResponse)(nil),           // 13: rangefill.AcceptOldDiskResponse
-	(*AcceptOldMetaRequest)(nil),            // 14: rangefill.AcceptOldMetaRequest
-	(*AcceptOldMetaResponse)(nil),           // 15: rangefill.AcceptOldMetaResponse
-	(*ReplacedTables)(nil),                  // 16: rangefill.ReplacedTables
-	(*ReplacedTable)(nil),                   // 17: rangefill.ReplacedTable
-	(*ReplacedIndex)(nil),                   // 18: rangefill.ReplacedIndex
-	(*DeleteOrphanedKeyspacesRequest)(nil),  // 19: rangefill.DeleteOrphanedKeyspacesRequest
-	(*DeleteOrphanedKeyspacesResponse)(nil), // 20: rangefill.DeleteOrphanedKeyspacesResponse
-	(*RegisterStoreResponse)(nil),           // 21: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),                     // 22: rangefill.RangeReport
-	(*StoreStatistics)(nil),                 // 23: rangefill.StoreStatistics
-	(*LaggingVoter)(nil),                    // 24: rangefill.LaggingVoter
-	(*RangeLoad)(nil),                       // 25: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),                // 26: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),               // 27: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),                     // 28: rangefill.StoreStatus
-	(*RangeProblem)(nil),                    // 29: rangefill.RangeProblem
-	(*RangeHealth)(nil),                     // 30: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),              // 31: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 32: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 33: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 34: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 35: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 36: rangefill.CreateKeyspaceRequest
-	(*WatchJobQueueRequest)(nil),            // 37: rangefill.WatchJobQueueRequest
-	(*ChangeBatch)(nil),                     // 38: rangefill.ChangeBatch
-	(*KeyChanges)(nil),                      // 39: rangefill.KeyChanges
-	(*KeyChange)(nil),                       // 40: rangefill.KeyChange
-	(*PollStoresRequest)(nil),               // 41: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 42: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 43: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 44: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 45: rangefill.RemoveStoreResponse
-	nil,                                     // 46: rangefill.ReplacedTable.EndTimestampsEntry
-	nil,                                     // 47: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 48: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 49: rangefill.KeyEncoding
-	(*Table)(nil),                           // 50: rangefill.Table
-	(*FenceVersion)(nil),                    // 51: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 52: rangefill.RangeRoute
-	(*Span)(nil),                            // 53: rangefill.Span
-	(*KeyspaceSafePoint)(nil),               // 54: rangefill.KeyspaceSafePoint
-	(*StoreAddress)(nil),                    // 55: rangefill.StoreAddress
-	(*Empty)(nil),                           // 56: rangefill.Empty
+	(*TimestampRequest)(nil),                // 3: rangefill.TimestampRequest
+	(*TimestampResponse)(nil),               // 4: rangefill.TimestampResponse
+	(*LeaderProbeResponse)(nil),             // 5: rangefill.LeaderProbeResponse
+	(*RegisterStoreRequest)(nil),            // 6: rangefill.RegisterStoreRequest
+	(*Takeovers)(nil),                       // 7: rangefill.Takeovers
+	(*PersistPositionRequest)(nil),          // 8: rangefill.PersistPositionRequest
+	(*PersistPositionResponse)(nil),         // 9: rangefill.PersistPositionResponse
+	(*AcceptOldDiskResponse)(nil),           // 10: rangefill.AcceptOldDiskResponse
+	(*AcceptOldMetaRequest)(nil),            // 11: rangefill.AcceptOldMetaRequest
+	(*AcceptOldMetaResponse)(nil),           // 12: rangefill.AcceptOldMetaResponse
+	(*ReplacedTables)(nil),                  // 13: rangefill.ReplacedTables
+	(*ReplacedTable)(nil),                   // 14: rangefill.ReplacedTable
+	(*ReplacedIndex)(nil),                   // 15: rangefill.ReplacedIndex
+	(*DeleteOrphanedKeyspacesRequest)(nil),  // 16: rangefill.DeleteOrphanedKeyspacesRequest
+	(*DeleteOrphanedKeyspacesResponse)(nil), // 17: rangefill.DeleteOrphanedKeyspacesResponse
+	(*RegisterStoreResponse)(nil),           // 18: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),                     // 19: rangefill.RangeReport
+	(*StoreStatistics)(nil),                 // 20: rangefill.StoreStatistics
+	(*LaggingVoter)(nil),                    // 21: rangefill.LaggingVoter
+	(*RangeLoad)(nil),                       // 22: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 23: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 24: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 25: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 26: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 27: rangefill.RangeHealth
+	(*ListStoresResponse)(nil),              // 28: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 29: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 30: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 31: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 32: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 33: rangefill.CreateKeyspaceRequest
+	(*WatchJobQueueRequest)(nil),            // 34: rangefill.WatchJobQueueRequest
+	(*ChangeBatch)(nil),                     // 35: rangefill.ChangeBatch
+	(*KeyChanges)(nil),                      // 36: rangefill.KeyChanges
+	(*KeyChange)(nil),                       // 37: rangefill.KeyChange
+	(*PollStoresRequest)(nil),               // 38: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 39: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 40: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 41: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 42: rangefill.RemoveStoreResponse
+	nil,                                     // 43: rangefill.ReplacedTable.EndTimestampsEntry
+	nil,                                     // 44: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 45: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 46: rangefill.KeyEncoding
+	(*Table)(nil),                           // 47: rangefill.Table
+	(*FenceVersion)(nil),                    // 48: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 49: rangefill.RangeRoute
+	(*Span)(nil),                            // 50: rangefill.Span
+	(*KeyspaceSafePoint)(nil),               // 51: rangefill.KeyspaceSafePoint
+	(*StoreAddress)(nil),                    // 52: rangefill.StoreAddress
+	(*Empty)(nil),                           // 53: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	5,  // 0: rangefill.PacingBudget.state:type_name -> rangefill.PacingState
-	48, // 1: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	16, // 2: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
-	10, // 3: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
-	17, // 4: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	49, // 5: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	18, // 6: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	50, // 7: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
-	46, // 8: rangefill.ReplacedTable.end_timestamps:type_name -> rangefill.ReplacedTable.EndTimestampsEntry
-	49, // 9: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	48, // 10: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
-	0,  // 11: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	51, // 12: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	47, // 13: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	52, // 14: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	25, // 15: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	24, // 16: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	53, // 17: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	23, // 18: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	22, // 19: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	48, // 20: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	48, // 21: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	54, // 22: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
-	55, // 23: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	48, // 24: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	16, // 25: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	55, // 26: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	23, // 27: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	29, // 28: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	28, // 29: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	30, // 30: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	53, // 31: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	33, // 32: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	22, // 33: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	22, // 34: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	40, // 35: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
-	55, // 36: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	9,  // 37: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	26, // 38: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	56, // 39: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	32, // 40: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	33, // 41: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	36, // 42: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	41, // 43: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	48, // 44: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	11, // 45: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	3,  // 46: rangefill.Meta.ReportLatencies:input_type -> rangefill.LatencyReport
-	4,  // 47: rangefill.Meta.PollBudget:input_type -> rangefill.PacingBudget
-	37, // 48: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
-	44, // 49: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	43, // 50: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	14, // 51: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	19, // 52: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	43, // 53: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	56, // 54: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
-	1,  // 55: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
-	21, // 56: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	27, // 57: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	31, // 58: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	35, // 59: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	34, // 60: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	56, // 61: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	42, // 62: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	48, // 63: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	12, // 64: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	56, // 65: rangefill.Meta.ReportLatencies:output_type -> rangefill.Empty
-	4,  // 66: rangefill.Meta.PollBudget:output_type -> rangefill.PacingBudget
-	38, // 67: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
-	45, // 68: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	13, // 69: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.AcceptOldDiskResponse
-	15, // 70: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	20, // 71: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	56, // 72: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	2,  // 73: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
-	2,  // 74: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
-	56, // [56:75] is the sub-list for method output_type
-	37, // [37:56] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	45, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	13, // 1: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
+	7,  // 2: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
+	14, // 3: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
+	46, // 4: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	15, // 5: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
+	47, // 6: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
+	43, // 7: rangefill.ReplacedTable.end_timestamps:type_name -> rangefill.ReplacedTable.EndTimestampsEntry
+	46, // 8: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	45, // 9: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	0,  // 10: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
+	48, // 11: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	44, // 12: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	49, // 13: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	22, // 14: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	21, // 15: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
+	50, // 16: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	20, // 17: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	19, // 18: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	45, // 19: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	45, // 20: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	51, // 21: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
+	52, // 22: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	45, // 23: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	13, // 24: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	52, // 25: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	20, // 26: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	26, // 27: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	25, // 28: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	27, // 29: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	50, // 30: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	30, // 31: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	19, // 32: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	19, // 33: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	37, // 34: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
+	52, // 35: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	6,  // 36: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	23, // 37: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	53, // 38: rangefill.Meta.ListStores:input_type -> rangefill.Empty
+	29, // 39: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	30, // 40: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	33, // 41: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	38, // 42: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	45, // 43: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	8,  // 44: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	34, // 45: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
+	41, // 46: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	40, // 47: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	11, // 48: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	16, // 49: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	40, // 50: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	53, // 51: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	1,  // 52: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
+	18, // 53: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	24, // 54: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	28, // 55: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	32, // 56: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	31, // 57: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	53, // 58: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	39, // 59: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	45, // 60: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	9,  // 61: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	35, // 62: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
+	42, // 63: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	10, // 64: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.AcceptOldDiskResponse
+	12, // 65: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	17, // 66: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	53, // 67: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	2,  // 68: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
+	2,  // 69: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
+	53, // [53:70] is the sub-list for method output_type
+	36, // [36:53] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3960,7 +3760,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -28,8 +28,6 @@ const (
 	Meta_PollStores_FullMethodName              = "/rangefill.Meta/PollStores"
 	Meta_PollPosition_FullMethodName            = "/rangefill.Meta/PollPosition"
 	Meta_PersistPosition_FullMethodName         = "/rangefill.Meta/PersistPosition"
-	Meta_ReportLatencies_FullMethodName         = "/rangefill.Meta/ReportLatencies"
-	Meta_PollBudget_FullMethodName              = "/rangefill.Meta/PollBudget"
 	Meta_WatchJobQueue_FullMethodName           = "/rangefill.Meta/WatchJobQueue"
 	Meta_RemoveStore_FullMethodName             = "/rangefill.Meta/RemoveStore"
 	Meta_AcceptOldDisk_FullMethodName           = "/rangefill.Meta/AcceptOldDisk"
@@ -61,10 +59,6 @@ type MetaClient interface {
 	PollPosition(ctx context.Context, in *MetaPosition, opts ...grpc.CallOption) (*MetaPosition, error)
 	// PersistPosition has the stores sync a position, so that they refuse every earlier copy of meta.
 	PersistPosition(ctx context.Context, in *PersistPositionRequest, opts ...grpc.CallOption) (*PersistPositionResponse, error)
-	// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
-	ReportLatencies(ctx context.Context, in *LatencyReport, opts ...grpc.CallOption) (*Empty, error)
-	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
-	PollBudget(ctx context.Context, in *PacingBudget, opts ...grpc.CallOption) (*PacingBudget, error)
 	// WatchJobQueue streams the changes of the job queue's keys. It fails if the leader lacks one after the caller's revision.
 	WatchJobQueue(ctx context.Context, in *WatchJobQueueRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangeBatch], error)
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
@@ -177,26 +171,6 @@ func (c *metaClient) PersistPosition(ctx context.Context, in *PersistPositionReq
 	return out, nil
 }
 
-func (c *metaClient) ReportLatencies(ctx context.Context, in *LatencyReport, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Meta_ReportLatencies_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *metaClient) PollBudget(ctx context.Context, in *PacingBudget, opts ...grpc.CallOption) (*PacingBudget, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(PacingBudget)
-	err := c.cc.Invoke(ctx, Meta_PollBudget_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *metaClient) WatchJobQueue(ctx context.Context, in *WatchJobQueueRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangeBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Meta_ServiceDesc.Streams[0], Meta_WatchJobQueue_FullMethodName, cOpts...)
@@ -289,10 +263,6 @@ type MetaServer interface {
 	PollPosition(context.Context, *MetaPosition) (*MetaPosition, error)
 	// PersistPosition has the stores sync a position, so that they refuse every earlier copy of meta.
 	PersistPosition(context.Context, *PersistPositionRequest) (*PersistPositionResponse, error)
-	// ReportLatencies adds a gateway's recent statements to the pacing of bulk work.
-	ReportLatencies(context.Context, *LatencyReport) (*Empty, error)
-	// PollBudget returns once the budget for bulk work differs from the caller's, or after a short time.
-	PollBudget(context.Context, *PacingBudget) (*PacingBudget, error)
 	// WatchJobQueue streams the changes of the job queue's keys. It fails if the leader lacks one after the caller's revision.
 	WatchJobQueue(*WatchJobQueueRequest, grpc.ServerStreamingServer[ChangeBatch]) error
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
@@ -341,12 +311,6 @@ func (UnimplementedMetaServer) PollPosition(context.Context, *MetaPosition) (*Me
 }
 func (UnimplementedMetaServer) PersistPosition(context.Context, *PersistPositionRequest) (*PersistPositionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PersistPosition not implemented")
-}
-func (UnimplementedMetaServer) ReportLatencies(context.Context, *LatencyReport) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReportLatencies not implemented")
-}
-func (UnimplementedMetaServer) PollBudget(context.Context, *PacingBudget) (*PacingBudget, error) {
-	return nil, status.Error(codes.Unimplemented, "method PollBudget not implemented")
 }
 func (UnimplementedMetaServer) WatchJobQueue(*WatchJobQueueRequest, grpc.ServerStreamingServer[ChangeBatch]) error {
 	return status.Error(codes.Unimplemented, "method WatchJobQueue not implemented")
@@ -549,42 +513,6 @@ func _Meta_PersistPosition_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Meta_ReportLatencies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LatencyReport)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(MetaServer).ReportLatencies(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Meta_ReportLatencies_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MetaServer).ReportLatencies(ctx, req.(*LatencyReport))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Meta_PollBudget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PacingBudget)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(MetaServer).PollBudget(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Meta_PollBudget_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MetaServer).PollBudget(ctx, req.(*PacingBudget))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Meta_WatchJobQueue_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchJobQueueRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -728,14 +656,6 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PersistPosition",
 			Handler:    _Meta_PersistPosition_Handler,
-		},
-		{
-			MethodName: "ReportLatencies",
-			Handler:    _Meta_ReportLatencies_Handler,
-		},
-		{
-			MethodName: "PollBudget",
-			Handler:    _Meta_PollBudget_Handler,
 		},
 		{
 			MethodName: "RemoveStore",

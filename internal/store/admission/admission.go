@@ -1,178 +1,122 @@
 // Package admission runs a store's background work below its foreground requests.
 //
-// Background work runs in short units that each hold a slot. The number of slots, the budget, may be
-// fractional. Its large reads and writes also pass a DiskScheduler. A store derives the budgets of bulk work for
-// the CPU and for the disk from its own delays, below a ceiling that follows the cluster's budget (package pacing).
+// Background work runs in short units that each hold a slot of their class. Bulk work uses the limits of package bulklimit.
 // Maintenance, which is garbage collection and compaction, has slots of its own, since it is part of the foreground's cost.
-// So have the block scans of queries, which a paused build must not delay.
+// So have deletions, and the block scans of queries, which a build must not delay.
 //
 // Invariants:
 //   - Foreground requests never wait here.
-//   - No unit waits longer than maxWaitDuration, so every background request progresses.
+//   - No unit waits longer than bulklimit.MaxStoreWait for its slot, so every background request progresses.
 package admission
 
 import (
-	"cmp"
 	"context"
-	"rangefill/internal/platform/threads"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/histogram"
+	"rangefill/internal/platform/threads"
 )
 
 const (
-	// followDuration is how long the store follows the cluster's budget after its last unit of bulk work.
-	followDuration = 500 * time.Millisecond
-	// maintenanceBudget applies while the store has foreground requests.
-	maintenanceBudget pacing.Budget = 0.3
-	// So does deletionBudget. A file system that is mounted with discard occupies the disk while it deletes a file.
-	deletionBudget pacing.Budget = 0.05
-	// The foreground p99 covers about latencyInterval/(1-latencyRetention).
-	latencyInterval  = 250 * time.Millisecond
+	// maintenanceSlotCount applies while the store has foreground requests.
+	maintenanceSlotCount = 0.3
+	// So does deletionSlotCount. A file system that is mounted with discard occupies the disk while it deletes a file.
+	deletionSlotCount = 0.05
+	// A store with more requests in a bulklimit.UpdateInterval has other traffic than the first pages of scans.
+	maxIdleRequestCount = 50
+	// Block scans of queries may use these shares of the store's threads.
+	idleQueryShare, busyQueryShare = 0.9, 0.25
+	// The foreground p99 covers about bulklimit.UpdateInterval/(1-latencyRetention).
 	latencyRetention = 0.75
+	// bottleneckIntervalCount is the number of update intervals that Statistics.Bottleneck covers.
+	bottleneckIntervalCount = 4
 )
 
 var shareGauge = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "rangefill_store_build_share",
-	Help: "Share of the full budget that bulk work may use, from 0 to 1.",
+	Help: "Share of the last second in which no bulk work waited for the store's most limiting resource, from 0 to 1.",
 })
 
-// Controller admits bulk work through its embedded Limiter. It is safe for concurrent use.
+// Statistics describes the last second.
+type Statistics struct {
+	// BuildShare is the share of the time in which no bulk work waited for Bottleneck.
+	BuildShare    float64
+	Bottleneck    bulklimit.Resource
+	ForegroundP99 time.Duration
+}
+
+// Controller admits bulk work through its embedded limit, which is bulklimit.Limits.Cores. It is safe for concurrent use.
 type Controller struct {
-	*Limiter
-	Maintenance *Limiter
-	Queries     *Limiter
-	Deletions   *Limiter
-	Disk        *DiskScheduler
-	// CPUResource takes the times for which events waited for the event loop, and DiskResource the durations of the log's syncs.
-	CPUResource, DiskResource Resource
+	*bulklimit.SlotLimit
+	Maintenance, Queries, Deletions *bulklimit.SlotLimit
 	// Latencies takes the service time of each foreground request.
-	Latencies     pacing.Recorder
-	foregroundP99 atomic.Int64
-	isFollowing   atomic.Bool
+	Latencies histogram.Recorder
 
-	// budgetMutex guards the fields below, and orders the changes of the budgets.
-	budgetMutex sync.Mutex
-	// clusterBudget keeps its last positive value while isClusterPaused.
-	clusterBudget   pacing.Budget
-	isClusterPaused bool
-	// share is that of the cluster's budget, reduced as much as the store's lower budget.
-	share float64
+	runtime    concurrency.Runtime
+	limits     *bulklimit.Limits
+	statistics atomic.Pointer[Statistics]
 }
 
-// NewController returns a controller without limits. Run adapts it. diskLock may be nil.
-func NewController(runtime concurrency.Runtime, diskLock DiskLock) *Controller {
-	disk := &DiskScheduler{limiter: newLimiter(runtime), lock: diskLock}
-	disk.lockRetryUptime.Store(int64(runtime.GetUptime()))
-	disk.setBudget(pacing.Unlimited)
-	return &Controller{
-		Limiter: newLimiter(runtime), Maintenance: newLimiter(runtime), Queries: newLimiter(runtime), Deletions: newLimiter(runtime),
-		Disk: disk, clusterBudget: pacing.Unlimited, share: 1,
+// NewController returns a controller that admits everything until Run.
+func NewController(runtime concurrency.Runtime, limits *bulklimit.Limits) *Controller {
+	newLimit := func() *bulklimit.SlotLimit {
+		limit := bulklimit.NewSlotLimit(runtime)
+		limit.MaxWait = bulklimit.MaxStoreWait
+		return limit
 	}
+	limits.Cores.MaxWait = bulklimit.MaxStoreWait
+	controller := &Controller{SlotLimit: limits.Cores, Maintenance: newLimit(), Queries: newLimit(), Deletions: newLimit(), runtime: runtime, limits: limits}
+	controller.statistics.Store(&Statistics{BuildShare: 1})
+	return controller
 }
 
-// computeCeilings gives the disk a budget of 1 at pacing.InitialBudget. A unit holds its slot while it waits for the disk, so it takes
-// several slots to keep the disk busy there. Their number falls faster, so that pacing.MinBudget nearly stops the work.
-func computeCeilings(clusterBudget pacing.Budget) (cpuCeiling, diskCeiling pacing.Budget) {
-	if clusterBudget == pacing.Unlimited {
-		return pacing.Unlimited, pacing.Unlimited
-	}
-	const initialSlotCount = 4
-	diskCeiling = min(clusterBudget/pacing.InitialBudget, maxRequestBytes/bytesPerBudget)
-	return initialSlotCount * diskCeiling * min(diskCeiling, 1), diskCeiling
-}
-
-func (controller *Controller) setClusterBudget(budget pacing.Budget) {
-	controller.budgetMutex.Lock()
-	defer controller.budgetMutex.Unlock()
-	controller.clusterBudget, controller.isClusterPaused = cmp.Or(budget, controller.clusterBudget), budget == pacing.Paused
-	controller.applyBudgets()
-}
-
-// applyBudgets requires budgetMutex.
-func (controller *Controller) applyBudgets() {
-	cpuCeiling, diskCeiling := computeCeilings(controller.clusterBudget)
-	cpuBudget, diskBudget := controller.CPUResource.limitBudget(cpuCeiling), controller.DiskResource.limitBudget(diskCeiling)
-	if controller.share = 1; controller.isFollowing.Load() {
-		controller.share = (controller.clusterBudget * min(cpuBudget/cpuCeiling, diskBudget/diskCeiling)).GetShare()
-	}
-	shareGauge.Set(controller.share)
-	if controller.isClusterPaused {
-		cpuBudget = pacing.Paused
-	}
-	controller.setBudget(cpuBudget)
-	controller.Disk.setBudget(diskBudget)
-}
-
-func (controller *Controller) adaptBudgets() {
-	controller.budgetMutex.Lock()
-	defer controller.budgetMutex.Unlock()
-	var clusterBudget pacing.Budget
-	if controller.isFollowing.Load() {
-		clusterBudget = controller.clusterBudget
-	}
-	cpuCeiling, diskCeiling := computeCeilings(clusterBudget)
-	controller.CPUResource.finishInterval(cpuCeiling)
-	controller.DiskResource.finishInterval(diskCeiling)
-	controller.applyBudgets()
-}
-
-// Run adapts the budgets until ctx ends.
-func (controller *Controller) Run(ctx context.Context, pollBudget pacing.PollFunction) {
-	group := concurrency.NewWaitGroup(controller.runtime)
-	group.Go(func() { controller.trackForeground(ctx) })
-	defer group.Wait()
-	for {
-		controller.isFollowing.Store(false)
-		// The first units run before the cluster's budget is known.
-		controller.setClusterBudget(pacing.InitialBudget)
-		if controller.demand.Wait(ctx) != nil {
-			return
-		}
-		if controller.getIdleDuration() >= followDuration {
-			continue
-		}
-		controller.isFollowing.Store(true)
-		pacing.FollowBudget(ctx, controller.runtime, pollBudget, func(budget pacing.Budget) bool {
-			controller.setClusterBudget(budget)
-			return controller.getIdleDuration() < followDuration
-		})
-	}
-}
-
-func (controller *Controller) trackForeground(ctx context.Context) {
-	var recent pacing.Histogram
-	for concurrency.SleepUntilTick(ctx, controller.runtime, latencyInterval) == nil {
+// Run follows the foreground requests until ctx ends.
+func (controller *Controller) Run(ctx context.Context) {
+	var recent histogram.Histogram
+	for intervalCount := 1; concurrency.SleepUntilTick(ctx, controller.runtime, bulklimit.UpdateInterval) == nil; intervalCount++ {
 		counts := controller.Latencies.DrainCounts()
-		if threads.SetYielding(counts != nil); counts != nil {
-			controller.Maintenance.setBudget(maintenanceBudget)
-			controller.Deletions.setBudget(deletionBudget)
-		} else {
-			controller.Maintenance.setBudget(pacing.Unlimited)
-			controller.Deletions.setBudget(pacing.Unlimited)
+		var requestCount uint32
+		for _, count := range counts {
+			requestCount += count
 		}
-		controller.Queries.setBudget(computeQueryBudget(counts))
-		controller.adaptBudgets()
+		controller.resizeLimits(requestCount)
 		recent.ScaleCounts(latencyRetention)
 		recent.AddCounts(counts)
-		controller.foregroundP99.Store(int64(recent.GetP99()))
+		statistics := controller.GetStatistics()
+		if statistics.ForegroundP99 = recent.GetP99(); intervalCount%bottleneckIntervalCount == 0 {
+			bottleneck, limitedShare := controller.limits.TakeBottleneck()
+			statistics.Bottleneck, statistics.BuildShare = bottleneck, 1-limitedShare
+			shareGauge.Set(statistics.BuildShare)
+		}
+		controller.statistics.Store(&statistics)
 	}
 }
 
-// IsPacing reports whether the latency guard limits bulk work.
-func (controller *Controller) IsPacing() bool {
-	return controller.foregroundP99.Load() > 0 && controller.getBudget() < pacing.Unlimited
+func (controller *Controller) resizeLimits(requestCount uint32) {
+	threadCount := float64(controller.limits.GetThreadCount())
+	coreShare, hasTraffic := controller.limits.UpdateTraffic(requestCount > 0)
+	threads.SetYielding(hasTraffic)
+	setSlotCount := func(limit *bulklimit.SlotLimit, isLimited bool, slotCount float64) {
+		if !isLimited {
+			slotCount = bulklimit.Unlimited
+		}
+		limit.SetSlotCount(slotCount)
+	}
+	setSlotCount(controller.SlotLimit, hasTraffic, coreShare*threadCount)
+	setSlotCount(controller.Maintenance, requestCount > 0, maintenanceSlotCount)
+	setSlotCount(controller.Deletions, requestCount > 0, deletionSlotCount)
+	if requestCount > maxIdleRequestCount {
+		controller.Queries.SetSlotCount(busyQueryShare * threadCount)
+	} else {
+		controller.Queries.SetSlotCount(idleQueryShare * threadCount)
+	}
 }
 
-// GetStatistics returns the share of the full budget, and the recent p99 latency of foreground requests.
-func (controller *Controller) GetStatistics() (buildShare float64, foregroundP99 time.Duration) {
-	controller.budgetMutex.Lock()
-	defer controller.budgetMutex.Unlock()
-	return controller.share, time.Duration(controller.foregroundP99.Load())
-}
+// GetStatistics does not block.
+func (controller *Controller) GetStatistics() Statistics { return *controller.statistics.Load() }

@@ -23,7 +23,6 @@ import (
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/pacing"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/platform/concurrency"
@@ -189,12 +188,6 @@ func startStores(t *testing.T) (stores [2]*testStore) {
 		database, err := pebble.Open("pebble", options)
 		require.NoError(t, err)
 		store.Service, err = New(Config{
-			PollBudget: func(ctx context.Context, known *pb.PacingBudget) (*pb.PacingBudget, error) {
-				if known.Budget == float64(pacing.Unlimited) {
-					<-ctx.Done()
-				}
-				return &pb.PacingBudget{Budget: float64(pacing.Unlimited)}, nil
-			},
 			Runtime: concurrency.System,
 			DB:      database, FS: store.fileSystem, Directory: "files", StoreID: uint64(index + 1), Metadata: metadata, Logger: slog.New(slog.DiscardHandler),
 			GetBulkClient: func(_ context.Context, storeID uint64) (pb.BulkClient, error) { return stores[storeID-1].bulk, nil },

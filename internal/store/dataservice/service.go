@@ -25,7 +25,7 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/pacing"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -52,11 +52,10 @@ type Config struct {
 	StoreID       uint64
 	Metadata      metakv.Store
 	GetBulkClient func(ctx context.Context, storeID uint64) (pb.BulkClient, error)
-	PollBudget    pacing.PollFunction
 	// Gate is as in mvcc.Engine. nil = its default.
 	Gate *clusterversion.Gate
-	// DiskLock may be nil.
-	DiskLock admission.DiskLock
+	// Limits may be nil, for limits that this store shares with no other process.
+	Limits *bulklimit.Limits
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
 	// MinCompactedVersionCount is as in mvcc.Engine. 0 = its default.
@@ -106,8 +105,10 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	controller := admission.NewController(config.Runtime, config.DiskLock)
-	fileStore.Disk = controller.Disk
+	if config.Limits == nil {
+		config.Limits = bulklimit.NewPrivate(config.Runtime)
+	}
+	fileStore.Disk = config.Limits.Disk
 	engine := mvcc.NewEngine(fileStore)
 	engine.Gate = cmp.Or(config.Gate, engine.Gate)
 	engine.MinCompactedVersionCount = cmp.Or(config.MinCompactedVersionCount, engine.MinCompactedVersionCount)
@@ -116,7 +117,7 @@ func New(config Config) (*Service, error) {
 		runtime:            config.Runtime,
 		files:              fileStore,
 		engine:             engine,
-		admission:          controller,
+		admission:          admission.NewController(config.Runtime, config.Limits),
 		resolves:           newResolveQueue(config.Runtime),
 		rows:               newRowLocks(config.Runtime),
 		currentReads:       &currentReads{firstSequence: config.Runtime.Uint64()},
@@ -145,7 +146,7 @@ func (service *Service) Register(server grpc.ServiceRegistrar) {
 // Run runs the background work until ctx ends, and then returns nil.
 func (service *Service) Run(ctx context.Context) error {
 	group := concurrency.NewWaitGroup(service.runtime)
-	group.Go(func() { service.admission.Run(ctx, service.config.PollBudget) })
+	group.Go(func() { service.admission.Run(ctx) })
 	group.Go(func() { service.runRepairs(ctx) })
 	group.Go(func() { service.runScrub(ctx) })
 	group.Go(func() { service.runResolveTimer(ctx) })
@@ -178,16 +179,6 @@ func (service *Service) EmptyFileCache() {
 	service.files.EmptyCache()
 }
 
-// RecordSyncDelay implements replica.Config.RecordSyncDelay.
-func (service *Service) RecordSyncDelay(delay time.Duration) {
-	service.admission.DiskResource.Delays.RecordLatency(delay)
-}
-
-// RecordQueueDelay implements replica.Config.RecordQueueDelay.
-func (service *Service) RecordQueueDelay(delay time.Duration) {
-	service.admission.CPUResource.Delays.RecordLatency(delay)
-}
-
 // SetSafePoint records the cluster's safe point, up to which ranges may collect garbage, and the keyspaces with a lower one.
 func (service *Service) SetSafePoint(safePoint uint64, keyspaces ...*pb.KeyspaceSafePoint) {
 	service.safePoints.Store(&pb.SafePoints{ClusterSafePoint: safePoint, Keyspaces: keyspaces})
@@ -198,8 +189,11 @@ func (service *Service) SetSafePoint(safePoint uint64, keyspaces ...*pb.Keyspace
 func (service *Service) FillStatistics(statistics *pb.StoreStatistics) {
 	statistics.RangeLoads = service.loads.getLoads(concurrency.GetMonotonicTime(service.runtime))
 	statistics.DamagedRangeIds = service.listDamagedRangeIDs()
-	buildShare, foregroundP99 := service.admission.GetStatistics()
-	statistics.BuildShare, statistics.ForegroundP99Microseconds = buildShare, uint64(foregroundP99.Microseconds())
+	load := service.admission.GetStatistics()
+	statistics.BuildShare, statistics.ForegroundP99Microseconds = load.BuildShare, uint64(load.ForegroundP99.Microseconds())
+	if load.BuildShare < 1 {
+		statistics.LimitingResource = load.Bottleneck.String()
+	}
 	statistics.PeakWriteBytesPerSecond = service.files.GetPeakWriteRate()
 	if info, err := service.config.FS.Stat(service.config.Directory); err == nil {
 		statistics.DeviceId = info.DeviceID().String()
@@ -289,6 +283,6 @@ func (service *Service) consumeView(view *replica.View, use func(mvcc.View) erro
 	return err
 }
 
-func makeUnitRunner(ctx context.Context, limiter *admission.Limiter) mvcc.UnitRunner {
+func makeUnitRunner(ctx context.Context, limiter *bulklimit.SlotLimit) mvcc.UnitRunner {
 	return func(unit func() error) error { return limiter.RunUnit(ctx, unit) }
 }

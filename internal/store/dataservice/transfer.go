@@ -122,11 +122,8 @@ func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc
 	return faults.Reach(ctx, "dataservice.put_file_synced")
 }
 
-// commitFile holds no admission slot for an inline file, so that many can share one fsync.
+// commitFile holds no slot while it waits for the disk, so that many files can share one fsync.
 func (service *Service) commitFile(ctx context.Context, writer *files.Writer) error {
-	if !writer.IsInline() {
-		return service.admission.RunUnit(ctx, writer.Commit)
-	}
 	if err := service.admission.WaitForAdmission(ctx, logWriteCost); err != nil {
 		return err
 	}
@@ -207,7 +204,7 @@ func (server *bulkServer) ReadFiles(request *pb.ReadFilesRequest, stream pb.Bulk
 	defer transferBufferPool.Put(buffer)
 	jobID, readError := getFileJobID(request.Kind, request.JobId)
 	reader := &extentReader{files: server.files, jobID: jobID, extents: request.Extents, followableBytes: request.MaxFollowedBytes}
-	runUnit := makeUnitRunner(stream.Context(), server.admission.Limiter)
+	runUnit := makeUnitRunner(stream.Context(), server.admission.SlotLimit)
 	if request.Kind == pb.FileKind_FILE_KIND_SEGMENT {
 		// The peer's Raft log, and so the foreground writes to its range, wait for this file.
 		runUnit = func(unit func() error) error { return unit() }

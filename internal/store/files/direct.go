@@ -19,7 +19,7 @@ const (
 	writeBufferBytes = 1 << 20
 )
 
-// DiskScheduler admits the reads and writes of bulk work. *admission.DiskScheduler implements it.
+// DiskScheduler admits the reads and writes of bulk work. *bulklimit.DiskLimit implements it.
 type DiskScheduler interface {
 	GetRequestBytes() int
 	RunRequest(request func() error) error

@@ -66,9 +66,6 @@ type Config struct {
 	Transport        Transport
 	// FlushResponses is called after the callbacks of a batch of requests, so that they can share a write.
 	FlushResponses func()
-	// RecordSyncDelay takes the duration of each sync of the WAL, and RecordQueueDelay samples of the time
-	// for which an event waits for the poller. They may be nil.
-	RecordSyncDelay, RecordQueueDelay func(time.Duration)
 	// LocateStores returns the stores that may hold key. A replica that has lost contact with its
 	// group asks them whether it is obsolete. It may be nil.
 	LocateStores func(ctx context.Context, key []byte) []uint64
@@ -156,19 +153,9 @@ type Poller interface {
 // so that a write needs no other goroutine. The poller may close once the manager is stopping.
 func (manager *Manager) AttachPoller(poller Poller) {
 	endDeferral := manager.core.EndDeferral
-	var expiryUptime atomic.Int64
-	setDelay, err := poller.NewTimer(func() {
-		// The timer waits in the same queue as the sockets, and its arrival time is known.
-		if manager.events.addEvents(endDeferral); manager.config.RecordQueueDelay != nil {
-			manager.config.RecordQueueDelay(manager.runtime.GetUptime() - time.Duration(expiryUptime.Load()))
-		}
-	})
-	var startTimer func(time.Duration)
-	if err == nil {
-		startTimer = func(delay time.Duration) {
-			expiryUptime.Store(int64(manager.runtime.GetUptime() + delay))
-			setDelay(delay)
-		}
+	startTimer, err := poller.NewTimer(func() { manager.events.addEvents(endDeferral) })
+	if err != nil {
+		startTimer = nil
 	}
 	manager.events.postEvents(func() { manager.syncers[multiraft.SyncWAL].writer, manager.startPollerTimer = poller, startTimer })
 }

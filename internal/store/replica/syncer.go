@@ -64,9 +64,6 @@ func (syncer *syncer) finishSync() {
 	syncDurationHistogram.Observe(duration.Seconds())
 	if syncer.target == multiraft.SyncWAL {
 		core.RecordSyncDuration(uint64(max(duration.Microseconds(), 1)))
-		if recordDelay := syncer.manager.config.RecordSyncDelay; recordDelay != nil {
-			recordDelay(duration)
-		}
 	}
 	core.FinishSync(syncer.target)
 }

@@ -1,4 +1,4 @@
-package pacing
+package histogram
 
 import (
 	"sync/atomic"

@@ -1,4 +1,5 @@
-package pacing
+// Package histogram counts latencies in logarithmic buckets.
+package histogram
 
 import (
 	"math/bits"
@@ -56,12 +57,6 @@ func (histogram *Histogram) AddCounts(counts []uint32) {
 	}
 }
 
-func (histogram *Histogram) addHistogram(other *Histogram) {
-	for bucket, count := range other {
-		histogram[bucket] += count
-	}
-}
-
 // ScaleCounts multiplies all counts by factor.
 func (histogram *Histogram) ScaleCounts(factor float64) {
 	const negligibleCount = 1e-3
@@ -72,49 +67,16 @@ func (histogram *Histogram) ScaleCounts(factor float64) {
 	}
 }
 
-// limitCount scales the counts down to a total of at most maxCount.
-func (histogram *Histogram) limitCount(maxCount float64) {
-	if count := histogram.countFrom(0); count > maxCount {
-		histogram.ScaleCounts(maxCount / count)
-	}
-}
-
-func (histogram *Histogram) removeSlowest(count float64) {
-	for bucket := bucketCount - 1; bucket >= 0 && count > 0; bucket-- {
-		removedCount := min(histogram[bucket], count)
-		histogram[bucket], count = histogram[bucket]-removedCount, count-removedCount
-	}
-}
-
-// countFrom returns the number of samples in the bucket of latency and above it.
-func (histogram *Histogram) countFrom(latency time.Duration) (total float64) {
-	for _, count := range histogram[findBucket(latency):] {
-		total += count
-	}
-	return total
-}
-
-// sumLatencies rounds each sample up to the end of its bucket.
-func (histogram *Histogram) sumLatencies() (total time.Duration) {
-	for bucket, count := range histogram {
-		total += time.Duration(count * float64(getBucketEnd(bucket)))
-	}
-	return total
-}
-
-func (histogram *Histogram) getMedian() time.Duration { return histogram.getPercentile(0.5) }
-
-// GetP90 returns 0 for an empty histogram.
-func (histogram *Histogram) GetP90() time.Duration {
-	return histogram.getPercentile(percentileTargets[p90].tailShare)
-}
-
 // GetP99 returns 0 for an empty histogram.
-func (histogram *Histogram) GetP99() time.Duration { return histogram.getPercentile(guardTailShare) }
+func (histogram *Histogram) GetP99() time.Duration { return histogram.getPercentile(0.01) }
 
 // getPercentile returns the latency that tailShare of the samples exceed.
 func (histogram *Histogram) getPercentile(tailShare float64) time.Duration {
-	remainingCount := histogram.countFrom(0) * tailShare
+	var remainingCount float64
+	for _, count := range histogram {
+		remainingCount += count
+	}
+	remainingCount *= tailShare
 	for bucket := bucketCount - 1; bucket >= 0; bucket-- {
 		if remainingCount -= histogram[bucket]; remainingCount < 0 {
 			return getBucketEnd(bucket)
