@@ -116,16 +116,20 @@ func (transaction lockingTransaction) isFinished() bool {
 	return transaction.status.GetState() != pb.TransactionState_TRANSACTION_STATE_PENDING
 }
 
-func (client *Client) resolveTransactions(ctx context.Context, locks []*pb.Lock) (pending []lockingTransaction, err error) {
+func groupLocks(locks []*pb.Lock) (transactions []lockingTransaction) {
 	locks = slices.SortedFunc(slices.Values(locks), func(left, right *pb.Lock) int {
 		return cmp.Or(cmp.Compare(left.StartTimestamp, right.StartTimestamp), bytes.Compare(left.Key, right.Key))
 	})
-	var transactions []lockingTransaction
 	for first, end := 0, 1; end <= len(locks); end++ {
 		if end == len(locks) || locks[end].StartTimestamp != locks[first].StartTimestamp {
 			transactions, first = append(transactions, lockingTransaction{locks: locks[first:end]}), end
 		}
 	}
+	return transactions
+}
+
+func (client *Client) resolveTransactions(ctx context.Context, locks []*pb.Lock) (pending []lockingTransaction, err error) {
+	transactions := groupLocks(locks)
 	group, ctx := concurrency.NewGroup(ctx, client.runtime, resolveParallelism)
 	for index := range transactions {
 		group.Go(func() error { return client.resolveTransaction(ctx, &transactions[index]) })

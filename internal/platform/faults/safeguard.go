@@ -151,6 +151,24 @@ const (
 	ChildSearchTimestamp    Safeguard = "child_search_timestamp"
 )
 
+// The safeguards of journal/version-reads.md.
+const (
+	// Without VersionReadScope, a read of versions lets a leader admit later commits in its interval.
+	VersionReadScope Safeguard = "version_read_scope"
+	// Without VersionReadLocks, it ignores the locks whose outcome the store does not know.
+	VersionReadLocks Safeguard = "version_read_locks"
+	// Without VersionPollQuorum, the answer of a leader counts without a follower's.
+	VersionPollQuorum Safeguard = "version_poll_quorum"
+	// Without VersionPollIndex, a leader answers before it has applied the entries that the read must see.
+	VersionPollIndex Safeguard = "version_poll_index"
+	// Without RecentWriteGaps, a replica's log of written keys continues after a merge or a snapshot.
+	RecentWriteGaps Safeguard = "recent_write_gaps"
+	// Without RecentWriteLocks, that log starts without the keys that are locked.
+	RecentWriteLocks Safeguard = "recent_write_locks"
+	// Without RecentWriteFloor, it also serves the intervals that begin before it.
+	RecentWriteFloor Safeguard = "recent_write_floor"
+)
+
 // The safeguards of journal/serial-order.md.
 const (
 	// Without MovedRowCheck, a write ignores that the snapshot has shown its row under another primary key.

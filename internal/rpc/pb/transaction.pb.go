@@ -245,6 +245,8 @@ type KVRequest struct {
 	//	*KVRequest_RenewRowLocks
 	//	*KVRequest_ListWaiters
 	//	*KVRequest_AbortWait
+	//	*KVRequest_ScanVersions
+	//	*KVRequest_PollVersions
 	Request isKVRequest_Request `protobuf_oneof:"request"`
 	// If not 0, a get first waits for the row locks of its keys, which this owner then holds. A prewrite that
 	// commits or stages releases its rows. Row locks only avoid conflicts.
@@ -441,6 +443,24 @@ func (x *KVRequest) GetAbortWait() uint64 {
 	return 0
 }
 
+func (x *KVRequest) GetScanVersions() *ScanVersionsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_ScanVersions); ok {
+			return x.ScanVersions
+		}
+	}
+	return nil
+}
+
+func (x *KVRequest) GetPollVersions() *PollVersionsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*KVRequest_PollVersions); ok {
+			return x.PollVersions
+		}
+	}
+	return nil
+}
+
 func (x *KVRequest) GetRowLockOwner() uint64 {
 	if x != nil {
 		return x.RowLockOwner
@@ -557,6 +577,15 @@ type KVRequest_AbortWait struct {
 	AbortWait uint64 `protobuf:"fixed64,32,opt,name=abort_wait,json=abortWait,proto3,oneof"`
 }
 
+type KVRequest_ScanVersions struct {
+	ScanVersions *ScanVersionsRequest `protobuf:"bytes,60,opt,name=scan_versions,json=scanVersions,proto3,oneof"`
+}
+
+type KVRequest_PollVersions struct {
+	// Concerns the store, and needs no header.
+	PollVersions *PollVersionsRequest `protobuf:"bytes,61,opt,name=poll_versions,json=pollVersions,proto3,oneof"`
+}
+
 func (*KVRequest_Get) isKVRequest_Request() {}
 
 func (*KVRequest_Scan) isKVRequest_Request() {}
@@ -584,6 +613,10 @@ func (*KVRequest_RenewRowLocks) isKVRequest_Request() {}
 func (*KVRequest_ListWaiters) isKVRequest_Request() {}
 
 func (*KVRequest_AbortWait) isKVRequest_Request() {}
+
+func (*KVRequest_ScanVersions) isKVRequest_Request() {}
+
+func (*KVRequest_PollVersions) isKVRequest_Request() {}
 
 // KVResponse holds the fields that apply to its request.
 type KVResponse struct {
@@ -618,7 +651,9 @@ type KVResponse struct {
 	// One range takes much of the store's time, so its rows should be committed with the least work.
 	IsStoreBusy bool `protobuf:"varint,15,opt,name=is_store_busy,json=isStoreBusy,proto3" json:"is_store_busy,omitempty"`
 	// A read: if set, the response is valid only if confirm_leader returns the same value.
-	Leadership *Leadership `protobuf:"bytes,16,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	Leadership     *Leadership           `protobuf:"bytes,16,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	VersionPage    *VersionPage          `protobuf:"bytes,60,opt,name=version_page,json=versionPage,proto3" json:"version_page,omitempty"`
+	PolledVersions *PollVersionsResponse `protobuf:"bytes,61,opt,name=polled_versions,json=polledVersions,proto3" json:"polled_versions,omitempty"`
 	// get or scan with pending_writes: the read has passed a lock whose outcome is unknown.
 	HasPendingWrite bool `protobuf:"varint,32,opt,name=has_pending_write,json=hasPendingWrite,proto3" json:"has_pending_write,omitempty"`
 	// get with history_timestamp: in request order.
@@ -765,6 +800,20 @@ func (x *KVResponse) GetIsStoreBusy() bool {
 func (x *KVResponse) GetLeadership() *Leadership {
 	if x != nil {
 		return x.Leadership
+	}
+	return nil
+}
+
+func (x *KVResponse) GetVersionPage() *VersionPage {
+	if x != nil {
+		return x.VersionPage
+	}
+	return nil
+}
+
+func (x *KVResponse) GetPolledVersions() *PollVersionsResponse {
+	if x != nil {
+		return x.PolledVersions
 	}
 	return nil
 }
@@ -2191,6 +2240,529 @@ func (x *ScanLocksRequest) GetMaxTimestamp() uint64 {
 	return 0
 }
 
+// ScanVersionsRequest reads the versions with a commit timestamp above from_timestamp and at most to_timestamp. It counts as a
+// read of the span at to_timestamp.
+type ScanVersionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	FromTimestamp uint64                 `protobuf:"varint,2,opt,name=from_timestamp,json=fromTimestamp,proto3" json:"from_timestamp,omitempty"`
+	ToTimestamp   uint64                 `protobuf:"varint,3,opt,name=to_timestamp,json=toTimestamp,proto3" json:"to_timestamp,omitempty"`
+	// As in GetRequest.
+	LaterTransactions []uint64 `protobuf:"varint,4,rep,packed,name=later_transactions,json=laterTransactions,proto3" json:"later_transactions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ScanVersionsRequest) Reset() {
+	*x = ScanVersionsRequest{}
+	mi := &file_transaction_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanVersionsRequest) ProtoMessage() {}
+
+func (x *ScanVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanVersionsRequest.ProtoReflect.Descriptor instead.
+func (*ScanVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ScanVersionsRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ScanVersionsRequest) GetFromTimestamp() uint64 {
+	if x != nil {
+		return x.FromTimestamp
+	}
+	return 0
+}
+
+func (x *ScanVersionsRequest) GetToTimestamp() uint64 {
+	if x != nil {
+		return x.ToTimestamp
+	}
+	return 0
+}
+
+func (x *ScanVersionsRequest) GetLaterTransactions() []uint64 {
+	if x != nil {
+		return x.LaterTransactions
+	}
+	return nil
+}
+
+// RowVersion is the change of one row by one transaction.
+type RowVersion struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	CommitTimestamp uint64                 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// Identifies the transaction.
+	StartTimestamp uint64 `protobuf:"varint,3,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// Whole tuples. Each is unset if the key has no row.
+	Before        []byte `protobuf:"bytes,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	After         []byte `protobuf:"bytes,5,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowVersion) Reset() {
+	*x = RowVersion{}
+	mi := &file_transaction_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowVersion) ProtoMessage() {}
+
+func (x *RowVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowVersion.ProtoReflect.Descriptor instead.
+func (*RowVersion) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RowVersion) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RowVersion) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *RowVersion) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *RowVersion) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *RowVersion) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// VersionPage holds the versions of the first keys of a span.
+type VersionPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order, and then newest first.
+	Versions []*RowVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The page is complete unless one of these locks commits at or below to_timestamp.
+	Locks []*Lock `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
+	// The part of the span that was not read; unset if the span is exhausted.
+	RemainingSpan *Span `protobuf:"bytes,3,opt,name=remaining_span,json=remainingSpan,proto3" json:"remaining_span,omitempty"`
+	// If not 0, the page lacks the versions up to this timestamp of the first key of remaining_span, and has its others.
+	RemainingTimestamp uint64 `protobuf:"varint,4,opt,name=remaining_timestamp,json=remainingTimestamp,proto3" json:"remaining_timestamp,omitempty"`
+	// Set in a PollVersionsResponse.
+	RangeId       uint64 `protobuf:"varint,5,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionPage) Reset() {
+	*x = VersionPage{}
+	mi := &file_transaction_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionPage) ProtoMessage() {}
+
+func (x *VersionPage) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
+func (*VersionPage) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *VersionPage) GetVersions() []*RowVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *VersionPage) GetLocks() []*Lock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *VersionPage) GetRemainingSpan() *Span {
+	if x != nil {
+		return x.RemainingSpan
+	}
+	return nil
+}
+
+func (x *VersionPage) GetRemainingTimestamp() uint64 {
+	if x != nil {
+		return x.RemainingTimestamp
+	}
+	return 0
+}
+
+func (x *VersionPage) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+// PollVersionsRequest is a ScanVersionsRequest for every range of some keyspaces that the store leads. It wakes no Raft group.
+type PollVersionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending.
+	KeyspaceIds   []uint32 `protobuf:"varint,1,rep,packed,name=keyspace_ids,json=keyspaceIds,proto3" json:"keyspace_ids,omitempty"`
+	FromTimestamp uint64   `protobuf:"varint,2,opt,name=from_timestamp,json=fromTimestamp,proto3" json:"from_timestamp,omitempty"`
+	ToTimestamp   uint64   `protobuf:"varint,3,opt,name=to_timestamp,json=toTimestamp,proto3" json:"to_timestamp,omitempty"`
+	// The response leaves pages unread once its versions take this many bytes.
+	MaxBytes uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// By bucket index, the digest of the client's copy of each LeadershipBucket.
+	BucketDigests []uint64 `protobuf:"fixed64,5,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollVersionsRequest) Reset() {
+	*x = PollVersionsRequest{}
+	mi := &file_transaction_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollVersionsRequest) ProtoMessage() {}
+
+func (x *PollVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollVersionsRequest.ProtoReflect.Descriptor instead.
+func (*PollVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PollVersionsRequest) GetKeyspaceIds() []uint32 {
+	if x != nil {
+		return x.KeyspaceIds
+	}
+	return nil
+}
+
+func (x *PollVersionsRequest) GetFromTimestamp() uint64 {
+	if x != nil {
+		return x.FromTimestamp
+	}
+	return 0
+}
+
+func (x *PollVersionsRequest) GetToTimestamp() uint64 {
+	if x != nil {
+		return x.ToTimestamp
+	}
+	return 0
+}
+
+func (x *PollVersionsRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *PollVersionsRequest) GetBucketDigests() []uint64 {
+	if x != nil {
+		return x.BucketDigests
+	}
+	return nil
+}
+
+// PollVersionsResponse counts for a range only if a quorum of its members report the same leadership after the request has begun.
+type PollVersionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The buckets whose digest differs from the request's.
+	Buckets []*LeadershipBucket `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// A range that the store reports to lead has no page only if it has no version and no lock in the interval.
+	Pages []*VersionPage `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The stores that this one accepts as peers, itself included, ascending, and the start sequence that it knows of each.
+	StoreIds       []uint64 `protobuf:"varint,3,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	StartSequences []uint64 `protobuf:"varint,4,rep,packed,name=start_sequences,json=startSequences,proto3" json:"start_sequences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PollVersionsResponse) Reset() {
+	*x = PollVersionsResponse{}
+	mi := &file_transaction_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollVersionsResponse) ProtoMessage() {}
+
+func (x *PollVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollVersionsResponse.ProtoReflect.Descriptor instead.
+func (*PollVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PollVersionsResponse) GetBuckets() []*LeadershipBucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *PollVersionsResponse) GetPages() []*VersionPage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *PollVersionsResponse) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *PollVersionsResponse) GetStartSequences() []uint64 {
+	if x != nil {
+		return x.StartSequences
+	}
+	return nil
+}
+
+// LeadershipBucket has the reports of the ranges whose id equals bucket_index, modulo the number of buckets.
+type LeadershipBucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketIndex   uint32                 `protobuf:"varint,1,opt,name=bucket_index,json=bucketIndex,proto3" json:"bucket_index,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Reports       []*LeadershipReport    `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeadershipBucket) Reset() {
+	*x = LeadershipBucket{}
+	mi := &file_transaction_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadershipBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadershipBucket) ProtoMessage() {}
+
+func (x *LeadershipBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadershipBucket.ProtoReflect.Descriptor instead.
+func (*LeadershipBucket) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *LeadershipBucket) GetBucketIndex() uint32 {
+	if x != nil {
+		return x.BucketIndex
+	}
+	return 0
+}
+
+func (x *LeadershipBucket) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *LeadershipBucket) GetReports() []*LeadershipReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+// LeadershipReport says which leader a replica follows, or that it leads.
+type LeadershipReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LeaderStoreId uint64                 `protobuf:"varint,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	// Set only by the leader.
+	Range         *RangeDescriptor `protobuf:"bytes,5,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeadershipReport) Reset() {
+	*x = LeadershipReport{}
+	mi := &file_transaction_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadershipReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadershipReport) ProtoMessage() {}
+
+func (x *LeadershipReport) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadershipReport.ProtoReflect.Descriptor instead.
+func (*LeadershipReport) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LeadershipReport) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *LeadershipReport) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LeadershipReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeadershipReport) GetLeaderStoreId() uint64 {
+	if x != nil {
+		return x.LeaderStoreId
+	}
+	return 0
+}
+
+func (x *LeadershipReport) GetRange() *RangeDescriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
 type TransactionStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	State           TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=rangefill.TransactionState" json:"state,omitempty"`
@@ -2214,7 +2786,7 @@ type TransactionStatus struct {
 
 func (x *TransactionStatus) Reset() {
 	*x = TransactionStatus{}
-	mi := &file_transaction_proto_msgTypes[21]
+	mi := &file_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2798,7 @@ func (x *TransactionStatus) String() string {
 func (*TransactionStatus) ProtoMessage() {}
 
 func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[21]
+	mi := &file_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2811,7 @@ func (x *TransactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionStatus.ProtoReflect.Descriptor instead.
 func (*TransactionStatus) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{21}
+	return file_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransactionStatus) GetState() TransactionState {
@@ -2312,7 +2884,7 @@ type ForcedCommit struct {
 
 func (x *ForcedCommit) Reset() {
 	*x = ForcedCommit{}
-	mi := &file_transaction_proto_msgTypes[22]
+	mi := &file_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2896,7 @@ func (x *ForcedCommit) String() string {
 func (*ForcedCommit) ProtoMessage() {}
 
 func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[22]
+	mi := &file_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2909,7 @@ func (x *ForcedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedCommit.ProtoReflect.Descriptor instead.
 func (*ForcedCommit) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{22}
+	return file_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForcedCommit) GetStartTimestamp() uint64 {
@@ -2372,7 +2944,8 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xa3\t\n" +
+	"\x11transaction.proto\x12\trangefill\x1a\fcommon.proto\"\xb1\n" +
+	"\n" +
 	"\tKVRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -2395,7 +2968,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0frenew_row_locks\x18\x1e \x01(\v2\x18.rangefill.LockOwnerListH\x00R\rrenewRowLocks\x12=\n" +
 	"\flist_waiters\x18\x1f \x01(\v2\x18.rangefill.LockOwnerListH\x00R\vlistWaiters\x12\x1f\n" +
 	"\n" +
-	"abort_wait\x18  \x01(\x06H\x00R\tabortWait\x12$\n" +
+	"abort_wait\x18  \x01(\x06H\x00R\tabortWait\x12E\n" +
+	"\rscan_versions\x18< \x01(\v2\x1e.rangefill.ScanVersionsRequestH\x00R\fscanVersions\x12E\n" +
+	"\rpoll_versions\x18= \x01(\v2\x1e.rangefill.PollVersionsRequestH\x00R\fpollVersions\x12$\n" +
 	"\x0erow_lock_owner\x18\v \x01(\x06R\frowLockOwner\x122\n" +
 	"\x15row_hold_milliseconds\x18\x0e \x01(\rR\x13rowHoldMilliseconds\x124\n" +
 	"\brow_lock\x18! \x01(\v2\x19.rangefill.RowLockOptionsR\arowLock\x12(\n" +
@@ -2404,7 +2979,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazy\x12\x1f\n" +
 	"\vis_deferred\x18\x14 \x01(\bR\n" +
 	"isDeferredB\t\n" +
-	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xb5\x06\n" +
+	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xba\a\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -2426,7 +3001,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\ris_store_busy\x18\x0f \x01(\bR\visStoreBusy\x125\n" +
 	"\n" +
 	"leadership\x18\x10 \x01(\v2\x15.rangefill.LeadershipR\n" +
-	"leadership\x12*\n" +
+	"leadership\x129\n" +
+	"\fversion_page\x18< \x01(\v2\x16.rangefill.VersionPageR\vversionPage\x12H\n" +
+	"\x0fpolled_versions\x18= \x01(\v2\x1f.rangefill.PollVersionsResponseR\x0epolledVersions\x12*\n" +
 	"\x11has_pending_write\x18  \x01(\bR\x0fhasPendingWrite\x12:\n" +
 	"\freplacements\x18! \x03(\v2\x16.rangefill.ReplacementR\freplacementsJ\x04\b\x11\x10\x12\"i\n" +
 	"\vReplacement\x12\x10\n" +
@@ -2549,7 +3126,48 @@ const file_transaction_proto_rawDesc = "" +
 	"\x10expiry_timestamp\x18\x03 \x01(\x04R\x0fexpiryTimestamp\"\\\n" +
 	"\x10ScanLocksRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12#\n" +
-	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"\xf3\x02\n" +
+	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\"\xb3\x01\n" +
+	"\x13ScanVersionsRequest\x12#\n" +
+	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12%\n" +
+	"\x0efrom_timestamp\x18\x02 \x01(\x04R\rfromTimestamp\x12!\n" +
+	"\fto_timestamp\x18\x03 \x01(\x04R\vtoTimestamp\x12-\n" +
+	"\x12later_transactions\x18\x04 \x03(\x04R\x11laterTransactions\"\xbf\x01\n" +
+	"\n" +
+	"RowVersion\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12'\n" +
+	"\x0fstart_timestamp\x18\x03 \x01(\x04R\x0estartTimestamp\x12\x1b\n" +
+	"\x06before\x18\x04 \x01(\fH\x00R\x06before\x88\x01\x01\x12\x19\n" +
+	"\x05after\x18\x05 \x01(\fH\x01R\x05after\x88\x01\x01B\t\n" +
+	"\a_beforeB\b\n" +
+	"\x06_after\"\xeb\x01\n" +
+	"\vVersionPage\x121\n" +
+	"\bversions\x18\x01 \x03(\v2\x15.rangefill.RowVersionR\bversions\x12%\n" +
+	"\x05locks\x18\x02 \x03(\v2\x0f.rangefill.LockR\x05locks\x126\n" +
+	"\x0eremaining_span\x18\x03 \x01(\v2\x0f.rangefill.SpanR\rremainingSpan\x12/\n" +
+	"\x13remaining_timestamp\x18\x04 \x01(\x04R\x12remainingTimestamp\x12\x19\n" +
+	"\brange_id\x18\x05 \x01(\x04R\arangeId\"\xc6\x01\n" +
+	"\x13PollVersionsRequest\x12!\n" +
+	"\fkeyspace_ids\x18\x01 \x03(\rR\vkeyspaceIds\x12%\n" +
+	"\x0efrom_timestamp\x18\x02 \x01(\x04R\rfromTimestamp\x12!\n" +
+	"\fto_timestamp\x18\x03 \x01(\x04R\vtoTimestamp\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12%\n" +
+	"\x0ebucket_digests\x18\x05 \x03(\x06R\rbucketDigests\"\xc1\x01\n" +
+	"\x14PollVersionsResponse\x125\n" +
+	"\abuckets\x18\x01 \x03(\v2\x1b.rangefill.LeadershipBucketR\abuckets\x12,\n" +
+	"\x05pages\x18\x02 \x03(\v2\x16.rangefill.VersionPageR\x05pages\x12\x1b\n" +
+	"\tstore_ids\x18\x03 \x03(\x04R\bstoreIds\x12'\n" +
+	"\x0fstart_sequences\x18\x04 \x03(\x04R\x0estartSequences\"\x84\x01\n" +
+	"\x10LeadershipBucket\x12!\n" +
+	"\fbucket_index\x18\x01 \x01(\rR\vbucketIndex\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x125\n" +
+	"\areports\x18\x03 \x03(\v2\x1b.rangefill.LeadershipReportR\areports\"\xb1\x01\n" +
+	"\x10LeadershipReport\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12&\n" +
+	"\x0fleader_store_id\x18\x04 \x01(\x04R\rleaderStoreId\x120\n" +
+	"\x05range\x18\x05 \x01(\v2\x1a.rangefill.RangeDescriptorR\x05range\"\xf3\x02\n" +
 	"\x11TransactionStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.rangefill.TransactionStateR\x05state\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12.\n" +
@@ -2596,7 +3214,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_transaction_proto_goTypes = []any{
 	(LockMode)(0),                   // 0: rangefill.LockMode
 	(PendingWrites)(0),              // 1: rangefill.PendingWrites
@@ -2623,15 +3241,23 @@ var file_transaction_proto_goTypes = []any{
 	(*CheckTransactionRequest)(nil), // 22: rangefill.CheckTransactionRequest
 	(*ExtendLockRequest)(nil),       // 23: rangefill.ExtendLockRequest
 	(*ScanLocksRequest)(nil),        // 24: rangefill.ScanLocksRequest
-	(*TransactionStatus)(nil),       // 25: rangefill.TransactionStatus
-	(*ForcedCommit)(nil),            // 26: rangefill.ForcedCommit
-	(*RangeHeader)(nil),             // 27: rangefill.RangeHeader
-	(*Empty)(nil),                   // 28: rangefill.Empty
-	(*Error)(nil),                   // 29: rangefill.Error
-	(*Span)(nil),                    // 30: rangefill.Span
+	(*ScanVersionsRequest)(nil),     // 25: rangefill.ScanVersionsRequest
+	(*RowVersion)(nil),              // 26: rangefill.RowVersion
+	(*VersionPage)(nil),             // 27: rangefill.VersionPage
+	(*PollVersionsRequest)(nil),     // 28: rangefill.PollVersionsRequest
+	(*PollVersionsResponse)(nil),    // 29: rangefill.PollVersionsResponse
+	(*LeadershipBucket)(nil),        // 30: rangefill.LeadershipBucket
+	(*LeadershipReport)(nil),        // 31: rangefill.LeadershipReport
+	(*TransactionStatus)(nil),       // 32: rangefill.TransactionStatus
+	(*ForcedCommit)(nil),            // 33: rangefill.ForcedCommit
+	(*RangeHeader)(nil),             // 34: rangefill.RangeHeader
+	(*Empty)(nil),                   // 35: rangefill.Empty
+	(*Error)(nil),                   // 36: rangefill.Error
+	(*Span)(nil),                    // 37: rangefill.Span
+	(*RangeDescriptor)(nil),         // 38: rangefill.RangeDescriptor
 }
 var file_transaction_proto_depIdxs = []int32{
-	27, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
+	34, // 0: rangefill.KVRequest.header:type_name -> rangefill.RangeHeader
 	14, // 1: rangefill.KVRequest.get:type_name -> rangefill.GetRequest
 	15, // 2: rangefill.KVRequest.scan:type_name -> rangefill.ScanRequest
 	19, // 3: rangefill.KVRequest.prewrite:type_name -> rangefill.PrewriteRequest
@@ -2640,39 +3266,51 @@ var file_transaction_proto_depIdxs = []int32{
 	24, // 6: rangefill.KVRequest.scan_locks:type_name -> rangefill.ScanLocksRequest
 	23, // 7: rangefill.KVRequest.extend_lock:type_name -> rangefill.ExtendLockRequest
 	12, // 8: rangefill.KVRequest.release_rows:type_name -> rangefill.ReleaseRowsRequest
-	28, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
-	28, // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.Empty
+	35, // 9: rangefill.KVRequest.confirm_leader:type_name -> rangefill.Empty
+	35, // 10: rangefill.KVRequest.reserve_rows:type_name -> rangefill.Empty
 	11, // 11: rangefill.KVRequest.renew_row_locks:type_name -> rangefill.LockOwnerList
 	11, // 12: rangefill.KVRequest.list_waiters:type_name -> rangefill.LockOwnerList
-	8,  // 13: rangefill.KVRequest.row_lock:type_name -> rangefill.RowLockOptions
-	29, // 14: rangefill.KVResponse.error:type_name -> rangefill.Error
-	18, // 15: rangefill.KVResponse.locks:type_name -> rangefill.Lock
-	13, // 16: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
-	30, // 17: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
-	25, // 18: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
-	10, // 19: rangefill.KVResponse.wait_edges:type_name -> rangefill.WaitEdge
-	7,  // 20: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
-	6,  // 21: rangefill.KVResponse.replacements:type_name -> rangefill.Replacement
-	0,  // 22: rangefill.RowLockOptions.mode:type_name -> rangefill.LockMode
-	30, // 23: rangefill.RowLockOptions.span:type_name -> rangefill.Span
-	9,  // 24: rangefill.RowLockOptions.waiter:type_name -> rangefill.LockWaiter
-	9,  // 25: rangefill.WaitEdge.waiter:type_name -> rangefill.LockWaiter
-	1,  // 26: rangefill.GetRequest.pending_writes:type_name -> rangefill.PendingWrites
-	30, // 27: rangefill.ScanRequest.span:type_name -> rangefill.Span
-	1,  // 28: rangefill.ScanRequest.pending_writes:type_name -> rangefill.PendingWrites
-	2,  // 29: rangefill.Mutation.operation:type_name -> rangefill.Operation
-	17, // 30: rangefill.Mutation.origin:type_name -> rangefill.RowOrigin
-	16, // 31: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
-	25, // 32: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
-	20, // 33: rangefill.PrewriteRequest.prefix_marking:type_name -> rangefill.PrefixMarking
-	30, // 34: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
-	3,  // 35: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
-	16, // 36: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	25, // 13: rangefill.KVRequest.scan_versions:type_name -> rangefill.ScanVersionsRequest
+	28, // 14: rangefill.KVRequest.poll_versions:type_name -> rangefill.PollVersionsRequest
+	8,  // 15: rangefill.KVRequest.row_lock:type_name -> rangefill.RowLockOptions
+	36, // 16: rangefill.KVResponse.error:type_name -> rangefill.Error
+	18, // 17: rangefill.KVResponse.locks:type_name -> rangefill.Lock
+	13, // 18: rangefill.KVResponse.pairs:type_name -> rangefill.KeyValue
+	37, // 19: rangefill.KVResponse.remaining_span:type_name -> rangefill.Span
+	32, // 20: rangefill.KVResponse.transaction_status:type_name -> rangefill.TransactionStatus
+	10, // 21: rangefill.KVResponse.wait_edges:type_name -> rangefill.WaitEdge
+	7,  // 22: rangefill.KVResponse.leadership:type_name -> rangefill.Leadership
+	27, // 23: rangefill.KVResponse.version_page:type_name -> rangefill.VersionPage
+	29, // 24: rangefill.KVResponse.polled_versions:type_name -> rangefill.PollVersionsResponse
+	6,  // 25: rangefill.KVResponse.replacements:type_name -> rangefill.Replacement
+	0,  // 26: rangefill.RowLockOptions.mode:type_name -> rangefill.LockMode
+	37, // 27: rangefill.RowLockOptions.span:type_name -> rangefill.Span
+	9,  // 28: rangefill.RowLockOptions.waiter:type_name -> rangefill.LockWaiter
+	9,  // 29: rangefill.WaitEdge.waiter:type_name -> rangefill.LockWaiter
+	1,  // 30: rangefill.GetRequest.pending_writes:type_name -> rangefill.PendingWrites
+	37, // 31: rangefill.ScanRequest.span:type_name -> rangefill.Span
+	1,  // 32: rangefill.ScanRequest.pending_writes:type_name -> rangefill.PendingWrites
+	2,  // 33: rangefill.Mutation.operation:type_name -> rangefill.Operation
+	17, // 34: rangefill.Mutation.origin:type_name -> rangefill.RowOrigin
+	16, // 35: rangefill.PrewriteRequest.mutations:type_name -> rangefill.Mutation
+	32, // 36: rangefill.PrewriteRequest.redone_outcome:type_name -> rangefill.TransactionStatus
+	20, // 37: rangefill.PrewriteRequest.prefix_marking:type_name -> rangefill.PrefixMarking
+	37, // 38: rangefill.ScanLocksRequest.span:type_name -> rangefill.Span
+	37, // 39: rangefill.ScanVersionsRequest.span:type_name -> rangefill.Span
+	26, // 40: rangefill.VersionPage.versions:type_name -> rangefill.RowVersion
+	18, // 41: rangefill.VersionPage.locks:type_name -> rangefill.Lock
+	37, // 42: rangefill.VersionPage.remaining_span:type_name -> rangefill.Span
+	30, // 43: rangefill.PollVersionsResponse.buckets:type_name -> rangefill.LeadershipBucket
+	27, // 44: rangefill.PollVersionsResponse.pages:type_name -> rangefill.VersionPage
+	31, // 45: rangefill.LeadershipBucket.reports:type_name -> rangefill.LeadershipReport
+	38, // 46: rangefill.LeadershipReport.range:type_name -> rangefill.RangeDescriptor
+	3,  // 47: rangefill.TransactionStatus.state:type_name -> rangefill.TransactionState
+	16, // 48: rangefill.ForcedCommit.entries:type_name -> rangefill.Mutation
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -2696,14 +3334,17 @@ func file_transaction_proto_init() {
 		(*KVRequest_RenewRowLocks)(nil),
 		(*KVRequest_ListWaiters)(nil),
 		(*KVRequest_AbortWait)(nil),
+		(*KVRequest_ScanVersions)(nil),
+		(*KVRequest_PollVersions)(nil),
 	}
+	file_transaction_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,6 +125,10 @@ func (*singleRange) ProbeFullyApplied(_ context.Context, headers []*pb.RangeHead
 	return make([][]uint64, len(headers)), nil
 }
 
+func (*singleRange) PollLeaderships(context.Context, []uint32, timestampcache.Scope) (*replica.LeadershipPoll, error) {
+	return &replica.LeadershipPoll{}, nil
+}
+
 func (*singleRange) WaitUntilReplicated(context.Context, *pb.RangeHeader) error { return nil }
 
 func (ranges *singleRange) VisitStates(visit func(*pb.RangeState, bool)) {

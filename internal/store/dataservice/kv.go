@@ -71,6 +71,12 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 	case *pb.KVRequest_ScanLocks:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) { return service.engine.ScanLocks(view, body.ScanLocks) }
 		operation.isBackground, operation.scope = true, makeSweepScope(body.ScanLocks.MaxTimestamp)
+	case *pb.KVRequest_ScanVersions:
+		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
+			page, err := service.engine.ScanVersions(view, body.ScanVersions, maxVersionPageBytes, service.runtime.GetUptime())
+			return &pb.KVResponse{VersionPage: page}, err
+		}
+		operation.isBackground, operation.scope = true, makeVersionScope(body.ScanVersions.ToTimestamp)
 	case *pb.KVRequest_CheckTransaction:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
 			status, err := service.engine.ReadTransactionStatus(view, body.CheckTransaction)
@@ -182,6 +188,7 @@ func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) 
 func (service *Service) finishRead(operation *kvOperation, startUptime time.Duration, view *replica.View, isCacheOnly bool) (*pb.KVResponse, error) {
 	response, err := operation.evaluate(mvcc.View{
 		State: view.State, Reader: view.Reader, FindCommit: service.lockWaits.findCommit, AdmitLargeResponse: operation.admitLargeResponse, IsCacheOnly: isCacheOnly,
+		RecentWrites: view.RecentWrites, Index: view.Index,
 	})
 	if errors.Is(err, segment.ErrNotCached) {
 		return nil, err

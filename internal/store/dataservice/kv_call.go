@@ -35,6 +35,10 @@ func (session *kvStream) startRequest(ctx context.Context, request *pb.KVRequest
 		})
 		return
 	}
+	if request.GetPollVersions() != nil {
+		session.startVersionPoll(ctx, request)
+		return
+	}
 	call := &kvCall{ctx: ctx, session: session, request: request}
 	var err error
 	if call.kvOperation, err = service.makeOperation(request); err != nil {

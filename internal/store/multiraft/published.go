@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/raftlog"
+	"rangefill/internal/store/recentwrites"
 )
 
 // AppliedState is a replica's state machine at one log index, apart from its Pebble data.
@@ -60,6 +61,8 @@ type publication struct {
 	isLeader   atomic.Bool
 	// SyncedIndex was applied before a finished sync of the database. Only the event loop writes it.
 	SyncedIndex atomic.Uint64
+	// RecentWrites gets the keys of each applied entry before a view can have it.
+	RecentWrites recentwrites.Log
 
 	// viewMutex makes a commit to Pebble and the change of published atomic for views.
 	viewMutex sync.Mutex

@@ -27,6 +27,7 @@ import (
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/files"
+	"rangefill/internal/store/recentwrites"
 )
 
 const (
@@ -47,6 +48,9 @@ type View struct {
 	FindCommit CommitFinder
 	// AdmitLargeResponse, if set, is called before each row that takes the response of Get above 1 MiB. Its error ends the Get.
 	AdmitLargeResponse func() error
+	// RecentWrites, if set, spares ScanVersions a pass over delta. Index is that of the view's last Raft entry.
+	RecentWrites *recentwrites.Log
+	Index        uint64
 	// IsCacheOnly makes Get fail with segment.ErrNotCached instead of waiting for a block of base.
 	IsCacheOnly bool
 	// IncludesShares makes the conflict timestamp of Get exceed the share markers too.

@@ -50,7 +50,8 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft
 		defer func() { _ = endRun() }()
 	}
 	results := make([]multiraft.Result, len(proposals))
-	initialState, writeState := applied.State, applied.WriteProgress
+	initialIndex, initialState, writeState := applied.Index, applied.State, applied.WriteProgress
+	prewrites := make([]*pb.PrewriteRequest, 0, 16)
 	for position, entry := range task.Entries {
 		command, err := task.GetCommand(position)
 		if err != nil {
@@ -61,6 +62,9 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft
 			if result.Response, result.Rejection, err = manager.applyDataCommand(batch, applied, command); err != nil {
 				return nil, err
 			}
+		}
+		if prewrite := command.GetData().GetPrewrite(); prewrite != nil {
+			prewrites = append(prewrites, prewrite)
 		}
 		if raftcommand.GetClass(entry.GetType(), entry.Data) != raftcommand.ClassTransactional {
 			writeState = applied.WriteAll
@@ -81,6 +85,7 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft
 	if err := errors.Join(endRun(), writeState(batch)); err != nil {
 		return nil, err
 	}
+	task.Replica.RecentWrites.AppendEntries(manager.runtime, initialIndex, applied.Index, prewrites)
 	return results, commitAndPublish(task.Replica, batch, *applied)
 }
 

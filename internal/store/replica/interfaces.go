@@ -7,6 +7,7 @@ import (
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/multiraft"
+	"rangefill/internal/store/recentwrites"
 	"rangefill/internal/store/timestampcache"
 )
 
@@ -49,6 +50,9 @@ type View struct {
 
 	// Leadership, if set, makes the view linearizable only once the store header.PeerStoreId confirms it.
 	Leadership *pb.Leadership
+	// RecentWrites, if set, is the log of the view's replica, and Index is that of the view's last entry.
+	RecentWrites *recentwrites.Log
+	Index        uint64
 	// manager, if set, counts the view as a reference to State's files.
 	manager *Manager
 }
@@ -107,6 +111,8 @@ type Ranges interface {
 	DescribeLeaderships(ctx context.Context, headers []*pb.RangeHeader) ([]*pb.Leadership, error)
 	// AdmitConfirmedReads returns, per span, the opener of a linearizable view if its confirmation suffices, and otherwise nil.
 	AdmitConfirmedReads(ctx context.Context, spans []*pb.RangeSpan, scope timestampcache.Scope) ([]ViewOpener, error)
+	// PollLeaderships returns the leadership of each replica in the ascending keyspaces that knows its leader. Each leader records a read of scope.
+	PollLeaderships(ctx context.Context, keyspaceIDs []uint32, scope timestampcache.Scope) (*LeadershipPoll, error)
 	// ProbeFullyApplied returns the result of multiraft.Replica.ProbeFullyApplied for each header, or nil without a local replica.
 	ProbeFullyApplied(ctx context.Context, headers []*pb.RangeHeader, scope timestampcache.Scope) (startSequences [][]uint64, err error)
 	// RewriteLocally runs a change that leaves the logical contents at and above the safe point

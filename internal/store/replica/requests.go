@@ -215,7 +215,7 @@ func (pending *request) openView(result multiraft.Result) (*View, error) {
 		view.Close()
 		return nil, pending.replica.AddRoutes(rejection)
 	}
-	view.Leadership = result.Leadership
+	view.Leadership, view.RecentWrites, view.Index = result.Leadership, &pending.replica.RecentWrites, applied.Index
 	return view, nil
 }
 

@@ -1,0 +1,181 @@
+package kvclient
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/google/btree"
+
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+// leaderTable mirrors the leaderships that the stores report in their answers to polls, and finds the leaders that the last poll has confirmed.
+// It performs no I/O. A poll costs time only for the ranges whose reports have changed, unless the set of answering processes has.
+type leaderTable struct {
+	stores map[uint64]*polledStore
+	// answeredIDs are the stores that have answered the last poll.
+	answeredIDs []uint64
+	byRangeID   map[uint64][]storeReportEntry
+	byKey       *btree.BTreeG[*leaderEntry]
+	// pagedLeaders are the entries that have a page.
+	pagedLeaders []*leaderEntry
+}
+
+type polledStore struct {
+	digests  [pb.LeadershipBucketCount]uint64
+	rangeIDs [pb.LeadershipBucketCount][]uint64
+	// peerIDs and startSequences are from the last poll, and empty if the store has not answered it.
+	peerIDs, startSequences []uint64
+}
+
+// storeReportEntry is one store's report of a range. leader is set if the store leads it.
+type storeReportEntry struct {
+	storeID, epoch, term, leaderStoreID uint64
+	leader                              *leaderEntry
+}
+
+type leaderEntry struct {
+	startKey, endKey []byte
+	isConfirmed      bool
+	// page is from the last poll.
+	page    *pb.VersionPage
+	storeID uint64
+	report  *pb.LeadershipReport
+}
+
+func newLeaderTable() *leaderTable {
+	return &leaderTable{
+		stores: map[uint64]*polledStore{}, byRangeID: map[uint64][]storeReportEntry{},
+		byKey: btree.NewG(32, func(left, right *leaderEntry) bool {
+			return cmp.Or(bytes.Compare(left.startKey, right.startKey), cmp.Compare(left.storeID, right.storeID), cmp.Compare(left.report.GetRangeId(), right.report.GetRangeId())) < 0
+		}),
+	}
+}
+
+// listDigests returns pb.PollVersionsRequest.BucketDigests.
+func (table *leaderTable) listDigests(storeID uint64) []uint64 {
+	if table.stores[storeID] == nil {
+		table.stores[storeID] = &polledStore{}
+	}
+	return slices.Clone(table.stores[storeID].digests[:])
+}
+
+// applyResponses takes the answer of each store, or nil, to a request with the digests of listDigests.
+func (table *leaderTable) applyResponses(storeIDs []uint64, responses []*pb.PollVersionsResponse) {
+	var answeredIDs, changedRangeIDs []uint64
+	haveProcessesChanged := false
+	for index, response := range responses {
+		if response == nil || len(response.StoreIds) != len(response.StartSequences) {
+			continue
+		}
+		storeID, store := storeIDs[index], table.stores[storeIDs[index]]
+		haveProcessesChanged = haveProcessesChanged || !slices.Equal(store.peerIDs, response.StoreIds) || !slices.Equal(store.startSequences, response.StartSequences)
+		answeredIDs, store.peerIDs, store.startSequences = append(answeredIDs, storeID), response.StoreIds, response.StartSequences
+		for _, bucket := range response.Buckets {
+			changedRangeIDs = table.replaceBucket(changedRangeIDs, storeID, bucket)
+		}
+		for _, page := range response.Pages {
+			for _, reported := range table.byRangeID[page.RangeId] {
+				if reported.storeID == storeID && reported.leader != nil {
+					reported.leader.page, table.pagedLeaders = page, append(table.pagedLeaders, reported.leader)
+				}
+			}
+		}
+	}
+	slices.Sort(answeredIDs)
+	for _, storeID := range table.answeredIDs {
+		if _, hasAnswered := slices.BinarySearch(answeredIDs, storeID); !hasAnswered {
+			table.stores[storeID].peerIDs, table.stores[storeID].startSequences, haveProcessesChanged = nil, nil, true
+		}
+	}
+	if table.answeredIDs = answeredIDs; haveProcessesChanged {
+		table.byKey.Ascend(func(leader *leaderEntry) bool {
+			table.updateConfirmation(leader)
+			return true
+		})
+		return
+	}
+	for _, rangeID := range changedRangeIDs {
+		for _, reported := range table.byRangeID[rangeID] {
+			if reported.leader != nil {
+				table.updateConfirmation(reported.leader)
+			}
+		}
+	}
+}
+
+// replaceBucket appends the ids of the ranges that were in the bucket, or are now, to changedRangeIDs.
+func (table *leaderTable) replaceBucket(changedRangeIDs []uint64, storeID uint64, bucket *pb.LeadershipBucket) []uint64 {
+	store, bucketIndex := table.stores[storeID], bucket.BucketIndex%pb.LeadershipBucketCount
+	for _, rangeID := range store.rangeIDs[bucketIndex] {
+		remaining := slices.DeleteFunc(table.byRangeID[rangeID], func(reported storeReportEntry) bool {
+			if reported.storeID == storeID && reported.leader != nil {
+				table.byKey.Delete(reported.leader)
+			}
+			return reported.storeID == storeID
+		})
+		if table.byRangeID[rangeID] = remaining; len(remaining) == 0 {
+			delete(table.byRangeID, rangeID)
+		}
+	}
+	rangeIDs := make([]uint64, len(bucket.Reports))
+	for index, report := range bucket.Reports {
+		reported := storeReportEntry{storeID: storeID, epoch: report.Epoch, term: report.Term, leaderStoreID: report.LeaderStoreId}
+		if span := report.Range.GetSpan(); span != nil {
+			reported.leader = &leaderEntry{startKey: span.StartKey, endKey: span.EndKey, storeID: storeID, report: report}
+			table.byKey.ReplaceOrInsert(reported.leader)
+		}
+		rangeIDs[index], table.byRangeID[report.RangeId] = report.RangeId, append(table.byRangeID[report.RangeId], reported)
+	}
+	changedRangeIDs = append(append(changedRangeIDs, store.rangeIDs[bucketIndex]...), rangeIDs...)
+	store.digests[bucketIndex], store.rangeIDs[bucketIndex] = bucket.Digest, rangeIDs
+	return changedRangeIDs
+}
+
+// findStartSequence returns the start sequence that a store has reported for a peer in the last poll.
+func (table *leaderTable) findStartSequence(storeID, peerID uint64) (startSequence uint64, isKnown bool) {
+	store := table.stores[storeID]
+	index, isKnown := slices.BinarySearch(store.peerIDs, peerID)
+	if !isKnown {
+		return 0, false
+	}
+	return store.startSequences[index], true
+}
+
+// agreeOnProcess reports whether two stores have answered the last poll, and know the same process of the first.
+func (table *leaderTable) agreeOnProcess(storeID, peerID uint64) bool {
+	ownSequence, hasAnswered := table.findStartSequence(storeID, storeID)
+	knownSequence, isKnown := table.findStartSequence(peerID, storeID)
+	return hasAnswered && isKnown && ownSequence == knownSequence
+}
+
+// updateConfirmation applies the rule of pb.Leadership to a quorum of any size.
+func (table *leaderTable) updateConfirmation(leader *leaderEntry) {
+	reports := table.byRangeID[leader.report.RangeId]
+	leader.isConfirmed = table.agreeOnProcess(leader.storeID, leader.storeID) && leader.report.Range.HasQuorum(func(member *pb.Replica) bool {
+		return faults.IsDisabled(faults.VersionPollQuorum) || slices.ContainsFunc(reports, func(reported storeReportEntry) bool {
+			return reported.storeID == member.StoreId && reported.epoch == leader.report.Epoch && reported.term == leader.report.Term && reported.leaderStoreID == leader.storeID &&
+				table.agreeOnProcess(leader.storeID, member.StoreId) && table.agreeOnProcess(member.StoreId, leader.storeID)
+		})
+	})
+}
+
+// visitLeaders calls visit with the confirmed leaders in span, by their first keys.
+func (table *leaderTable) visitLeaders(span *pb.Span, visit func(*leaderEntry)) {
+	table.byKey.AscendRange(&leaderEntry{startKey: span.StartKey}, &leaderEntry{startKey: span.EndKey}, func(leader *leaderEntry) bool {
+		if leader.isConfirmed {
+			visit(leader)
+		}
+		return true
+	})
+}
+
+// releasePages must precede the next applyResponses.
+func (table *leaderTable) releasePages() {
+	for _, leader := range table.pagedLeaders {
+		leader.page = nil
+	}
+	table.pagedLeaders = nil
+}

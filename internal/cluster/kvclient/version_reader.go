@@ -1,0 +1,127 @@
+package kvclient
+
+// This file reads the versions of whole keyspaces with one request per store. See journal/version-reads.md.
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	versionPollTimeout = 750 * time.Millisecond
+	// The responses of one poll have about maxPollBytes together, within the limits for one store.
+	maxPollBytes                         = 64 << 20
+	minStorePollBytes, maxStorePollBytes = 128 << 10, 8 << 20
+)
+
+var versionGapCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "rangefill_kvclient_version_gaps_total",
+	Help: "Spans whose versions were read range by range, because no confirmed leader had answered the poll for them.",
+})
+
+// VersionReader reads consecutive intervals of the versions of keyspaces. The cost of an idle range is a few memory accesses on each of
+// its stores, and it stays quiescent. A VersionReader is not safe for concurrent use.
+type VersionReader struct {
+	client  *Client
+	leaders *leaderTable
+}
+
+// NewVersionReader returns a reader. Its first call transfers the descriptors of all ranges, and later ones only their changes.
+func (client *Client) NewVersionReader() *VersionReader {
+	return &VersionReader{client: client, leaders: newLeaderTable()}
+}
+
+// GetRangeCount returns the number of leaders in the last poll.
+func (reader *VersionReader) GetRangeCount() int { return reader.leaders.byKey.Len() }
+
+// ReadVersions is Client.ScanVersions for whole keyspaces, which are ascending. It polls the given stores. The ranges of
+// any other store, and those without a confirmed leader, are read singly.
+func (reader *VersionReader) ReadVersions(ctx context.Context, storeIDs []uint64, keyspaceIDs []uint32, fromTimestamp, toTimestamp uint64, onVersions VersionHandler) error {
+	if len(keyspaceIDs) == 0 || fromTimestamp >= toTimestamp {
+		return nil
+	}
+	responses := reader.pollStores(ctx, storeIDs, &pb.PollVersionsRequest{
+		KeyspaceIds: keyspaceIDs, FromTimestamp: fromTimestamp, ToTimestamp: toTimestamp,
+		MaxBytes: uint32(min(max(maxPollBytes/max(len(storeIDs), 1), minStorePollBytes), maxStorePollBytes)),
+	})
+	reader.leaders.applyResponses(storeIDs, responses)
+	read, ctx := reader.client.startVersionRead(ctx, fromTimestamp, toTimestamp, onVersions)
+	var gaps []*pb.Span
+	for _, keyspaceID := range keyspaceIDs {
+		keyspace := keys.MakeKeyspaceSpan(keyspaceID)
+		nextKey := keyspace.StartKey
+		// Two confirmed leaders overlap if one has answered before a split or a merge, and the other after it.
+		reader.leaders.visitLeaders(keyspace, func(leader *leaderEntry) {
+			order := bytes.Compare(leader.startKey, nextKey)
+			if order < 0 {
+				return
+			}
+			if order > 0 {
+				gaps = append(gaps, &pb.Span{StartKey: nextKey, EndKey: leader.startKey})
+			}
+			if nextKey = leader.endKey; leader.page != nil {
+				read.startPage(ctx, leader.report.Range.Span, leader.page)
+			}
+		})
+		if !bytes.Equal(nextKey, keyspace.EndKey) {
+			gaps = append(gaps, &pb.Span{StartKey: nextKey, EndKey: keyspace.EndKey})
+		}
+	}
+	reader.leaders.releasePages()
+	versionGapCounter.Add(float64(len(gaps)))
+	for _, gap := range gaps {
+		read.startSpan(ctx, gap)
+	}
+	return read.group.Wait()
+}
+
+// startPage needs a task only for a page that is not final.
+func (read *versionRead) startPage(ctx context.Context, span *pb.Span, page *pb.VersionPage) {
+	if len(page.Locks) > 0 || page.RemainingSpan != nil {
+		read.group.Go(func() error { return read.scanSpan(ctx, span, read.toTimestamp, page) })
+	} else if ctx.Err() != nil {
+		read.group.Go(ctx.Err)
+	} else if err := read.deliverVersions(page.Versions); err != nil {
+		read.group.Go(func() error { return err })
+	}
+}
+
+// pollStores returns nil for each store that has not answered.
+func (reader *VersionReader) pollStores(ctx context.Context, storeIDs []uint64, template *pb.PollVersionsRequest) []*pb.PollVersionsResponse {
+	client := reader.client
+	responses := make([]*pb.PollVersionsResponse, len(storeIDs))
+	group, _ := concurrency.NewGroup(ctx, client.runtime, broadcastParallelism)
+	for index, storeID := range storeIDs {
+		if client.IsStoreSuspect(storeID) {
+			continue
+		}
+		request := &pb.KVRequest_PollVersions{PollVersions: &pb.PollVersionsRequest{
+			KeyspaceIds: slices.Clip(template.KeyspaceIds), FromTimestamp: template.FromTimestamp, ToTimestamp: template.ToTimestamp,
+			MaxBytes: template.MaxBytes, BucketDigests: reader.leaders.listDigests(storeID),
+		}}
+		group.Go(func() error {
+			attemptContext, cancel := client.runtime.WithTimeout(ctx, versionPollTimeout)
+			defer cancel()
+			// A rejection is usually brief, and a second attempt costs less than waking all ranges of the store.
+			for range 2 {
+				response, err := client.transport.SendKV(attemptContext, storeID, &pb.KVRequest{Request: request})
+				client.recordAttempt(ctx, storeID, err)
+				if responses[index] = response.GetPolledVersions(); err != nil || responses[index] != nil {
+					break
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return responses
+}

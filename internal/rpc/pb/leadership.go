@@ -1,0 +1,4 @@
+package pb
+
+// LeadershipBucketCount is the number of PollVersionsRequest.BucketDigests.
+const LeadershipBucketCount = 64
