@@ -14,9 +14,9 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/jobs/backupformat"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/admin"
@@ -90,7 +90,7 @@ func (fixture backupFixture) waitForSafePoint() {
 	timestamp, err := fixture.client.Meta.GetTimestamp(fixture.t.Context())
 	require.NoError(fixture.t, err)
 	waitUntil(fixture.t, "the safe point", func() bool {
-		points, _, err := txn.ReadSafePoints(fixture.t.Context(), fixture.client.Meta.KV)
+		points, _, err := gc.ReadSafePoints(fixture.t.Context(), fixture.client.Meta.KV)
 		return err == nil && points.ClusterSafePoint > timestamp
 	})
 }

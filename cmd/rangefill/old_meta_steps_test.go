@@ -17,9 +17,9 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/operator/localcluster/clustertest"
@@ -154,7 +154,7 @@ func checkAcceptance(t *testing.T, copied metaCopy, later laterState) {
 	referencedIDs, err := tables.ListReferencedKeyspaces(ctx)
 	require.NoError(t, err)
 	for keyspaceID, isDropped := range later.evidence.IsDroppedByID {
-		retirementKey := txn.RetireKeyspace(keyspaceID, 0).Key
+		retirementKey := gc.RetireKeyspace(keyspaceID, 0).Key
 		if isDropped {
 			require.NotContains(t, referencedIDs, keyspaceID)
 		} else if !hasKey(retirementKey) || !later.keys[retirementKey].Exists() {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/meta/registry"
@@ -124,7 +124,7 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		}
 		server.isHistoryConfirmed.Store(true)
 		runTask(func(ctx context.Context) {
-			txn.RunGarbageCollector(ctx, server.kv, server.meta.KV, txn.GarbageCollectorOptions{
+			gc.RunCollector(ctx, server.kv, server.meta.KV, gc.Options{
 				Retention: server.options.GCRetention, History: leader.catalog, IsKeyLost: leader.isKeyLost, LossConfirmationDelay: lossConfirmationDelay,
 			})
 		})
@@ -184,7 +184,7 @@ func (leader *leader) followSafePoints(ctx context.Context) {
 	var mirror *metakv.Mirror
 	mirror = metakv.NewMirror(leader.runtime, leader.meta.KV, metakv.SafePointKey, func([]metakv.Entry) {
 		entries, _ := mirror.List()
-		if safePoints, err := txn.DecodeSafePoints(entries); err == nil {
+		if safePoints, err := gc.DecodeSafePoints(entries); err == nil {
 			leader.safePoints.Store(safePoints)
 		}
 	})

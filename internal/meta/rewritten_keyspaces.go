@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/rpc/pb"
 )
@@ -73,7 +73,7 @@ func (leader *leader) orphanRewrittenKeyspaces(ctx context.Context, keyspaceIDs 
 		tombstoneKey := metakv.MakeTombstoneKey(keyspaceID)
 		if tableID := tableIDsByKey[tombstoneKey]; tableID != 0 && knownByID[tableID].GetKeyspaceId() <= keyspaceID && err == nil {
 			isRewrittenByTableID[tableID] = true
-			_, err = leader.meta.KV.Commit(ctx, nil, metakv.Delete(tombstoneKey), metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(txn.RetireKeyspace(keyspaceID, 0).Key))
+			_, err = leader.meta.KV.Commit(ctx, nil, metakv.Delete(tombstoneKey), metakv.Delete(metakv.MakeKeyspaceKey(keyspaceID)), metakv.Delete(gc.RetireKeyspace(keyspaceID, 0).Key))
 			leader.droppedKeyspaces.Delete(keyspaceID)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -49,7 +49,7 @@ func loadInitialKeyspaces(ctx context.Context, store metakv.Store, isRecovered b
 // If isRecovered, neither a peer nor a digest has shown that the records are complete.
 func writeInitialKeyspaces(ctx context.Context, store metakv.Store, isRecovered bool) error {
 	lastID, counterError := metakv.GetNumber(ctx, store, metakv.KeyspaceCounterKey)
-	retired, _, retiredError := store.List(ctx, txn.RetiredKeyspacePrefix)
+	retired, _, retiredError := store.List(ctx, gc.RetiredKeyspacePrefix)
 	records, _, recordError := store.List(ctx, metakv.KeyspacePrefix)
 	lossMark, markError := store.Get(ctx, metakv.LostRecordsKey)
 	if err := errors.Join(counterError, retiredError, recordError, markError); err != nil {
@@ -60,7 +60,7 @@ func writeInitialKeyspaces(ctx context.Context, store metakv.Store, isRecovered 
 	}
 	isRetired := map[string]bool{}
 	for _, entry := range retired {
-		isRetired[metakv.KeyspacePrefix+strings.TrimPrefix(entry.Key, txn.RetiredKeyspacePrefix)] = true
+		isRetired[metakv.KeyspacePrefix+strings.TrimPrefix(entry.Key, gc.RetiredKeyspacePrefix)] = true
 	}
 	initial := initialKeyspaces{LastID: lastID}
 	for _, record := range records {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/platform/objectstore"
@@ -145,7 +145,7 @@ func TestBackupEdgeCases(t *testing.T) {
 	require.ErrorContains(t, failBackup(func() { require.NoError(t, os.RemoveAll(directory)) }), "all workers must share")
 	require.ErrorContains(t, failBackup(func() {
 		cluster.waitUntil("the protection has expired", func(ctx context.Context) error {
-			protections, entries, err := txn.ListProtections(ctx, cluster.client.Meta.KV)
+			protections, entries, err := gc.ListProtections(ctx, cluster.client.Meta.KV)
 			for index, protection := range protections {
 				protection.ExpiryTimestamp = 1
 				isUnchanged := []metakv.Condition{metakv.RequireModifiedAt(entries[index].Key, entries[index].ModRevision)}

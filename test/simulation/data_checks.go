@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
@@ -95,7 +96,7 @@ func (world *world) checkFinalState(ctx context.Context, checker *gateway) error
 	if err != nil && !world.isTableDropped {
 		return err
 	}
-	for _, prefix := range []string{txn.RetiredKeyspacePrefix, "dropped-indexes/"} {
+	for _, prefix := range []string{gc.RetiredKeyspacePrefix, "dropped-indexes/"} {
 		if err := world.retryUntilSuccess(ctx, "delete the dropped keyspaces", func(ctx context.Context) error { return world.checkNoKey(ctx, prefix) }); err != nil {
 			return err
 		}

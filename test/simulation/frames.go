@@ -12,8 +12,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/kvclient"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
@@ -206,7 +206,7 @@ func (world *world) checkFirstRedo(ctx context.Context, redo *pb.PrewriteRequest
 	if world.orphanGateways[redo.StartTimestamp] == nil || world.redoneEntries[makeRedoneEntry(redo)] {
 		return
 	}
-	points, _, err := txn.ReadSafePoints(ctx, world.metadata)
+	points, _, err := gc.ReadSafePoints(ctx, world.metadata)
 	safePoint := max(points.FindSafePoint(keys.GetKeyspaceID(redo.PrimaryKey)), points.FindSafePoint(keys.GetKeyspaceID(redo.Mutations[0].Key)))
 	if commitTimestamp := redo.RedoneOutcome.CommitTimestamp; err == nil && safePoint > commitTimestamp && !world.redoneEntries[makeRedoneEntry(redo)] {
 		world.reportViolation("G1: safe_point=%d has passed commit_timestamp=%d before any redo of entry %x", safePoint, commitTimestamp, redo.Mutations[0].Key)

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
@@ -76,7 +76,7 @@ func (gateway *gateway) collectBesideIsolatedKeyspace(ctx context.Context) error
 	world.isolatedKeyspaceID = keys.GetKeyspaceID(lockedKey)
 	if transaction.Commit(ctx, nil) == nil {
 		err = world.retryUntilSuccess(ctx, "collect an unrelated table", func(ctx context.Context) error {
-			points, _, err := txn.ReadSafePoints(ctx, gateway.metadata)
+			points, _, err := gc.ReadSafePoints(ctx, gateway.metadata)
 			if safePoint := points.FindSafePoint(keyspaceIDs[2]); err == nil && safePoint <= transaction.GetCommitTimestamp() {
 				err = fmt.Errorf("safe_point=%d (expected > %d)", safePoint, transaction.GetCommitTimestamp())
 			}

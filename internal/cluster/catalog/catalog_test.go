@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -297,7 +297,7 @@ func TestGatewayFinishesAnInterruptedDrop(t *testing.T) {
 		time.Sleep(2 * recoveryInterval)
 		require.Zero(t, fixture.countKeys(tablePrefix)+fixture.countKeys(namePrefix)+fixture.countKeys(offlinePrefix))
 		require.Equal(t, 2, fixture.countKeys(metakv.KeyspacePrefix), "the rows and the index remain until their locks are resolved")
-		require.Equal(t, 2, fixture.countKeys(txn.RetiredKeyspacePrefix))
+		require.Equal(t, 2, fixture.countKeys(gc.RetiredKeyspacePrefix))
 	})
 }
 

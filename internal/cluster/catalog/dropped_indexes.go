@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -82,7 +82,7 @@ func (catalog *Catalog) addIndexRemoval(ctx context.Context, pending *change, ta
 // that wrote it. position is that in listKeyspaceIDs.
 func (catalog *Catalog) addRetirement(ctx context.Context, pending *change, table *pb.Table, position int, timestamp uint64) (err error) {
 	keyspaceID := listKeyspaceIDs(table)[position]
-	if pending.operations = append(pending.operations, txn.RetireKeyspace(keyspaceID, timestamp)); position == 0 {
+	if pending.operations = append(pending.operations, gc.RetireKeyspace(keyspaceID, timestamp)); position == 0 {
 		pending.operations = append(pending.operations, metakv.PutRewriteTombstone(keyspaceID, table.TableId), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 	} else {
 		pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID))
@@ -102,7 +102,7 @@ func (catalog *Catalog) keepForReaders(ctx context.Context, pending *change, tab
 
 // deleteDroppedIndex leaves a retired keyspace to the garbage collector.
 func (catalog *Catalog) deleteDroppedIndex(ctx context.Context, keyspaceID uint32) error {
-	retirement, err := catalog.store.Get(ctx, txn.RetireKeyspace(keyspaceID, 0).Key)
+	retirement, err := catalog.store.Get(ctx, gc.RetireKeyspace(keyspaceID, 0).Key)
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -65,7 +65,7 @@ func (catalog *Catalog) releaseFormerKeyspaces(ctx context.Context, pending *cha
 	history, err := catalog.listHistoryWithPrefix(ctx, makeIDKey(historyPrefix, dropped.TableId)+"/")
 	history = slices.DeleteFunc(history, func(former formerTable) bool { return former.Table.KeyspaceId == dropped.KeyspaceId })
 	for _, former := range history[max(len(history)-maxReleaseCount, 0):] {
-		pending.operations = append(pending.operations, metakv.Delete(txn.KeepRetiredForReaders(former.EndTimestamp).Key))
+		pending.operations = append(pending.operations, metakv.Delete(gc.KeepRetiredForReaders(former.EndTimestamp).Key))
 	}
 	return err
 }
@@ -115,7 +115,7 @@ func (catalog *Catalog) listAllVersions(ctx context.Context) (currentByID map[ui
 	return currentByID, history, err
 }
 
-// ListRetentions implements txn.History. The last version of a table sets the retention of all its versions.
+// ListRetentions implements gc.History. The last version of a table sets the retention of all its versions.
 func (catalog *Catalog) ListRetentions(ctx context.Context, currentTimestamp uint64) (retentions []*pb.Protection, err error) {
 	lastByID, history, err := catalog.listAllVersions(ctx)
 	addRetention := func(last *pb.Table, keyspaceIDs ...uint32) {
@@ -134,7 +134,7 @@ func (catalog *Catalog) ListRetentions(ctx context.Context, currentTimestamp uin
 	return retentions, err
 }
 
-// PruneHistory implements txn.History.
+// PruneHistory implements gc.History.
 func (catalog *Catalog) PruneHistory(ctx context.Context, published *pb.SafePoints) error {
 	history, err := catalog.listHistory(ctx)
 	var deletions []metakv.Operation

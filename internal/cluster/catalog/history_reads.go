@@ -10,8 +10,8 @@ import (
 
 	"rangefill/internal/cluster/clockhistory"
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -94,7 +94,7 @@ func (catalog *Catalog) GetTableAt(ctx context.Context, database, name string, t
 		}
 	}
 	// The safe points are read after the history, which is pruned only below them.
-	safePoints, _, err := txn.ReadSafePoints(ctx, catalog.store)
+	safePoints, _, err := gc.ReadSafePoints(ctx, catalog.store)
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,8 @@ import (
 	"strconv"
 	"strings"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -186,7 +186,7 @@ func (catalog *Catalog) listOwnedKeyspaces(ctx context.Context, makeVersion func
 	// A keyspace leaves its table together with the write of one of the other keys, so the tables are read first.
 	tablesByID, _, tablesError := catalog.listAllVersions(ctx)
 	keptIndexes, keptError := catalog.listByKeyspace(ctx, droppedIndexPrefix)
-	retirements, retirementError := catalog.listByKeyspace(ctx, txn.RetiredKeyspacePrefix)
+	retirements, retirementError := catalog.listByKeyspace(ctx, gc.RetiredKeyspacePrefix)
 	isOwned = map[uint32]bool{}
 	for _, table := range tablesByID {
 		for _, keyspaceID := range listKeyspaceIDs(makeVersion(table)) {

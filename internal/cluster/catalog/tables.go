@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
@@ -193,7 +194,7 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 	}
 	isSwitch := next != nil && next.SwitchTimestamp != current.GetSwitchTimestamp()
 	if isSwitch && slices.ContainsFunc(currentIDs, func(keyspaceID uint32) bool { return !slices.Contains(nextIDs, keyspaceID) }) {
-		pending.operations = append(pending.operations, txn.KeepRetiredForReaders(timestamp))
+		pending.operations = append(pending.operations, gc.KeepRetiredForReaders(timestamp))
 	}
 	for position, keyspaceID := range currentIDs {
 		switch {
@@ -203,7 +204,7 @@ func (catalog *Catalog) addKeyspaceChanges(ctx context.Context, pending *change,
 				return err
 			}
 		case current.KeyspaceId != next.GetKeyspaceId():
-			pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID), txn.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
+			pending.operations = append(pending.operations, metakv.PutTombstone(keyspaceID), gc.RetireKeyspace(keyspaceID, timestamp), metakv.DeletePrefix(MakeSequencePrefix(keyspaceID)))
 		case position > len(current.Indexes):
 			pending.operations = append(pending.operations, metakv.DropKeyspace(keyspaceID)...)
 		default:

@@ -1,5 +1,5 @@
 // Package txn implements snapshot-isolation transactions by one-phase and Percolator-style two-phase
-// commit, and the garbage collector that advances the safe point behind them.
+// commit.
 //
 // Invariants:
 //   - A transaction is committed if its primary key, always in a table, is committed. A parallel
@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/platform/concurrency"
@@ -48,7 +49,7 @@ type Client struct {
 	spares   spareTimestamps
 	starved  starvedReads
 	swept    sweptKeyspaces
-	links    *linkCache
+	links    *gc.LinkRecorder
 	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
 	cleanups *taskCounter
 	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
@@ -69,7 +70,7 @@ func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
 	runtime := kv.GetRuntime()
 	return &Client{
 		kv: kv, metadata: metadata, runtime: runtime, active: map[*Transaction]uint64{},
-		queues: newKeyQueues(runtime), links: newLinkCache(runtime), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
+		queues: newKeyQueues(runtime), links: gc.NewLinkRecorder(runtime, metadata), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
@@ -419,7 +420,7 @@ func testGarbageCollection(t *testing.T, fixture *fixture) {
 	require.NoError(t, fixture.beginWriting(1, "a").Commit(fixture.ctx, nil))
 	reader := fixture.beginTransaction()
 	require.NoError(t, fixture.beginWriting(2, "a").Commit(fixture.ctx, nil))
-	go txn.RunGarbageCollector(fixture.ctx, fixture.kv, fixture.meta.KV, txn.GarbageCollectorOptions{Retention: time.Millisecond})
+	go gc.RunCollector(fixture.ctx, fixture.kv, fixture.meta.KV, gc.Options{Retention: time.Millisecond})
 	require.Eventually(t, func() bool {
 		safePoint, _ := getNumber(metakv.SafePointKey)
 		return safePoint == reader.GetStartTimestamp()
@@ -430,7 +431,7 @@ func testGarbageCollection(t *testing.T, fixture *fixture) {
 	fixture.abandonCommit(dropped.makeKey("a"), true, dropped.makeKey("a"), fixture.makeKey("f"))
 	timestamp, err := fixture.kv.GetTimestamp(fixture.ctx)
 	require.NoError(t, err)
-	_, err = fixture.meta.KV.Commit(fixture.ctx, nil, txn.RetireKeyspace(dropped.keyspaceID, timestamp))
+	_, err = fixture.meta.KV.Commit(fixture.ctx, nil, gc.RetireKeyspace(dropped.keyspaceID, timestamp))
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		_, err := dropped.kv.Get(fixture.ctx, timestamp, [][]byte{dropped.makeKey("a")})

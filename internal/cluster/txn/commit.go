@@ -84,7 +84,7 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if commit.planSerialOrder(commonTimestamp); len(commit.keys) == 0 {
 		return commit.commitShares(ctx, checkTimestamp)
 	}
-	if err := commit.recordLinks(ctx); err != nil {
+	if err := transaction.client.links.RecordLinks(ctx, commit.keys[commit.primaryIndex], commit.keys, operationTimeout); err != nil {
 		return err
 	}
 	return commit.runProtocol(ctx, checkTimestamp)

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -31,11 +31,11 @@ func TestRetiredKeyspaceOutlivesSnapshotsThatNeedIt(t *testing.T) {
 			require.NoError(t, err)
 			expiredTimestamp := keys.AddDuration(timestamp, -retention-time.Second)
 			operations := []metakv.Operation{
-				metakv.Put(protectionKey, value), metakv.Put(metakv.MakeKeyspaceKey(needed.keyspaceID), nil), txn.RetireKeyspace(needed.keyspaceID, timestamp-1),
-				metakv.Put(metakv.MakeKeyspaceKey(unneeded.keyspaceID), nil), txn.RetireKeyspace(unneeded.keyspaceID, expiredTimestamp), txn.KeepRetiredForReaders(expiredTimestamp),
+				metakv.Put(protectionKey, value), metakv.Put(metakv.MakeKeyspaceKey(needed.keyspaceID), nil), gc.RetireKeyspace(needed.keyspaceID, timestamp-1),
+				metakv.Put(metakv.MakeKeyspaceKey(unneeded.keyspaceID), nil), gc.RetireKeyspace(unneeded.keyspaceID, expiredTimestamp), gc.KeepRetiredForReaders(expiredTimestamp),
 			}
 			if name == "rewrite" {
-				operations = append(operations, txn.KeepRetiredForReaders(timestamp-1))
+				operations = append(operations, gc.KeepRetiredForReaders(timestamp-1))
 			}
 			// The collector of the meta leader does not see this store.
 			metadata := metakvtest.NewMemory(concurrency.System)
@@ -45,7 +45,7 @@ func TestRetiredKeyspaceOutlivesSnapshotsThatNeedIt(t *testing.T) {
 				entry, err := metadata.Get(ctx, key)
 				return err == nil && entry.Exists()
 			}
-			go txn.RunGarbageCollector(ctx, needed.kv, metadata, txn.GarbageCollectorOptions{Retention: retention})
+			go gc.RunCollector(ctx, needed.kv, metadata, gc.Options{Retention: retention})
 			require.Eventually(t, func() bool { return hasKey(metakv.SafePointKey) }, waitTimeout, pollInterval)
 			require.True(t, hasKey(metakv.MakeKeyspaceKey(needed.keyspaceID)))
 			require.Equal(t, protection.CoversAllKeyspaces, hasKey(metakv.MakeKeyspaceKey(unneeded.keyspaceID)))

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -52,7 +52,7 @@ func TestUnavailableDroppedTableDoesNotStopCollection(t *testing.T) {
 			require.NoError(t, err)
 			// The collector of the meta leader does not see this store.
 			metadata := metakvtest.NewMemory(concurrency.System)
-			_, err = metadata.Commit(ctx, nil, txn.RetireKeyspace(dropped.keyspaceID, timestamp),
+			_, err = metadata.Commit(ctx, nil, gc.RetireKeyspace(dropped.keyspaceID, timestamp),
 				metakv.Put(metakv.MakeKeyspaceKey(live.keyspaceID), nil), metakv.Put(metakv.MakeKeyspaceKey(dropped.keyspaceID), nil))
 			require.NoError(t, err)
 			hasKey := func(key string) bool {
@@ -61,7 +61,7 @@ func TestUnavailableDroppedTableDoesNotStopCollection(t *testing.T) {
 			}
 			var isLossAccepted atomic.Bool
 			transport := &partialTransport{Transport: kvclient.NewNetworkTransport(meta), keyspaceID: dropped.keyspaceID}
-			go txn.RunGarbageCollector(ctx, kvclient.New(concurrency.System, transport), metadata, txn.GarbageCollectorOptions{
+			go gc.RunCollector(ctx, kvclient.New(concurrency.System, transport), metadata, gc.Options{
 				IsKeyLost: func([]byte) bool { return isLossAccepted.Load() }, LossConfirmationDelay: time.Millisecond,
 			})
 			if hasDependentLock {

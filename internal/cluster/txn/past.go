@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 )
@@ -59,7 +60,7 @@ func (view View) PrepareIndexReads(ctx context.Context, keyspaceID uint32) (View
 		defer cancel()
 		maxTimestamp := max(view.fixedTimestamp, keys.AddDuration(view.forcedListTimestamp, -minSweptLockAge))
 		var err error
-		if swept.maxTimestamp, err = resolveLocksUpTo(ctx, client.kv, keyspaceID, view.fixedTimestamp, maxTimestamp); err == nil {
+		if swept.maxTimestamp, err = gc.ResolveLocksUpTo(ctx, client.kv, keyspaceID, view.fixedTimestamp, maxTimestamp); err == nil {
 			swept.endTimestamp, err = client.kv.GetTimestamp(ctx)
 		}
 		if err != nil {

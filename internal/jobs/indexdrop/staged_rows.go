@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -30,7 +30,7 @@ func resolveStagedRows(ctx context.Context, driver *owner.Driver, table *pb.Tabl
 			}
 			return nil
 		})
-		err := txn.ResolveKeyspaceLocks(resolveContext, driver.KV, table.KeyspaceId)
+		err := gc.ResolveKeyspaceLocks(resolveContext, driver.KV, table.KeyspaceId)
 		cancel()
 		return errors.Join(err, group.Wait())
 	})
@@ -40,7 +40,7 @@ func resolveStagedRows(ctx context.Context, driver *owner.Driver, table *pb.Tabl
 	if hasLostQuorum, err := hasIndexWithoutQuorum(ctx, driver, indexes); !hasLostQuorum {
 		return errors.Join(resolveErr, err)
 	}
-	if hasOlder, err := txn.HasSnapshotBefore(ctx, driver.Metadata, table.ActivationTimestamp); hasOlder || err != nil {
+	if hasOlder, err := gc.HasSnapshotBefore(ctx, driver.Metadata, table.ActivationTimestamp); hasOlder || err != nil {
 		return errors.Join(resolveErr, err)
 	}
 	return nil

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/platform/concurrency"
 )
@@ -23,7 +23,7 @@ func WaitForOlderSnapshots(ctx context.Context, driver *owner.Driver) (uint64, e
 	}
 	return timestamp, driver.RunWithWaitReason(ctx, "an open transaction is too old to read the new index", func() error {
 		for range olderSnapshotTimeout / snapshotPollInterval {
-			if hasOlder, err := txn.HasSnapshotBefore(ctx, driver.Metadata, timestamp); err != nil || !hasOlder {
+			if hasOlder, err := gc.HasSnapshotBefore(ctx, driver.Metadata, timestamp); err != nil || !hasOlder {
 				return err
 			}
 			if err := concurrency.Sleep(ctx, driver.Runtime, snapshotPollInterval); err != nil {

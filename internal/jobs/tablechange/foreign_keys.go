@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
@@ -37,7 +37,7 @@ func groupForeignKeys(conversion *rowcodec.Conversion) map[uint32][]*pb.ForeignK
 func waitForUncheckedWrites(ctx context.Context, driver *owner.Driver, table catalog.Table) error {
 	// A forced commit could add a staged child after a search of the index has missed it.
 	err := driver.RunWithWaitReason(ctx, "a range of the table is unavailable or locked by a transaction", func() error {
-		return txn.ResolveKeyspaceLocks(ctx, driver.KV, table.KeyspaceId)
+		return gc.ResolveKeyspaceLocks(ctx, driver.KV, table.KeyspaceId)
 	})
 	if err != nil {
 		return err

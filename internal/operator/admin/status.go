@@ -11,10 +11,10 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/jobs/rowverify"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/rpc/pb"
@@ -155,7 +155,7 @@ func (client *Client) readMetaView(ctx context.Context) (view metaView, err erro
 		return err
 	})
 	group.Go(func() (err error) {
-		view.protections, _, err = txn.ListProtections(requestContext, client.Meta.KV)
+		view.protections, _, err = gc.ListProtections(requestContext, client.Meta.KV)
 		return err
 	})
 	group.Go(func() (err error) {

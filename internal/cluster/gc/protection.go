@@ -1,4 +1,4 @@
-package txn
+package gc
 
 // A protection lowers the safe point of some keyspaces, and delays their deletion. See journal/protected-timestamps.md.
 

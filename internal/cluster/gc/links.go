@@ -1,4 +1,4 @@
-package txn
+package gc
 
 // A link joins the keyspace of a commit's primary key with another keyspace that the commit locks. The outcome of a lock
 // depends only on linked keyspaces, so an unavailable range stops the collection of only those.
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
@@ -24,6 +25,7 @@ const (
 	linkKeyFormat = linkPrefix + "%d/%d"
 	// maxCachedLinkCount bounds the links that a client keeps of dropped keyspaces.
 	maxCachedLinkCount = 1 << 16
+	linkWriteTimeout   = 5 * time.Second
 )
 
 type keyspaceLink struct{ primaryID, secondaryID uint32 }
@@ -32,21 +34,28 @@ func (link keyspaceLink) makeKey() string {
 	return fmt.Sprintf(linkKeyFormat, link.primaryID, link.secondaryID)
 }
 
-// linkCache holds the links that a client has written. Its process ends if the history of meta is replaced.
-type linkCache struct {
+// LinkRecorder writes links, and caches those that it has written. Its process ends if the history of meta is replaced. It is safe for concurrent use.
+type LinkRecorder struct {
+	runtime          concurrency.Runtime
+	metadata         metakv.Store
 	condition        *concurrency.Condition
 	written, pending map[keyspaceLink]bool
 }
 
-func newLinkCache(runtime concurrency.Runtime) *linkCache {
-	return &linkCache{condition: concurrency.NewCondition(runtime), written: map[keyspaceLink]bool{}, pending: map[keyspaceLink]bool{}}
+// NewLinkRecorder returns a recorder with an empty cache.
+func NewLinkRecorder(runtime concurrency.Runtime, metadata metakv.Store) *LinkRecorder {
+	return &LinkRecorder{
+		runtime: runtime, metadata: metadata, condition: concurrency.NewCondition(runtime),
+		written: map[keyspaceLink]bool{}, pending: map[keyspaceLink]bool{},
+	}
 }
 
-// recordLinks precedes the first prewrite. It returns once meta has the links of the commit.
-func (commit *committer) recordLinks(ctx context.Context) error {
-	primaryID := keys.GetKeyspaceID(commit.keys[commit.primaryIndex])
+// RecordLinks precedes the first prewrite of a commit. It returns once meta has the links between primaryLockKey and sortedKeys,
+// or fails after timeout.
+func (recorder *LinkRecorder) RecordLinks(ctx context.Context, primaryLockKey []byte, sortedKeys [][]byte, timeout time.Duration) error {
+	primaryID := keys.GetKeyspaceID(primaryLockKey)
 	var links []keyspaceLink
-	for _, key := range commit.keys {
+	for _, key := range sortedKeys {
 		if link := (keyspaceLink{primaryID, keys.GetKeyspaceID(key)}); link.secondaryID != primaryID && (len(links) == 0 || link != links[len(links)-1]) {
 			links = append(links, link)
 		}
@@ -54,21 +63,19 @@ func (commit *committer) recordLinks(ctx context.Context) error {
 	if len(links) == 0 || faults.IsDisabled(faults.KeyspaceLinks) {
 		return nil
 	}
-	client := commit.transaction.client
-	cache := client.links
-	cache.condition.Lock()
-	defer cache.condition.Unlock()
-	isWritten := func(link keyspaceLink) bool { return cache.written[link] }
+	recorder.condition.Lock()
+	defer recorder.condition.Unlock()
+	isWritten := func(link keyspaceLink) bool { return recorder.written[link] }
 	if links = slices.DeleteFunc(links, isWritten); len(links) == 0 {
 		return nil
 	}
-	ctx, cancel := commit.transaction.makeOperationContext(ctx)
+	ctx, cancel := recorder.runtime.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := cache.condition.WaitUntil(ctx, func() bool {
-		return !slices.ContainsFunc(links, func(link keyspaceLink) bool { return cache.pending[link] })
+	err := recorder.condition.WaitUntil(ctx, func() bool {
+		return !slices.ContainsFunc(links, func(link keyspaceLink) bool { return recorder.pending[link] })
 	})
 	if links = slices.DeleteFunc(links, isWritten); err == nil && len(links) > 0 {
-		err = client.writeLinks(ctx, links)
+		err = recorder.writeLinks(ctx, links)
 	}
 	if err != nil {
 		return fmt.Errorf("record the links of keyspace_id=%d in meta: %w", primaryID, err)
@@ -76,33 +83,33 @@ func (commit *committer) recordLinks(ctx context.Context) error {
 	return nil
 }
 
-// writeLinks requires the mutex of the cache, and releases it during its requests.
-func (client *Client) writeLinks(ctx context.Context, links []keyspaceLink) (err error) {
-	cache, operations := client.links, make([]metakv.Operation, len(links))
+// writeLinks requires the mutex of the recorder, and releases it during its requests.
+func (recorder *LinkRecorder) writeLinks(ctx context.Context, links []keyspaceLink) (err error) {
+	operations := make([]metakv.Operation, len(links))
 	for index, link := range links {
-		cache.pending[link], operations[index] = true, metakv.Put(link.makeKey(), nil)
+		recorder.pending[link], operations[index] = true, metakv.Put(link.makeKey(), nil)
 	}
-	cache.condition.Unlock()
+	recorder.condition.Unlock()
 	for backoff := (concurrency.Backoff{Limit: minCollectionInterval}); len(operations) > 0; {
 		count := min(len(operations), metakv.MaxOperationCount)
-		attemptContext, cancel := client.runtime.WithTimeout(ctx, holdLeaseTTL/6)
-		_, err = client.metadata.Commit(attemptContext, nil, operations[:count]...)
+		attemptContext, cancel := recorder.runtime.WithTimeout(ctx, linkWriteTimeout)
+		_, err = recorder.metadata.Commit(attemptContext, nil, operations[:count]...)
 		if cancel(); err == nil {
 			operations = operations[count:]
-		} else if waitErr := backoff.Wait(ctx, client.runtime); waitErr != nil {
+		} else if waitErr := backoff.Wait(ctx, recorder.runtime); waitErr != nil {
 			err = errors.Join(waitErr, err)
 			break
 		}
 	}
-	cache.condition.Lock()
-	if len(cache.written) > maxCachedLinkCount {
-		clear(cache.written)
+	recorder.condition.Lock()
+	if len(recorder.written) > maxCachedLinkCount {
+		clear(recorder.written)
 	}
 	for _, link := range links {
-		delete(cache.pending, link)
-		cache.written[link] = err == nil
+		delete(recorder.pending, link)
+		recorder.written[link] = err == nil
 	}
-	cache.condition.Broadcast()
+	recorder.condition.Broadcast()
 	return err
 }
 

@@ -1,15 +1,19 @@
-package txn
+// Package gc advances the safe points, below which stores delete hidden versions, and deletes the keyspaces of dropped tables.
+//
+// Invariants:
+//   - A safe point never decreases, and passes no reader hold and no protection that was written before the collection began.
+//   - The safe point of a keyspace passes a transaction only after its locks are resolved in every linked keyspace (links.go).
+//   - A retired keyspace is deleted only after the locks whose outcome it decides are resolved.
+package gc
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"rangefill/internal/cluster/kvclient"
@@ -63,8 +67,8 @@ type History interface {
 	PruneHistory(ctx context.Context, published *pb.SafePoints) error
 }
 
-// GarbageCollectorOptions configures RunGarbageCollector.
-type GarbageCollectorOptions struct {
+// Options configures RunCollector.
+type Options struct {
 	// Retention is how long old versions are kept when no reader needs them. 0 = DefaultRetention.
 	Retention time.Duration
 	// History may be nil.
@@ -75,9 +79,9 @@ type GarbageCollectorOptions struct {
 	LossConfirmationDelay time.Duration
 }
 
-// RunGarbageCollector resolves old locks, advances metakv.SafePointKey and drops retired keyspaces
+// RunCollector resolves old locks, advances metakv.SafePointKey and drops retired keyspaces
 // until ctx ends. Several instances may run at once.
-func RunGarbageCollector(ctx context.Context, kv *kvclient.Client, metadata metakv.Store, options GarbageCollectorOptions) {
+func RunCollector(ctx context.Context, kv *kvclient.Client, metadata metakv.Store, options Options) {
 	collector := &garbageCollector{
 		kv: kv, metadata: metadata, retention: options.Retention, history: options.History,
 		isKeyLost: options.IsKeyLost, lossConfirmationDelay: options.LossConfirmationDelay, scanTimeout: minLockScanTimeout,
@@ -106,7 +110,7 @@ type garbageCollector struct {
 	protectedRetirements map[string]uint32
 	// keptTimestamps are the retirement timestamps that it has kept for readers, ascending.
 	keptTimestamps []uint64
-	// isKeyLost and lossConfirmationDelay are as in GarbageCollectorOptions.
+	// isKeyLost and lossConfirmationDelay are as in Options.
 	isKeyLost             func(key []byte) bool
 	lossConfirmationDelay time.Duration
 }
@@ -214,7 +218,7 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err := sweep.confirmLostKeys(ctx, collector.lossConfirmationDelay); err != nil {
 		return rangeCount, err
 	}
-	if err := faults.Reach(ctx, "txn.before_safe_point"); err != nil {
+	if err := faults.Reach(ctx, "gc.before_safe_point"); err != nil {
 		return rangeCount, err
 	}
 	// The outcome of a pending primary key in one retired keyspace may depend on the others. The safe point waits
@@ -288,123 +292,4 @@ func (collector *garbageCollector) sweepKeyspaces(ctx context.Context, sweep *lo
 		}
 	}
 	return sweep.rangeCount, group.Wait()
-}
-
-// ResolveKeyspaceLocks returns once every lock of the keyspace that started before the call is resolved.
-// A lock that arrives later cannot be staged at a timestamp from before the call.
-func ResolveKeyspaceLocks(ctx context.Context, kv *kvclient.Client, keyspaceID uint32) error {
-	timestamp, err := kv.GetTimestamp(ctx)
-	if err == nil {
-		_, err = resolveLocksUpTo(ctx, kv, keyspaceID, timestamp, timestamp)
-	}
-	return err
-}
-
-// resolveLocksUpTo is ResolveKeyspaceLocks for the locks up to the returned timestamp, which is from minTimestamp to maxTimestamp. The oracle has passed both.
-func resolveLocksUpTo(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, minTimestamp, maxTimestamp uint64) (_ uint64, err error) {
-	for backoff := (concurrency.Backoff{Limit: minCollectionInterval}); err == nil; err = backoff.Wait(ctx, kv.GetRuntime()) {
-		sweep := &lockSweep{kv: kv, maxTimestamp: maxTimestamp, timeout: lockScanTimeout, safePoint: maxTimestamp, pendingKeyspaces: map[uint32]bool{}}
-		group, groupContext := concurrency.NewGroup(ctx, kv.GetRuntime(), lockScanParallelism)
-		if err := errors.Join(sweep.startKeyspace(groupContext, group, keyspaceID, false), group.Wait()); err != nil || sweep.safePoint >= minTimestamp {
-			return sweep.safePoint, err
-		}
-	}
-	return 0, err
-}
-
-// lockSweep resolves the locks up to maxTimestamp and records what running transactions still need.
-type lockSweep struct {
-	kv           *kvclient.Client
-	maxTimestamp uint64
-	// timeout applies to each lookup and to each range.
-	timeout    time.Duration
-	rangeCount int
-	// retiredIDs are the retired keyspaces without a protection, ascending.
-	retiredIDs []uint32
-	isKeyLost  func(key []byte) bool
-
-	mutex     sync.Mutex
-	safePoint uint64
-	// pendingKeyspaces holds the keyspaces of the running transactions' primary keys.
-	pendingKeyspaces map[uint32]bool
-	// lostKeys are the primary keys of the locks that the sweep has skipped.
-	lostKeys [][]byte
-	// failures holds an error of each keyspace that may keep locks and is not retired. If it is nil, an error ends the sweep.
-	failures map[uint32]error
-}
-
-// recordResult returns the error that ends the sweep, if any.
-func (sweep *lockSweep) recordResult(keyspaceID uint32, err error) error {
-	if err == nil || pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
-		return nil
-	}
-	if sweep.failures == nil || sweep.isRetired(keyspaceID) {
-		return err
-	}
-	sweep.mutex.Lock()
-	defer sweep.mutex.Unlock()
-	sweep.failures[keyspaceID] = err
-	return nil
-}
-
-func (sweep *lockSweep) hasFailed(keyspaceID uint32) bool {
-	sweep.mutex.Lock()
-	defer sweep.mutex.Unlock()
-	return sweep.failures[keyspaceID] != nil
-}
-
-// startKeyspace has group resolve the locks of one keyspace.
-func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Group, keyspaceID uint32, isPaced bool) error {
-	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && !sweep.hasFailed(keyspaceID); {
-		// The directory may never list a lost range again. The next sweep skips it if its table has been dropped.
-		lookupContext, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, sweep.timeout)
-		page, err := sweep.kv.CutSpanPrefix(lookupContext, span, probedRangeCount)
-		cancel()
-		if err != nil {
-			return sweep.recordResult(keyspaceID, err)
-		}
-		span = &pb.Span{StartKey: page[len(page)-1].Span.EndKey, EndKey: span.EndKey}
-		if sweep.rangeCount += len(page); isPaced && len(page) == probedRangeCount {
-			// If ctx has ended, resolveSpan reports it.
-			_ = concurrency.Sleep(ctx, sweep.kv.GetRuntime(), computeSweepPause(page))
-		}
-		for _, piece := range sweep.kv.RemoveLockFreePieces(ctx, page, sweep.maxTimestamp) {
-			if !sweep.hasFailed(keyspaceID) {
-				group.Go(func() error { return sweep.recordResult(keyspaceID, sweep.resolveSpan(ctx, piece.Span)) })
-			}
-		}
-	}
-	return nil
-}
-
-// computeSweepPause lets each of many stores probe 100 replicas per second. The minimum bounds the collector's own CPU.
-func computeSweepPause(page []*kvclient.Piece) time.Duration {
-	const intervalPerReplica, minIntervalPerRange = 10 * time.Millisecond, 100 * time.Microsecond
-	replicaCounts, maxReplicaCount := map[uint64]int{}, 0
-	for _, piece := range page {
-		for _, replica := range piece.Range.Replicas {
-			replicaCounts[replica.StoreId]++
-			maxReplicaCount = max(maxReplicaCount, replicaCounts[replica.StoreId])
-		}
-	}
-	pause := max(time.Duration(maxReplicaCount)*intervalPerReplica, time.Duration(len(page))*minIntervalPerRange)
-	return min(pause, time.Duration(len(page))*intervalPerRange)
-}
-
-func (sweep *lockSweep) resolveSpan(ctx context.Context, span *pb.Span) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	ctx, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, sweep.timeout)
-	defer cancel()
-	return sweep.kv.ScanLocks(ctx, span, sweep.maxTimestamp, func(locks []*pb.Lock) error {
-		pendingLocks, err := sweep.kv.ResolveLocks(ctx, slices.DeleteFunc(locks, sweep.skipLostLock))
-		sweep.mutex.Lock()
-		defer sweep.mutex.Unlock()
-		for _, lock := range pendingLocks {
-			sweep.safePoint = min(sweep.safePoint, lock.StartTimestamp-1)
-			sweep.pendingKeyspaces[keys.GetKeyspaceID(lock.PrimaryKey)] = true
-		}
-		return err
-	})
 }

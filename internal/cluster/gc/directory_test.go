@@ -1,4 +1,4 @@
-package txn_test
+package gc_test
 
 import (
 	"context"
@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/metakv/metakvtest"
-	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -41,11 +41,11 @@ func TestLostTableDroppedDuringSweepDoesNotStopCollection(t *testing.T) {
 		ctx, metadata, transport := t.Context(), metakvtest.NewMemory(concurrency.System), new(emptyDirectoryTransport)
 		_, err := metadata.Commit(ctx, nil, metakv.Put(metakv.MakeKeyspaceKey(keyspaceID), nil))
 		require.NoError(t, err)
-		go txn.RunGarbageCollector(ctx, kvclient.New(concurrency.System, transport), metadata, txn.GarbageCollectorOptions{})
-		time.Sleep(txn.DefaultRetention)
+		go gc.RunCollector(ctx, kvclient.New(concurrency.System, transport), metadata, gc.Options{})
+		time.Sleep(gc.DefaultRetention)
 		require.NotZero(t, transport.lookupCount.Load())
 
-		_, err = metadata.Commit(ctx, nil, txn.RetireKeyspace(keyspaceID, keys.MakeTimestamp(time.Now())))
+		_, err = metadata.Commit(ctx, nil, gc.RetireKeyspace(keyspaceID, keys.MakeTimestamp(time.Now())))
 		require.NoError(t, err)
 		time.Sleep(2 * time.Minute)
 
@@ -81,7 +81,7 @@ func (transport *manyRangesTransport) ProbeLocks(_ context.Context, _ uint64, re
 func TestSweepOfSeveralPagesProbesEveryRangeOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := new(manyRangesTransport)
-		require.NoError(t, txn.ResolveKeyspaceLocks(t.Context(), kvclient.New(concurrency.System, transport), 7))
+		require.NoError(t, gc.ResolveKeyspaceLocks(t.Context(), kvclient.New(concurrency.System, transport), 7))
 		require.Equal(t, 1<<16, len(transport.probedRangeIDs))
 		for index, rangeID := range transport.probedRangeIDs {
 			require.EqualValues(t, index, rangeID)
