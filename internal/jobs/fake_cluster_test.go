@@ -121,7 +121,7 @@ func (cluster *fakeCluster) startNamedWorker(name string, transport kvclient.Tra
 	var group sync.WaitGroup
 	group.Go(func() {
 		RunNode(ctx, NodeConfig{
-			Runtime: concurrency.System, Metadata: cluster.metadata, KV: client, Cluster: cluster,
+			Runtime: concurrency.System, Metadata: cluster.metadata, KV: client, Cluster: cluster, Stores: cluster,
 			Logger: slog.New(slog.NewTextHandler(cluster.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})), Kinds: kinds, LeaseTTL: 30 * time.Second,
 			Registration: &pb.WorkerRegistration{Name: name, SlotCount: slotCount, SlotBytes: 32 << 20, IsSlotCountFixed: true},
 		})

@@ -33,6 +33,8 @@ type NodeConfig struct {
 	ForwardingMode worker.ForwardingMode
 	// BulkLimits is as in worker.Config.
 	BulkLimits *bulklimit.Limits
+	// Stores has the statistics of metaclient.Client.ListStoresBriefly.
+	Stores worker.StoreLister
 	// OnReady, if set, is called whenever the worker has registered under a new lease.
 	OnReady func()
 }
@@ -86,7 +88,7 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, mi
 	group.Go(func() error {
 		return worker.Run(ctx, worker.Config{
 			Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
-			Stores: config.Cluster, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
+			Stores: config.Stores, Logger: config.Logger, Registration: config.Registration, OnRegistered: config.OnReady,
 			BulkLimits: config.BulkLimits, Kinds: workerKinds, ForwardingMode: config.ForwardingMode,
 		}, session.GetLease())
 	})

@@ -13,8 +13,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"sync"
-	"time"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
@@ -47,9 +45,6 @@ const (
 	heapReserveDivisor = 6
 	// This part of the budget may hold parsed JSON documents. Rows that large leave the sort buffers nearly empty.
 	documentBudgetDivisor = 2
-
-	storeListRefreshAge = 200 * time.Millisecond
-	storeListMaxAge     = 3 * time.Second
 )
 
 // Options are the settings of the worker role. The zero value selects the defaults. The sizes of a
@@ -130,7 +125,8 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}()
 	go indexverify.RunPendingVerifications(ctx, environment.Meta, environment.Config.Name, environment.Logger)
 	RunNode(ctx, NodeConfig{
-		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: &cluster{Client: environment.Meta},
+		Runtime: concurrency.System, Metadata: environment.Meta.KV, KV: client, Cluster: newCluster(environment.Meta),
+		Stores: &storeCache{fetchStores: environment.Meta.ListStoresBriefly},
 		Logger: environment.Logger, Registration: registration, LeaseTTL: environment.Config.LeaseTTL, OnReady: environment.MarkReady,
 		BulkLimits: cpu.limits, ForwardingMode: worker.ForwardingMode(options.ForwardingMode),
 		Kinds: MakeKinds(sizing.Options{
@@ -154,48 +150,8 @@ func EstimateBuild(ctx context.Context, meta *metaclient.Client, table *pb.Table
 	if resources.PendingSpace, err = jobs.GetPendingSpace(ctx); err != nil {
 		return nil, err
 	}
-	if resources.Stores, err = (&cluster{Client: meta}).ListStores(ctx); err != nil {
+	if resources.Stores, err = newCluster(meta).ListStores(ctx); err != nil {
 		return nil, err
 	}
 	return sizing.EstimateBuild(ctx, kvclient.Connect(meta), table, indexes, resources)
-}
-
-// cluster implements owner.Cluster with a cached store list.
-type cluster struct {
-	*metaclient.Client
-	mutex    sync.Mutex
-	stores   []*pb.StoreStatus
-	listTime time.Time
-}
-
-// ListStores implements owner.Cluster. A list in steady use is refreshed in the background, so that
-// no subtask waits for the meta leader.
-func (cluster *cluster) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
-	cluster.mutex.Lock()
-	stores, age := cluster.stores, time.Since(cluster.listTime)
-	if age >= storeListRefreshAge && age < storeListMaxAge {
-		cluster.listTime = time.Now()
-		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeListMaxAge)
-			defer cancel()
-			// After a failure, a later call tries again.
-			_, _ = cluster.refreshStores(ctx)
-		}()
-	}
-	cluster.mutex.Unlock()
-	if age < storeListMaxAge {
-		return stores, nil
-	}
-	return cluster.refreshStores(ctx)
-}
-
-func (cluster *cluster) refreshStores(ctx context.Context) ([]*pb.StoreStatus, error) {
-	response, err := cluster.Client.ListStores(ctx)
-	if err != nil {
-		return nil, err
-	}
-	cluster.mutex.Lock()
-	defer cluster.mutex.Unlock()
-	cluster.stores, cluster.listTime = response.Stores, time.Now()
-	return cluster.stores, nil
 }

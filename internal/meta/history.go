@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -49,22 +48,22 @@ func (server *Server) CheckCall(ctx context.Context) error {
 	return nil
 }
 
-func (service service) PollPosition(_ context.Context, known *pb.MetaPosition) (*pb.MetaPosition, error) {
+func (service service) PollPosition(ctx context.Context, known *pb.MetaPosition) (*pb.MetaPosition, error) {
 	leader, err := service.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, metaclient.PollDuration)
+	ctx, cancel := leader.withPollTimeout(ctx)
 	defer cancel()
 	return leader.registry.PollPosition(ctx, known), nil
 }
 
-func (service service) PersistPosition(_ context.Context, request *pb.PersistPositionRequest) (*pb.PersistPositionResponse, error) {
+func (service service) PersistPosition(ctx context.Context, request *pb.PersistPositionRequest) (*pb.PersistPositionResponse, error) {
 	leader, err := service.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, metaclient.PollDuration)
+	ctx, cancel := leader.withPollTimeout(ctx)
 	defer cancel()
 	revision := request.Revision
 	if request.IsReplacement {

@@ -48,6 +48,9 @@ type leader struct {
 	health      atomic.Pointer[pb.RangeHealth]
 	// jobQueueFeed replaces an etcd watch per worker.
 	jobQueueFeed *metaclient.ChangeFeed
+	storeLists   *storeListPublisher
+	// requestedDropRevision is the latest revision that a heartbeat has asked the stores to persist.
+	requestedDropRevision atomic.Int64
 	// isDirectoryInherited is true if the period began with a recent copy of the predecessor's directory.
 	isDirectoryInherited bool
 	// reportDeadlineUptime is the time.Duration until which hasPendingReports is true.
@@ -165,6 +168,7 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 		return nil, err
 	}
 	leader.catalog = catalog.New(server.runtime, server.meta.KV, catalog.AcceptingCluster{Cluster: server.meta})
+	leader.storeLists = newStoreListPublisher(server.runtime, leader.registry, server.meta.GetCachedStoreList())
 	leader.replacedTables.Store(&replacedTables{})
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
 	leader.jobQueueFeed = metaclient.NewChangeFeed(server.runtime, server.meta.KV, metakv.JobQueuePrefix)
@@ -177,6 +181,17 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 		Store: server.meta.KV, ListKeyspaces: leader.listAdoptedKeyspaces, Logger: server.logger,
 	})
 	return leader, nil
+}
+
+// withPollTimeout returns a context that ends with the request's, with the leadership, or after metaclient.PollDuration.
+func (leader *leader) withPollTimeout(requestContext context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, metaclient.PollDuration)
+	leader.runtime.Go(func() {
+		// The request's context also ends when its handler returns.
+		_ = leader.runtime.NewEvent().Wait(requestContext)
+		cancel()
+	})
+	return ctx, cancel
 }
 
 // followSafePoints maintains leader.safePoints until ctx ends.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/registry"
 	"rangefill/internal/rpc"
@@ -95,7 +94,7 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if err != nil {
 		return nil, err
 	}
-	response, err := leader.registry.RecordHeartbeat(request)
+	response, err := leader.registry.RecordHeartbeat(ctx, request)
 	if err != nil || response.IsRetired || response.Refusal != "" {
 		return response, err
 	}
@@ -112,49 +111,21 @@ func (service service) Heartbeat(ctx context.Context, request *pb.HeartbeatReque
 	if response.DroppedKeyspaceIds, err = leader.findDroppedKeyspacesForHeartbeat(ctx, request.KeyspaceIds); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if revision := leader.getDropRevision(response.DroppedKeyspaceIds...); leader.registry.GetRevision() < revision {
-		// A later heartbeat repeats the drops, and this request after an error.
+	if revision := leader.getDropRevision(response.DroppedKeyspaceIds...); leader.registry.GetRevision() < revision && leader.requestedDropRevision.Swap(revision) != revision {
+		// A later heartbeat repeats the drops. An error ends the leadership.
 		leader.runtime.Go(func() { _, _ = leader.registry.PersistPosition(leader.ctx, revision) })
 	}
 	response.DroppedKeyspaceIds = slices.DeleteFunc(response.DroppedKeyspaceIds, func(keyspaceID uint32) bool {
 		return !leader.registry.IsPersisted(leader.getDropRevision(keyspaceID)) || leader.mayHoldLastRows(ctx, rewrittenReport{request.StoreId, keyspaceID})
 	})
-	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
+	list := leader.storeLists.getCurrentList()
+	if response.StoreListVersion = list.Version; list.Version != request.StoreListVersion {
+		response.Stores, response.IsStoreListPartial = leader.storeLists.listChanges(list, request.BaseStoreListVersion)
+	}
 	if !service.server.baseline.IsHistoryAdmitted() {
 		return response, nil
 	}
 	response.ReplacedTables = leader.replacedTables.Load().makeUpdate(request.ReplacedTablesTimestamp)
-	return response, nil
-}
-
-func (service service) ListStores(context.Context, *pb.Empty) (*pb.ListStoresResponse, error) {
-	leader, err := service.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	return &pb.ListStoresResponse{
-		RangeCount: uint64(leader.directory.GetRangeCount()), Stores: listStoreStatuses(leader.registry), Health: leader.health.Load(),
-		MajorityProblem: leader.registry.CheckMajority(),
-	}, nil
-}
-
-func listStoreStatuses(stores *registry.Registry) (statuses []*pb.StoreStatus) {
-	for _, store := range stores.ListStores() {
-		statuses = append(statuses, &pb.StoreStatus{Store: store.StoreAddress, Statistics: store.Statistics, Refusal: store.Refusal.String()})
-	}
-	return statuses
-}
-
-func (service service) PollStores(_ context.Context, request *pb.PollStoresRequest) (*pb.PollStoresResponse, error) {
-	leader, err := service.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := leader.runtime.WithTimeout(leader.ctx, metaclient.PollDuration)
-	defer cancel()
-	leader.registry.WaitForChange(ctx, request.StoreListVersion)
-	response := &pb.PollStoresResponse{ClusterId: leader.registry.GetClusterID()}
-	response.StoreListVersion, response.Stores = leader.registry.GetAddresses(request.StoreListVersion)
 	return response, nil
 }
 

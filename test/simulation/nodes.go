@@ -133,7 +133,7 @@ func (world *world) runWorker(index int, node *nodeProcess) {
 		forwardingMode = worker.ForwardAlways
 	}
 	jobs.RunNode(node.context, jobs.NodeConfig{
-		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta}, ForwardingMode: forwardingMode,
+		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta}, Stores: briefStoreLister{node.meta}, ForwardingMode: forwardingMode,
 		Logger: node.logger, Kinds: jobs.MakeKinds(config.Sizing), LeaseTTL: leaseTTL,
 		Registration: &pb.WorkerRegistration{Name: node.name, SlotCount: config.SlotCount, SlotBytes: config.SlotBytes},
 	})
@@ -145,4 +145,11 @@ type workerCluster struct{ *metaclient.Client }
 func (cluster workerCluster) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
 	response, err := cluster.Client.ListStores(ctx)
 	return response.GetStores(), err
+}
+
+// briefStoreLister implements worker.StoreLister.
+type briefStoreLister struct{ meta *metaclient.Client }
+
+func (lister briefStoreLister) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
+	return lister.meta.ListStoresBriefly(ctx)
 }

@@ -7,7 +7,6 @@
 package metaclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +98,7 @@ func (client *Client) listPeers(address string) []string {
 	isMember := slices.Contains(addresses, address)
 	if !isMember {
 		addresses = nil
-		for _, store := range *cmp.Or(client.getStoreList(), new([]*pb.StoreAddress)) {
+		for _, store := range client.getStoreList().Stores {
 			if store.IsAlive {
 				addresses = append(addresses, store.Address)
 			}
@@ -175,18 +174,20 @@ func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterSto
 	return response, err
 }
 
-// Heartbeat sends a store's heartbeat. It sets request.ClusterId and request.ProcessId.
+// Heartbeat sends a store's heartbeat. It sets request.ClusterId, request.ProcessId and request.BaseStoreListVersion.
+// The response's Stores are empty or the leader's whole list, and must not be modified.
 func (client *Client) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
 	request.ProcessId = client.GetProcessID()
 	if clusterID := client.clusterID.Load(); clusterID != nil {
 		request.ClusterId = *clusterID
 	}
-	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.Heartbeat, request)
-}
-
-// ListStores returns all stores, lost ones included, with their latest statistics.
-func (client *Client) ListStores(ctx context.Context) (*pb.ListStoresResponse, error) {
-	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.ListStores, &pb.Empty{})
+	base := client.GetCachedStoreList()
+	request.BaseStoreListVersion = base.Version
+	response, err := callLeader(ctx, client, attemptTimeout, pb.MetaClient.Heartbeat, request)
+	if err == nil {
+		response.Stores = base.applyChanges(response.Stores, response.IsStoreListPartial)
+	}
+	return response, err
 }
 
 // RemoveStore drains the live store with the name, or accepts the loss of a dead one. The caller

@@ -45,7 +45,7 @@ func (client *Client) rediscoverMembers() {
 }
 
 func (client *Client) addMembersFromStore() {
-	stores := slices.DeleteFunc(slices.Clone(*client.getStoreList()), func(store *pb.StoreAddress) bool { return store.IsLost })
+	stores := slices.DeleteFunc(slices.Clone(client.getStoreList().Stores), func(store *pb.StoreAddress) bool { return store.IsLost })
 	if len(stores) == 0 {
 		return
 	}

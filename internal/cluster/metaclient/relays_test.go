@@ -12,7 +12,7 @@ import (
 func TestMetaNodeReachesStoreThroughOtherMetaNodes(t *testing.T) {
 	client := &Client{members: rpc.NewFailover(nil, []string{"meta:1", "meta:2", "meta:3"})}
 	client.stores.startOnce.Do(func() {
-		client.stores.list.Store(&[]*pb.StoreAddress{{Address: "store:1", IsAlive: true}, {Address: "store:2", IsAlive: true}})
+		client.stores.list.Store(&StoreList{Version: 1, Stores: []*pb.StoreAddress{{Address: "store:1", IsAlive: true}, {Address: "store:2", IsAlive: true}}})
 	})
 	require.Equal(t, []string{"store:2"}, client.listPeers("store:1"))
 	client.SetMemberAddress("meta:1")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,33 +26,41 @@ const unknownStoreTimeout = 2 * time.Second
 type storeCache struct {
 	startOnce sync.Once
 	condition *concurrency.Condition
-	// list is ordered by store id, and nil until loaded.
-	list atomic.Pointer[[]*pb.StoreAddress]
+	// list is nil until loaded.
+	list atomic.Pointer[StoreList]
 	// clusterID is set before list.
 	clusterID atomic.Pointer[string]
 }
 
 func (client *Client) pollStores() {
-	var version uint64
-	var backoff concurrency.Backoff
-	for client.ctx.Err() == nil {
-		response, err := callLeader(client.ctx, client, PollDuration+attemptTimeout, pb.MetaClient.PollStores, &pb.PollStoresRequest{StoreListVersion: version})
+	for backoff := (concurrency.Backoff{}); client.ctx.Err() == nil; {
+		base := client.GetCachedStoreList()
+		response, err := callLeader(client.ctx, client, PollDuration+attemptTimeout, pb.MetaClient.PollStores,
+			&pb.PollStoresRequest{StoreListVersion: base.Version, BaseStoreListVersion: base.Version})
 		if err != nil {
 			_ = backoff.Wait(client.ctx, client.Runtime)
-		} else if response.StoreListVersion != version {
-			version = response.StoreListVersion
+		} else if response.StoreListVersion != base.Version {
 			client.stores.condition.Lock()
 			client.stores.clusterID.Store(&response.ClusterId)
-			client.stores.list.Store(&response.Stores)
+			client.stores.list.Store(&StoreList{response.StoreListVersion, base.applyChanges(response.Stores, response.IsStoreListPartial)})
 			client.stores.condition.Broadcast()
 			client.stores.condition.Unlock()
 		}
 	}
 }
 
-func (client *Client) getStoreList() *[]*pb.StoreAddress {
+// GetCachedStoreList returns the zero value unless another call has loaded the cache.
+func (client *Client) GetCachedStoreList() StoreList {
+	if list := client.stores.list.Load(); list != nil {
+		return *list
+	}
+	return StoreList{}
+}
+
+// getStoreList starts to load the cache, and does not wait for that.
+func (client *Client) getStoreList() StoreList {
 	client.stores.startOnce.Do(func() { client.Runtime.Go(client.pollStores) })
-	return client.stores.list.Load()
+	return client.GetCachedStoreList()
 }
 
 func (client *Client) waitForStoreList(ctx context.Context, isSatisfied func() bool) error {
@@ -65,23 +72,46 @@ func (client *Client) waitForStoreList(ctx context.Context, isSatisfied func() b
 	return client.stores.condition.WaitUntil(ctx, isSatisfied)
 }
 
-// GetStores returns the cached store list, ordered by id and with lost stores. The cache follows
-// changes within milliseconds. The caller must not modify the result.
+// GetStores returns the cached store list, ordered by id and with lost stores. The cache lags
+// by up to 0.5 ms per store. The caller must not modify the result.
 func (client *Client) GetStores(ctx context.Context) ([]*pb.StoreAddress, error) {
-	if err := client.waitForStoreList(ctx, func() bool { return client.getStoreList() != nil }); err != nil {
+	if err := client.waitForStoreList(ctx, func() bool { return client.getStoreList().Version != 0 }); err != nil {
 		return nil, fmt.Errorf("load the store list: %w", err)
 	}
-	return *client.getStoreList(), nil
+	return client.getStoreList().Stores, nil
+}
+
+// ListStores returns all stores, lost ones included, with their latest statistics. Those are about 100 bytes
+// per store, so a caller on every worker or gateway uses ListStoresBriefly.
+func (client *Client) ListStores(ctx context.Context) (*pb.ListStoresResponse, error) {
+	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.ListStores, &pb.ListStoresRequest{})
+}
+
+// ListStoresBriefly is ListStores with no statistics but IsDiskStalled, IsDiskFull and IsDiskSlow. It transfers only what the cache lacks.
+func (client *Client) ListStoresBriefly(ctx context.Context) ([]*pb.StoreStatus, error) {
+	base := client.getStoreList()
+	response, err := callLeader(ctx, client, attemptTimeout, pb.MetaClient.ListStores, &pb.ListStoresRequest{IsBrief: true, BaseStoreListVersion: base.Version})
+	if err != nil || len(response.Stores) > 0 {
+		return response.GetStores(), err
+	}
+	stores := base.applyChanges(response.Addresses, response.IsStoreListPartial)
+	statuses := make([]*pb.StoreStatus, len(stores))
+	for index, store := range stores {
+		statuses[index] = &pb.StoreStatus{Store: store}
+	}
+	for _, problem := range response.DiskProblems {
+		if index, isFound := findStoreIndex(stores, problem.Store.GetStoreId()); isFound {
+			statuses[index].Statistics = problem.Statistics
+		}
+	}
+	return statuses, nil
 }
 
 // FindStore returns a store from the cache, or nil. It does not block.
 func (client *Client) FindStore(storeID uint64) *pb.StoreAddress {
-	if list := client.getStoreList(); list != nil {
-		if index, isFound := slices.BinarySearchFunc(*list, storeID, func(store *pb.StoreAddress, id uint64) int {
-			return cmp.Compare(store.StoreId, id)
-		}); isFound {
-			return (*list)[index]
-		}
+	stores := client.getStoreList().Stores
+	if index, isFound := findStoreIndex(stores, storeID); isFound {
+		return stores[index]
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ const (
 )
 
 // StoreLister reports the stores of the cluster. Its answer is shared and may be slightly out of date.
+// Of the statistics, it has only IsDiskStalled, IsDiskFull and IsDiskSlow.
 type StoreLister interface {
 	ListStores(ctx context.Context) ([]*pb.StoreStatus, error)
 }

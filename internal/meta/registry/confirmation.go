@@ -154,11 +154,9 @@ func (registry *Registry) IsPersisted(revision int64) bool {
 // PersistPosition returns once the stores have synced a position at or after an etcd revision, with the
 // revision of that position.
 func (registry *Registry) PersistPosition(ctx context.Context, revision int64) (persistedRevision int64, err error) {
-	registry.writeMutex.Lock()
-	if registry.history.position.Load().Revision < revision {
-		err = registry.commitOperations()
+	if registry.GetRevision() < revision {
+		err = registry.advancePosition(ctx)
 	}
-	registry.writeMutex.Unlock()
 	registry.condition.Lock()
 	defer registry.condition.Unlock()
 	if err == nil {
@@ -185,7 +183,7 @@ func (registry *Registry) waitForSyncs(ctx context.Context, isSatisfied func() b
 	return err
 }
 
-// notifyPersistWaiters requires condition, whose broadcast would also wake the poll of every node.
+// notifyPersistWaiters requires condition.
 func (registry *Registry) notifyPersistWaiters() {
 	registry.hasPersistProgress.Set()
 	registry.hasPersistProgress = registry.config.Runtime.NewEvent()

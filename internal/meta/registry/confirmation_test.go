@@ -108,7 +108,7 @@ func TestPersistPositionWaitsForMajorityOfDisks(t *testing.T) {
 			for _, durable := range []*pb.MetaPosition{request.MetaPosition, position} {
 				synctest.Wait()
 				require.Empty(t, result)
-				response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{
+				response, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{
 					ClusterId: request.ClusterId, StoreId: request.StoreId, ProcessId: request.ProcessId, DurableMetaPosition: durable,
 				})
 				require.NoError(t, err)
@@ -183,7 +183,7 @@ func TestReturnedStoresCountOnceTheOthersHaveSyncedTheirReturn(t *testing.T) {
 	require.NoError(t, errors.Join(registry.PresumeLost(4), registry.PresumeLost(5)))
 	changeVoters(t, registry, 0b00111)
 	for _, storeID := range []uint64{4, 5} {
-		require.NoError(t, registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost = false }))
+		require.NoError(t, registry.updateRecord(t.Context(), storeID, func(next *record) { next.IsPresumedLost = false }))
 	}
 	registry = loadRegistry(t, registry.config.Store)
 	registry.stores[1].isAlive, registry.stores[2].isAlive = false, false
@@ -212,7 +212,7 @@ func TestReturnedStoresCannotAdmitHistoryWithoutAcknowledgedChange(t *testing.T)
 
 			registry = loadRegistry(t, registry.config.Store)
 			for _, storeID := range lostIDs {
-				require.NoError(t, registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost = false }))
+				require.NoError(t, registry.updateRecord(t.Context(), storeID, func(next *record) { next.IsPresumedLost = false }))
 			}
 			for _, state := range registry.stores {
 				state.isStarting = !isAcknowledger(state)
@@ -232,7 +232,7 @@ func TestReturnedStoresCannotAdmitHistoryWithoutAcknowledgedChange(t *testing.T)
 func TestReplacedDiskCannotAdmitHistoryWithOneOfThreeStores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		registry, requests := restartWithThreeStores(t)
-		require.NoError(t, registry.updateRecord(3, func(next *record) { next.IsReplaced = true }))
+		require.NoError(t, registry.updateRecord(t.Context(), 3, func(next *record) { next.IsReplaced = true }))
 		require.NoError(t, registry.persistRecords(record{ID: 4, Name: "store-3"}))
 		registry.config.Baseline.AdmitHistory()
 		changeVoters(t, registry, 0b1011)
@@ -249,7 +249,7 @@ func TestReplacedDiskCannotAdmitHistoryWithOneOfThreeStores(t *testing.T) {
 func TestStalledDisksAreNotReportedAsStoppedStores(t *testing.T) {
 	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 	registerStore(t, registry, makeEmptyRequest(1))
-	_, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, ProcessId: 1, Statistics: &pb.StoreStatistics{IsDiskStalled: true}})
+	_, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, ProcessId: 1, Statistics: &pb.StoreStatistics{IsDiskStalled: true}})
 	require.NoError(t, err)
 	require.Contains(t, registry.CheckMajority(), "stalled or full")
 	require.NotContains(t, registry.CheckMajority(), "remove-node")
@@ -263,7 +263,7 @@ func TestFirstConfirmedPositionListsRemovalUnderUnconfirmedHistory(t *testing.T)
 	var response *pb.HeartbeatResponse
 	for index, request := range requests[:2] {
 		var err error
-		response, err = registry.RecordHeartbeat(&pb.HeartbeatRequest{
+		response, err = registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{
 			ClusterId: request.ClusterId, StoreId: request.StoreId, ProcessId: uint64(index + 1), MetaPosition: request.MetaPosition,
 		})
 		require.NoError(t, err)

@@ -22,7 +22,7 @@ func TestOnlyOneRedundantDamagedDiskIsRetired(t *testing.T) {
 	}
 	registry.config.CheckRedundancy = func(uint64) error { return errors.New("no quorum") }
 	requireRetirement := func(request *pb.RegisterStoreRequest, isExpected bool) {
-		response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: request.ClusterId, StoreId: request.StoreId, ProcessId: request.ProcessId, IsDatabaseDamaged: true})
+		response, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: request.ClusterId, StoreId: request.StoreId, ProcessId: request.ProcessId, IsDatabaseDamaged: true})
 		require.NoError(t, err)
 		require.Equal(t, isExpected, response.IsRetired)
 		registration := registerStore(t, registry, request)
@@ -62,7 +62,7 @@ func TestDamageReportRequestsScrubOfPeers(t *testing.T) {
 	peer.Name, peer.Address = "second", "host:2"
 	heartbeat := &pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: registerStore(t, registry, peer).StoreId, ProcessId: peer.ProcessId}
 	getMaxScrubAge := func() uint64 {
-		response, err := registry.RecordHeartbeat(heartbeat)
+		response, err := registry.RecordHeartbeat(t.Context(), heartbeat)
 		require.NoError(t, err)
 		return response.MaxScrubAgeMilliseconds
 	}

@@ -199,9 +199,11 @@ func (registry *Registry) commitRecords(records []record, operations ...metakv.O
 // AdvancePosition makes every earlier copy of etcd an old one for the stores that send a heartbeat
 // afterwards. It fails if another registry has been loaded.
 func (registry *Registry) AdvancePosition() error {
-	registry.writeMutex.Lock()
-	defer registry.writeMutex.Unlock()
-	return registry.commitOperations()
+	return registry.advancePosition(registry.ctx)
+}
+
+func (registry *Registry) advancePosition(ctx context.Context) error {
+	return registry.commitInGroup(ctx, &pendingWrite{plan: func(*writeGroup) {}})
 }
 
 // refuseForOldMeta requires condition.

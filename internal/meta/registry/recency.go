@@ -3,8 +3,6 @@ package registry
 import (
 	"context"
 	"encoding/json"
-	"maps"
-	"slices"
 	"sync/atomic"
 
 	"rangefill/internal/cluster/metakv"
@@ -71,48 +69,38 @@ func (record *record) takeOver(request *pb.RegisterStoreRequest) (isAccepted boo
 	return true
 }
 
-// persistHeartbeat returns once etcd has the store's recorded sequence, and withdrawalSequence as the
-// least sequence at which it has withdrawn a fence. Concurrent calls share their writes, because all
-// stores withdraw a fence at once when a peer returns.
-func (registry *Registry) persistHeartbeat(storeID, withdrawalSequence uint64) error {
-	registry.condition.Lock()
-	registry.pendingWithdrawals[storeID] = max(registry.pendingWithdrawals[storeID], withdrawalSequence)
-	registry.condition.Unlock()
-
-	registry.writeMutex.Lock()
-	defer registry.writeMutex.Unlock()
-	registry.condition.Lock()
-	var records []record
-	// Without an entry, an earlier holder of writeMutex has persisted it.
-	if _, isPending := registry.pendingWithdrawals[storeID]; isPending {
-		for _, pendingID := range slices.Sorted(maps.Keys(registry.pendingWithdrawals)) {
-			next := registry.stores[pendingID].record
-			next.FenceWithdrawalSequence = max(next.FenceWithdrawalSequence, registry.pendingWithdrawals[pendingID])
-			records = append(records, next)
+// persistHeartbeat returns once etcd has the store's recorded sequence, and any withdrawal of a fence that request reports.
+func (registry *Registry) persistHeartbeat(ctx context.Context, request *pb.HeartbeatRequest, hasReturned bool) error {
+	err := registry.updateRecord(ctx, request.StoreId, func(next *record) {
+		if request.ShouldPersistSequence {
+			next.FenceWithdrawalSequence = max(next.FenceWithdrawalSequence, request.DiskSequence)
 		}
-		clear(registry.pendingWithdrawals)
-		// The sequences may seem unchanged only because an earlier write has failed.
-		registry.hasUnflushedSequences = true
+		next.IsPresumedLost = next.IsPresumedLost && !hasReturned
+	})
+	registry.condition.Lock()
+	defer registry.condition.Unlock()
+	if state := registry.stores[request.StoreId]; err == nil && state.record.ProcessID == request.ProcessId {
+		state.isStarting = false
 	}
-	registry.condition.Unlock()
-	for batch := range slices.Chunk(records, maxRecordsPerWrite) {
-		if err := registry.persistRecords(batch...); err != nil {
-			registry.condition.Lock()
-			defer registry.condition.Unlock()
-			for _, failed := range records {
-				registry.pendingWithdrawals[failed.ID] = max(registry.pendingWithdrawals[failed.ID], failed.FenceWithdrawalSequence)
-			}
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
-// listMinFenceVersions requires condition.
-func (registry *Registry) listMinFenceVersions() (versions []*pb.FenceVersion) {
-	for _, address := range registry.addresses {
-		record := registry.stores[address.StoreId].record
-		versions = append(versions, &pb.FenceVersion{StoreId: record.ID, ProcessId: record.ProcessID, DiskSequence: record.FenceWithdrawalSequence})
+// peerVersions is the part of a takeover's response that describes all stores.
+type peerVersions struct {
+	startSequences   map[uint64]uint64
+	minFenceVersions []*pb.FenceVersion
+}
+
+// getPeerVersions requires condition, and that the records of group are published.
+func (registry *Registry) getPeerVersions(group *writeGroup) *peerVersions {
+	if group.peerVersions == nil {
+		versions := &peerVersions{startSequences: map[uint64]uint64{}}
+		for _, address := range registry.addresses {
+			record := registry.stores[address.StoreId].record
+			versions.startSequences[record.ID] = record.StartSequence
+			versions.minFenceVersions = append(versions.minFenceVersions, &pb.FenceVersion{StoreId: record.ID, ProcessId: record.ProcessID, DiskSequence: record.FenceWithdrawalSequence})
+		}
+		group.peerVersions = versions
 	}
-	return versions
+	return group.peerVersions
 }

@@ -76,33 +76,36 @@ func (registry *Registry) Register(ctx context.Context, request *pb.RegisterStor
 		return &pb.RegisterStoreResponse{Refusal: pendingScrubRefusal}, nil // The store would exit at each read of the damage.
 	}
 
-	// When hundreds of stores start together, the requests that they have given up must leave the queue.
-	if err := registry.writeMutex.LockUnlessCanceled(ctx); err != nil {
-		return nil, status.FromContextError(err).Err()
-	}
-	defer registry.writeMutex.Unlock()
-	if err := registry.checkKeyspaceID(request); err != nil {
-		return nil, err
-	}
-	registry.condition.Lock()
 	response := &pb.RegisterStoreResponse{ClusterId: registry.clusterID, StoreId: request.StoreId}
 	var records []record
-	var err error
-	if request.StoreId == 0 {
-		records, err = registry.planNewStore(request, response)
-	} else {
-		records, err = registry.planRestart(request, response, isRedundant)
+	var planError error
+	err := registry.commitInGroup(ctx, &pendingWrite{
+		storeID: request.StoreId, name: request.Name,
+		prepare: func() error { return registry.checkKeyspaceID(request) },
+		plan: func(group *writeGroup) {
+			if request.StoreId == 0 {
+				records, planError = registry.planNewStore(request, response, group)
+			} else {
+				records, planError = registry.planRestart(request, response, isRedundant)
+			}
+			group.records = append(group.records, records...)
+		},
+		finish: func(group *writeGroup) {
+			if len(records) == 0 {
+				return
+			}
+			response.MetaPosition = registry.selectPosition(request.MetaPosition)
+			// Each of two takeovers in one group must see the other, as a repetition of its request would.
+			if request.StoreId != 0 && request.DiskProcessId == request.ProcessId {
+				versions := registry.getPeerVersions(group)
+				response.StartSequences, response.MinFenceVersions = versions.startSequences, versions.minFenceVersions
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
 	}
-	registry.condition.Unlock()
-	if len(records) == 0 {
-		// A deposed leader has not seen its successor's records, so it must fail before it decides.
-		return response, cmp.Or(registry.commitOperations(), err)
-	}
-	err = registry.persistRecords(records...)
-	registry.condition.Lock()
-	defer registry.condition.Unlock()
-	response.MetaPosition = registry.selectPosition(request.MetaPosition)
-	return response, err
+	return response, planError
 }
 
 // isOldDisk requires condition.
@@ -157,12 +160,8 @@ func (registry *Registry) planRestart(request *pb.RegisterStoreRequest, response
 		// A delayed copy of a process's first request must not make the previous process the last one again.
 		next.DiskProcessID, next.DiskRecency = request.DiskProcessId, registry.assessRecency(next, request)
 	}
-	response.StartSequences = map[uint64]uint64{}
-	for _, address := range registry.addresses {
-		response.StartSequences[address.StoreId] = address.StartSequence
-	}
-	response.StartSequences[next.ID] = next.StartSequence
-	response.DiskRecency, response.MinFenceVersions, response.MinDiskSequence = next.DiskRecency, registry.listMinFenceVersions(), next.MinDiskSequence
+	response.StartSequences = map[uint64]uint64{next.ID: next.StartSequence}
+	response.DiskRecency, response.MinDiskSequence = next.DiskRecency, next.MinDiskSequence
 	registry.recordContact(state, request.DiskSequence)
 	next.Name, next.Address, next.Zone, next.ProcessID = request.Name, request.Address, request.Zone, request.ProcessId
 	next.IsPresumedLost, next.IsReplaced = false, false
@@ -198,7 +197,7 @@ func (registry *Registry) planReplacement(request *pb.RegisterStoreRequest) (rec
 	return records, nil
 }
 
-func (registry *Registry) planNewStore(request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse) ([]record, error) {
+func (registry *Registry) planNewStore(request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse, group *writeGroup) ([]record, error) {
 	for _, state := range registry.stores {
 		if state.record.RegistrationID == request.RegistrationId {
 			response.StoreId = state.record.ID
@@ -220,7 +219,8 @@ func (registry *Registry) planNewStore(request *pb.RegisterStoreRequest, respons
 	if err != nil {
 		return nil, err
 	}
-	response.StoreId = uint64(len(registry.stores)) + 1 // Records are never deleted.
+	group.lastStoreID++
+	response.StoreId = group.lastStoreID
 	registry.logger.Info("registering a new store", "store", request.Name, "store_id", response.StoreId, "replaces_store", len(records) > 0)
 	return append(records, record{
 		ID: response.StoreId, Name: request.Name, Address: request.Address, Zone: request.Zone,
@@ -230,7 +230,7 @@ func (registry *Registry) planNewStore(request *pb.RegisterStoreRequest, respons
 
 // RecordHeartbeat notes a heartbeat, unless the response retires or refuses the store. It ends a
 // presumed loss.
-func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+func (registry *Registry) RecordHeartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
 	if err := registry.checkClusterID(request.ClusterId); err != nil {
 		return nil, err
 	}
@@ -250,7 +250,7 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 		if state.statistics == nil {
 			registry.condition.Broadcast()
 		}
-		isFirstOfProcess, state.isStarting = state.isStarting, false
+		isFirstOfProcess = state.isStarting
 		state.statistics = cmp.Or(request.Statistics, &pb.StoreStatistics{})
 		response.MaxScrubAgeMilliseconds = registry.getMaxScrubAgeMilliseconds(state.statistics)
 		if !request.IsDatabaseDamaged && !state.statistics.IsDatabaseDamaged {
@@ -264,20 +264,13 @@ func (registry *Registry) RecordHeartbeat(request *pb.HeartbeatRequest) (*pb.Hea
 	if request.IsDatabaseDamaged && response.Refusal == "" && !response.IsRetired {
 		response.IsRetired = registry.admitDamageRetirement(request.StoreId)
 	}
-	if request.ShouldPersistSequence && response.Refusal == "" {
-		if err := registry.persistHeartbeat(request.StoreId, request.DiskSequence); err != nil {
-			return nil, err
-		}
-	}
-	switch {
-	case response.Refusal != "":
+	if response.Refusal != "" {
 		// The write fails if the position is unknown only because this leader is deposed.
-		return response, registry.AdvancePosition()
-	case hasReturned:
-		return response, registry.updateRecord(request.StoreId, func(next *record) { next.IsPresumedLost = false })
-	case isFirstOfProcess:
-		// Any copy of the disk from before this start is old from now on, however short the run is.
-		return response, registry.persistHeartbeat(request.StoreId, 0)
+		return response, registry.advancePosition(ctx)
+	}
+	// After the first write of a process's sequence, any copy of the disk from before its start is old, however short the run is.
+	if request.ShouldPersistSequence || hasReturned || isFirstOfProcess {
+		return response, registry.persistHeartbeat(ctx, request, hasReturned)
 	}
 	return response, nil
 }

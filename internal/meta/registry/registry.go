@@ -28,9 +28,6 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// LivenessTimeout is the time without a heartbeat after which a store counts as dead.
-const LivenessTimeout = 3 * time.Second
-
 const (
 	writerKey    = "meta/store-writer"
 	clusterIDKey = "meta/cluster-id"
@@ -38,9 +35,7 @@ const (
 	// sequencesKey holds all disk sequences, so that 300 stores cost one small write per flush.
 	sequencesKey = "meta/store-sequences"
 
-	livenessInterval      = 200 * time.Millisecond
 	sequenceFlushInterval = time.Second
-	maxRecordsPerWrite    = 100
 )
 
 // record is the durable part of a store.
@@ -171,8 +166,11 @@ type Registry struct {
 	history               history
 	voters                voterConfiguration
 	voterProposal         voterProposal
-	// pendingWithdrawals holds, by store id, the arguments of persistHeartbeat that no write has taken.
-	pendingWithdrawals map[uint64]uint64
+	// pendingWrites is the queue of commitInGroup. isCommittingGroups is true while a task serves it.
+	pendingWrites      []*pendingWrite
+	isCommittingGroups bool
+	// isListChanged is set and replaced with each version.
+	isListChanged concurrency.Event
 	// refusals holds the latest refused request by store name.
 	refusals         map[string]refusedRequest
 	damageRetirement damageRetirement
@@ -200,7 +198,7 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 	registry := &Registry{
 		ctx: ctx, config: config, logger: config.Logger, writer: writer, condition: concurrency.NewCondition(config.Runtime),
 		stores: map[uint64]*storeState{}, sequences: map[uint64]uint64{}, refusals: map[string]refusedRequest{},
-		writeMutex: concurrency.NewMutex(config.Runtime), pendingWithdrawals: map[uint64]uint64{},
+		writeMutex: concurrency.NewMutex(config.Runtime), isListChanged: config.Runtime.NewEvent(),
 		isPositionRequested: config.Runtime.NewEvent(), hasPersistProgress: config.Runtime.NewEvent(),
 		// A random start keeps the versions of different leaders apart.
 		version: config.Runtime.Uint64() >> 1,
@@ -278,39 +276,25 @@ func (registry *Registry) flushSequences() error {
 	return registry.persistRecords()
 }
 
-func (registry *Registry) detectDeadStores(now time.Time) {
-	registry.condition.Lock()
-	defer registry.condition.Unlock()
-	// The silence during a pause of this process says nothing about the stores.
-	if now.Sub(registry.lastCheckTime) > LivenessTimeout/3 {
-		registry.observationStartTime = now
-	}
-	if registry.lastCheckTime = now; now.Sub(registry.observationStartTime) < LivenessTimeout {
-		return
-	}
-	hasChanged := false
-	for _, state := range registry.stores {
-		if state.isAlive && now.Sub(state.lastContactTime) > LivenessTimeout {
-			state.isAlive, hasChanged = false, true
-			registry.logger.Warn("store is dead", "store", state.record.Name, "store_id", state.record.ID)
-		}
-	}
-	if hasChanged {
-		registry.publishAddresses()
-	}
-}
-
 // publishAddresses rebuilds the store list. The caller holds condition.
 func (registry *Registry) publishAddresses() {
-	registry.addresses = nil
-	for _, id := range slices.Sorted(maps.Keys(registry.stores)) {
+	previous := registry.addresses
+	registry.addresses = make([]*pb.StoreAddress, 0, len(registry.stores))
+	for index, id := range slices.Sorted(maps.Keys(registry.stores)) {
 		state := registry.stores[id]
-		registry.addresses = append(registry.addresses, &pb.StoreAddress{
+		address := &pb.StoreAddress{
 			StoreId: id, Address: state.record.Address, Name: state.record.Name, Zone: state.record.Zone,
 			IsAlive: state.isAlive, IsDraining: state.record.IsDraining, StartSequence: state.record.StartSequence,
 			IsLost: state.record.isLost(), IsLossAccepted: state.record.IsLossAccepted, IsReplaced: state.record.IsReplaced,
-		})
+		}
+		// Versions share their unchanged entries, which makes their comparison cheap.
+		if index < len(previous) && previous[index].EqualVT(address) {
+			address = previous[index]
+		}
+		registry.addresses = append(registry.addresses, address)
 	}
+	registry.isListChanged.Set()
+	registry.isListChanged = registry.config.Runtime.NewEvent()
 	registry.version++
 	registry.notifyPersistWaiters()
 	registry.condition.Broadcast()
@@ -377,32 +361,22 @@ func (registry *Registry) recordContact(state *storeState, diskSequence uint64) 
 
 // MarkDraining asks the scheduler to move all replicas off a store.
 func (registry *Registry) MarkDraining(storeID uint64) error {
-	return registry.updateRecord(storeID, func(next *record) { next.IsDraining = true })
+	return registry.updateRecord(registry.ctx, storeID, func(next *record) { next.IsDraining = true })
 }
 
 // AcceptLoss retires a store for good: it sets its data aside if it ever returns.
 func (registry *Registry) AcceptLoss(storeID uint64) error {
-	return registry.updateRecord(storeID, func(next *record) { next.IsLossAccepted = true })
+	return registry.updateRecord(registry.ctx, storeID, func(next *record) { next.IsLossAccepted = true })
 }
 
 // RemoveNode is AcceptLoss, after which the node does not join as a new store by itself.
 func (registry *Registry) RemoveNode(storeID uint64) error {
-	return registry.updateRecord(storeID, func(next *record) { next.IsLossAccepted, next.IsNodeRemoved = true, true })
+	return registry.updateRecord(registry.ctx, storeID, func(next *record) { next.IsLossAccepted, next.IsNodeRemoved = true, true })
 }
 
 // PresumeLost has a dead store's replicas replaced, until the store returns.
 func (registry *Registry) PresumeLost(storeID uint64) error {
-	return registry.updateRecord(storeID, func(next *record) { next.IsPresumedLost = true })
-}
-
-func (registry *Registry) updateRecord(storeID uint64, change func(*record)) error {
-	registry.writeMutex.Lock()
-	defer registry.writeMutex.Unlock()
-	registry.condition.Lock()
-	next := registry.stores[storeID].record
-	registry.condition.Unlock()
-	change(&next)
-	return registry.persistRecords(next)
+	return registry.updateRecord(registry.ctx, storeID, func(next *record) { next.IsPresumedLost = true })
 }
 
 // ListStores returns all stores, ordered by id.
@@ -460,8 +434,36 @@ func (registry *Registry) GetAddresses(knownVersion uint64) (version uint64, add
 // WaitForChange returns when the store list is not at knownVersion, or ctx ends.
 func (registry *Registry) WaitForChange(ctx context.Context, knownVersion uint64) {
 	registry.condition.Lock()
+	version, isChanged := registry.version, registry.isListChanged
+	registry.condition.Unlock()
+	if version == knownVersion {
+		_ = isChanged.Wait(ctx)
+	}
+}
+
+// GetFanOutInterval returns the least time between two changes that every node must learn. It keeps their messages
+// below about 3,000 per second in any cluster, and is 0 for a small one.
+func GetFanOutInterval(storeCount int) time.Duration {
+	const intervalPerStore, minStoreCount = 500 * time.Microsecond, 16
+	if storeCount < minStoreCount {
+		return 0
+	}
+	return time.Duration(storeCount) * intervalPerStore
+}
+
+// ListDiskProblems returns pb.ListStoresResponse.DiskProblems.
+func (registry *Registry) ListDiskProblems() (problems []*pb.StoreStatus) {
+	registry.condition.Lock()
 	defer registry.condition.Unlock()
-	_ = registry.condition.WaitUntil(ctx, func() bool { return registry.version != knownVersion })
+	for _, address := range registry.addresses {
+		if all := registry.stores[address.StoreId].statistics; all.GetIsDiskStalled() || all.GetIsDiskFull() || all.GetIsDiskSlow() {
+			problems = append(problems, &pb.StoreStatus{
+				Store:      &pb.StoreAddress{StoreId: address.StoreId},
+				Statistics: &pb.StoreStatistics{IsDiskStalled: all.IsDiskStalled, IsDiskFull: all.IsDiskFull, IsDiskSlow: all.IsDiskSlow},
+			})
+		}
+	}
+	return problems
 }
 
 // ListAddresses returns the address of each of stores.

@@ -45,7 +45,7 @@ func restartStore(t *testing.T, registry *Registry, processID, diskSequence uint
 }
 
 func sendHeartbeat(t *testing.T, registry *Registry, diskSequence uint64) (isRetired bool) {
-	response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{
+	response, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{
 		ClusterId: registry.clusterID, StoreId: 1, DiskSequence: diskSequence, ProcessId: registry.ListStores()[0].ProcessID,
 	})
 	require.NoError(t, err)
@@ -122,7 +122,7 @@ func TestProcessIsRefusedOnceItsCopyHasRegistered(t *testing.T) {
 	registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
 	registerStore(t, registry, makeEmptyRequest(1))
 	restartStore(t, registry, 2, 10)
-	response, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, DiskSequence: 20, ProcessId: 1})
+	response, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, DiskSequence: 20, ProcessId: 1})
 	require.NoError(t, err)
 	require.Contains(t, response.Refusal, "another process")
 	require.False(t, restartStore(t, registry, 3, 10).IsRetired)
@@ -180,7 +180,7 @@ func TestCopyOfMetaCannotCatchUpWithAStore(t *testing.T) {
 	for range 100 {
 		require.NoError(t, older.AdvancePosition())
 	}
-	heartbeat, err := older.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: request.ClusterId, StoreId: 1, MetaPosition: request.MetaPosition})
+	heartbeat, err := older.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: request.ClusterId, StoreId: 1, MetaPosition: request.MetaPosition})
 	require.NoError(t, err)
 	require.Contains(t, heartbeat.Refusal, "accept-old-meta")
 	require.Contains(t, registerStore(t, older, request).Refusal, "accept-old-meta")
@@ -207,7 +207,7 @@ func TestRegistrationsThatAreRefused(t *testing.T) {
 
 	_, err = registry.Register(t.Context(), &pb.RegisterStoreRequest{StoreId: 1, ClusterId: "other"})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
-	_, err = registry.RecordHeartbeat(&pb.HeartbeatRequest{StoreId: 1, ClusterId: "other"})
+	_, err = registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{StoreId: 1, ClusterId: "other"})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 
 	require.NoError(t, registry.MarkDraining(1))

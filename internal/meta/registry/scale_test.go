@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -40,7 +41,7 @@ func TestFenceWithdrawalsOfAllStoresShareWrites(t *testing.T) {
 		var heartbeats sync.WaitGroup
 		for storeID := uint64(1); storeID <= storeCount; storeID++ {
 			heartbeats.Go(func() {
-				_, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{
+				_, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{
 					ClusterId: registry.clusterID, StoreId: storeID, ProcessId: 1, DiskSequence: diskSequence, ShouldPersistSequence: true,
 				})
 				assert.NoError(t, err)
@@ -55,4 +56,81 @@ func TestFenceWithdrawalsOfAllStoresShareWrites(t *testing.T) {
 		heartbeats.Wait()
 		require.LessOrEqual(t, int(time.Since(startTime)/commitDuration), 12, "number of writes")
 	})
+}
+
+func TestRegistrationsShareWritesAndSeeEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const storeCount, startSequence = 600, 3
+		registry := loadRegistry(t, slowStore{metakvtest.NewMemory(concurrency.System)})
+		startTime := time.Now()
+		storeIDs, responses := make([]uint64, storeCount), make([]*pb.RegisterStoreResponse, storeCount)
+		var stores sync.WaitGroup
+		for index := range storeCount {
+			request := &pb.RegisterStoreRequest{Name: fmt.Sprint("store-", index), Address: "host:1", RegistrationId: uint64(index + 1), ProcessId: 1}
+			stores.Go(func() { _, _ = registry.Register(t.Context(), request.CloneVT()) }) // A duplicate.
+			stores.Go(func() {
+				first, err := registry.Register(t.Context(), request.CloneVT())
+				assert.NoError(t, err)
+				storeIDs[index] = first.StoreId
+				responses[index], err = registry.Register(t.Context(), &pb.RegisterStoreRequest{
+					Name: request.Name, Address: request.Address, ClusterId: first.ClusterId, StoreId: first.StoreId, ProcessId: 1, DiskProcessId: 1, DiskSequence: startSequence,
+				})
+				assert.NoError(t, err)
+			})
+		}
+		stores.Wait()
+		require.LessOrEqual(t, int(time.Since(startTime)/commitDuration), 20, "number of writes")
+		require.Len(t, registry.ListStores(), storeCount)
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(storeIDs))), storeCount)
+		for first := range storeCount {
+			for second := range storeCount {
+				if max(responses[first].StartSequences[storeIDs[second]], responses[second].StartSequences[storeIDs[first]]) != startSequence {
+					t.Fatalf("neither store_id=%d nor store_id=%d has seen the other's takeover", storeIDs[first], storeIDs[second])
+				}
+			}
+		}
+	})
+}
+
+func TestCancelledWritesLeaveTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
+		registerStore(t, registry, makeEmptyRequest(1))
+		registry.writeMutex.Lock()
+		for range 3 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			// Each attempt must wait, because none has persisted the first sequence of the process.
+			_, err := registry.RecordHeartbeat(ctx, &pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: 1, ProcessId: 1, DiskSequence: 5})
+			cancel()
+			require.ErrorContains(t, err, "deadline")
+			require.Empty(t, registry.pendingWrites)
+		}
+		registry.writeMutex.Unlock()
+	})
+}
+
+func TestSilenceOfMostStoresDelaysDeaths(t *testing.T) {
+	const storeCount = 300
+	for name, test := range map[string]struct {
+		silentCount  int
+		minDeathTime time.Duration
+	}{"one zone": {storeCount / 3, LivenessTimeout}, "most stores": {storeCount * 3 / 4, storeCount*overloadDurationPerStore + LivenessTimeout}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				registry := loadRegistry(t, metakvtest.NewMemory(concurrency.System))
+				for index := range storeCount {
+					registerStore(t, registry, &pb.RegisterStoreRequest{Name: fmt.Sprint("store-", index), RegistrationId: uint64(index + 1), ProcessId: 1})
+				}
+				go func() { _ = registry.Run() }()
+				startTime := time.Now()
+				for ; registry.ListStores()[0].IsAlive; time.Sleep(livenessInterval) {
+					for storeID := test.silentCount + 1; storeID <= storeCount; storeID++ {
+						_, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: registry.clusterID, StoreId: uint64(storeID), ProcessId: 1})
+						require.NoError(t, err)
+					}
+				}
+				require.InDelta(t, test.minDeathTime.Seconds(), time.Since(startTime).Seconds(), 0.7)
+			})
+		})
+	}
 }

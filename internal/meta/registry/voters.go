@@ -15,6 +15,7 @@ import (
 	"maps"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 )
 
 const (
@@ -146,6 +147,12 @@ func (registry *Registry) maintainVoters(ctx context.Context) (err error) {
 	for err == nil {
 		registry.condition.Lock()
 		err = registry.waitForSyncs(ctx, func() bool {
+			// Each new proposal makes every store sync, and each sync causes an evaluation over all stores.
+			if interval := GetFanOutInterval(len(registry.stores)); interval > 0 {
+				registry.condition.Unlock()
+				_ = concurrency.Sleep(ctx, registry.config.Runtime, interval)
+				registry.condition.Lock()
+			}
 			_, isDue := registry.proposeVoters()
 			return isDue
 		})

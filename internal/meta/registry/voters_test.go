@@ -68,7 +68,7 @@ func TestRunChangesVotersOnceBothSetsHaveSynced(t *testing.T) {
 			synctest.Wait()
 			position := registry.PollPosition(t.Context(), &pb.MetaPosition{})
 			for _, storeID := range storeIDs {
-				_, err := registry.RecordHeartbeat(&pb.HeartbeatRequest{
+				_, err := registry.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{
 					ClusterId: registry.clusterID, StoreId: storeID, ProcessId: registry.ListStores()[storeID-1].ProcessID, DurableMetaPosition: position,
 				})
 				require.NoError(t, err)

@@ -44,7 +44,7 @@ func TestRemovalOfOldDiskKeepsNodeAfterDelayedHeartbeat(t *testing.T) {
 		config := startRegistry(t, storeCount)
 		stores, scheduler := config.Registry, New(config)
 		sendHeartbeat := func(storeID uint64) {
-			_, err := stores.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: stores.GetClusterID(), StoreId: storeID, DiskSequence: 9})
+			_, err := stores.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: stores.GetClusterID(), StoreId: storeID, DiskSequence: 9})
 			assert.NoError(t, err)
 		}
 		go func() {
@@ -86,7 +86,7 @@ func TestStoresThatReconnectAfterIsolationOfMetaAreNotPresumedLost(t *testing.T)
 		countLostAfter := func(duration time.Duration, connectedCount uint64) int {
 			for range duration / time.Second {
 				for index := range connectedCount {
-					_, err := stores.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: stores.GetClusterID(), StoreId: index + 1})
+					_, err := stores.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: stores.GetClusterID(), StoreId: index + 1})
 					require.NoError(t, err)
 				}
 				time.Sleep(time.Second)

@@ -25,7 +25,7 @@ func TestQueuedOperationSendsNothingToDeadReceiver(t *testing.T) {
 		require.NoError(t, err)
 		_, err = stores.Register(t.Context(), &pb.RegisterStoreRequest{Name: "receiver", RegistrationId: 1})
 		require.NoError(t, err)
-		_, err = stores.RecordHeartbeat(&pb.HeartbeatRequest{ClusterId: stores.GetClusterID(), StoreId: 1})
+		_, err = stores.RecordHeartbeat(t.Context(), &pb.HeartbeatRequest{ClusterId: stores.GetClusterID(), StoreId: 1})
 		require.NoError(t, err)
 		go func() { _ = stores.Run() }()
 		model := newModel(4, 1)

@@ -1325,11 +1325,11 @@ type RegisterStoreResponse struct {
 	Refusal      string        `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	MetaPosition *MetaPosition `protobuf:"bytes,5,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
 	DiskRecency  DiskRecency   `protobuf:"varint,6,opt,name=disk_recency,json=diskRecency,proto3,enum=rangefill.DiskRecency" json:"disk_recency,omitempty"`
-	// Each store has withdrawn no fence since this version.
+	// Each store has withdrawn no fence since this version. Set only for a takeover.
 	MinFenceVersions []*FenceVersion `protobuf:"bytes,7,rep,name=min_fence_versions,json=minFenceVersions,proto3" json:"min_fence_versions,omitempty"`
 	// The disk continues from this sequence if its own is lower.
 	MinDiskSequence uint64 `protobuf:"varint,8,opt,name=min_disk_sequence,json=minDiskSequence,proto3" json:"min_disk_sequence,omitempty"`
-	// The StoreAddress.start_sequence of each store, by id.
+	// The StoreAddress.start_sequence of this store, and for a takeover of each store, by id.
 	StartSequences map[uint64]uint64 `protobuf:"bytes,9,rep,name=start_sequences,json=startSequences,proto3" json:"start_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Another process has taken the store over first. The store must start again under a new process id.
 	IsSuperseded bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
@@ -1900,6 +1900,8 @@ type HeartbeatRequest struct {
 	// The timestamp of the ReplacedTables that the store has.
 	ReplacedTablesTimestamp uint64        `protobuf:"varint,11,opt,name=replaced_tables_timestamp,json=replacedTablesTimestamp,proto3" json:"replaced_tables_timestamp,omitempty"`
 	DurableMetaPosition     *MetaPosition `protobuf:"bytes,12,opt,name=durable_meta_position,json=durableMetaPosition,proto3" json:"durable_meta_position,omitempty"`
+	// As in PollStoresRequest. Set by the meta client.
+	BaseStoreListVersion uint64 `protobuf:"varint,13,opt,name=base_store_list_version,json=baseStoreListVersion,proto3" json:"base_store_list_version,omitempty"`
 	// As in RegisterStoreRequest. The check is expensive, so few heartbeats of a damaged store set it.
 	IsDatabaseDamaged bool `protobuf:"varint,30,opt,name=is_database_damaged,json=isDatabaseDamaged,proto3" json:"is_database_damaged,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -2020,6 +2022,13 @@ func (x *HeartbeatRequest) GetDurableMetaPosition() *MetaPosition {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetBaseStoreListVersion() uint64 {
+	if x != nil {
+		return x.BaseStoreListVersion
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetIsDatabaseDamaged() bool {
 	if x != nil {
 		return x.IsDatabaseDamaged
@@ -2042,6 +2051,8 @@ type HeartbeatResponse struct {
 	StoreListVersion   uint64               `protobuf:"varint,5,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set only if store_list_version differs from the request's.
 	Stores []*StoreAddress `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
+	// As in PollStoresResponse. The meta client completes the list.
+	IsStoreListPartial bool `protobuf:"varint,12,opt,name=is_store_list_partial,json=isStoreListPartial,proto3" json:"is_store_list_partial,omitempty"`
 	// If set, the store must stop serving and register again.
 	Refusal      string        `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	MetaPosition *MetaPosition `protobuf:"bytes,9,opt,name=meta_position,json=metaPosition,proto3" json:"meta_position,omitempty"`
@@ -2139,6 +2150,13 @@ func (x *HeartbeatResponse) GetStores() []*StoreAddress {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetIsStoreListPartial() bool {
+	if x != nil {
+		return x.IsStoreListPartial
+	}
+	return false
 }
 
 func (x *HeartbeatResponse) GetRefusal() string {
@@ -2378,6 +2396,60 @@ func (x *RangeHealth) GetProblems() []*RangeProblem {
 	return nil
 }
 
+type ListStoresRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response has only addresses and disk_problems. A leader of format 7 ignores this.
+	IsBrief bool `protobuf:"varint,1,opt,name=is_brief,json=isBrief,proto3" json:"is_brief,omitempty"`
+	// As in PollStoresRequest.
+	BaseStoreListVersion uint64 `protobuf:"varint,2,opt,name=base_store_list_version,json=baseStoreListVersion,proto3" json:"base_store_list_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ListStoresRequest) Reset() {
+	*x = ListStoresRequest{}
+	mi := &file_meta_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStoresRequest) ProtoMessage() {}
+
+func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
+func (*ListStoresRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListStoresRequest) GetIsBrief() bool {
+	if x != nil {
+		return x.IsBrief
+	}
+	return false
+}
+
+func (x *ListStoresRequest) GetBaseStoreListVersion() uint64 {
+	if x != nil {
+		return x.BaseStoreListVersion
+	}
+	return 0
+}
+
 type ListStoresResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Stores     []*StoreStatus         `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
@@ -2385,13 +2457,18 @@ type ListStoresResponse struct {
 	Health     *RangeHealth           `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
 	// Why schema and account changes wait, or empty.
 	MajorityProblem string `protobuf:"bytes,4,opt,name=majority_problem,json=majorityProblem,proto3" json:"majority_problem,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These two are as in PollStoresResponse.
+	Addresses          []*StoreAddress `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	IsStoreListPartial bool            `protobuf:"varint,6,opt,name=is_store_list_partial,json=isStoreListPartial,proto3" json:"is_store_list_partial,omitempty"`
+	// The stores whose disk is stalled, full or slow, with only those three fields and their ids.
+	DiskProblems  []*StoreStatus `protobuf:"bytes,7,rep,name=disk_problems,json=diskProblems,proto3" json:"disk_problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2480,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2493,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -2447,6 +2524,27 @@ func (x *ListStoresResponse) GetMajorityProblem() string {
 	return ""
 }
 
+func (x *ListStoresResponse) GetAddresses() []*StoreAddress {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ListStoresResponse) GetIsStoreListPartial() bool {
+	if x != nil {
+		return x.IsStoreListPartial
+	}
+	return false
+}
+
+func (x *ListStoresResponse) GetDiskProblems() []*StoreStatus {
+	if x != nil {
+		return x.DiskProblems
+	}
+	return nil
+}
+
 type LookupRangesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Span      *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -2464,7 +2562,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2574,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2587,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -2544,7 +2642,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2654,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2667,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -2601,7 +2699,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2711,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2724,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2676,7 +2774,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2786,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2799,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2739,7 +2837,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2849,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2862,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2797,7 +2895,7 @@ type WatchJobQueueRequest struct {
 
 func (x *WatchJobQueueRequest) Reset() {
 	*x = WatchJobQueueRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2907,7 @@ func (x *WatchJobQueueRequest) String() string {
 func (*WatchJobQueueRequest) ProtoMessage() {}
 
 func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2920,7 @@ func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobQueueRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobQueueRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchJobQueueRequest) GetAfterRevision() int64 {
@@ -2844,7 +2942,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2954,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2967,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangeBatch) GetRevision() int64 {
@@ -2895,7 +2993,7 @@ type KeyChanges struct {
 
 func (x *KeyChanges) Reset() {
 	*x = KeyChanges{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3005,7 @@ func (x *KeyChanges) String() string {
 func (*KeyChanges) ProtoMessage() {}
 
 func (x *KeyChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3018,7 @@ func (x *KeyChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChanges.ProtoReflect.Descriptor instead.
 func (*KeyChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyChanges) GetChanges() []*KeyChange {
@@ -2944,7 +3042,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3054,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3067,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyChange) GetKey() []byte {
@@ -3010,13 +3108,15 @@ func (x *KeyChange) GetLease() int64 {
 type PollStoresRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	StoreListVersion uint64                 `protobuf:"varint,1,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, the caller has this version from PollStores, and accepts the changes since.
+	BaseStoreListVersion uint64 `protobuf:"varint,2,opt,name=base_store_list_version,json=baseStoreListVersion,proto3" json:"base_store_list_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3128,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3141,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -3051,19 +3151,28 @@ func (x *PollStoresRequest) GetStoreListVersion() uint64 {
 	return 0
 }
 
+func (x *PollStoresRequest) GetBaseStoreListVersion() uint64 {
+	if x != nil {
+		return x.BaseStoreListVersion
+	}
+	return 0
+}
+
 type PollStoresResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	StoreListVersion uint64                 `protobuf:"varint,1,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// Set only if store_list_version differs from the request's.
-	Stores        []*StoreAddress `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
-	ClusterId     string          `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stores    []*StoreAddress `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	ClusterId string          `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// stores has only the entries that differ from the base. One without a name keeps its name, address and zone.
+	IsStoreListPartial bool `protobuf:"varint,4,opt,name=is_store_list_partial,json=isStoreListPartial,proto3" json:"is_store_list_partial,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3184,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3197,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -3112,6 +3221,13 @@ func (x *PollStoresResponse) GetClusterId() string {
 	return ""
 }
 
+func (x *PollStoresResponse) GetIsStoreListPartial() bool {
+	if x != nil {
+		return x.IsStoreListPartial
+	}
+	return false
+}
+
 // StoreName is a node's name, or NAME@ID for one of the disks that the node has had.
 type StoreName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3122,7 +3238,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3250,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3263,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StoreName) GetName() string {
@@ -3173,7 +3289,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3301,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3314,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -3240,7 +3356,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3368,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3381,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -3453,7 +3569,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\x02 \x01(\x04R\x11requestsPerSecond\x12\x1b\n" +
 	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\x120\n" +
 	"\x14appended_keyspace_id\x18\x04 \x01(\rR\x12appendedKeyspaceId\x129\n" +
-	"\x19appended_bytes_per_second\x18\x05 \x01(\x04R\x16appendedBytesPerSecond\"\xfe\x04\n" +
+	"\x19appended_bytes_per_second\x18\x05 \x01(\x04R\x16appendedBytesPerSecond\"\xb5\x05\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12#\n" +
 	"\rdisk_sequence\x18\x02 \x01(\x04R\fdiskSequence\x12:\n" +
@@ -3471,8 +3587,9 @@ const file_meta_proto_rawDesc = "" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12:\n" +
 	"\x19replaced_tables_timestamp\x18\v \x01(\x04R\x17replacedTablesTimestamp\x12K\n" +
-	"\x15durable_meta_position\x18\f \x01(\v2\x17.rangefill.MetaPositionR\x13durableMetaPosition\x12.\n" +
-	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\"\x8a\x05\n" +
+	"\x15durable_meta_position\x18\f \x01(\v2\x17.rangefill.MetaPositionR\x13durableMetaPosition\x125\n" +
+	"\x17base_store_list_version\x18\r \x01(\x04R\x14baseStoreListVersion\x12.\n" +
+	"\x13is_database_damaged\x18\x1e \x01(\bR\x11isDatabaseDamaged\"\xbd\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x01 \x01(\bR\tisRetired\x12!\n" +
@@ -3483,7 +3600,8 @@ const file_meta_proto_rawDesc = "" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12N\n" +
 	"\x14keyspace_safe_points\x18< \x03(\v2\x1c.rangefill.KeyspaceSafePointR\x12keyspaceSafePoints\x12,\n" +
 	"\x12store_list_version\x18\x05 \x01(\x04R\x10storeListVersion\x12/\n" +
-	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12\x18\n" +
+	"\x06stores\x18\x06 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x121\n" +
+	"\x15is_store_list_partial\x18\f \x01(\bR\x12isStoreListPartial\x12\x18\n" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12<\n" +
 	"\rmeta_position\x18\t \x01(\v2\x17.rangefill.MetaPositionR\fmetaPosition\x12B\n" +
 	"\x0freplaced_tables\x18\n" +
@@ -3506,13 +3624,19 @@ const file_meta_proto_rawDesc = "" +
 	"\vRangeHealth\x126\n" +
 	"\x17unavailable_range_count\x18\x01 \x01(\x04R\x15unavailableRangeCount\x12?\n" +
 	"\x1cunder_replicated_range_count\x18\x02 \x01(\x04R\x19underReplicatedRangeCount\x123\n" +
-	"\bproblems\x18\x03 \x03(\v2\x17.rangefill.RangeProblemR\bproblems\"\xc0\x01\n" +
+	"\bproblems\x18\x03 \x03(\v2\x17.rangefill.RangeProblemR\bproblems\"e\n" +
+	"\x11ListStoresRequest\x12\x19\n" +
+	"\bis_brief\x18\x01 \x01(\bR\aisBrief\x125\n" +
+	"\x17base_store_list_version\x18\x02 \x01(\x04R\x14baseStoreListVersion\"\xe7\x02\n" +
 	"\x12ListStoresResponse\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.rangefill.StoreStatusR\x06stores\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
 	"rangeCount\x12.\n" +
 	"\x06health\x18\x03 \x01(\v2\x16.rangefill.RangeHealthR\x06health\x12)\n" +
-	"\x10majority_problem\x18\x04 \x01(\tR\x0fmajorityProblem\"\xe3\x01\n" +
+	"\x10majority_problem\x18\x04 \x01(\tR\x0fmajorityProblem\x125\n" +
+	"\taddresses\x18\x05 \x03(\v2\x17.rangefill.StoreAddressR\taddresses\x121\n" +
+	"\x15is_store_list_partial\x18\x06 \x01(\bR\x12isStoreListPartial\x12;\n" +
+	"\rdisk_problems\x18\a \x03(\v2\x16.rangefill.StoreStatusR\fdiskProblems\"\xe3\x01\n" +
 	"\x13LookupRangesRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -3553,14 +3677,16 @@ const file_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
 	"\x0fcreate_revision\x18\x03 \x01(\x03R\x0ecreateRevision\x12!\n" +
 	"\fmod_revision\x18\x04 \x01(\x03R\vmodRevision\x12\x14\n" +
-	"\x05lease\x18\x05 \x01(\x03R\x05lease\"A\n" +
+	"\x05lease\x18\x05 \x01(\x03R\x05lease\"x\n" +
 	"\x11PollStoresRequest\x12,\n" +
-	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\"\x92\x01\n" +
+	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\x125\n" +
+	"\x17base_store_list_version\x18\x02 \x01(\x04R\x14baseStoreListVersion\"\xc5\x01\n" +
 	"\x12PollStoresResponse\x12,\n" +
 	"\x12store_list_version\x18\x01 \x01(\x04R\x10storeListVersion\x12/\n" +
 	"\x06stores\x18\x02 \x03(\v2\x17.rangefill.StoreAddressR\x06stores\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x1f\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x121\n" +
+	"\x15is_store_list_partial\x18\x04 \x01(\bR\x12isStoreListPartial\"\x1f\n" +
 	"\tStoreName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xa4\x01\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
@@ -3574,12 +3700,12 @@ const file_meta_proto_rawDesc = "" +
 	"\vDiskRecency\x12\x18\n" +
 	"\x14DISK_RECENCY_UNKNOWN\x10\x00\x12\x1e\n" +
 	"\x1aDISK_RECENCY_LAST_RECORDED\x10\x01\x12\x1e\n" +
-	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x90\t\n" +
+	"\x1aDISK_RECENCY_LAST_OBSERVED\x10\x022\x9c\t\n" +
 	"\x04Meta\x12R\n" +
 	"\rRegisterStore\x12\x1f.rangefill.RegisterStoreRequest\x1a .rangefill.RegisterStoreResponse\x12F\n" +
-	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12=\n" +
+	"\tHeartbeat\x12\x1b.rangefill.HeartbeatRequest\x1a\x1c.rangefill.HeartbeatResponse\x12I\n" +
 	"\n" +
-	"ListStores\x12\x10.rangefill.Empty\x1a\x1d.rangefill.ListStoresResponse\x12O\n" +
+	"ListStores\x12\x1c.rangefill.ListStoresRequest\x1a\x1d.rangefill.ListStoresResponse\x12O\n" +
 	"\fLookupRanges\x12\x1e.rangefill.LookupRangesRequest\x1a\x1f.rangefill.LookupRangesResponse\x12L\n" +
 	"\x0fFollowDirectory\x12\x1c.rangefill.DirectoryPosition\x1a\x1b.rangefill.DirectoryChanges\x12D\n" +
 	"\x0eCreateKeyspace\x12 .rangefill.CreateKeyspaceRequest\x1a\x10.rangefill.Empty\x12I\n" +
@@ -3611,7 +3737,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*ListMetaAddressesRequest)(nil),        // 1: rangefill.ListMetaAddressesRequest
@@ -3641,109 +3767,112 @@ var file_meta_proto_goTypes = []any{
 	(*StoreStatus)(nil),                     // 25: rangefill.StoreStatus
 	(*RangeProblem)(nil),                    // 26: rangefill.RangeProblem
 	(*RangeHealth)(nil),                     // 27: rangefill.RangeHealth
-	(*ListStoresResponse)(nil),              // 28: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 29: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 30: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 31: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 32: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 33: rangefill.CreateKeyspaceRequest
-	(*WatchJobQueueRequest)(nil),            // 34: rangefill.WatchJobQueueRequest
-	(*ChangeBatch)(nil),                     // 35: rangefill.ChangeBatch
-	(*KeyChanges)(nil),                      // 36: rangefill.KeyChanges
-	(*KeyChange)(nil),                       // 37: rangefill.KeyChange
-	(*PollStoresRequest)(nil),               // 38: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 39: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 40: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 41: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 42: rangefill.RemoveStoreResponse
-	nil,                                     // 43: rangefill.ReplacedTable.EndTimestampsEntry
-	nil,                                     // 44: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 45: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 46: rangefill.KeyEncoding
-	(*Table)(nil),                           // 47: rangefill.Table
-	(*FenceVersion)(nil),                    // 48: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 49: rangefill.RangeRoute
-	(*Span)(nil),                            // 50: rangefill.Span
-	(*KeyspaceSafePoint)(nil),               // 51: rangefill.KeyspaceSafePoint
-	(*StoreAddress)(nil),                    // 52: rangefill.StoreAddress
-	(*Empty)(nil),                           // 53: rangefill.Empty
+	(*ListStoresRequest)(nil),               // 28: rangefill.ListStoresRequest
+	(*ListStoresResponse)(nil),              // 29: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 30: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 31: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 32: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 33: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 34: rangefill.CreateKeyspaceRequest
+	(*WatchJobQueueRequest)(nil),            // 35: rangefill.WatchJobQueueRequest
+	(*ChangeBatch)(nil),                     // 36: rangefill.ChangeBatch
+	(*KeyChanges)(nil),                      // 37: rangefill.KeyChanges
+	(*KeyChange)(nil),                       // 38: rangefill.KeyChange
+	(*PollStoresRequest)(nil),               // 39: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 40: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 41: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 42: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 43: rangefill.RemoveStoreResponse
+	nil,                                     // 44: rangefill.ReplacedTable.EndTimestampsEntry
+	nil,                                     // 45: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 46: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 47: rangefill.KeyEncoding
+	(*Table)(nil),                           // 48: rangefill.Table
+	(*FenceVersion)(nil),                    // 49: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 50: rangefill.RangeRoute
+	(*Span)(nil),                            // 51: rangefill.Span
+	(*KeyspaceSafePoint)(nil),               // 52: rangefill.KeyspaceSafePoint
+	(*StoreAddress)(nil),                    // 53: rangefill.StoreAddress
+	(*Empty)(nil),                           // 54: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	45, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	46, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
 	13, // 1: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
 	7,  // 2: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
 	14, // 3: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	46, // 4: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	47, // 4: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
 	15, // 5: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	47, // 6: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
-	43, // 7: rangefill.ReplacedTable.end_timestamps:type_name -> rangefill.ReplacedTable.EndTimestampsEntry
-	46, // 8: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	45, // 9: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	48, // 6: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
+	44, // 7: rangefill.ReplacedTable.end_timestamps:type_name -> rangefill.ReplacedTable.EndTimestampsEntry
+	47, // 8: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	46, // 9: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 10: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	48, // 11: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	44, // 12: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	49, // 13: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	49, // 11: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	45, // 12: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	50, // 13: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
 	22, // 14: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
 	21, // 15: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	50, // 16: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	51, // 16: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
 	20, // 17: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
 	19, // 18: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	45, // 19: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	45, // 20: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	51, // 21: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
-	52, // 22: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	45, // 23: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	46, // 19: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	46, // 20: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	52, // 21: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
+	53, // 22: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	46, // 23: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
 	13, // 24: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	52, // 25: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	53, // 25: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
 	20, // 26: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
 	26, // 27: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
 	25, // 28: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
 	27, // 29: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	50, // 30: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	30, // 31: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	19, // 32: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	19, // 33: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	37, // 34: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
-	52, // 35: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	6,  // 36: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	23, // 37: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	53, // 38: rangefill.Meta.ListStores:input_type -> rangefill.Empty
-	29, // 39: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	30, // 40: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	33, // 41: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	38, // 42: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	45, // 43: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	8,  // 44: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	34, // 45: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
-	41, // 46: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	40, // 47: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	11, // 48: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	16, // 49: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	40, // 50: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	53, // 51: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
-	1,  // 52: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
-	18, // 53: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	24, // 54: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	28, // 55: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	32, // 56: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	31, // 57: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	53, // 58: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	39, // 59: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	45, // 60: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	9,  // 61: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	35, // 62: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
-	42, // 63: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	10, // 64: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.AcceptOldDiskResponse
-	12, // 65: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	17, // 66: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	53, // 67: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
-	2,  // 68: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
-	2,  // 69: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
-	53, // [53:70] is the sub-list for method output_type
-	36, // [36:53] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	53, // 30: rangefill.ListStoresResponse.addresses:type_name -> rangefill.StoreAddress
+	25, // 31: rangefill.ListStoresResponse.disk_problems:type_name -> rangefill.StoreStatus
+	51, // 32: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	31, // 33: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	19, // 34: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	19, // 35: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	38, // 36: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
+	53, // 37: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	6,  // 38: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	23, // 39: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	28, // 40: rangefill.Meta.ListStores:input_type -> rangefill.ListStoresRequest
+	30, // 41: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	31, // 42: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	34, // 43: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	39, // 44: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	46, // 45: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	8,  // 46: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	35, // 47: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
+	42, // 48: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	41, // 49: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	11, // 50: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	16, // 51: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	41, // 52: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	54, // 53: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	1,  // 54: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
+	18, // 55: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	24, // 56: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	29, // 57: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	33, // 58: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	32, // 59: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	54, // 60: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	40, // 61: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	46, // 62: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	9,  // 63: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	36, // 64: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
+	43, // 65: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	10, // 66: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.AcceptOldDiskResponse
+	12, // 67: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	17, // 68: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	54, // 69: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	2,  // 70: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
+	2,  // 71: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
+	55, // [55:72] is the sub-list for method output_type
+	38, // [38:55] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3760,7 +3889,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

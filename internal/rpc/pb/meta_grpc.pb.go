@@ -44,7 +44,7 @@ const (
 type MetaClient interface {
 	RegisterStore(ctx context.Context, in *RegisterStoreRequest, opts ...grpc.CallOption) (*RegisterStoreResponse, error)
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
-	ListStores(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListStoresResponse, error)
+	ListStores(ctx context.Context, in *ListStoresRequest, opts ...grpc.CallOption) (*ListStoresResponse, error)
 	// LookupRanges returns the known ranges that overlap a span, in key order. It may have holes.
 	LookupRanges(ctx context.Context, in *LookupRangesRequest, opts ...grpc.CallOption) (*LookupRangesResponse, error)
 	// FollowDirectory returns the directory's changes. The other meta nodes keep a copy with it.
@@ -101,7 +101,7 @@ func (c *metaClient) Heartbeat(ctx context.Context, in *HeartbeatRequest, opts .
 	return out, nil
 }
 
-func (c *metaClient) ListStores(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ListStoresResponse, error) {
+func (c *metaClient) ListStores(ctx context.Context, in *ListStoresRequest, opts ...grpc.CallOption) (*ListStoresResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListStoresResponse)
 	err := c.cc.Invoke(ctx, Meta_ListStores_FullMethodName, in, out, cOpts...)
@@ -248,7 +248,7 @@ func (c *metaClient) CheckStoreStop(ctx context.Context, in *StoreName, opts ...
 type MetaServer interface {
 	RegisterStore(context.Context, *RegisterStoreRequest) (*RegisterStoreResponse, error)
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
-	ListStores(context.Context, *Empty) (*ListStoresResponse, error)
+	ListStores(context.Context, *ListStoresRequest) (*ListStoresResponse, error)
 	// LookupRanges returns the known ranges that overlap a span, in key order. It may have holes.
 	LookupRanges(context.Context, *LookupRangesRequest) (*LookupRangesResponse, error)
 	// FollowDirectory returns the directory's changes. The other meta nodes keep a copy with it.
@@ -291,7 +291,7 @@ func (UnimplementedMetaServer) RegisterStore(context.Context, *RegisterStoreRequ
 func (UnimplementedMetaServer) Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Heartbeat not implemented")
 }
-func (UnimplementedMetaServer) ListStores(context.Context, *Empty) (*ListStoresResponse, error) {
+func (UnimplementedMetaServer) ListStores(context.Context, *ListStoresRequest) (*ListStoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListStores not implemented")
 }
 func (UnimplementedMetaServer) LookupRanges(context.Context, *LookupRangesRequest) (*LookupRangesResponse, error) {
@@ -388,7 +388,7 @@ func _Meta_Heartbeat_Handler(srv interface{}, ctx context.Context, dec func(inte
 }
 
 func _Meta_ListStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(ListStoresRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -400,7 +400,7 @@ func _Meta_ListStores_Handler(srv interface{}, ctx context.Context, dec func(int
 		FullMethod: Meta_ListStores_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MetaServer).ListStores(ctx, req.(*Empty))
+		return srv.(MetaServer).ListStores(ctx, req.(*ListStoresRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

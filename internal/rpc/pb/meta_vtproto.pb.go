@@ -657,6 +657,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ProcessId = m.ProcessId
 	r.ReplacedTablesTimestamp = m.ReplacedTablesTimestamp
 	r.DurableMetaPosition = m.DurableMetaPosition.CloneVT()
+	r.BaseStoreListVersion = m.BaseStoreListVersion
 	r.IsDatabaseDamaged = m.IsDatabaseDamaged
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*RangeReport, len(rhs))
@@ -691,6 +692,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.IsDirectoryInherited = m.IsDirectoryInherited
 	r.SafePoint = m.SafePoint
 	r.StoreListVersion = m.StoreListVersion
+	r.IsStoreListPartial = m.IsStoreListPartial
 	r.Refusal = m.Refusal
 	r.MetaPosition = m.MetaPosition.CloneVT()
 	r.ReplacedTables = m.ReplacedTables.CloneVT()
@@ -795,6 +797,24 @@ func (m *RangeHealth) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ListStoresRequest) CloneVT() *ListStoresRequest {
+	if m == nil {
+		return (*ListStoresRequest)(nil)
+	}
+	r := new(ListStoresRequest)
+	r.IsBrief = m.IsBrief
+	r.BaseStoreListVersion = m.BaseStoreListVersion
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListStoresRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ListStoresResponse) CloneVT() *ListStoresResponse {
 	if m == nil {
 		return (*ListStoresResponse)(nil)
@@ -803,12 +823,27 @@ func (m *ListStoresResponse) CloneVT() *ListStoresResponse {
 	r.RangeCount = m.RangeCount
 	r.Health = m.Health.CloneVT()
 	r.MajorityProblem = m.MajorityProblem
+	r.IsStoreListPartial = m.IsStoreListPartial
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreStatus, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Stores = tmpContainer
+	}
+	if rhs := m.Addresses; rhs != nil {
+		tmpContainer := make([]*StoreAddress, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Addresses = tmpContainer
+	}
+	if rhs := m.DiskProblems; rhs != nil {
+		tmpContainer := make([]*StoreStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DiskProblems = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1053,6 +1088,7 @@ func (m *PollStoresRequest) CloneVT() *PollStoresRequest {
 	}
 	r := new(PollStoresRequest)
 	r.StoreListVersion = m.StoreListVersion
+	r.BaseStoreListVersion = m.BaseStoreListVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1071,6 +1107,7 @@ func (m *PollStoresResponse) CloneVT() *PollStoresResponse {
 	r := new(PollStoresResponse)
 	r.StoreListVersion = m.StoreListVersion
 	r.ClusterId = m.ClusterId
+	r.IsStoreListPartial = m.IsStoreListPartial
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreAddress, len(rhs))
 		for k, v := range rhs {
@@ -2165,6 +2202,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if !this.DurableMetaPosition.EqualVT(that.DurableMetaPosition) {
 		return false
 	}
+	if this.BaseStoreListVersion != that.BaseStoreListVersion {
+		return false
+	}
 	if this.IsDatabaseDamaged != that.IsDatabaseDamaged {
 		return false
 	}
@@ -2232,6 +2272,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.IsSyncDue != that.IsSyncDue {
+		return false
+	}
+	if this.IsStoreListPartial != that.IsStoreListPartial {
 		return false
 	}
 	if this.IsDirectoryInherited != that.IsDirectoryInherited {
@@ -2368,6 +2411,28 @@ func (this *RangeHealth) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ListStoresRequest) EqualVT(that *ListStoresRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IsBrief != that.IsBrief {
+		return false
+	}
+	if this.BaseStoreListVersion != that.BaseStoreListVersion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ListStoresRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ListStoresRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *ListStoresResponse) EqualVT(that *ListStoresResponse) bool {
 	if this == that {
 		return true
@@ -2399,6 +2464,43 @@ func (this *ListStoresResponse) EqualVT(that *ListStoresResponse) bool {
 	}
 	if this.MajorityProblem != that.MajorityProblem {
 		return false
+	}
+	if len(this.Addresses) != len(that.Addresses) {
+		return false
+	}
+	for i, vx := range this.Addresses {
+		vy := that.Addresses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoreAddress{}
+			}
+			if q == nil {
+				q = &StoreAddress{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.IsStoreListPartial != that.IsStoreListPartial {
+		return false
+	}
+	if len(this.DiskProblems) != len(that.DiskProblems) {
+		return false
+	}
+	for i, vx := range this.DiskProblems {
+		vy := that.DiskProblems[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoreStatus{}
+			}
+			if q == nil {
+				q = &StoreStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2713,6 +2815,9 @@ func (this *PollStoresRequest) EqualVT(that *PollStoresRequest) bool {
 	if this.StoreListVersion != that.StoreListVersion {
 		return false
 	}
+	if this.BaseStoreListVersion != that.BaseStoreListVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2750,6 +2855,9 @@ func (this *PollStoresResponse) EqualVT(that *PollStoresResponse) bool {
 		}
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.IsStoreListPartial != that.IsStoreListPartial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4645,6 +4753,11 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.BaseStoreListVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseStoreListVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.DurableMetaPosition != nil {
 		size, err := m.DurableMetaPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4815,6 +4928,16 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IsStoreListPartial {
+		i--
+		if m.IsStoreListPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsSyncDue {
 		i--
@@ -5110,6 +5233,54 @@ func (m *RangeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ListStoresRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ListStoresRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ListStoresRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BaseStoreListVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseStoreListVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.IsBrief {
+		i--
+		if m.IsBrief {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ListStoresResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5139,6 +5310,40 @@ func (m *ListStoresResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DiskProblems) > 0 {
+		for iNdEx := len(m.DiskProblems) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DiskProblems[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if m.IsStoreListPartial {
+		i--
+		if m.IsStoreListPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Addresses) > 0 {
+		for iNdEx := len(m.Addresses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Addresses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.MajorityProblem) > 0 {
 		i -= len(m.MajorityProblem)
@@ -5739,6 +5944,11 @@ func (m *PollStoresRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseStoreListVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseStoreListVersion))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.StoreListVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreListVersion))
 		i--
@@ -5776,6 +5986,16 @@ func (m *PollStoresResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStoreListPartial {
+		i--
+		if m.IsStoreListPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
@@ -6715,6 +6935,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 		l = m.DurableMetaPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BaseStoreListVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseStoreListVersion))
+	}
 	if m.IsDatabaseDamaged {
 		n += 3
 	}
@@ -6766,6 +6989,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsSyncDue {
+		n += 2
+	}
+	if m.IsStoreListPartial {
 		n += 2
 	}
 	if m.IsDirectoryInherited {
@@ -6859,6 +7085,22 @@ func (m *RangeHealth) SizeVT() (n int) {
 	return n
 }
 
+func (m *ListStoresRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.IsBrief {
+		n += 2
+	}
+	if m.BaseStoreListVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseStoreListVersion))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ListStoresResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6881,6 +7123,21 @@ func (m *ListStoresResponse) SizeVT() (n int) {
 	l = len(m.MajorityProblem)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Addresses) > 0 {
+		for _, e := range m.Addresses {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsStoreListPartial {
+		n += 2
+	}
+	if len(m.DiskProblems) > 0 {
+		for _, e := range m.DiskProblems {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7093,6 +7350,9 @@ func (m *PollStoresRequest) SizeVT() (n int) {
 	if m.StoreListVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreListVersion))
 	}
+	if m.BaseStoreListVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseStoreListVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7115,6 +7375,9 @@ func (m *PollStoresResponse) SizeVT() (n int) {
 	l = len(m.ClusterId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStoreListPartial {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12241,6 +12504,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStoreListVersion", wireType)
+			}
+			m.BaseStoreListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseStoreListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDatabaseDamaged", wireType)
@@ -12623,6 +12905,26 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSyncDue = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreListPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreListPartial = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDirectoryInherited", wireType)
@@ -13226,6 +13528,96 @@ func (m *RangeHealth) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *ListStoresRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ListStoresRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ListStoresRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBrief", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBrief = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStoreListVersion", wireType)
+			}
+			m.BaseStoreListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseStoreListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *ListStoresResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -13375,6 +13767,94 @@ func (m *ListStoresResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MajorityProblem = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Addresses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Addresses = append(m.Addresses, &StoreAddress{})
+			if err := m.Addresses[len(m.Addresses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreListPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreListPartial = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskProblems", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskProblems = append(m.DiskProblems, &StoreStatus{})
+			if err := m.DiskProblems[len(m.DiskProblems)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -14685,6 +15165,25 @@ func (m *PollStoresRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStoreListVersion", wireType)
+			}
+			m.BaseStoreListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseStoreListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14821,6 +15320,26 @@ func (m *PollStoresResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreListPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreListPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
