@@ -76,7 +76,8 @@ func (engine *Engine) SampleSpan(view View, span *pb.Span, probability float64, 
 			return err
 		}
 	}
-	if view.State.DeltaStatistics.GetRowCountChange() <= 0 {
+	// Delta may add rows although it deletes as many.
+	if view.State.DeltaStatistics.GetVersionCount() == 0 {
 		return nil
 	}
 	return sample.sampleDelta(span)
@@ -109,7 +110,7 @@ func (sample *spanSampler) sampleFile(file *fileCursor, span *pb.Span, probabili
 	first, end := reader.FindBlocks(span)
 	rowCount, _ := reader.MeasureBlocks(first, end)
 	count := sample.drawCount(probability * float64(rowCount))
-	if count == 0 || isPatchFile && reader.RowCountChange <= 0 {
+	if count == 0 {
 		return nil
 	}
 	blockLimit := max((end-first)/sampleBlockDivisor, minSampleBlockLimit)
