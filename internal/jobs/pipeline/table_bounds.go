@@ -7,7 +7,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/sizing"
@@ -15,17 +17,21 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// maxShardEndKeyBytes bounds the size of a job's record. The end after a longer key is rounded up.
-const maxShardEndKeyBytes = 64
+const (
+	// maxShardEndKeyBytes bounds the size of a job's record. A longer end key is rounded up.
+	maxShardEndKeyBytes = 64
+	// maxEndSearchDuration limits the serial search through deleted rows and empty ranges, which the scan reads in parallel.
+	maxEndSearchDuration = 100 * time.Millisecond
+)
 
 // StartTableSubtasks is StartSubtasks for a TableSource.
 func StartTableSubtasks(ctx context.Context, driver *owner.Driver, table *pb.Table, barrierTimestamp uint64) error {
-	lastKeys := make([][]byte, max(table.ShardCount, 1))
+	endKeys := make([][]byte, max(table.ShardCount, 1))
 	err := driver.RunWithWaitReason(ctx, "the table's last range is unavailable or locked by a transaction", func() error {
-		group, ctx := concurrency.NewGroup(ctx, driver.Runtime, len(lastKeys))
-		for shardIndex := range uint32(len(lastKeys)) {
+		group, ctx := concurrency.NewGroup(ctx, driver.Runtime, len(endKeys))
+		for shardIndex := range uint32(len(endKeys)) {
 			group.Go(func() (err error) {
-				lastKeys[shardIndex], err = driver.KV.GetLastKey(ctx, keys.MakeShardSpan(table.KeyspaceId, shardIndex, table.ShardCount), barrierTimestamp)
+				endKeys[shardIndex], err = findEndKey(ctx, driver.KV, keys.MakeShardSpan(table.KeyspaceId, shardIndex, table.ShardCount), barrierTimestamp)
 				return err
 			})
 		}
@@ -36,15 +42,33 @@ func StartTableSubtasks(ctx context.Context, driver *owner.Driver, table *pb.Tab
 	}
 	span, shardEndKeys := keys.MakeKeyspaceSpan(table.KeyspaceId), make([][]byte, table.ShardCount)
 	span.EndKey = span.StartKey
-	for shardIndex, lastKey := range lastKeys {
-		if lastKey == nil {
+	for shardIndex, endKey := range endKeys {
+		if endKey == nil {
 			continue
 		}
-		if span.EndKey = keys.MakeSuccessor(lastKey); table.ShardCount > 0 {
-			shardEndKeys[shardIndex] = keys.MakeSpanEnd(lastKey[:min(len(lastKey), maxShardEndKeyBytes)])
+		if span.EndKey = endKey; len(endKey) > maxShardEndKeyBytes {
+			endKey = keys.MakeSpanEnd(endKey[:maxShardEndKeyBytes])
+		}
+		if table.ShardCount > 0 {
+			shardEndKeys[shardIndex] = endKey
 		}
 	}
 	return startBoundedSubtasks(ctx, driver, span, shardEndKeys, barrierTimestamp)
+}
+
+// findEndKey returns a key from which span has no row at timestamp, or nil if it has found the whole span empty.
+func findEndKey(ctx context.Context, kv *kvclient.Client, span *pb.Span, timestamp uint64) ([]byte, error) {
+	for deadline := kv.GetRuntime().GetUptime() + maxEndSearchDuration; ; {
+		pairs, unreadSpan, err := kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: timestamp, Span: span, RowLimit: 1, IsReverse: true, IsKeysOnly: true})
+		switch span = unreadSpan; {
+		case len(pairs) > 0:
+			return keys.MakeSuccessor(pairs[0].Key), nil
+		case err != nil || span.IsEmpty():
+			return nil, err
+		case kv.GetRuntime().GetUptime() >= deadline:
+			return span.EndKey, nil
+		}
+	}
 }
 
 // SuperviseTableSubtasks is SuperviseSubtasks for a TableSource.
