@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -16,7 +17,7 @@ const (
 	sampleTimeout = 3 * time.Second
 	// A store serves a request on one core, with one disk read at a time.
 	maxSamplePieceCount = 16
-	// sampleParallelism limits the requests for rows, since each response may hold a row of any size.
+	// sampleParallelism limits the requests without a strict size limit, whose responses may hold a row of any size.
 	sampleParallelism = 16
 )
 
@@ -55,7 +56,14 @@ func (client *Client) EstimateSize(ctx context.Context, span *pb.Span, rangeLimi
 		}
 	}
 	// A cached range may have split. SampleRows would ask each of its pieces for the share of the whole.
-	err = client.sampleSpans(ctx, parts, broadcastParallelism, func(Batch) *pb.SampleRowsRequest { return &pb.SampleRowsRequest{} }, func(batch Batch, response *pb.SampleRowsResponse) {
+	var mutex sync.Mutex
+	err = client.runOnEstimates(ctx, parts, func(ctx context.Context, batch Batch) error {
+		response, err := client.sendSampleRequest(ctx, batch, parts, &pb.SampleRowsRequest{})
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
 		for index, piece := range batch.Pieces {
 			if estimate, scale := response.Estimates[index], parts[piece.SpanIndex].Scale; piece.Err == nil {
 				rowCount, sizeBytes := uint64(math.Round(scale*float64(estimate.RowCount))), uint64(scale*float64(estimate.SizeBytes))
@@ -63,6 +71,7 @@ func (client *Client) EstimateSize(ctx context.Context, span *pb.Span, rangeLimi
 				size.RowCount, size.SizeBytes = size.RowCount+rowCount, size.SizeBytes+sizeBytes
 			}
 		}
+		return nil
 	})
 	slices.SortFunc(size.Parts, func(left, right SpanEstimate) int { return bytes.Compare(left.Span.StartKey, right.Span.StartKey) })
 	return size, err
@@ -92,6 +101,8 @@ type SampleOptions struct {
 	RowCount     int
 	// MaxBufferedBytes is divided among the concurrent responses. A store ends one with the block that exceeds its share.
 	MaxBufferedBytes uint64
+	// ExpectedRowBytes is the mean size of a projected row, or 0 if it is unknown.
+	ExpectedRowBytes uint64
 }
 
 // GetSampleCapacity returns about how many bytes all responses for a sample of the estimates can hold.
@@ -109,23 +120,39 @@ func (client *Client) SampleRows(ctx context.Context, estimates []SpanEstimate, 
 	if options.RowCount == 0 || totalRowCount == 0 {
 		return nil
 	}
-	// Each request samples in proportion to the rows of its ranges.
-	makeRequest := func(batch Batch) *pb.SampleRowsRequest {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	var blockErr error
+	largeResponseSlots := concurrency.NewSemaphore(client.runtime, sampleParallelism)
+	err := client.runOnEstimates(ctx, estimates, func(ctx context.Context, batch Batch) (err error) {
+		// Each request samples in proportion to the rows of its ranges.
 		var rowCount uint64
 		for _, piece := range batch.Pieces {
 			rowCount += estimates[piece.SpanIndex].RowCount
 		}
 		share := float64(rowCount) / float64(totalRowCount)
-		return &pb.SampleRowsRequest{
-			FieldIndexes: options.FieldIndexes, SampleRowCount: uint32(math.Ceil(share * float64(options.RowCount))),
-			MaxBytes: uint64(max(share, 1.0/sampleParallelism) * float64(options.MaxBufferedBytes)),
+		requestRows := func(bufferShare float64, isStrict bool) (*pb.SampleRowsResponse, error) {
+			return client.sendSampleRequest(ctx, batch, estimates, &pb.SampleRowsRequest{
+				FieldIndexes: options.FieldIndexes, SampleRowCount: uint32(math.Ceil(share * float64(options.RowCount))),
+				MaxBytes: uint64(math.Ceil(bufferShare * float64(options.MaxBufferedBytes))), IsMaxBytesStrict: isStrict,
+			})
 		}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var blockErr error
-	err := client.sampleSpans(ctx, estimates, sampleParallelism, makeRequest, func(_ Batch, response *pb.SampleRowsResponse) {
-		for _, data := range response.Blocks {
+		response := &pb.SampleRowsResponse{IsTooLarge: true}
+		// The strict limits add up to MaxBufferedBytes, so these requests are all in flight at once.
+		if 2*options.ExpectedRowBytes*uint64(options.RowCount) <= options.MaxBufferedBytes {
+			response, err = requestRows(share, true)
+		}
+		if response.GetIsTooLarge() {
+			if err := largeResponseSlots.Acquire(ctx); err != nil {
+				return err
+			}
+			defer largeResponseSlots.Release()
+			response, err = requestRows(max(share, 1.0/sampleParallelism), false)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, data := range response.GetBlocks() {
 			if blockErr == nil {
 				blockErr = onBlock(data)
 			}
@@ -133,43 +160,37 @@ func (client *Client) SampleRows(ctx context.Context, estimates []SpanEstimate, 
 		if blockErr != nil {
 			cancel()
 		}
+		return err
 	})
 	return cmp.Or(blockErr, err)
 }
 
-// sampleSpans calls onResponse under a mutex.
-func (client *Client) sampleSpans(ctx context.Context, estimates []SpanEstimate, parallelism int,
-	makeRequest func(Batch) *pb.SampleRowsRequest, onResponse func(Batch, *pb.SampleRowsResponse),
-) error {
+// runOnEstimates calls handleBatch for the ranges of all estimates at once.
+func (client *Client) runOnEstimates(ctx context.Context, estimates []SpanEstimate, handleBatch func(context.Context, Batch) error) error {
 	spans := make([]*pb.Span, len(estimates))
 	for index, estimate := range estimates {
 		spans[index] = estimate.Span
 	}
-	var mutex sync.Mutex
-	return client.RunOnRanges(ctx, RangeOperation{
-		Spans: spans, MaxPieceCount: maxSamplePieceCount, Parallelism: parallelism,
-		HandleBatch: func(ctx context.Context, batch Batch) error {
-			ctx, cancel := client.runtime.WithTimeout(ctx, batch.GetTimeout(sampleTimeout))
-			defer cancel()
-			request := makeRequest(batch)
-			request.Spans, request.Seed = batch.MakeRangeSpans(), client.runtime.Uint64()
-			for _, piece := range batch.Pieces {
-				request.Scales = append(request.Scales, estimates[piece.SpanIndex].Scale)
-			}
-			response, err := client.transport.SampleRows(ctx, batch.StoreID, request)
-			if err != nil {
-				return err
-			}
-			if len(response.Estimates) != len(batch.Pieces) {
-				return errIncompleteResponse
-			}
-			for index, estimate := range response.Estimates {
-				batch.Pieces[index].Err = estimate.Error.AsError()
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			onResponse(batch, response)
-			return nil
-		},
-	})
+	return client.RunOnRanges(ctx, RangeOperation{Spans: spans, MaxPieceCount: maxSamplePieceCount, Parallelism: broadcastParallelism, HandleBatch: handleBatch})
+}
+
+// sendSampleRequest addresses request to a batch of runOnEstimates, and copies the store's rejections to its pieces.
+func (client *Client) sendSampleRequest(ctx context.Context, batch Batch, estimates []SpanEstimate, request *pb.SampleRowsRequest) (*pb.SampleRowsResponse, error) {
+	ctx, cancel := client.runtime.WithTimeout(ctx, batch.GetTimeout(sampleTimeout))
+	defer cancel()
+	request.Spans, request.Seed = batch.MakeRangeSpans(), client.runtime.Uint64()
+	for _, piece := range batch.Pieces {
+		request.Scales = append(request.Scales, estimates[piece.SpanIndex].Scale)
+	}
+	response, err := client.transport.SampleRows(ctx, batch.StoreID, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Estimates) != len(batch.Pieces) {
+		return nil, errIncompleteResponse
+	}
+	for index, estimate := range response.Estimates {
+		batch.Pieces[index].Err = estimate.Error.AsError()
+	}
+	return response, nil
 }

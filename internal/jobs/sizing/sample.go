@@ -84,12 +84,15 @@ func (sampler *TableSampler) SampleRows(ctx context.Context, rowCount, maxBytes 
 		}
 		sampler.size = size
 	}
+	options := kvclient.SampleOptions{MaxBufferedBytes: maxBytes}
 	if sampler.sample != nil {
 		// A response that a store truncates is not uniform.
-		rowCount = min(rowCount, kvclient.GetSampleCapacity(sampler.size.Parts, maxBytes)/sampler.sample.ReadBytesPerRow)
+		options.ExpectedRowBytes = sampler.sample.ReadBytesPerRow
+		rowCount = min(rowCount, kvclient.GetSampleCapacity(sampler.size.Parts, maxBytes)/options.ExpectedRowBytes)
 	}
 	if sampler.sample == nil || rowCount > 2*firstSampleRowCount {
-		sample, err := sampleTable(ctx, sampler.KV, sampler.size.Parts, sampler.Encoder, int(rowCount), maxBytes)
+		options.RowCount = int(rowCount)
+		sample, err := sampleTable(ctx, sampler.KV, sampler.size.Parts, sampler.Encoder, options)
 		if err != nil {
 			return nil, err
 		}
@@ -153,8 +156,8 @@ func sampleCutKeys(ctx context.Context, client *kvclient.Client, size *kvclient.
 	return chooseCutKeys(CollectSorted(&sorter), partCount), nil
 }
 
-// sampleTable receives about maxBytes of rows at a time, and stops early at twice as many bytes of keys.
-func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, encoder RecordEncoder, sampleRowCount int, maxBytes uint64) (*Sample, error) {
+// sampleTable receives about options.MaxBufferedBytes of rows at a time, and stops early at twice as many bytes of keys.
+func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient.SpanEstimate, encoder RecordEncoder, options kvclient.SampleOptions) (*Sample, error) {
 	var rowKeys sortrun.Sorter
 	var rows block.Rows
 	sorters := make([]sortrun.Sorter, encoder.GetIndexCount())
@@ -165,10 +168,10 @@ func sampleTable(ctx context.Context, client *kvclient.Client, ranges []kvclient
 		for position := range sorters {
 			sizeBytes += getKeys(position).GetSizeBytes()
 		}
-		return uint64(sizeBytes) >= 2*maxBytes
+		return uint64(sizeBytes) >= 2*options.MaxBufferedBytes
 	}
 	var receivedBytes, receivedRowCount uint64
-	options := kvclient.SampleOptions{FieldIndexes: encoder.GetFieldIndexes(), RowCount: sampleRowCount, MaxBufferedBytes: maxBytes}
+	options.FieldIndexes = encoder.GetFieldIndexes()
 	err := client.SampleRows(ctx, ranges, options, func(data []byte) error {
 		err := appendEntriesByIndex(ctx, encoder, getKeys, &rows, &pb.RowBlock{Data: data}, finishBatch)
 		receivedBytes, receivedRowCount = receivedBytes+uint64(len(data)), receivedRowCount+uint64(rows.Len())

@@ -56,6 +56,17 @@ func (encoded record) getEndKey() []byte {
 	return reader.readKey()
 }
 
+func (encoded record) getRowCount() uint64 {
+	const precedingNumberCount = 6
+	reader := recordReader{encoded}
+	reader.readKey()
+	reader.readKey()
+	for range precedingNumberCount {
+		reader.readNumber()
+	}
+	return reader.readNumber()
+}
+
 type recordReader struct{ remainder []byte }
 
 func (reader *recordReader) readNumber() uint64 {

@@ -24,34 +24,30 @@ func (snapshot Snapshot) SampleRanges(span *pb.Span, limit int, seed uint64) (re
 	if limit = min(limit, MaxSampleLength); limit <= 0 || span.IsEmpty() {
 		return nil, nil
 	}
-	var candidates []record
-	var buffer entryBuffer
-	var rowCounts []float64
+	var rowCounts []float32
 	var totalRowCount float64
 	holeCount, nextKey := 0, span.StartKey
 	for encoded := range snapshot.records.iterateForward(span.StartKey, span.EndKey) {
-		entry := buffer.decodeRecord(encoded, snapshot.baseTime)
-		if bytes.Compare(entry.GetRange().Span.StartKey, nextKey) > 0 {
+		if bytes.Compare(encoded.getStartKey(), nextKey) > 0 {
 			holeCount++
 		}
-		nextKey = entry.GetRange().Span.EndKey
-		candidates, rowCounts = append(candidates, encoded), append(rowCounts, float64(entry.Report.RowCount))
-		totalRowCount += float64(entry.Report.RowCount)
+		rowCount := float32(encoded.getRowCount())
+		nextKey, rowCounts, totalRowCount = encoded.getEndKey(), append(rowCounts, rowCount), totalRowCount+float64(rowCount)
 	}
-	if len(candidates) <= limit || holeCount*rangesPerHole > len(candidates) {
+	if len(rowCounts) <= limit || holeCount*rangesPerHole > len(rowCounts) {
 		return nil, nil
 	}
-	minWeight, totalWeight := totalRowCount/float64(len(candidates)*minWeightDivisor)+1, 0.0
+	minWeight, totalWeight := totalRowCount/float64(len(rowCounts)*minWeightDivisor)+1, 0.0
 	for _, rowCount := range rowCounts {
-		totalWeight += max(rowCount, minWeight)
+		totalWeight += max(float64(rowCount), minWeight)
 	}
 	step := totalWeight / float64(limit)
 	distance := step * rand.New(rand.NewPCG(seed, 0)).Float64()
-	for index, rowCount := range rowCounts {
-		weight := min(max(rowCount, minWeight), step)
-		if distance -= weight; distance < 0 {
+	for encoded := range snapshot.records.iterateForward(span.StartKey, span.EndKey) {
+		weight := min(max(float64(rowCounts[0]), minWeight), step)
+		if distance, rowCounts = distance-weight, rowCounts[1:]; distance < 0 {
 			distance += step
-			reports, scales = append(reports, new(entryBuffer).decodeRecord(candidates[index], snapshot.baseTime).Report), append(scales, step/weight)
+			reports, scales = append(reports, new(entryBuffer).decodeRecord(encoded, snapshot.baseTime).Report), append(scales, step/weight)
 		}
 	}
 	return reports, scales

@@ -1001,9 +1001,11 @@ type SampleRowsRequest struct {
 	// The relative probability of a row of each span. A missing element is 1.
 	Scales []float64 `protobuf:"fixed64,5,rep,packed,name=scales,proto3" json:"scales,omitempty"`
 	// The response ends with the block that reaches this size. 0 = the store's own limit.
-	MaxBytes      uint64 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes uint64 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// If set, a response that would reach max_bytes has is_too_large instead of blocks.
+	IsMaxBytesStrict bool `protobuf:"varint,7,opt,name=is_max_bytes_strict,json=isMaxBytesStrict,proto3" json:"is_max_bytes_strict,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SampleRowsRequest) Reset() {
@@ -1078,12 +1080,20 @@ func (x *SampleRowsRequest) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *SampleRowsRequest) GetIsMaxBytesStrict() bool {
+	if x != nil {
+		return x.IsMaxBytesStrict
+	}
+	return false
+}
+
 type SampleRowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded blocks (package block) with the key and the requested fields.
 	Blocks [][]byte `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// One per span.
 	Estimates     []*SpanEstimate `protobuf:"bytes,2,rep,name=estimates,proto3" json:"estimates,omitempty"`
+	IsTooLarge    bool            `protobuf:"varint,3,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1140,13 @@ func (x *SampleRowsResponse) GetEstimates() []*SpanEstimate {
 		return x.Estimates
 	}
 	return nil
+}
+
+func (x *SampleRowsResponse) GetIsTooLarge() bool {
+	if x != nil {
+		return x.IsTooLarge
+	}
+	return false
 }
 
 type SpanEstimate struct {
@@ -2058,17 +2075,20 @@ const file_bulk_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x10.rangefill.ErrorR\x05error\x12%\n" +
 	"\x05locks\x18\x06 \x03(\v2\x0f.rangefill.LockR\x05locks\"B\n" +
 	"\x12ScanBlocksResponse\x12,\n" +
-	"\x06chunks\x18\x01 \x03(\v2\x14.rangefill.ScanChunkR\x06chunks\"\xd7\x01\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x14.rangefill.ScanChunkR\x06chunks\"\x86\x02\n" +
 	"\x11SampleRowsRequest\x12*\n" +
 	"\x05spans\x18\x01 \x03(\v2\x14.rangefill.RangeSpanR\x05spans\x12#\n" +
 	"\rfield_indexes\x18\x02 \x03(\rR\ffieldIndexes\x12(\n" +
 	"\x10sample_row_count\x18\x03 \x01(\rR\x0esampleRowCount\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\x04R\x04seed\x12\x16\n" +
 	"\x06scales\x18\x05 \x03(\x01R\x06scales\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\"c\n" +
+	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\x12-\n" +
+	"\x13is_max_bytes_strict\x18\a \x01(\bR\x10isMaxBytesStrict\"\x85\x01\n" +
 	"\x12SampleRowsResponse\x12\x16\n" +
 	"\x06blocks\x18\x01 \x03(\fR\x06blocks\x125\n" +
-	"\testimates\x18\x02 \x03(\v2\x17.rangefill.SpanEstimateR\testimates\"r\n" +
+	"\testimates\x18\x02 \x03(\v2\x17.rangefill.SpanEstimateR\testimates\x12 \n" +
+	"\fis_too_large\x18\x03 \x01(\bR\n" +
+	"isTooLarge\"r\n" +
 	"\fSpanEstimate\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +

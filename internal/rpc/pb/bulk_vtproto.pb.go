@@ -419,6 +419,7 @@ func (m *SampleRowsRequest) CloneVT() *SampleRowsRequest {
 	r.SampleRowCount = m.SampleRowCount
 	r.Seed = m.Seed
 	r.MaxBytes = m.MaxBytes
+	r.IsMaxBytesStrict = m.IsMaxBytesStrict
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*RangeSpan, len(rhs))
 		for k, v := range rhs {
@@ -452,6 +453,7 @@ func (m *SampleRowsResponse) CloneVT() *SampleRowsResponse {
 		return (*SampleRowsResponse)(nil)
 	}
 	r := new(SampleRowsResponse)
+	r.IsTooLarge = m.IsTooLarge
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1381,6 +1383,9 @@ func (this *SampleRowsRequest) EqualVT(that *SampleRowsRequest) bool {
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
+	if this.IsMaxBytesStrict != that.IsMaxBytesStrict {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1422,6 +1427,9 @@ func (this *SampleRowsResponse) EqualVT(that *SampleRowsResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.IsTooLarge != that.IsTooLarge {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2828,6 +2836,16 @@ func (m *SampleRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMaxBytesStrict {
+		i--
+		if m.IsMaxBytesStrict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
 		i--
@@ -2917,6 +2935,16 @@ func (m *SampleRowsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTooLarge {
+		i--
+		if m.IsTooLarge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Estimates) > 0 {
 		for iNdEx := len(m.Estimates) - 1; iNdEx >= 0; iNdEx-- {
@@ -4123,6 +4151,9 @@ func (m *SampleRowsRequest) SizeVT() (n int) {
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
+	if m.IsMaxBytesStrict {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4144,6 +4175,9 @@ func (m *SampleRowsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsTooLarge {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7000,6 +7034,26 @@ func (m *SampleRowsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMaxBytesStrict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMaxBytesStrict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7117,6 +7171,26 @@ func (m *SampleRowsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTooLarge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTooLarge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
