@@ -56,6 +56,9 @@ var ScanConfirmations = Feature{Name: "a scan that followers confirm in batches"
 // or pb.Subtask.LastRunBytes.
 var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 6}
 
+// DeferredIngestSubtasks is a job that scans before it has ingest subtasks. An earlier owner would take its ingest for finished.
+var DeferredIngestSubtasks = Feature{Name: "a scan that precedes the ingest subtasks", MinVersion: 8}
+
 // CoarseRuns covers the partitions_per_slice of pb.JobPlan and pb.RunPart.
 var CoarseRuns = Feature{Name: "a run with coarse slices", MinVersion: 6}
 

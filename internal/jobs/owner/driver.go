@@ -20,10 +20,12 @@ import (
 const (
 	// waitReportDelay is how long a step waits before the job shows why.
 	waitReportDelay = time.Second
-	// The limits of one transaction of a paged write.
-	maxPageOperationCount = 512
+	// MaxPageOperationCount and maxPageBytes limit one transaction of a paged write.
+	MaxPageOperationCount = 512
 	maxPageBytes          = 512 << 10
-	maxPanicCount         = 8
+	// Concurrent pages share their round trips and syncs, but delay other writes to etcd.
+	maxConcurrentPageCount = 8
+	maxPanicCount          = 8
 )
 
 // ErrConflict means that the job or the election changed after the step read it.
@@ -228,20 +230,36 @@ func (driver *Driver) WriteJob(ctx context.Context, next *pb.Job, conditions []m
 // WritePages stores the operations in as many transactions as they need, and returns those that fit
 // in the transaction that activates them all.
 func (driver *Driver) WritePages(ctx context.Context, operations []metakv.Operation) (lastPage []metakv.Operation, err error) {
-	for {
+	var pages [][]metakv.Operation
+	for lastPage = operations; ; {
 		count, sizeBytes := 0, 0
-		for count < min(len(operations), maxPageOperationCount) && sizeBytes < maxPageBytes {
-			sizeBytes += len(operations[count].Value)
+		for count < min(len(lastPage), MaxPageOperationCount) && sizeBytes < maxPageBytes {
+			sizeBytes += len(lastPage[count].Value)
 			count++
 		}
-		if count == len(operations) {
-			return operations, nil
+		if count == len(lastPage) {
+			break
 		}
-		if err := driver.WriteJob(ctx, driver.Job.CloneVT(), nil, operations[:count]...); err != nil {
-			return nil, err
-		}
-		operations = operations[count:]
+		pages, lastPage = append(pages, lastPage[:count]), lastPage[count:]
 	}
+	if len(pages) == 0 {
+		return lastPage, nil
+	}
+	// The first page changes the job's revision, so a delayed page of an earlier attempt cannot replace one of this attempt.
+	if err := driver.WriteJob(ctx, driver.Job.CloneVT(), nil, pages[0]...); err != nil {
+		return nil, err
+	}
+	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, maxConcurrentPageCount)
+	for _, page := range pages[1:] {
+		group.Go(func() error {
+			result, err := queue.CommitUntilKnown(ctx, driver.Runtime, driver.Metadata, driver.makeWriteConditions(), page...)
+			if err == nil && !result.IsApplied {
+				return ErrConflict
+			}
+			return err
+		})
+	}
+	return lastPage, group.Wait()
 }
 
 // PublishTable stores next and the operations in one transaction with table, the successor of the version current.

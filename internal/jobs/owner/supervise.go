@@ -128,7 +128,7 @@ func (driver *Driver) revokeStalledClaims(ctx context.Context, current *Snapshot
 	var example queue.Subtask
 	var revokedCount, recordBytes int
 	for _, subtask := range driver.stalls.FindStalledClaims(current.Subtasks, current.workers, now) {
-		if len(operations) >= maxPageOperationCount || recordBytes >= maxPageBytes {
+		if len(operations) >= MaxPageOperationCount || recordBytes >= maxPageBytes {
 			break
 		}
 		record := subtask.Record.CloneVT()

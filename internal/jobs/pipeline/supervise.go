@@ -14,7 +14,7 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// StartSubtasks writes the scan and ingest subtasks, and moves the job to JOB_STEP_BACKFILL, or to JOB_STEP_SEAL
+// StartSubtasks writes the first subtasks, and moves the job to JOB_STEP_BACKFILL, or to JOB_STEP_SEAL
 // if sourceSpan is empty. Every ingested record gets barrierTimestamp.
 func StartSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan *pb.Span, barrierTimestamp uint64) error {
 	return startBoundedSubtasks(ctx, driver, sourceSpan, nil, barrierTimestamp)
@@ -30,11 +30,19 @@ func startBoundedSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan 
 	}
 	subtasks := owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, sourceSpan, driver.Plan.ScanKeys, 1)
 	scanCount := len(subtasks)
-	subtasks = append(subtasks, MakeTargetSubtasks(driver, pb.SubtaskKind_SUBTASK_KIND_INGEST, driver.Plan.ListKeyspaceIDs())...)
+	// Ingest subtasks that need transactions of their own are written while the scan runs.
+	ingests := makeIngestSubtasks(driver)
+	if scanCount+len(ingests) <= owner.MaxPageOperationCount || !driver.KV.Gate.IsEnabled(clusterversion.DeferredIngestSubtasks) {
+		subtasks = append(subtasks, ingests...)
+	}
 	return driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
 		next.Step, next.BarrierTimestamp, next.SourceSpan, next.ShardEndKeys = pb.JobStep_JOB_STEP_BACKFILL, barrierTimestamp, sourceSpan, shardEndKeys
-		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "scan started with %d scan and %d ingest subtasks", scanCount, len(subtasks)-scanCount)
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "scan started with %d scan and %d ingest subtasks", scanCount, len(ingests))
 	})
+}
+
+func makeIngestSubtasks(driver *owner.Driver) []*pb.Subtask {
+	return MakeTargetSubtasks(driver, pb.SubtaskKind_SUBTASK_KIND_INGEST, driver.Plan.ListKeyspaceIDs())
 }
 
 // MakeTargetSubtasks cuts target keyspaces into subtasks of whole partitions.
@@ -73,6 +81,9 @@ func SuperviseSubtasks(ctx context.Context, driver *owner.Driver, bisectScan own
 	})
 	if err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(current.Subtasks, func(subtask queue.Subtask) bool { return subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_INGEST }) {
+		return driver.AddSubtasks(ctx, makeIngestSubtasks(driver), func(*pb.Job) {})
 	}
 	if isDone {
 		return finishIngest(ctx, driver, current)
