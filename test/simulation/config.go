@@ -47,6 +47,8 @@ type Workload struct {
 	ScansSlices bool
 	// ReadsPast compares past snapshots of the table and its indexes continuously.
 	ReadsPast bool
+	// ReadsVersions follows the table with a kvclient.VersionReader. It requires that the table is not dropped.
+	ReadsVersions bool
 	// ShardCount is that of the table and of the built indexes.
 	ShardCount uint32
 	// IsBulkLoaded puts the first rows in base instead of delta.
@@ -150,6 +152,8 @@ type Faults struct {
 	DamagesBothFrameCopies bool
 	// TruncatesLog is the same with a truncation inside one of the last frames.
 	TruncatesLog bool
+	// MissedPollProbability leaves a store out of one poll of ReadsVersions.
+	MissedPollProbability float64
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.
@@ -235,6 +239,7 @@ type Statistics struct {
 	AbandonedForwardCount, ResolvedForwardCount                                       int
 	BackupCount, DroppedTableBackupCount, RestoreCount, IsolatedLockCount             int
 	IncrementCount, MovedWriteCount, PastComparisonCount, InterruptedScanCount        int
+	ReadVersionCount                                                                  int
 	StepCount, SimulatedSeconds                                                       int
 }
 

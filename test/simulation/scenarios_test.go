@@ -232,6 +232,35 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.StagedCheckCount, total.CompactedReplicaCount} },
 	},
+	"version_reads": {
+		faults: Faults{
+			ChurnInterval: 150 * time.Millisecond, FaultInterval: time.Second, StoreWeight: 2, GatewayWeight: 2, PartitionWeight: 1, DiskLossWeight: 1, MetaWeight: 1,
+			LatePrewriteProbability: 0.05, LostResolveProbability: 0.5, DuplicateProbability: 0.02, PreemptionProbability: 0.05, MissedPollProbability: 0.05, HasExpiredHolds: true,
+		},
+		adjust: func(config *Config) {
+			config.ReadsVersions, config.SessionCount, config.StatementInterval, config.SerialProbability = true, 6, 100*time.Millisecond, 0.1
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int {
+			return []int{total.ReadVersionCount, total.MergeCount, total.SnapshotCount}
+		},
+	},
+	"version_reads_of_deposed_leaders": {
+		faults: Faults{FaultInterval: 700 * time.Millisecond, DeposedLeaderWeight: 1},
+		adjust: func(config *Config) {
+			config.ReadsVersions, config.StoreCount, config.RowCount, config.SessionCount, config.FaultDuration = true, 3, 12, 6, 8*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ReadVersionCount} },
+	},
+	"version_reads_of_forced_commits": {
+		stagesCommits: true,
+		faults:        Faults{OrphanProbability: 0.3, ChurnInterval: 3 * time.Second, HasOneOrphan: true},
+		adjust: func(config *Config) {
+			config.ReadsVersions, config.HotRowProbability, config.LargeTransactionProbability = true, 0, 0
+			config.RowCount, config.SessionCount, config.StatementInterval, config.FaultDuration = 20, 3, 700*time.Millisecond, 25*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ReadVersionCount, total.RedoCount} },
+	},
 	"deposed_leaders": {
 		faults: Faults{FaultInterval: 700 * time.Millisecond, DeposedLeaderWeight: 6, StoreWeight: 1, ChurnInterval: time.Second},
 		adjust: func(config *Config) {

@@ -261,6 +261,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.ReadsPast {
 		world.startClient(checker.runPastReads)
 	}
+	if world.config.ReadsVersions {
+		world.startClient(checker.runVersionReads)
+	}
 	if world.config.MovesRows {
 		world.startClient(checker.runMovedRows)
 	}

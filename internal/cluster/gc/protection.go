@@ -63,11 +63,14 @@ type protectedTimestamps struct {
 	byKeyspace     map[uint32]uint64
 	// jobKeyspaceIDs are the keyspaces that the protections of jobs name.
 	jobKeyspaceIDs map[uint32]bool
+	// hasSnapshotOfAllKeyspaces is set by a protection of all keyspaces that is not advancing.
+	hasSnapshotOfAllKeyspaces bool
 }
 
 func (protected *protectedTimestamps) addProtection(protection *pb.Protection) {
 	if protection.CoversAllKeyspaces {
 		protected.ofAllKeyspaces = min(protected.ofAllKeyspaces, protection.Timestamp)
+		protected.hasSnapshotOfAllKeyspaces = protected.hasSnapshotOfAllKeyspaces || !protection.IsAdvancing
 	}
 	for _, keyspaceID := range protection.KeyspaceIds {
 		protected.byKeyspace[keyspaceID] = min(protected.getOldest(keyspaceID), protection.Timestamp)
@@ -80,7 +83,7 @@ func (protected *protectedTimestamps) addProtection(protection *pb.Protection) {
 // isRetiredKeyspaceNeeded ignores retirementTimestamp for a job. That timestamp precedes the commit of the retirement, so a job
 // with a later snapshot may still have listed the keyspace.
 func (protected *protectedTimestamps) isRetiredKeyspaceNeeded(keyspaceID uint32, retirementTimestamp uint64) bool {
-	isCoveredByJob := protected.ofAllKeyspaces != math.MaxUint64 || protected.jobKeyspaceIDs[keyspaceID]
+	isCoveredByJob := protected.hasSnapshotOfAllKeyspaces || protected.jobKeyspaceIDs[keyspaceID]
 	return isCoveredByJob && !faults.IsDisabled(faults.LateRetirement) || protected.getOldest(keyspaceID) < retirementTimestamp
 }
 

@@ -30,7 +30,9 @@ type Protection struct {
 	// From then on, the garbage collector may delete a stored protection.
 	ExpiryTimestamp uint64 `protobuf:"varint,4,opt,name=expiry_timestamp,json=expiryTimestamp,proto3" json:"expiry_timestamp,omitempty"`
 	// 0 for the retention of a table, which is not stored.
-	JobId         uint64 `protobuf:"varint,5,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId uint64 `protobuf:"varint,5,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// The job reads only the commits after timestamp, so it does not need a keyspace that was retired before that.
+	IsAdvancing   bool `protobuf:"varint,6,opt,name=is_advancing,json=isAdvancing,proto3" json:"is_advancing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Protection) GetJobId() uint64 {
 		return x.JobId
 	}
 	return 0
+}
+
+func (x *Protection) GetIsAdvancing() bool {
+	if x != nil {
+		return x.IsAdvancing
+	}
+	return false
 }
 
 // KeyspaceSafePoint replaces the cluster's safe point, which is higher, in one keyspace.
@@ -925,14 +934,15 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\trangefill\x1a\fschema.proto\"\xc1\x01\n" +
+	"\fbackup.proto\x12\trangefill\x1a\fschema.proto\"\xe4\x01\n" +
 	"\n" +
 	"Protection\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fkeyspace_ids\x18\x02 \x03(\rR\vkeyspaceIds\x120\n" +
 	"\x14covers_all_keyspaces\x18\x03 \x01(\bR\x12coversAllKeyspaces\x12)\n" +
 	"\x10expiry_timestamp\x18\x04 \x01(\x04R\x0fexpiryTimestamp\x12\x15\n" +
-	"\x06job_id\x18\x05 \x01(\x04R\x05jobId\"S\n" +
+	"\x06job_id\x18\x05 \x01(\x04R\x05jobId\x12!\n" +
+	"\fis_advancing\x18\x06 \x01(\bR\visAdvancing\"S\n" +
 	"\x11KeyspaceSafePoint\x12\x1f\n" +
 	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
 	"keyspaceId\x12\x1d\n" +

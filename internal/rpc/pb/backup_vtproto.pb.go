@@ -29,6 +29,7 @@ func (m *Protection) CloneVT() *Protection {
 	r.CoversAllKeyspaces = m.CoversAllKeyspaces
 	r.ExpiryTimestamp = m.ExpiryTimestamp
 	r.JobId = m.JobId
+	r.IsAdvancing = m.IsAdvancing
 	if rhs := m.KeyspaceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -367,6 +368,9 @@ func (this *Protection) EqualVT(that *Protection) bool {
 		return false
 	}
 	if this.JobId != that.JobId {
+		return false
+	}
+	if this.IsAdvancing != that.IsAdvancing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -849,6 +853,16 @@ func (m *Protection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAdvancing {
+		i--
+		if m.IsAdvancing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.JobId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobId))
@@ -1662,6 +1676,9 @@ func (m *Protection) SizeVT() (n int) {
 	if m.JobId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JobId))
 	}
+	if m.IsAdvancing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2150,6 +2167,26 @@ func (m *Protection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdvancing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdvancing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
