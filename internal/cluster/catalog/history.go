@@ -143,12 +143,16 @@ func (catalog *Catalog) PruneHistory(ctx context.Context, published *pb.SafePoin
 			deletions = append(deletions, metakv.Delete(makeHistoryKey(former.Table)))
 		}
 	}
-	for batch := range slices.Chunk(deletions, metakv.MaxOperationCount) {
+	return cmp.Or(err, catalog.commitInBatches(ctx, deletions), catalog.pruneSchemaLog(ctx))
+}
+
+func (catalog *Catalog) commitInBatches(ctx context.Context, operations []metakv.Operation) error {
+	for batch := range slices.Chunk(operations, metakv.MaxOperationCount) {
 		if _, _, err := catalog.commitOperations(ctx, nil, batch...); err != nil {
 			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // SetRetention sets how long the snapshots of a table stay readable. 0 = only as long as those of all tables.

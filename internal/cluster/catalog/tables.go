@@ -247,7 +247,10 @@ func (catalog *Catalog) addVersions(ctx context.Context, pending *change, versio
 	for position := 0; position < len(versions) && err == nil; position++ {
 		err = catalog.addVersion(ctx, pending, versions[position].current, versions[position].next, pending.activationTimestamp)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return pending.addTableChanges(versions, pending.activationTimestamp)
 }
 
 // commitVersion writes next, with a new activation timestamp, in place of current (nil for a new

@@ -119,7 +119,7 @@ func (catalog *Catalog) requireNoView(ctx context.Context, database, name string
 
 // PrepareView returns the transaction that writes definition in place of replaced, which is zero for a new view.
 // It fails with ErrDatabaseNotFound or ErrTableExists.
-func (catalog *Catalog) PrepareView(ctx context.Context, replaced View, definition *pb.View) (conditions []metakv.Condition, _ metakv.Operation, _ error) {
+func (catalog *Catalog) PrepareView(ctx context.Context, replaced View, definition *pb.View) (conditions []metakv.Condition, _ []metakv.Operation, _ error) {
 	view := definition.CloneVT()
 	if view.WriteToken = catalog.runtime.Uint64(); replaced.View != nil {
 		view.Database, conditions = replaced.Database, []metakv.Condition{replaced.requireCurrent()}
@@ -127,12 +127,13 @@ func (catalog *Catalog) PrepareView(ctx context.Context, replaced View, definiti
 		named := &pb.Table{Database: view.Database, Name: view.Name}
 		naming, err := catalog.prepareName(ctx, named)
 		if err != nil {
-			return nil, metakv.Operation{}, err
+			return nil, nil, err
 		}
 		view.Database, conditions = named.Database, naming.conditions
 	}
 	value, err := view.MarshalVT()
-	return conditions, metakv.Put(makeViewKey(view.Database, view.Name), value), err
+	record, recordError := catalog.prepareSchemaChange(ctx, &pb.SchemaChange{WrittenView: view})
+	return conditions, []metakv.Operation{metakv.Put(makeViewKey(view.Database, view.Name), value), record}, cmp.Or(err, recordError)
 }
 
 // WriteView commits the transaction of PrepareView. After ErrConflict, it has changed nothing.
@@ -140,7 +141,7 @@ func (catalog *Catalog) WriteView(ctx context.Context, replaced View, definition
 	if err := catalog.RequireFeature(ctx, clusterversion.Views); err != nil {
 		return err
 	}
-	conditions, write, err := catalog.PrepareView(ctx, replaced, definition)
+	conditions, operations, err := catalog.PrepareView(ctx, replaced, definition)
 	if err != nil {
 		return err
 	}
@@ -150,8 +151,8 @@ func (catalog *Catalog) WriteView(ctx context.Context, replaced View, definition
 			return err
 		}
 	}
-	err = catalog.commitViews(ctx, conditions, write)
-	if errors.Is(err, txn.ErrOutcomeUnknown) {
+	err = catalog.commitViews(ctx, conditions, operations...)
+	if write := operations[0]; errors.Is(err, txn.ErrOutcomeUnknown) {
 		if stored, readError := catalog.store.Get(ctx, write.Key); readError == nil && string(stored.Value) == string(write.Value) {
 			return catalog.PersistRevision(ctx, stored.ModRevision)
 		}
@@ -162,8 +163,9 @@ func (catalog *Catalog) WriteView(ctx context.Context, replaced View, definition
 // DropViews drops all of the distinct views, or none of them with ErrConflict.
 func (catalog *Catalog) DropViews(ctx context.Context, views []View) error {
 	var pending change
-	isReleased := map[string]bool{}
+	isReleased, dropped := map[string]bool{}, new(pb.SchemaChange)
 	for _, view := range views {
+		dropped.DroppedViews = append(dropped.DroppedViews, &pb.TableName{Database: view.Database, Name: view.Name})
 		isUnlocked, err := catalog.requireUnlockedViews(ctx, makeViewLockPrefix(view.Database, view.Name))
 		if err != nil {
 			return err
@@ -174,7 +176,11 @@ func (catalog *Catalog) DropViews(ctx context.Context, views []View) error {
 			isReleased[releaseKey], pending.operations = true, append(pending.operations, metakv.Put(releaseKey, nil))
 		}
 	}
-	return catalog.commitViews(ctx, pending.conditions, pending.operations...)
+	record, err := catalog.prepareSchemaChange(ctx, dropped)
+	if err != nil {
+		return err
+	}
+	return catalog.commitViews(ctx, pending.conditions, append(pending.operations, record)...)
 }
 
 func (catalog *Catalog) commitViews(ctx context.Context, conditions []metakv.Condition, operations ...metakv.Operation) error {

@@ -144,9 +144,9 @@ func releaseTables(ctx context.Context, driver *owner.Driver) error {
 // publishViews omits a view whose name is taken, as by an earlier attempt, or whose database has been dropped since.
 func publishViews(ctx context.Context, driver *owner.Driver, views []*pb.View) error {
 	for _, view := range views {
-		conditions, write, err := driver.Catalog.PrepareView(ctx, catalog.View{}, view)
+		conditions, operations, err := driver.Catalog.PrepareView(ctx, catalog.View{}, view)
 		if err == nil {
-			err = driver.WriteJob(ctx, driver.Job.CloneVT(), conditions, write)
+			err = driver.WriteJob(ctx, driver.Job.CloneVT(), conditions, operations...)
 		}
 		if err != nil && !errors.Is(err, catalog.ErrTableExists) && !errors.Is(err, catalog.ErrDatabaseNotFound) {
 			return err

@@ -1,0 +1,168 @@
+package catalog
+
+// The schema log has a record of each change that a MySQL replica must repeat, or that changes the meaning of stored rows.
+// The etcd transaction of the change writes the record, so no crash separates the two.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// schemaLogPrefix maps a timestamp to a pb.SchemaChange.
+	schemaLogPrefix = "schema-log/"
+	// schemaLogCursorKey holds the revision above which the binlog still needs the records.
+	schemaLogCursorKey = "schema-log-cursor"
+)
+
+// SchemaChange is a record of the schema log, and the etcd revision that wrote it.
+type SchemaChange struct {
+	*pb.SchemaChange
+	Revision int64
+}
+
+// RetainSchemaChanges keeps the records above revision. The first call must precede the choice of a start revision, and so passes 0.
+func RetainSchemaChanges(revision int64) metakv.Operation {
+	return metakv.Put(schemaLogCursorKey, metakv.EncodeNumber(uint64(revision)))
+}
+
+// ReleaseSchemaChanges ends RetainSchemaChanges.
+func ReleaseSchemaChanges() metakv.Operation { return metakv.Delete(schemaLogCursorKey) }
+
+// copyLoggedDefinition returns what the schema log keeps of a version, or nil for nil.
+func copyLoggedDefinition(version *pb.Table) *pb.Table {
+	if version == nil {
+		return nil
+	}
+	table := copyFields(&pb.Table{Version: version.Version}, version, identityFields|definitionFields|storageFields|indexFields)
+	table.IndexDropTimestamp = 0
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *pb.Index) bool { return index.State != pb.IndexState_INDEX_STATE_PUBLIC })
+	for _, index := range table.Indexes {
+		index.PublicTimestamp, index.VerifiedTimestamp = 0, 0
+	}
+	return table
+}
+
+// addTableChanges adds the record of versions to pending, unless their logged definitions stay the same. The next version of a drop is nil.
+func (pending *change) addTableChanges(versions []versionChange, timestamp uint64) error {
+	record := &pb.SchemaChange{Timestamp: timestamp}
+	for _, version := range versions {
+		before, after := copyLoggedDefinition(version.current), copyLoggedDefinition(version.next)
+		if before != nil && after != nil && hasEqualFields(before, after, ^versionFields) {
+			continue
+		}
+		difference := &pb.TableDifference{Before: before, After: after}
+		if pending.tableChange != nil && pending.tableChange.Target.TableId == after.GetTableId() {
+			difference.Origins, difference.IsCopy = pending.tableChange.Origins, pending.tableChange.IsCopy
+		}
+		difference.HasBulkRows = after != nil && after.KeyspaceId != before.GetKeyspaceId() && (!pending.isSwitch || revealsRowIDs(difference))
+		record.Tables = append(record.Tables, difference)
+	}
+	if len(record.Tables) == 0 {
+		return nil
+	}
+	operation, err := putSchemaChange(record)
+	pending.operations = append(pending.operations, operation)
+	return err
+}
+
+// revealsRowIDs reports whether a new AUTO_INCREMENT column takes the hidden row ids, which a replica does not have.
+func revealsRowIDs(difference *pb.TableDifference) bool {
+	for columnIndex, origin := range difference.Origins {
+		if origin.ColumnIndex >= 0 && difference.Before.Columns[origin.ColumnIndex].IsHidden && !difference.After.Columns[columnIndex].IsHidden {
+			return true
+		}
+	}
+	return false
+}
+
+func putSchemaChange(record *pb.SchemaChange) (metakv.Operation, error) {
+	value, err := record.MarshalVT()
+	return metakv.Put(makeIDKey(schemaLogPrefix, record.Timestamp), value), err
+}
+
+// prepareSchemaChange gives record a new timestamp, and returns the operation that writes it.
+func (catalog *Catalog) prepareSchemaChange(ctx context.Context, record *pb.SchemaChange) (_ metakv.Operation, err error) {
+	if record.Timestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
+		return metakv.Operation{}, err
+	}
+	return putSchemaChange(record)
+}
+
+// ReadSchemaChanges returns all changes above afterRevision and up to the returned revision, in the order of their commits.
+// RetainSchemaChanges must have kept them.
+func (catalog *Catalog) ReadSchemaChanges(ctx context.Context, afterRevision int64) (changes []SchemaChange, revision int64, _ error) {
+	entries, revision, err := catalog.store.List(ctx, schemaLogPrefix)
+	for _, entry := range entries {
+		if entry.ModRevision <= afterRevision {
+			continue
+		}
+		record := SchemaChange{new(pb.SchemaChange), entry.ModRevision}
+		if err := record.UnmarshalVT(entry.Value); err != nil {
+			return nil, 0, fmt.Errorf("decode %s: %w", entry.Key, err)
+		}
+		changes = append(changes, record)
+	}
+	slices.SortStableFunc(changes, func(left, right SchemaChange) int { return cmp.Compare(left.Revision, right.Revision) })
+	return changes, revision, err
+}
+
+// ListTablesAtRevision returns the logged definitions at an etcd revision, ordered by table id. RetainSchemaChanges must have kept the later changes.
+func (catalog *Catalog) ListTablesAtRevision(ctx context.Context, revision int64) (tables []*pb.Table, _ error) {
+	entries, _, err := catalog.store.List(ctx, tablePrefix)
+	if err != nil {
+		return nil, err
+	}
+	tablesByID := map[uint64]*pb.Table{}
+	for _, entry := range entries {
+		table, err := decodeTable(entry)
+		if err != nil {
+			return nil, err
+		}
+		tablesByID[table.TableId] = copyLoggedDefinition(table.Table)
+	}
+	changes, _, err := catalog.ReadSchemaChanges(ctx, revision)
+	for _, record := range slices.Backward(changes) {
+		for _, difference := range record.Tables {
+			if difference.Before == nil {
+				delete(tablesByID, difference.After.TableId)
+			} else {
+				tablesByID[difference.Before.TableId] = difference.Before
+			}
+		}
+	}
+	for _, tableID := range slices.Sorted(maps.Keys(tablesByID)) {
+		tables = append(tables, tablesByID[tableID])
+	}
+	return tables, err
+}
+
+// pruneSchemaLog deletes the records that no binlog needs. It reads the cursor last, so a new binlog starts above all that it has listed.
+func (catalog *Catalog) pruneSchemaLog(ctx context.Context) error {
+	entries, _, err := catalog.store.List(ctx, schemaLogPrefix)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	cursor, err := catalog.store.Get(ctx, schemaLogCursorKey)
+	maxRevision := uint64(math.MaxInt64)
+	if err == nil && cursor.Exists() {
+		maxRevision, err = metakv.DecodeNumber(cursor)
+	}
+	if err != nil {
+		return err
+	}
+	var deletions []metakv.Operation
+	for _, entry := range entries {
+		if uint64(entry.ModRevision) <= maxRevision {
+			deletions = append(deletions, metakv.Delete(entry.Key))
+		}
+	}
+	return catalog.commitInBatches(ctx, deletions)
+}
