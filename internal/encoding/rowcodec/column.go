@@ -233,9 +233,9 @@ func (column *Column) DecodeField(field []byte) (any, error) {
 		return column.narrowUnsigned(binary.BigEndian.Uint64(field))
 	case pb.ColumnKind_COLUMN_KIND_FLOAT:
 		if column.Type.Type() == sqltypes.Float32 {
-			return float32(decodeFloat(field)), nil
+			return float32(DecodeFloat(field)), nil
 		}
-		return decodeFloat(field), nil
+		return DecodeFloat(field), nil
 	case pb.ColumnKind_COLUMN_KIND_DECIMAL:
 		return decodeDecimal(field, column.scale), nil
 	case pb.ColumnKind_COLUMN_KIND_DATETIME:

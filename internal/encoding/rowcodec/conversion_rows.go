@@ -120,8 +120,8 @@ func (column *columnConversion) isChangedValue(field, converted []byte) bool {
 	if column.source.Type.Type() == sqltypes.Float32 {
 		tolerance = 0x1p-23
 	}
-	value := decodeFloat(field)
-	return math.Abs(decodeFloat(converted)-value) > tolerance*max(math.Abs(value), 1)
+	value := DecodeFloat(field)
+	return math.Abs(DecodeFloat(converted)-value) > tolerance*max(math.Abs(value), 1)
 }
 
 // makeRowIDError is the error for a hidden row id that the new AUTO_INCREMENT column does not admit.

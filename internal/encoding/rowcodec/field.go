@@ -57,7 +57,8 @@ func AppendFloat(destination []byte, value float64) []byte {
 	return AppendUnsigned(destination, bits|signBit)
 }
 
-func decodeFloat(field []byte) float64 {
+// DecodeFloat is the inverse of AppendFloat.
+func DecodeFloat(field []byte) float64 {
 	bits := binary.BigEndian.Uint64(field)
 	if bits&signBit == 0 {
 		return math.Float64frombits(^bits)

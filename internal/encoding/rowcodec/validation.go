@@ -199,7 +199,7 @@ func (column *Column) FindFloatLimit(field []byte) (limit float64, isLimit bool)
 	if column.Type.Type() != sqltypes.Float32 || modifiers.DigitCount == 0 || len(field) != column.width {
 		return 0, false
 	}
-	value := decodeFloat(field)
+	value := DecodeFloat(field)
 	limit = math.Copysign(math.Pow10(modifiers.DigitCount-modifiers.FractionDigitCount)-1/math.Pow10(modifiers.FractionDigitCount), value)
 	return limit, float64(float32(limit)) == value && (value > 0 || !modifiers.IsUnsigned)
 }

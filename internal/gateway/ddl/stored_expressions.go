@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/ddltext"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
@@ -244,7 +245,7 @@ func omitExpressionTexts(table *pb.Table) *pb.Table {
 
 // checkIndexRoundTrip rejects a result of makeIndex unless its clause in SHOW CREATE TABLE creates the same index.
 func checkIndexRoundTrip(ctx *sql.Context, table *pb.Table, index *pb.Index) error {
-	clause := sqltable.FormatIndex(table, index)
+	clause := ddltext.FormatIndex(table, index)
 	statement, remainder, err := sqlparse.Parse(ctx, "CREATE TABLE t (c INT, "+clause+")", ast.ParserOptions{})
 	if err == nil && remainder == "" {
 		keys, _ := extractKeys(statement.Tree.(*ast.DDL).TableSpec)

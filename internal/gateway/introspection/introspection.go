@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/ddltext"
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
@@ -97,7 +98,7 @@ func DescribeDefinition(ctx *sql.Context, node sql.Node, usesSnapshot bool) (sql
 		}
 	case *plan.ShowCreateDatabase:
 		name := show.Database().Name()
-		return sql.Row{name, sqltable.FormatCreateDatabase(name, plan.GetDatabaseCollation(ctx, show.Database()), show.IfNotExists)}, nil
+		return sql.Row{name, ddltext.FormatCreateDatabase(name, plan.GetDatabaseCollation(ctx, show.Database()), show.IfNotExists)}, nil
 	}
 	return nil, nil
 }

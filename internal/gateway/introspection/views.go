@@ -5,7 +5,6 @@ package introspection
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"rangefill/internal/cluster/ddltext"
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/query"
 	"rangefill/internal/gateway/sqltable"
@@ -62,7 +62,7 @@ func (planner *Planner) PlanViewDefinition(ctx *sql.Context, tree ast.Statement)
 			columnNames = view.ColumnNames
 			text, err = formatViewQuery(ctx, view)
 		}
-		return []sql.Row{{view.Name, formatCreateView(view, columnNames, text), viewCharacterSet, view.Collation}}, err
+		return []sql.Row{{view.Name, "CREATE " + ddltext.FormatCreateView(view, columnNames, text), viewCharacterSet, view.Collation}}, err
 	})
 	return plan.NewResolvedTable(result, nil, nil), true, checkShowView(ctx, view)
 }
@@ -70,19 +70,6 @@ func (planner *Planner) PlanViewDefinition(ctx *sql.Context, tree ast.Statement)
 func checkShowView(ctx *sql.Context, view *pb.View) error {
 	subject := sql.PrivilegeCheckSubject{Database: view.Database, Table: view.Name}
 	return accounts.GetAccount(ctx).RequirePrivileges(subject, sql.PrivilegeType_Select, sql.PrivilegeType_ShowView)
-}
-
-func formatCreateView(view *pb.View, columnNames []string, text string) string {
-	quote, columnList := sqlparse.QuoteIdentifier, ""
-	if len(columnNames) > 0 {
-		var quotedNames []string
-		for _, name := range columnNames {
-			quotedNames = append(quotedNames, quote(name))
-		}
-		columnList = " (" + strings.Join(quotedNames, ",") + ")"
-	}
-	return fmt.Sprintf("CREATE ALGORITHM=%s DEFINER=%s@%s SQL SECURITY %s VIEW %s%s AS %s",
-		view.Algorithm, quote(view.DefinerUser), quote(view.DefinerHost), view.Security, quote(view.Name), columnList, text)
 }
 
 // correctViewRows corrects the rows of views in a listing of tables. getName returns the database and the name in a row.

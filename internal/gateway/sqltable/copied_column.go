@@ -7,8 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/ddltext"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 // CopiedColumn is a column of the table that CREATE TABLE ... SELECT creates.
@@ -32,8 +32,9 @@ func (schema *Schema) FormatCopiedColumn(ctx *sql.Context, originalName string, 
 		copied.IsAutoIncrement, copied.DefaultExpression = false, "0"
 	}
 	// A table without a collation makes the column name its own.
-	printer := definitionPrinter{ctx: scalar.WithDefaultSettings(ctx), schema: &Schema{Descriptor: schema.Descriptor, Columns: schema.Columns}}
-	definition := printer.formatColumn(copied, schema.Columns.Schema[index])
+	printer := ddltext.NewPrinter(ctx, schema.Codec)
+	printer.Collation = sql.Collation_Unspecified
+	definition := printer.FormatColumn(index, copied)
 	lacksDefault := requiresValue && copied.IsNullable && copied.DefaultExpression == "" && copied.Kind != pb.ColumnKind_COLUMN_KIND_ENUM
-	return CopiedColumn{copied.Name, definition, lacksDefault}, errors.Join(printer.clauseErrors...)
+	return CopiedColumn{copied.Name, definition, lacksDefault}, errors.Join(printer.ClauseErrors...)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/ddltext"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -78,7 +79,7 @@ var (
 func (database *database) Name() string { return database.descriptor.Name }
 
 func (database *database) GetCollation(*sql.Context) sql.CollationID {
-	return parseCollation(database.descriptor.Collation)
+	return ddltext.ParseCollation(database.descriptor.Collation)
 }
 
 func (database *database) SetCollation(*sql.Context, sql.CollationID) error {

@@ -13,17 +13,16 @@ package sqltable
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/cluster/ddltext"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 )
 
 // maxCachedSchemaCount bounds the schema cache, which never learns that a version is obsolete.
@@ -72,10 +71,13 @@ func NewSchema(descriptor *pb.Table) (*Schema, error) {
 	if err != nil {
 		return nil, err
 	}
-	schema := &Schema{Descriptor: descriptor, Codec: codec, Collation: parseCollation(descriptor.Collation)}
+	schema := &Schema{Descriptor: descriptor, Codec: codec, Collation: ddltext.ParseCollation(descriptor.Collation)}
 	schema.generatedColumn = slices.IndexFunc(descriptor.Columns, (*pb.Column).GetIsAutoIncrement)
 	schema.hasRowID = slices.ContainsFunc(descriptor.Columns, (*pb.Column).GetIsHidden)
-	schema.describeColumns()
+	schema.Columns = ddltext.DescribeColumns(codec)
+	for columnIndex := range descriptor.Columns {
+		schema.columnIndexes = append(schema.columnIndexes, columnIndex)
+	}
 	if schema.pending, err = newPendingChange(descriptor); err != nil {
 		return nil, err
 	}
@@ -127,57 +129,6 @@ func (schema *Schema) getSearchRank(key *accesspath.Key) (rank int) {
 		rank += prefixRank
 	}
 	return rank
-}
-
-func formatStorage(generated *pb.Column) string {
-	return selectValue(generated.IsVirtual, "VIRTUAL", "STORED")
-}
-
-func parseCollation(name string) sql.CollationID {
-	if collation, err := sql.ParseCollation("", name, false); err == nil && collation != sql.Collation_Unspecified {
-		return collation
-	}
-	return sql.Collation_Default
-}
-
-func (schema *Schema) describeColumns() {
-	table := schema.Descriptor
-	columns := make(sql.Schema, len(table.Columns))
-	for index, descriptor := range table.Columns {
-		column := &sql.Column{
-			Name: descriptor.Name, Type: schema.Codec.Columns[index].Type, Source: table.Name, DatabaseSource: table.Database,
-			Nullable: descriptor.IsNullable, AutoIncrement: descriptor.IsAutoIncrement, Comment: descriptor.Comment,
-		}
-		if descriptor.DefaultExpression != "" {
-			column.Default = scalar.NewStoredDefault(descriptor.DefaultExpression, column.Type)
-		}
-		if descriptor.OnUpdateExpression != "" {
-			column.OnUpdate = scalar.NewStoredDefault(descriptor.OnUpdateExpression, column.Type)
-			column.Extra = selectValue(column.Default != nil && !column.Default.IsLiteral(), "DEFAULT_GENERATED ", "") + "on update " + descriptor.OnUpdateExpression
-		}
-		if descriptor.IsAutoIncrement {
-			column.Extra = "auto_increment"
-		}
-		if descriptor.IsGenerated() {
-			column.Generated = scalar.NewStoredDefault("("+descriptor.GenerationExpression+")", column.Type)
-			column.Extra = formatStorage(descriptor) + " GENERATED"
-		}
-		if descriptor.IsHidden {
-			// The table id keeps a NATURAL JOIN from matching the row ids of two tables.
-			column.Name = fmt.Sprintf("%srow_id!%d", sql.HiddenSystemColumnPrefix, table.TableId)
-			column.HiddenSystem, column.Nullable = true, true
-		}
-		columns[index] = column
-		schema.columnIndexes = append(schema.columnIndexes, index)
-	}
-	var ordinals []int
-	for _, part := range table.PrimaryKey {
-		if !schema.hasRowID {
-			columns[part.ColumnIndex].PrimaryKey = true
-			ordinals = append(ordinals, int(part.ColumnIndex))
-		}
-	}
-	schema.Columns = sql.NewPrimaryKeySchema(columns, ordinals...)
 }
 
 // GetDeclaredKeys returns the declared primary key, if any, and the public indexes.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/ddltext"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
-	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/meta/placement"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -68,5 +68,5 @@ func formatReplacement(table *pb.Table, index *pb.Index, shardCount uint32) stri
 	}
 	replacement := index.CloneVT()
 	replacement.ShardCount = shardCount
-	return fmt.Sprintf("ALTER TABLE %s DROP INDEX %s, ADD %s", qualifyName(table.Name), sqlparse.QuoteIdentifier(index.Name), sqltable.FormatIndex(table, replacement))
+	return fmt.Sprintf("ALTER TABLE %s DROP INDEX %s, ADD %s", qualifyName(table.Name), sqlparse.QuoteIdentifier(index.Name), ddltext.FormatIndex(table, replacement))
 }

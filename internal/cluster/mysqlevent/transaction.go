@@ -1,0 +1,198 @@
+package mysqlevent
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"iter"
+	"slices"
+)
+
+const (
+	// serverVersion is that of the MySQL release whose formats these are.
+	serverVersion, serverVersionNumber = "8.4.2-rangefill", 80402
+	// maxRowsEventBytes is MySQL's binlog_row_event_max_size. A longer row has an event of its own.
+	maxRowsEventBytes = 8192
+	// flushBytes is the size from which WriteTransaction writes its buffer.
+	flushBytes = 256 << 10
+
+	// The offsets of fields in the event of a GTID.
+	numberOffset, lastCommittedOffset, sequenceOffset = headerBytes + 17, headerBytes + 26, headerBytes + 34
+	transactionLengthOffset                           = headerBytes + 50
+
+	rowsFlagsOffset = headerBytes + 6
+	// The flags of a rows event.
+	rowsFlagStatementEnd, rowsFlagNoForeignKeyChecks = 1, 2
+)
+
+// RowChange is the effect of a transaction on one row.
+type RowChange struct {
+	Table *Table
+	Key   []byte
+	// Before and After are whole tuples of Table. nil means that the row does not exist.
+	Before, After []byte
+}
+
+// Encoder holds buffers that its calls reuse. The zero value is ready, and serves one goroutine.
+type Encoder struct {
+	eventWriter
+	fields [][]byte
+	// output is nil if all events stay in the buffer.
+	output     io.Writer
+	hasFlushed bool
+	// table and rowsType describe the open rows event. table is nil before the first.
+	table    *Table
+	rowsType Type
+}
+
+// AppendTransaction appends the events of changes, which have distinct keys and any order, and which it sorts.
+// It appends nothing if no row has changed.
+func (encoder *Encoder) AppendTransaction(destination []byte, header Header, changes []RowChange) ([]byte, error) {
+	slices.SortFunc(changes, func(left, right RowChange) int { return bytes.Compare(left.Key, right.Key) })
+	if err := encoder.encodeTransaction(destination, nil, header, slices.Values(changes)); err != nil {
+		return destination, err
+	}
+	return encoder.buffer, nil
+}
+
+// WriteTransaction is AppendTransaction in bounded memory. Each write has whole events. It iterates several times over
+// changes, which must keep their order, and are best grouped by table. A change is valid only until the next one.
+func (encoder *Encoder) WriteTransaction(output io.Writer, header Header, changes iter.Seq[RowChange]) error {
+	if err := encoder.encodeTransaction(nil, output, header, changes); err != nil || len(encoder.buffer) == 0 {
+		return err
+	}
+	_, err := output.Write(encoder.buffer)
+	return err
+}
+
+func (encoder *Encoder) encodeTransaction(destination []byte, output io.Writer, header Header, changes iter.Seq[RowChange]) error {
+	*encoder = Encoder{eventWriter: newEventWriter(destination, header), fields: encoder.fields, output: output}
+	encoder.addGTID(header, false)
+	encoder.addQuery(flagSuppressUse, beginStatusVariables, "", "BEGIN")
+	if err := encoder.addOrderedRows(changes); err != nil || encoder.table == nil {
+		encoder.buffer = destination
+		return err
+	}
+	encoder.finishRows(true)
+	encoder.startEvent(typeXID, 0)
+	encoder.addInteger(header.Number, 8)
+	encoder.finishEvent()
+	// A transaction that has left the buffer keeps the length 0, which means unknown.
+	if !encoder.hasFlushed {
+		encoder.setTransactionLength(len(destination))
+	}
+	return nil
+}
+
+// addRow continues the open rows event, or starts another. Consecutive rows of one table form one statement.
+func (encoder *Encoder) addRow(rowsType Type, row RowChange) (err error) {
+	if row.Table != encoder.table || rowsType != encoder.rowsType || len(encoder.buffer)-encoder.eventStart+len(row.Before)+len(row.After) > maxRowsEventBytes {
+		err = encoder.startRows(rowsType, row.Table)
+	}
+	if rowsType != typeWriteRows && err == nil {
+		encoder.buffer, err = encoder.appendRow(encoder.buffer, row.Table, row.Key, row.Before)
+	}
+	if rowsType != typeDeleteRows && err == nil {
+		encoder.buffer, err = encoder.appendRow(encoder.buffer, row.Table, row.Key, row.After)
+	}
+	return err
+}
+
+func (encoder *Encoder) finishRows(isStatementEnd bool) {
+	if isStatementEnd {
+		encoder.buffer[encoder.eventStart+rowsFlagsOffset] |= rowsFlagStatementEnd
+	}
+	encoder.finishEvent()
+}
+
+func (encoder *Encoder) startRows(rowsType Type, table *Table) error {
+	if encoder.table != nil {
+		encoder.finishRows(table != encoder.table)
+	}
+	if encoder.output != nil && len(encoder.buffer) >= flushBytes {
+		if _, err := encoder.output.Write(encoder.buffer); err != nil {
+			return err
+		}
+		encoder.buffer, encoder.hasFlushed = encoder.buffer[:0], true
+	}
+	if table != encoder.table {
+		encoder.startEvent(typeTableMap, 0)
+		encoder.addBytes(table.tableMap...)
+		encoder.finishEvent()
+	}
+	encoder.table, encoder.rowsType = table, rowsType
+	encoder.startEvent(rowsType, 0)
+	encoder.addInteger(table.id, 6)
+	// The rows that a foreign key has changed are in the log, so a replica must not change them again.
+	encoder.addInteger(rowsFlagNoForeignKeyChecks, 2)
+	const extraDataBytes = 2
+	encoder.addInteger(extraDataBytes, 2)
+	encoder.buffer = appendPackedInteger(encoder.buffer, len(table.columns))
+	encoder.addBytes(table.columnBitmap...)
+	if rowsType == typeUpdateRows {
+		encoder.addBytes(table.columnBitmap...)
+	}
+	return nil
+}
+
+func (encoder *Encoder) appendRow(destination []byte, table *Table, key, tuple []byte) (_ []byte, err error) {
+	if encoder.fields, err = table.codec.SplitTuple(encoder.fields, key, tuple); err != nil {
+		return nil, table.describeRowError(key, err)
+	}
+	nullBitmapStart := len(destination)
+	destination = append(destination, make([]byte, len(table.columnBitmap))...)
+	for columnIndex := range table.columns {
+		if field := encoder.fields[columnIndex]; field == nil {
+			destination[nullBitmapStart+columnIndex/8] |= 1 << (columnIndex % 8)
+		} else if destination, err = table.columns[columnIndex].appendValue(destination, field); err != nil {
+			return nil, table.describeRowError(key, err)
+		}
+	}
+	return destination, nil
+}
+
+func (writer *eventWriter) addGTID(header Header, isStatement bool) {
+	const logicalClockCode, eightByteMarker = 2, 0xfe
+	writer.startEvent(typeGTID, 0)
+	writer.addBytes(encodeBool(isStatement))
+	writer.addBytes(header.UUID[:]...)
+	writer.addInteger(header.Number, 8)
+	// Each transaction depends on its predecessor, so a replica applies them one at a time.
+	writer.addBytes(logicalClockCode)
+	writer.addInteger(header.Number-1, 8)
+	writer.addInteger(header.Number, 8)
+	writer.addInteger(uint64(max(header.CommitTime.UnixMicro(), 0)), 7)
+	writer.addBytes(eightByteMarker)
+	writer.addInteger(0, 8)
+	writer.addInteger(serverVersionNumber, 4)
+	writer.finishEvent()
+}
+
+func (writer *eventWriter) setTransactionLength(start int) {
+	binary.LittleEndian.PutUint64(writer.buffer[start+transactionLengthOffset:], uint64(len(writer.buffer)-start))
+}
+
+// SetNumber replaces Header.Number in the events of one transaction or statement. Seal must follow.
+func SetNumber(events []byte, number uint64) {
+	binary.LittleEndian.PutUint64(events[numberOffset:], number)
+	binary.LittleEndian.PutUint64(events[lastCommittedOffset:], number-1)
+	binary.LittleEndian.PutUint64(events[sequenceOffset:], number)
+	if isStatement := events[headerBytes] != 0; !isStatement {
+		binary.LittleEndian.PutUint64(events[len(events)-checksumBytes-8:], number)
+	}
+}
+
+// ReadNumber returns the Header.Number of the event that starts a transaction or a statement, and 0 for any other event.
+func ReadNumber(event []byte) uint64 {
+	if Type(event[typeOffset]) != typeGTID {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(event[numberOffset:])
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
